@@ -1,0 +1,88 @@
+// Package catalog describes the application's tables and reads them from PostgreSQL's catalogs.
+package catalog
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/keyspace"
+)
+
+// Table describes one table. It contains no value that differs between shards, such as a user-defined OID.
+type Table struct {
+	Schema string `json:"schema"`
+	Name   string `json:"name"`
+	// IsReference is true if every shard has a full copy.
+	IsReference bool `json:"is_reference,omitempty"`
+	// Columns is in attribute order and omits dropped columns.
+	Columns []Column `json:"columns"`
+	// PrimaryKey names the columns of the primary key or, without one, of a
+	// total unique index on NOT NULL columns. It is empty if the table has neither.
+	PrimaryKey    []string      `json:"primary_key,omitempty"`
+	UniqueIndexes []UniqueIndex `json:"unique_indexes,omitempty"`
+	ForeignKeys   []ForeignKey  `json:"foreign_keys,omitempty"`
+}
+
+// Column describes one column.
+type Column struct {
+	Name string `json:"name"`
+	// TypeName is the schema-qualified SQL name of the type, with its modifier.
+	TypeName string `json:"type_name"`
+	// BuiltInTypeOID is the OID of the type, or 0 for a user-defined type.
+	BuiltInTypeOID uint32 `json:"built_in_type_oid,omitempty"`
+	// KeyType is empty if the column cannot be part of a shard key.
+	KeyType    keyspace.Type `json:"key_type,omitempty"`
+	IsNullable bool          `json:"is_nullable,omitempty"`
+	// IsToastable is true if a value can be stored out of line.
+	IsToastable bool `json:"is_toastable,omitempty"`
+	// IsGenerated is true for GENERATED ALWAYS AS (expression).
+	IsGenerated bool `json:"is_generated,omitempty"`
+	// IsAlwaysIdentity is true for GENERATED ALWAYS AS IDENTITY.
+	IsAlwaysIdentity bool `json:"is_always_identity,omitempty"`
+	// HasDefault is true if omitting the column in an INSERT can store a value other than NULL.
+	HasDefault bool `json:"has_default,omitempty"`
+	// HasUniqueDefault is true if the default is a sequence value or a generated UUID.
+	HasUniqueDefault bool `json:"has_unique_default,omitempty"`
+}
+
+// UniqueIndex describes a unique index, including that of a primary key or unique constraint.
+type UniqueIndex struct {
+	Name string `json:"name"`
+	// Columns names the key columns that are plain columns.
+	Columns []string `json:"columns"`
+	// Expressions has the SQL of every key column or expression, in index order.
+	Expressions []string `json:"expressions"`
+	// Predicate is the SQL condition of a partial index, or empty.
+	Predicate        string `json:"predicate,omitempty"`
+	NullsNotDistinct bool   `json:"nulls_not_distinct,omitempty"`
+	IsDeferrable     bool   `json:"is_deferrable,omitempty"`
+}
+
+// ForeignKey describes a foreign key constraint.
+type ForeignKey struct {
+	Name    string   `json:"name"`
+	Columns []string `json:"columns"`
+	// ReferencedTable is the result of Table.FormatName.
+	ReferencedTable   string   `json:"referenced_table"`
+	ReferencedColumns []string `json:"referenced_columns"`
+}
+
+// FormatName returns the quoted, schema-qualified name. It identifies the table in the shard map.
+func (t *Table) FormatName() string {
+	return pgx.Identifier{t.Schema, t.Name}.Sanitize()
+}
+
+// FindColumn returns the column called name, or nil.
+func (t *Table) FindColumn(name string) *Column {
+	index := slices.IndexFunc(t.Columns, func(column Column) bool { return column.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &t.Columns[index]
+}
+
+// ListStoredColumns returns the columns that COPY and logical decoding carry: all but the generated ones.
+func (t *Table) ListStoredColumns() []Column {
+	return slices.DeleteFunc(slices.Clone(t.Columns), func(column Column) bool { return column.IsGenerated })
+}

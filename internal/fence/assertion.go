@@ -1,0 +1,55 @@
+// Package fence keeps range ownership inside each database, where it holds
+// against any router. schema.sql describes the locking protocol.
+package fence
+
+import (
+	"fmt"
+
+	"github.com/pgrekey/pgrekey/internal/keyspace"
+)
+
+// The SQLSTATE values that the fence raises. In each case the statement had no effect.
+const (
+	// CodeNotOwner means that the shard does not own the range at the request's epoch. Retry with a newer map.
+	CodeNotOwner = "PR001"
+	// CodeFrozen means that a cut holds the range. Retry shortly.
+	CodeFrozen = "PR002"
+	// CodeMisplacedRow means that the written row belongs on another shard. Do not retry.
+	CodeMisplacedRow = "PR003"
+	// CodeRefusedStatement means that a move cannot follow the statement. Do not retry.
+	CodeRefusedStatement = "PR004"
+)
+
+// WriteAssertion precedes a write or a locking read in its transaction. Its
+// parameters are the router's map epoch, shardmap.Destination.Range (NULL for
+// NoRange) and shardmap.Destination.Ranges (NULL for nil).
+const WriteAssertion = "SELECT pgrekey.assert_writable($1::bigint, $2::integer, $3::varbit)"
+
+// FormatReadAssertion returns the condition to add to the top-level WHERE clause
+// of a statement, where it is evaluated in the statement's own snapshot. The
+// three parameters from firstParameter are those of WriteAssertion.
+func FormatReadAssertion(firstParameter int) string {
+	return fmt.Sprintf("(SELECT pgrekey.assert_readable($%d::bigint, $%d::integer, $%d::varbit))",
+		firstParameter, firstParameter+1, firstParameter+2)
+}
+
+// FormatFollowerFilter returns the condition that a row of one table is in the
+// set of ranges in parameter rangesParameter. key is the table's key in the
+// target layout, and qualifier is as for keyspace.Key.FormatIDExpression. CASE
+// makes the planner estimate a selectivity of one half.
+func FormatFollowerFilter(targetLayoutID int, key keyspace.Key, qualifier string, rangesParameter int) string {
+	return fmt.Sprintf("CASE WHEN pg_catalog.get_bit($%d::varbit, %s) = 1 THEN true ELSE false END",
+		rangesParameter, formatRangeCall(targetLayoutID, key, qualifier))
+}
+
+// FormatLockingFilter is FormatFollowerFilter for a locking read of a set of
+// ranges. No trigger fires for such a read, so the condition itself locks the
+// range of each row, which makes a cut wait for the transaction's row locks.
+func FormatLockingFilter(targetLayoutID int, key keyspace.Key, qualifier string, rangesParameter int) string {
+	return fmt.Sprintf("CASE WHEN pg_catalog.get_bit($%d::varbit, %s) = 1 THEN pgrekey.lock_range(%[2]s) ELSE false END",
+		rangesParameter, formatRangeCall(targetLayoutID, key, qualifier))
+}
+
+func formatRangeCall(targetLayoutID int, key keyspace.Key, qualifier string) string {
+	return fmt.Sprintf("pgrekey.find_range(%d, %s)", targetLayoutID, key.FormatIDExpression(qualifier))
+}

@@ -1,0 +1,40 @@
+// Package shardmap defines the cluster's shared state: the layouts, the owner of
+// each range, the workflow record of a move, and the replica groups. It does no I/O.
+package shardmap
+
+import (
+	"github.com/pgrekey/pgrekey/internal/catalog"
+)
+
+// FormatVersion is the version of the JSON form of Map, Group and Host.
+const FormatVersion = 1
+
+// Map is the routing and workflow state. It changes only by compare-and-set, as one value.
+type Map struct {
+	FormatVersion int `json:"format_version"`
+	// Epoch increases by one with every change of the map.
+	Epoch int64 `json:"epoch"`
+	// Database is the name of the application's database on every shard.
+	Database string `json:"database"`
+	// Tables is sorted by schema and name, and does not change while Move is set.
+	Tables    []catalog.Table `json:"tables"`
+	Sequences []Sequence      `json:"sequences,omitempty"`
+	// Current is the layout that serves every range that has not moved.
+	Current *Layout `json:"current"`
+	// LastLayoutID is the highest Layout.ID that was ever used.
+	LastLayoutID int `json:"last_layout_id"`
+	// Move is nil unless a move is running.
+	Move *Move `json:"move,omitempty"`
+	// LastMove is the record of the most recently aborted or retired move, or nil.
+	LastMove *Move `json:"last_move,omitempty"`
+}
+
+// Sequence records which values of a sequence have been granted to shards.
+type Sequence struct {
+	// Name is quoted and schema-qualified.
+	Name string `json:"name"`
+	// NextValue is the lowest value that no shard of any layout was ever granted.
+	NextValue int64 `json:"next_value"`
+	// MaxValue is the MAXVALUE that the schema declared.
+	MaxValue int64 `json:"max_value"`
+}

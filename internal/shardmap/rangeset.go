@@ -1,0 +1,65 @@
+package shardmap
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// RangeSet is a set of range indexes, with the bit order of a SQL varbit. Sets
+// that are combined must have been created for the same range count.
+type RangeSet []byte
+
+// NewRangeSet returns a set with capacity for rangeCount ranges that contains ranges.
+func NewRangeSet(rangeCount int, ranges ...int) RangeSet {
+	set := make(RangeSet, (rangeCount+7)/8)
+	for _, rangeIndex := range ranges {
+		set.Add(rangeIndex)
+	}
+	return set
+}
+
+// Add inserts rangeIndex.
+func (s RangeSet) Add(rangeIndex int) { s[rangeIndex/8] |= 0x80 >> (rangeIndex % 8) }
+
+// Remove deletes rangeIndex.
+func (s RangeSet) Remove(rangeIndex int) { s[rangeIndex/8] &^= 0x80 >> (rangeIndex % 8) }
+
+// Contains reports whether rangeIndex is in the set. An index beyond the capacity is not.
+func (s RangeSet) Contains(rangeIndex int) bool {
+	return rangeIndex/8 < len(s) && s[rangeIndex/8]&(0x80>>(rangeIndex%8)) != 0
+}
+
+// CountRanges returns the number of ranges in the set.
+func (s RangeSet) CountRanges() int {
+	count := 0
+	for _, bitGroup := range s {
+		count += bits.OnesCount8(bitGroup)
+	}
+	return count
+}
+
+// ListRanges returns the range indexes in ascending order.
+func (s RangeSet) ListRanges() []int {
+	ranges := make([]int, 0, s.CountRanges())
+	for rangeIndex := range len(s) * 8 {
+		if s.Contains(rangeIndex) {
+			ranges = append(ranges, rangeIndex)
+		}
+	}
+	return ranges
+}
+
+// Subtract returns a new set of the ranges in s that are not in other.
+func (s RangeSet) Subtract(other RangeSet) RangeSet {
+	difference := slices.Clone(s)
+	for index := range min(len(s), len(other)) {
+		difference[index] &^= other[index]
+	}
+	return difference
+}
+
+// AppendVarbit appends the set in the binary wire format of varbit.
+func (s RangeSet) AppendVarbit(buffer []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(s)*8)), s...) //nolint:gosec // At most MaxRangeCount.
+}

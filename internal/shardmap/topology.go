@@ -1,0 +1,70 @@
+package shardmap
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+)
+
+// Host is one machine, or one loopback address of a local cluster. It runs one agent.
+type Host struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Domain is the failure domain. The replicas of a shard never share one.
+	Domain    string `json:"domain"`
+	AgentPort int    `json:"agent_port"`
+	// FirstPostgresPort is the lowest port of the host's PostgreSQL instances.
+	FirstPostgresPort int `json:"first_postgres_port"`
+}
+
+// Replica is one PostgreSQL instance.
+type Replica struct {
+	// Host is a Host.Name.
+	Host string `json:"host"`
+	Port int    `json:"port"`
+}
+
+// Group is the replica group of one shard.
+type Group struct {
+	Name     string    `json:"name"`
+	LayoutID int       `json:"layout_id"`
+	Replicas []Replica `json:"replicas"`
+	// PrimaryIndex is the index in Replicas of the primary.
+	PrimaryIndex int `json:"primary_index"`
+	// Term increases whenever PrimaryIndex may change.
+	Term int64 `json:"term"`
+}
+
+// GetPrimary returns the replica that is the primary.
+func (g *Group) GetPrimary() Replica { return g.Replicas[g.PrimaryIndex] }
+
+// CountSynchronousStandbys returns how many standbys must flush a commit before it is acknowledged.
+func (g *Group) CountSynchronousStandbys() int { return len(g.Replicas) / 2 }
+
+// FormatAgentAddress returns the host:port of the agent.
+func (h *Host) FormatAgentAddress() string {
+	return net.JoinHostPort(h.Address, strconv.Itoa(h.AgentPort))
+}
+
+// FormatReplicaAddress returns the host:port of replica.
+func (s *State) FormatReplicaAddress(replica Replica) string {
+	return net.JoinHostPort(s.Hosts[replica.Host].Address, strconv.Itoa(replica.Port))
+}
+
+// FindGroup returns the replica group of shard.
+func (s *State) FindGroup(shard string) (*Group, error) {
+	group := s.Groups[shard]
+	if group == nil {
+		return nil, fmt.Errorf("shard %s has no replica group", shard)
+	}
+	return group, nil
+}
+
+// FindPrimaryAddress returns the host:port of the primary of shard.
+func (s *State) FindPrimaryAddress(shard string) (string, error) {
+	group, err := s.FindGroup(shard)
+	if err != nil {
+		return "", err
+	}
+	return s.FormatReplicaAddress(group.GetPrimary()), nil
+}

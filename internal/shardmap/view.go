@@ -1,0 +1,61 @@
+package shardmap
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// State is a consistent snapshot of the shared state. It and everything that it
+// points to are immutable; an unchanged Map or Group keeps its pointer in the next State.
+type State struct {
+	// Map is nil until the cluster has been initialized.
+	Map    *Map
+	Groups map[string]*Group
+	Hosts  map[string]*Host
+}
+
+// View holds the newest State that a process has seen. It may be arbitrarily stale.
+type View struct {
+	current atomic.Pointer[viewVersion]
+}
+
+type viewVersion struct {
+	state    *State
+	replaced chan struct{}
+}
+
+// NewView returns a view of state.
+func NewView(state *State) *View {
+	view := &View{}
+	view.current.Store(&viewVersion{state: state, replaced: make(chan struct{})})
+	return view
+}
+
+// GetState returns the newest state.
+func (v *View) GetState() *State { return v.current.Load().state }
+
+// WatchState returns the newest state and a channel that is closed when it is replaced.
+func (v *View) WatchState() (*State, <-chan struct{}) {
+	version := v.current.Load()
+	return version.state, version.replaced
+}
+
+// SetState replaces the state.
+func (v *View) SetState(state *State) {
+	close(v.current.Swap(&viewVersion{state: state, replaced: make(chan struct{})}).replaced)
+}
+
+// WaitUntil returns the first state that satisfies condition.
+func (v *View) WaitUntil(ctx context.Context, condition func(*State) bool) (*State, error) {
+	for {
+		state, replaced := v.WatchState()
+		if condition(state) {
+			return state, nil
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
