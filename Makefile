@@ -1,0 +1,33 @@
+# Packages and tests that start PostgreSQL use several cores each.
+CORE_COUNT := $(shell getconf _NPROCESSORS_ONLN)
+PACKAGE_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+TEST_FLAGS ?=
+SHELL_SCRIPTS := .ci/run model/check $(wildcard scripts/*)
+
+.PHONY: build test demo lint model generate postgres
+
+build:
+	go build -o bin/pgrekey ./cmd/pgrekey
+
+postgres:
+	@scripts/install-postgres
+
+# The end-to-end tests run last and alone, because they check the 2 s bound on a write's wait.
+test: postgres
+	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /test/e2e)
+	go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
+
+demo: build postgres
+	bin/pgrekey demo
+
+lint:
+	golangci-lint run ./...
+	go vet ./...
+	shellcheck $(SHELL_SCRIPTS)
+
+model:
+	model/check
+
+# Needs protoc, protoc-gen-go and protoc-gen-go-grpc.
+generate:
+	go generate ./...
