@@ -1,0 +1,165 @@
+// Package sqlroute decides where a SQL statement runs and what text each shard
+// receives, and merges the rows of a multi-shard read. It does no I/O. It
+// refuses, with an *Error, whatever it cannot do exactly.
+//
+// A router uses it in four steps:
+//
+//  1. SplitStatements splits the string of a simple query.
+//  2. Planner.GetPlan classifies and analyzes one statement, once per text.
+//  3. Plan.Route computes the Targets of one execution from its parameters and the map.
+//  4. With several Targets, Route.NewMerger combines their rows.
+//
+// All text is UTF-8 and standard_conforming_strings is on; CheckSetting enforces both.
+package sqlroute
+
+import "github.com/pgrekey/pgrekey/internal/shardmap"
+
+// Kind classifies a statement.
+type Kind int
+
+// The kinds of statement. The first four are routed by Plan.Route. The router
+// handles the others itself, with Plan.SQL where a shard must run them.
+const (
+	// KindRead reads sharded tables. Target.SQL contains the read assertion.
+	KindRead Kind = iota + 1
+	// KindLockingRead has FOR UPDATE, FOR SHARE or the like. fence.WriteAssertion must precede it.
+	KindLockingRead
+	// KindWrite is INSERT, UPDATE or DELETE, also inside WITH. fence.WriteAssertion
+	// must precede it. With several Targets it may commit only if at most one of
+	// them reports a row count above zero.
+	KindWrite
+	// KindAnyShard reads no sharded table and has exactly one Target. Target.SQL
+	// contains the read assertion if it reads a reference table.
+	KindAnyShard
+
+	// KindEmpty has only white space and comments.
+	KindEmpty
+	// KindBegin is BEGIN or START TRANSACTION. Plan.SQL has its modes.
+	KindBegin
+	// KindCommit is COMMIT or END. See Plan.IsChained.
+	KindCommit
+	// KindRollback is ROLLBACK or ABORT. See Plan.IsChained.
+	KindRollback
+	// KindSavepoint is SAVEPOINT Plan.Name.
+	KindSavepoint
+	// KindRelease is RELEASE SAVEPOINT Plan.Name.
+	KindRelease
+	// KindRollbackTo is ROLLBACK TO SAVEPOINT Plan.Name.
+	KindRollbackTo
+	// KindSetTransaction is SET TRANSACTION or SET CONSTRAINTS. It lasts until the
+	// end of the transaction and must run on every shard that the transaction uses.
+	KindSetTransaction
+	// KindSet is SET, SET LOCAL or RESET of Plan.Settings.
+	KindSet
+	// KindResetAll is RESET ALL.
+	KindResetAll
+	// KindShow is SHOW Plan.Name. Any shard with the session's settings can answer it.
+	KindShow
+	// KindDiscardAll is DISCARD ALL.
+	KindDiscardAll
+	// KindDeallocate is DEALLOCATE Plan.Name, or DEALLOCATE ALL if the name is empty.
+	KindDeallocate
+	// KindNoOperation concerns state that no session can have, as do UNLISTEN,
+	// CLOSE ALL and DISCARD TEMP. The reply is Plan.CommandTag.
+	KindNoOperation
+)
+
+// IsRouted reports whether Plan.Route applies to the kind.
+func (k Kind) IsRouted() bool { return k >= KindRead && k <= KindAnyShard }
+
+// NeedsWriteAssertion reports whether fence.WriteAssertion must precede the statement on each Target.
+func (k Kind) NeedsWriteAssertion() bool { return k == KindLockingRead || k == KindWrite }
+
+// Plan is the analysis of one statement. It is immutable, safe for concurrent
+// use, and valid across epochs and moves for as long as IsCurrent is true.
+type Plan struct {
+	Kind Kind
+	// SQL is the client's text. Use it to Describe the statement on any shard: it
+	// has the client's parameters and result columns and nothing else.
+	SQL string
+	// CommandTag is the tag of CommandComplete without row counts, such as
+	// "SELECT", "INSERT", "START TRANSACTION" or "RESET".
+	CommandTag string
+	// ParameterCount is the highest $n in SQL.
+	ParameterCount int
+	// Name is the savepoint, prepared statement or setting that Kind refers to.
+	Name string
+	// IsChained is true for COMMIT AND CHAIN and ROLLBACK AND CHAIN.
+	IsChained bool
+	// IsReadOnly is true for a KindBegin with READ ONLY.
+	IsReadOnly bool
+	// IsolationLevel is the level that a KindBegin or KindSetTransaction names,
+	// in lower case as in "repeatable read", or empty.
+	IsolationLevel string
+	// Settings has the changes of a KindSet: one, except for SET SESSION CHARACTERISTICS.
+	Settings []Setting
+
+	planner *Planner
+	schema  *schema
+	// query is nil unless Kind.IsRouted.
+	query *query
+	// literals are the values of the parameters that stand for constants in a shared query.
+	literals []literal
+}
+
+// Setting is one change of a run-time parameter.
+type Setting struct {
+	// Name is in lower case. SET TIME ZONE is "timezone" and SET ROLE is "role".
+	Name string
+	// Value has the form that set_config takes. It is empty if IsReset.
+	Value string
+	// IsReset is true for RESET and SET ... TO DEFAULT.
+	IsReset bool
+	// IsLocal is true for SET LOCAL.
+	IsLocal bool
+}
+
+// Request has the inputs of one execution. Plan.Route does not retain it.
+type Request struct {
+	// Values are the parameters of Bind; nil is NULL. The fence parameters are
+	// $len(Values)+1 to $len(Values)+3.
+	Values [][]byte
+	// Formats are the parameter format codes of Bind: none, one for all, or one for each.
+	Formats []int16
+	// TypeOIDs are the parameter types of Parse; a missing or zero entry is
+	// unspecified. Prefer those of ParameterDescription if they are at hand.
+	TypeOIDs []uint32
+	// PreferredShard is where a KindAnyShard runs if that shard is serving, such
+	// as a shard that the transaction already uses. It may be empty.
+	PreferredShard string
+}
+
+// Target is one shard that a statement runs on.
+type Target struct {
+	shardmap.Destination
+	// SQL may or may not refer to the three fence parameters, so Parse must
+	// declare their types (bigint, integer, varbit) after one type, possibly
+	// zero, for each of Request.Values. Error positions refer to this text.
+	SQL string
+}
+
+// Route is the result of Plan.Route. A session reuses one Route, so that
+// routing to a single shard does not allocate.
+type Route struct {
+	// Targets has at least one element, each for a different shard. With one
+	// Target its reply is the client's reply. With more, use NewMerger.
+	Targets []Target
+	// HiddenColumnCount is the number of columns that each Target returns after
+	// the client's. It is zero with one Target. If the client sent one result
+	// format code for each column, append this many, of either value. Remove the
+	// columns from a RowDescription; the Merger removes them from the rows.
+	HiddenColumnCount int
+
+	// merge is nil if the rows are concatenated.
+	merge *mergePlan
+	// limit is negative if there is none.
+	limit, offset int64
+	destinations  []shardmap.Destination
+}
+
+// RowSource is the stream of rows of one Target.
+type RowSource interface {
+	// ReadRow returns the values of the next DataRow, which need to stay valid
+	// only until the next call on this source, or io.EOF after the last row.
+	ReadRow() ([][]byte, error)
+}
