@@ -37,4 +37,6 @@ type Sequence struct {
 	NextValue int64 `json:"next_value"`
 	// MaxValue is the MAXVALUE that the schema declared.
 	MaxValue int64 `json:"max_value"`
+	// Increment is positive. NextValue and every grant are aligned to it.
+	Increment int64 `json:"increment"`
 }

@@ -1,0 +1,129 @@
+package sequence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// State is the definition and the position of one sequence on one shard.
+type State struct {
+	// Name is quoted and schema-qualified.
+	Name               string
+	MinValue, MaxValue int64
+	// TypeMaxValue is the maximum of the sequence's data type.
+	TypeMaxValue int64
+	Increment    int64
+	IsCyclic     bool
+	// LastValue was issued if IsCalled is true, and is otherwise the next value.
+	LastValue int64
+	IsCalled  bool
+	// MaxStoredValue is the maximum of the indexed columns that the sequence is the default of, or nil.
+	MaxStoredValue *int64
+}
+
+// definitionsQuery returns each sequence, with a query for the maximum of each
+// column that it fills. Only columns that lead an index are read, which bounds the time.
+const definitionsQuery = `
+SELECT formatted_name, seqmin, seqmax, seqincrement, seqcycle,
+    CASE seqtypid WHEN 'int2'::regtype THEN 32767 WHEN 'int4'::regtype THEN 2147483647 ELSE 9223372036854775807 END,
+    (SELECT coalesce(string_agg(format(', (SELECT max(%I) FROM %s)', attname, attrelid::regclass), ''), '')
+     FROM (SELECT refobjid, refobjsubid FROM pg_depend
+           WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = 'pg_class'::regclass
+           UNION
+           SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+           WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid) AS filled (table_oid, column_number)
+     JOIN pg_attribute ON (attrelid, attnum) = (table_oid, column_number)
+     WHERE atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) AND EXISTS (
+         SELECT FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_am ON pg_am.oid = relam
+         WHERE indrelid = attrelid AND indkey[0] = attnum AND indpred IS NULL AND indisvalid AND amname = 'btree'))
+FROM pg_sequence JOIN application_relation ON application_relation.oid = seqrelid
+ORDER BY nspname, relname`
+
+// ReadStates returns the application's sequences on one shard, sorted by schema and name.
+func ReadStates(ctx context.Context, conn *pgx.Conn) ([]State, error) {
+	batch := &pgx.Batch{}
+	states, err := catalog.Query(ctx, conn, definitionsQuery, func(row pgx.CollectableRow) (State, error) {
+		var state State
+		var maximumQueries string
+		err := row.Scan(&state.Name, &state.MinValue, &state.MaxValue, &state.Increment, &state.IsCyclic, &state.TypeMaxValue, &maximumQueries)
+		batch.Queue("SELECT last_value, is_called, greatest(NULL::bigint" + maximumQueries + ") FROM " + state.Name)
+		return state, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the sequence definitions: %w", err)
+	}
+	for index, query := range batch.QueuedQueries {
+		state := &states[index]
+		query.QueryRow(func(row pgx.Row) error { return row.Scan(&state.LastValue, &state.IsCalled, &state.MaxStoredValue) })
+	}
+	if err := conn.SendBatch(ctx, batch).Close(); err != nil {
+		return nil, fmt.Errorf("read the sequence positions: %w", err)
+	}
+	return states, nil
+}
+
+// Read returns the sequences of a database to which the schema was just applied.
+// NextValue is above every value that the schema issued or stored.
+func Read(ctx context.Context, conn *pgx.Conn) ([]shardmap.Sequence, error) {
+	states, err := ReadStates(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	var sequences []shardmap.Sequence
+	for _, state := range states {
+		if definitionError := state.checkDefinition(); definitionError != nil {
+			err = errors.Join(err, *definitionError)
+			continue
+		}
+		sequence := shardmap.Sequence{Name: state.Name, NextValue: state.LastValue, MaxValue: state.MaxValue, Increment: state.Increment}
+		if state.IsCalled {
+			sequence = skipValues(sequence, state.LastValue)
+		}
+		if state.MaxStoredValue != nil && *state.MaxStoredValue <= state.MaxValue {
+			sequence = skipValues(sequence, *state.MaxStoredValue)
+		}
+		sequences = append(sequences, sequence)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return sequences, nil
+}
+
+// checkDefinition returns why an interval cannot confine the sequence, or nil.
+func (s *State) checkDefinition() *Error {
+	switch {
+	case s.IsCyclic:
+		return &Error{
+			Reason: "sequence " + s.Name + " has the CYCLE option, so it can issue a value twice",
+			Remedy: "declare it NO CYCLE",
+		}
+	case s.Increment < 0:
+		return &Error{
+			Reason: fmt.Sprintf("sequence %s has increment %d, and descending sequences are not supported", s.Name, s.Increment),
+			Remedy: "use an ascending sequence and negate its values",
+		}
+	}
+	return nil
+}
+
+// skipValues returns sequence with NextValue above lastUsedValue, advanced by a
+// multiple of the increment. On overflow NextValue is math.MaxInt64, which Allocate refuses.
+func skipValues(sequence shardmap.Sequence, lastUsedValue int64) shardmap.Sequence {
+	switch {
+	case lastUsedValue < sequence.NextValue:
+	case lastUsedValue > math.MaxInt64-sequence.Increment:
+		sequence.NextValue = math.MaxInt64
+	default:
+		remainder := uint64(lastUsedValue-sequence.NextValue) % uint64(sequence.Increment) //nolint:gosec // The difference is below 2^64.
+		sequence.NextValue = lastUsedValue - int64(remainder) + sequence.Increment         //nolint:gosec // Less than Increment.
+	}
+	return sequence
+}
