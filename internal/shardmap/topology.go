@@ -4,7 +4,12 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"time"
 )
+
+// ReadLeaseDuration is how long a router may use a primary after sending a
+// heartbeat that the primary then committed through its quorum.
+const ReadLeaseDuration = time.Second
 
 // Host is one machine, or one loopback address of a local cluster. It runs one agent.
 type Host struct {

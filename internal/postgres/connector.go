@@ -1,0 +1,135 @@
+package postgres
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sys/unix"
+
+	"github.com/pgrekey/pgrekey/internal/config"
+)
+
+// MaintenanceDatabase exists on every server.
+const MaintenanceDatabase = "template1"
+
+const connectTimeout = 10 * time.Second
+
+// sessionSettings make administrator sessions independent of the server's, the role's and the database's settings.
+var sessionSettings = map[string]string{
+	"statement_timeout":                   "0",
+	"lock_timeout":                        "0",
+	"idle_in_transaction_session_timeout": "0",
+	"idle_session_timeout":                "0",
+	"client_encoding":                     "UTF8",
+	"client_min_messages":                 "warning",
+	"search_path":                         "pg_catalog",
+	"standard_conforming_strings":         "on",
+	"synchronous_commit":                  "on",
+	"default_transaction_isolation":       "read committed",
+	"default_transaction_read_only":       "off",
+}
+
+// Connector opens administrator connections over TLS, verified against the cluster's CA.
+type Connector struct {
+	credentials *config.Credentials
+	template    *pgx.ConnConfig
+	// caFile is an anonymous file with the CA certificate, for libpq programs.
+	caFile *os.File
+}
+
+// NewConnector returns a connector for the servers of the cluster that credentials belongs to.
+func NewConnector(credentials *config.Credentials) (*Connector, error) {
+	template, err := pgx.ParseConfig("host=localhost port=5432 sslmode=disable sslrootcert='' sslcert='' sslkey='' " +
+		"sslnegotiation=postgres target_session_attrs=any connect_timeout=0")
+	if err != nil {
+		return nil, fmt.Errorf("a PG* environment variable is invalid; unset it: %w", err)
+	}
+	template.User, template.Password = credentials.AdministratorUser, credentials.AdministratorPassword
+	template.TLSConfig = credentials.BuildClientTLSConfig()
+	template.TLSConfig.MinVersion = tls.VersionTLS12
+	template.ConnectTimeout = connectTimeout
+	template.OnNotice = recordNotice
+	template.RuntimeParams = maps.Clone(sessionSettings)
+	template.RuntimeParams["application_name"] = "pgrekey"
+	// Keepalives end the wait for a reply from a machine that has lost power.
+	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
+	template.DialFunc = dialer.DialContext
+
+	descriptor, err := unix.MemfdCreate("ca.crt", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create anonymous file for the CA certificate: %w", err)
+	}
+	caFile := os.NewFile(uintptr(descriptor), "ca.crt")
+	if _, err := caFile.WriteString(credentials.CACertificate); err != nil {
+		return nil, err
+	}
+	return &Connector{credentials: credentials, template: template, caFile: caFile}, nil
+}
+
+// BuildConfig returns a new configuration for database at address (host:port). The caller may modify it.
+func (c *Connector) BuildConfig(address, database string) *pgx.ConnConfig {
+	connConfig := c.template.Copy()
+	connConfig.Host, connConfig.Port = splitAddress(address)
+	connConfig.Database = database
+	return connConfig
+}
+
+// Connect opens a connection to database at address (host:port).
+func (c *Connector) Connect(ctx context.Context, address, database string) (*pgx.Conn, error) {
+	return pgx.ConnectConfig(ctx, c.BuildConfig(address, database))
+}
+
+// splitAddress returns port 0 for a malformed address, so that connecting fails with the address in the error.
+func splitAddress(address string) (string, uint16) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, parseErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || parseErr != nil {
+		return address, 0
+	}
+	return host, uint16(port)
+}
+
+// CreateClientCommand returns a command for a libpq program such as psql or pg_dump. The
+// administrator connection is in its environment, and the CA certificate in its ExtraFiles.
+func (i *Installation) CreateClientCommand(ctx context.Context, connector *Connector, address, database, program string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, i.GetProgramPath(program), arguments...)
+	command.Env = buildEnvironment()
+	connector.AddConnection(command, address, database)
+	return command
+}
+
+// AddConnection adds the administrator connection to the environment of a libpq program.
+func (c *Connector) AddConnection(command *exec.Cmd, address, database string) {
+	var options []string
+	for name, value := range sessionSettings {
+		options = append(options, "-c "+name+"="+strings.ReplaceAll(value, " ", `\ `))
+	}
+	host, port := splitAddress(address)
+	command.Env = append(command.Env,
+		"PGHOST="+host, "PGPORT="+strconv.Itoa(int(port)), "PGDATABASE="+database,
+		"PGUSER="+c.credentials.AdministratorUser, "PGPASSWORD="+c.credentials.AdministratorPassword,
+		"PGSSLMODE=verify-ca", "PGSSLROOTCERT="+passFile(command, c.caFile), "PGSSLCERT=/nonexistent", "PGGSSENCMODE=disable",
+		"PGCONNECT_TIMEOUT="+strconv.Itoa(int(connectTimeout.Seconds())), "PGAPPNAME=pgrekey",
+		"PGCLIENTENCODING=UTF8", "PGOPTIONS="+strings.Join(options, " "))
+}
+
+// passFile makes command inherit file, and returns the path at which the command can open it.
+func passFile(command *exec.Cmd, file *os.File) string {
+	command.ExtraFiles = append(command.ExtraFiles, file)
+	return fmt.Sprintf("/proc/self/fd/%d", 2+len(command.ExtraFiles))
+}
+
+// buildEnvironment returns this process's environment with untranslated messages and without libpq's variables.
+func buildEnvironment() []string {
+	return append(slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "PG") }), "LC_ALL=C")
+}

@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"context"
+	"maps"
+	"os/exec"
+	"strconv"
+	"strings"
+)
+
+// BuildDefaultSettings returns the settings of a managed instance with sharedBufferBytes of cache.
+// The limits that a standby must share with its primary do not depend on the machine.
+func (i *Installation) BuildDefaultSettings(sharedBufferBytes int64) map[string]string {
+	formatKilobytes := func(byteCount int64) string { return strconv.FormatInt(byteCount>>10, 10) + "kB" }
+	settings := map[string]string{
+		"shared_buffers":       formatKilobytes(sharedBufferBytes),
+		"maintenance_work_mem": formatKilobytes(min(max(sharedBufferBytes/2, 64<<20), 1<<30)),
+		// Unlike POSIX segments, files in the data directory do not leak when an instance is killed and deleted.
+		"dynamic_shared_memory_type": "mmap",
+		"huge_pages":                 "off",
+		"max_connections":            "300",
+		// The lock table is shared, so one transaction can take thousands of its 21,000 entries.
+		"max_locks_per_transaction":       "64",
+		"max_wal_senders":                 "24",
+		"max_replication_slots":           "320", // Before version 18, this also limits the replication origins.
+		"max_logical_replication_workers": "0",
+
+		"wal_level":              "logical",
+		"min_wal_size":           "32MB",
+		"max_wal_size":           "4GB",
+		"max_slot_wal_keep_size": "16GB",
+		// A new primary has no slots yet for its standbys, and pg_rewind reads WAL from before the divergence.
+		"wal_keep_size": "256MB",
+		// Crash recovery makes unreplicated commits visible, so the agent decides how an instance restarts.
+		"restart_after_crash":          "off",
+		"hot_standby_feedback":         "on",
+		"wal_retrieve_retry_interval":  "100ms",
+		"wal_receiver_status_interval": "1s",
+		"wal_receiver_timeout":         "15s",
+		"tcp_keepalives_idle":          "10",
+		"tcp_keepalives_interval":      "2",
+		"tcp_keepalives_count":         "5",
+
+		"jit":             "off",
+		"timezone":        "UTC",
+		"log_timezone":    "UTC",
+		"log_line_prefix": "%m [%p] %a ",
+	}
+	if i.MajorVersion >= 18 {
+		maps.Copy(settings, map[string]string{
+			"max_replication_slots": "64", "max_active_replication_origins": "1100",
+			"io_method": "sync", // The default starts three more processes for each instance.
+		})
+	}
+	if i.hasLZ4() {
+		settings["default_toast_compression"], settings["wal_compression"] = "lz4", "lz4"
+	}
+	return settings
+}
+
+// hasLZ4 reports whether the server was built with lz4.
+func (i *Installation) hasLZ4() bool {
+	i.lz4Once.Do(func() {
+		output, err := exec.CommandContext(context.Background(), i.GetProgramPath("pg_config"), "--configure").Output()
+		i.isLZ4BuiltIn = err == nil && strings.Contains(string(output), "--with-lz4")
+	})
+	return i.isLZ4BuiltIn
+}
