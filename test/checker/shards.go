@@ -1,0 +1,63 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/test/history"
+)
+
+// scanQuery joins fully, because replication does not enforce the foreign key.
+const scanQuery = `
+SELECT coalesce(number, 0), id, customer_id, tenant_id, account_id, coalesce(version, 0), coalesce(total, 0),
+       decode(md5(concat(body, details::text)), 'hex'), coalesce(line_count, 0), coalesce(amount_sum, 0)
+FROM public.invoices
+FULL JOIN (SELECT invoice_id AS id, customer_id, tenant_id, account_id, count(*) AS line_count, sum(amount)::bigint AS amount_sum
+           FROM public.invoice_lines GROUP BY 1, 2, 3, 4) AS lines USING (id, customer_id, tenant_id, account_id)`
+
+// Shards is the Storage of one layout: the DSNs of its primaries. It is read without a router.
+type Shards []string
+
+// ScanRows implements Storage.
+func (s Shards) ScanRows(ctx context.Context, visit func(history.Row)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(runtime.GOMAXPROCS(0), 4))
+	for shardIndex, dsn := range s {
+		group.Go(func() error {
+			if err := scanShard(ctx, dsn, visit); err != nil {
+				return fmt.Errorf("read the rows of shard %d: %w", shardIndex, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func scanShard(ctx context.Context, dsn string, visit func(history.Row)) error {
+	conn, err := pgx.Connect(ctx, dsn)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	rows, err := conn.Query(ctx, scanQuery)
+	if err != nil {
+		return err
+	}
+	var (
+		row                  history.Row
+		bodySum              []byte
+		lineCount, amountSum int64
+	)
+	_, err = pgx.ForEachRow(rows,
+		[]any{&row.Number, &row.ID, &row.CustomerID, &row.TenantID, &row.AccountID, &row.Version, &row.Total, &bodySum, &lineCount, &amountSum},
+		func() error {
+			row.BodyDigest, row.LineDigest = history.ConvertMD5(bodySum), history.DigestLines(lineCount, amountSum)
+			visit(row)
+			return nil
+		})
+	return err
+}
