@@ -154,8 +154,8 @@ BEGIN
     RETURN ROW(NEW.*);
 END $$;
 
--- Sets the mode of each of ranges whose version is below new_version and, unless
--- required_version is null, equal to it. Returns true if all of them are then at
+-- Sets the mode of each assigned range in ranges whose version is below new_version
+-- and, unless required_version is null, equal to it. Returns true if all are then at
 -- new_version. A null owner_epoch keeps the epoch. Every call emits a message,
 -- so that the commit of a repeated call also waits for the standbys.
 CREATE FUNCTION pgrekey.set_mode(ranges integer[], new_mode text, new_version bigint, required_version bigint, owner_epoch bigint,
@@ -173,8 +173,8 @@ BEGIN
               FROM pgrekey.shard_state, pgrekey.range_state
               WHERE range_index = ANY (ranges) AND version = new_version) AS changed;
     END IF;
-    SELECT count(*) = cardinality(ranges) INTO is_accepted FROM pgrekey.range_state
-    WHERE range_index = ANY (ranges) AND version = new_version AND mode = new_mode;
+    SELECT coalesce(bool_and(version = new_version AND mode = new_mode), false) INTO is_accepted
+    FROM pgrekey.range_state WHERE range_index = ANY (ranges);
     barrier := pg_catalog.pg_logical_emit_message(true, 'pgrekey', new_mode);
 END $$;
 

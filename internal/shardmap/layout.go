@@ -87,3 +87,6 @@ func (l *Layout) ListRanges(interval keyspace.Interval) []int {
 	}
 	return ranges
 }
+
+// ListAllRanges returns every range, in ascending order.
+func (l *Layout) ListAllRanges() []int { return l.ListRanges(keyspace.FullInterval) }

@@ -2,6 +2,7 @@ package shardmap
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 )
 
@@ -58,4 +59,21 @@ func (v *View) WaitUntil(ctx context.Context, condition func(*State) bool) (*Sta
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// ErrPrimaryChanged is the cause of a context that BindToPrimary cancelled.
+var ErrPrimaryChanged = errors.New("the shard's primary changed")
+
+// BindToPrimary returns a context that is cancelled when group has another term
+// or primary, so that a request to a silent, deposed primary ends.
+func (v *View) BindToPrimary(ctx context.Context, group *Group) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		_, _ = v.WaitUntil(ctx, func(state *State) bool {
+			newest := state.Groups[group.Name]
+			return newest == nil || newest.Term != group.Term || newest.PrimaryIndex != group.PrimaryIndex
+		})
+		cancel(ErrPrimaryChanged)
+	}()
+	return ctx, func() { cancel(context.Canceled) }
 }

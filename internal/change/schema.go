@@ -1,0 +1,201 @@
+package change
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// Schema is what one shard's reader and applier know of a move. Forward and
+// reverse streams differ only in which layout is OwnLayout.
+type Schema struct {
+	Shard string
+	// OwnLayout has Shard. PeerLayout has the destinations of its reader, which are the sources of its applier.
+	OwnLayout, PeerLayout *shardmap.Layout
+	// RangeLayout is the move's target layout, which is one of the other two.
+	RangeLayout *shardmap.Layout
+	// Tables has the tables that move, in the same order on every shard.
+	Tables []*Table
+}
+
+// Table is a table that moves.
+type Table struct {
+	*catalog.Table
+	// Index is the table's index in Schema.Tables.
+	Index int
+	// QuotedName is the result of FormatName.
+	QuotedName string
+	// Columns has the columns that are copied and decoded.
+	Columns []catalog.Column
+	// Identity has the indexes in Columns of the primary key and both shard keys.
+	Identity []int
+
+	ownKey, peerKey boundKey
+}
+
+// boundKey is a key with the indexes of its columns in Table.Columns.
+type boundKey struct {
+	keyspace.Key
+	columnIndexes []int
+}
+
+// NewSchema returns the schema of shard in the running move of shardMap.
+func NewSchema(shardMap *shardmap.Map, shard string) (*Schema, error) {
+	target := shardMap.Move.Target
+	schema := &Schema{Shard: shard, OwnLayout: shardMap.Current, PeerLayout: target, RangeLayout: target}
+	if target.HasShard(shard) {
+		schema.OwnLayout, schema.PeerLayout = target, shardMap.Current
+	}
+	for tableIndex := range shardMap.Tables {
+		definition := &shardMap.Tables[tableIndex]
+		if definition.IsReference {
+			continue
+		}
+		table := &Table{Table: definition, Index: len(schema.Tables), QuotedName: definition.FormatName(), Columns: definition.ListStoredColumns()}
+		for _, name := range definition.ListIdentityColumns(shardMap.Current.TableKeys[table.QuotedName], target.TableKeys[table.QuotedName]) {
+			columnIndex := table.FindColumnIndex(name)
+			if columnIndex < 0 {
+				return nil, fmt.Errorf("column %q of table %s identifies rows, so it must not be a generated column", name, table.QuotedName)
+			}
+			table.Identity = append(table.Identity, columnIndex)
+		}
+		table.ownKey, table.peerKey = table.bindKey(schema.OwnLayout), table.bindKey(schema.PeerLayout)
+		schema.Tables = append(schema.Tables, table)
+	}
+	return schema, nil
+}
+
+// IsForward reports whether Shard is an old shard, whose reader sends the forward stream.
+func (s *Schema) IsForward() bool { return s.PeerLayout == s.RangeLayout }
+
+// FindColumnIndex returns the index in Columns of the column called name, or -1.
+func (t *Table) FindColumnIndex(name string) int {
+	return slices.IndexFunc(t.Columns, func(column catalog.Column) bool { return column.Name == name })
+}
+
+func (t *Table) bindKey(layout *shardmap.Layout) boundKey {
+	key := boundKey{Key: layout.TableKeys[t.QuotedName]}
+	for _, column := range key.Columns {
+		key.columnIndexes = append(key.columnIndexes, t.FindColumnIndex(column.Name))
+	}
+	return key
+}
+
+func (k *boundKey) computeID(values []Value) (keyspace.ID, error) {
+	var hashes [keyspace.MaxKeyLength]uint64
+	for keyIndex, columnIndex := range k.columnIndexes {
+		if !values[columnIndex].IsPresent {
+			return 0, fmt.Errorf("the log omits key column %q; the table's REPLICA IDENTITY was changed during the move", k.Columns[keyIndex].Name)
+		}
+		hash, err := k.Columns[keyIndex].Type.HashBinary(values[columnIndex].Data)
+		if err != nil {
+			return 0, err
+		}
+		hashes[keyIndex] = hash
+	}
+	return k.ComputeID(hashes[:len(k.columnIndexes)]), nil
+}
+
+// Location is where a row of Schema.Shard belongs.
+type Location struct {
+	Range int
+	// PeerIndex is the index in PeerLayout.Shards of the row's shard there.
+	PeerIndex int
+	// IsMisplaced is true if OwnLayout does not assign the row to Schema.Shard.
+	IsMisplaced bool
+}
+
+// LocateRow returns the location of a row of table.
+func (s *Schema) LocateRow(table *Table, values []Value) (Location, error) {
+	ownID, err := table.ownKey.computeID(values)
+	if err != nil {
+		return Location{}, fmt.Errorf("table %s: %w", table.QuotedName, err)
+	}
+	peerID, err := table.peerKey.computeID(values)
+	if err != nil {
+		return Location{}, fmt.Errorf("table %s: %w", table.QuotedName, err)
+	}
+	ownRange, peerRange := s.OwnLayout.FindRange(ownID), s.PeerLayout.FindRange(peerID)
+	location := Location{
+		Range:       ownRange,
+		PeerIndex:   s.PeerLayout.RangeShards[peerRange],
+		IsMisplaced: s.OwnLayout.Shards[s.OwnLayout.RangeShards[ownRange]] != s.Shard,
+	}
+	if s.IsForward() {
+		location.Range = peerRange
+	}
+	return location, nil
+}
+
+// AppendIdentity appends bytes that are equal exactly for the same row of the same table.
+func (t *Table) AppendIdentity(buffer []byte, values []Value) []byte {
+	buffer = binary.AppendVarint(buffer, int64(t.Index))
+	for _, columnIndex := range t.Identity {
+		data := values[columnIndex].Data
+		if data == nil {
+			buffer = append(buffer, tagNull)
+			continue
+		}
+		buffer = append(binary.AppendUvarint(buffer, tagData+uint64(len(data))), data...)
+	}
+	return buffer
+}
+
+// ListIdentityValues returns the parameters of FormatIdentityCondition.
+func (t *Table) ListIdentityValues(values []Value) [][]byte {
+	parameters := make([][]byte, len(t.Identity), len(t.Columns))
+	for identityIndex, columnIndex := range t.Identity {
+		parameters[identityIndex] = values[columnIndex].Data
+	}
+	return parameters
+}
+
+// ListIdentityNames returns the names of the identity columns.
+func (t *Table) ListIdentityNames() []string {
+	names := make([]string, len(t.Identity))
+	for identityIndex, columnIndex := range t.Identity {
+		names[identityIndex] = t.Columns[columnIndex].Name
+	}
+	return names
+}
+
+// FormatColumnList returns the quoted names of Columns, separated by commas.
+func (t *Table) FormatColumnList() string {
+	names := make([]string, len(t.Columns))
+	for columnIndex, column := range t.Columns {
+		names[columnIndex] = column.Name
+	}
+	return postgres.FormatColumnList("", names)
+}
+
+// FormatIdentityCondition returns the SQL condition that a row's identity equals the parameters from $1.
+func (t *Table) FormatIdentityCondition() string {
+	return t.formatIdentityComparison("", func(identityIndex int, column catalog.Column) string {
+		return fmt.Sprintf("$%d::%s", identityIndex+1, column.TypeName)
+	})
+}
+
+// FormatIdentityJoin returns the SQL condition that the rows with the given table aliases have the same identity.
+func (t *Table) FormatIdentityJoin(leftAlias, rightAlias string) string {
+	return t.formatIdentityComparison(leftAlias+".", func(_ int, column catalog.Column) string {
+		return rightAlias + "." + postgres.QuoteIdentifier(column.Name)
+	})
+}
+
+func (t *Table) formatIdentityComparison(qualifier string, formatOperand func(identityIndex int, column catalog.Column) string) string {
+	terms := make([]string, len(t.Identity))
+	for identityIndex, columnIndex := range t.Identity {
+		column, operator := t.Columns[columnIndex], " = "
+		if column.IsNullable {
+			operator = " IS NOT DISTINCT FROM "
+		}
+		terms[identityIndex] = qualifier + postgres.QuoteIdentifier(column.Name) + operator + formatOperand(identityIndex, column)
+	}
+	return strings.Join(terms, " AND ")
+}

@@ -1,0 +1,156 @@
+package fence
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// FormatVersion is the version of everything in the database schema pgrekey.
+const FormatVersion = 1
+
+//go:embed schema.sql
+var schemaSQL string
+
+type installer struct {
+	conn     *pgx.Conn
+	shardMap *shardmap.Map
+	shard    string
+	// ownLayout is the layout that shard belongs to.
+	ownLayout *shardmap.Layout
+	// rangeLayout defines the fenced ranges. It is nil if the shard serves as a whole.
+	rangeLayout *shardmap.Layout
+}
+
+// Install makes the fence of shard match shardMap: by range while a move may cut
+// ranges, else for the whole shard. It is idempotent, and changes nothing if the
+// shard has seen a later epoch, so a deposed controller cannot undo a cut.
+func Install(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+	i := &installer{conn: conn, shardMap: shardMap, shard: shard, ownLayout: shardMap.GetServingLayout()}
+	if move := shardMap.Move; move.IsFencedByRange() || move != nil && move.Phase == shardmap.PhasePreparing {
+		i.rangeLayout = move.Target
+		if move.Target.HasShard(shard) {
+			i.ownLayout = move.Target
+		}
+	}
+	if !i.ownLayout.HasShard(shard) {
+		return fmt.Errorf("cannot install the fence: shard %s is not in a serving layout at epoch %d", shard, shardMap.Epoch)
+	}
+	if err := i.install(ctx); err != nil {
+		return fmt.Errorf("install the fence on shard %s: %w", shard, err)
+	}
+	return nil
+}
+
+// install changes one table per transaction, so that it never holds one table's
+// lock while it waits for another's. The ranges exist whenever a trigger refers to them.
+func (i *installer) install(ctx context.Context) error {
+	if err := postgres.RunLiveDDL(ctx, i.conn, func(tx pgx.Tx) error { return createSchema(ctx, tx) }); err != nil {
+		return err
+	}
+	if i.rangeLayout != nil {
+		if err := i.runAtEpoch(ctx, func(tx pgx.Tx) error { return i.createRanges(ctx, tx) }); err != nil {
+			return err
+		}
+	}
+	for tableIndex := range i.shardMap.Tables {
+		if err := i.executeAtEpoch(ctx, i.formatTriggers(&i.shardMap.Tables[tableIndex])); err != nil {
+			return err
+		}
+	}
+	if i.rangeLayout != nil {
+		return nil
+	}
+	return i.executeAtEpoch(ctx, fmt.Sprintf(`DELETE FROM pgrekey.range_state;
+		UPDATE pgrekey.shard_state SET epoch = %d, range_layout_id = NULL, assigned = NULL, readable = NULL; %s`,
+		i.shardMap.Epoch, formatFindRange(nil)))
+}
+
+func createSchema(ctx context.Context, tx pgx.Tx) error {
+	var exists bool
+	if err := tx.QueryRow(ctx, "SELECT to_regnamespace('pgrekey') IS NOT NULL").Scan(&exists); err != nil || exists {
+		return err
+	}
+	_, err := tx.Exec(ctx, fmt.Sprintf("%s; INSERT INTO pgrekey.shard_state (format_version, epoch) VALUES (%d, 0)", schemaSQL, FormatVersion))
+	return err
+}
+
+// runAtEpoch runs change in a transaction, unless the shard has seen a later epoch than the map's.
+func (i *installer) runAtEpoch(ctx context.Context, change func(pgx.Tx) error) error {
+	return postgres.RunLiveDDL(ctx, i.conn, func(tx pgx.Tx) error {
+		var formatVersion int
+		var epoch int64
+		err := tx.QueryRow(ctx, "SELECT format_version, epoch FROM pgrekey.shard_state FOR NO KEY UPDATE").Scan(&formatVersion, &epoch)
+		switch {
+		case err != nil:
+			return err
+		case formatVersion != FormatVersion:
+			return fmt.Errorf("schema pgrekey has format version %d, and this program supports %d; upgrade pgrekey", formatVersion, FormatVersion)
+		case epoch > i.shardMap.Epoch:
+			return nil
+		}
+		return change(tx)
+	})
+}
+
+func (i *installer) executeAtEpoch(ctx context.Context, statements string) error {
+	return i.runAtEpoch(ctx, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, statements)
+		return err
+	})
+}
+
+// createRanges replaces the range rows, unless a cut has already changed one of them.
+func (i *installer) createRanges(ctx context.Context, tx pgx.Tx) error {
+	var hasCut bool
+	err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgrekey.range_state WHERE version % $1 <> $2)", stepCount, stepInstall).Scan(&hasCut)
+	if err != nil || hasCut {
+		return err
+	}
+	layout, moved := i.rangeLayout, i.shardMap.Move.Moved
+	assigned := layout.GetShardRanges(i.shard)
+	serving := assigned.Subtract(assigned.Subtract(moved))
+	if i.ownLayout != layout {
+		assigned = shardmap.NewRangeSet(layout.CountRanges(), layout.ListAllRanges()...)
+		serving = assigned.Subtract(moved)
+	}
+	_, err = tx.Exec(ctx, fmt.Sprintf(`DELETE FROM pgrekey.range_state;
+		UPDATE pgrekey.shard_state SET epoch = %d, range_layout_id = %d, assigned = X'%x', readable = X'%x';
+		INSERT INTO pgrekey.range_state (range_index, mode, version, epoch)
+		SELECT bit_index, CASE get_bit(readable, bit_index) WHEN 1 THEN 'serving' ELSE 'closed' END, %d, epoch
+		FROM pgrekey.shard_state, generate_series(0, length(assigned) - 1) AS bit_index WHERE get_bit(assigned, bit_index) = 1;
+		ANALYZE pgrekey.range_state; %s`,
+		i.shardMap.Epoch, layout.ID, []byte(assigned), []byte(serving), computeVersion(i.shardMap.Epoch, stepInstall), formatFindRange(layout)))
+	return err
+}
+
+// formatFindRange defines pgrekey.find_range(layout_id, id), the SQL equivalent of
+// layout.FindRange. It raises CodeNotOwner for any other layout_id, so a statement
+// that outlives its move never interprets its ranges by another move's bounds.
+func formatFindRange(layout *shardmap.Layout) string {
+	var lookup string
+	if layout != nil {
+		lookup = fmt.Sprintf("IF layout_id = %d THEN RETURN %s; END IF;", layout.ID, FormatRangeExpression(layout, "id"))
+	}
+	return fmt.Sprintf(`CREATE OR REPLACE FUNCTION pgrekey.find_range(layout_id integer, id bigint) RETURNS integer
+		LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$ BEGIN %s
+		RAISE EXCEPTION 'no move to layout %% is running on this shard', layout_id USING ERRCODE = '%s'; END $$`, lookup, CodeNotOwner)
+}
+
+// DeleteMisplacedRows deletes the rows that shardMap.Current assigns to other
+// shards, as after a schema file has inserted the same rows on every shard.
+func DeleteMisplacedRows(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+	statements := "SET LOCAL session_replication_role = replica"
+	for tableName := range shardMap.Current.TableKeys {
+		statements += fmt.Sprintf("; DELETE FROM ONLY %s WHERE NOT %s", tableName, FormatPlacementCondition(shardMap.Current, shard, tableName, ""))
+	}
+	if _, err := conn.Exec(ctx, statements); err != nil {
+		return fmt.Errorf("delete the rows of other shards from shard %s: %w", shard, err)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package fence
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+)
+
+// Triggers fire in the order of their names. inlineTriggerName follows the
+// application's BEFORE triggers, which may change the key.
+const (
+	rowTriggerName       = "pgrekey_check_row"
+	statementTriggerName = "pgrekey_refuse_statement"
+	inlineTriggerName    = `"~pgrekey_inline_toasted_values"`
+)
+
+// formatTriggers returns the statements that replace the fence triggers of table.
+func (i *installer) formatTriggers(table *catalog.Table) string {
+	name := table.FormatName()
+	// The lock also waits for locking reads, which hold no range lock under the previous triggers.
+	statements := []string{"LOCK TABLE " + name + " IN EXCLUSIVE MODE"}
+	setTrigger := func(trigger string, isNeeded bool, events, action string) {
+		if isNeeded {
+			statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER %s %s ON %s %s", trigger, events, name, action))
+		} else {
+			statements = append(statements, fmt.Sprintf("DROP TRIGGER IF EXISTS %s ON %s", trigger, name))
+		}
+	}
+	isInMove := i.rangeLayout != nil
+	const refuse = "FOR EACH STATEMENT EXECUTE FUNCTION pgrekey.refuse_statement()"
+	if table.IsReference {
+		setTrigger(statementTriggerName, isInMove, "BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE", refuse)
+		return strings.Join(statements, ";\n")
+	}
+	setTrigger(statementTriggerName, isInMove, "BEFORE TRUNCATE", refuse)
+
+	// The row trigger is an AFTER trigger, so that it sees the final key values.
+	nameDigest := sha256.Sum256([]byte(name))
+	function := fmt.Sprintf("pgrekey.check_row_%x()", nameDigest[:8])
+	statements = append(statements, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s",
+		function, postgres.QuoteLiteral(i.formatRowCheck(table))))
+	setTrigger(rowTriggerName, true, "AFTER INSERT OR UPDATE OR DELETE", "FOR EACH ROW EXECUTE FUNCTION "+function)
+
+	identity := table.ListIdentityColumns(i.listKeys(name)...)
+	hasToastableColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsToastable })
+	setTrigger(inlineTriggerName, isInMove && hasToastableColumn, "BEFORE UPDATE",
+		fmt.Sprintf("FOR EACH ROW WHEN (pg_catalog.record_image_ne(ROW(%s), ROW(%s))) EXECUTE FUNCTION pgrekey.inline_toasted_values()",
+			postgres.FormatColumnList("OLD.", identity), postgres.FormatColumnList("NEW.", identity)))
+	return strings.Join(statements, ";\n")
+}
+
+// listKeys returns the keys of a table that the fence checks.
+func (i *installer) listKeys(tableName string) []keyspace.Key {
+	if i.rangeLayout == nil {
+		return []keyspace.Key{i.ownLayout.TableKeys[tableName]}
+	}
+	return []keyspace.Key{i.shardMap.Current.TableKeys[tableName], i.rangeLayout.TableKeys[tableName]}
+}
+
+// formatRowCheck returns the body of the row trigger function. It checks that a
+// new key belongs on the shard and, in a move, locks the ranges of the old and the new row.
+func (i *installer) formatRowCheck(table *catalog.Table) string {
+	name := table.FormatName()
+	isKeyUnchanged := "true"
+	for _, key := range i.listKeys(name) {
+		for _, column := range key.Columns {
+			isKeyUnchanged += fmt.Sprintf(" AND NEW.%s IS NOT DISTINCT FROM OLD.%[1]s", postgres.QuoteIdentifier(column.Name))
+		}
+	}
+	var lockOldRange, lockNewRange string
+	if layout := i.rangeLayout; layout != nil {
+		// Assignment uses the simple-expression evaluator; PERFORM would start an executor.
+		lockOldRange = fmt.Sprintf("is_locked := pgrekey.lock_range(%s);", formatRangeCall(layout.ID, layout.TableKeys[name], "OLD."))
+		lockNewRange = fmt.Sprintf("is_locked := pgrekey.lock_range(%s, NULL, CASE TG_OP WHEN 'INSERT' THEN '%s' ELSE '%s' END);",
+			formatRangeCall(layout.ID, layout.TableKeys[name], "NEW."), CodeNotOwner, CodeMisplacedRow)
+	}
+	return fmt.Sprintf(`
+DECLARE
+    is_locked boolean;
+BEGIN
+    IF TG_OP <> 'INSERT' THEN
+        %s
+        IF TG_OP = 'DELETE' OR (%s) THEN
+            RETURN NULL;
+        END IF;
+    END IF;
+    IF NOT %s THEN
+        RAISE EXCEPTION 'the shard key of the new row of table %%.%% belongs to another shard', TG_TABLE_SCHEMA, TG_TABLE_NAME
+            USING ERRCODE = '%s';
+    END IF;
+    %s
+    RETURN NULL;
+END`, lockOldRange, isKeyUnchanged, FormatPlacementCondition(i.ownLayout, i.shard, name, "NEW."), CodeMisplacedRow, lockNewRange)
+}

@@ -1,0 +1,197 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shuffle"
+	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+)
+
+// CopyBudgetBytes bounds the rows that a process has read and its destinations have not committed.
+const CopyBudgetBytes = 128 << 20
+
+const (
+	// copyWorkerCount is the number of parallel COPY statements on one source.
+	copyWorkerCount = 2
+	// chunkBytes is the intended COPY data of one chunk.
+	chunkBytes = 8 << 20
+	// maxChunkBytes is the size from which a chunk of several blocks is read again in halves.
+	maxChunkBytes = 4 * chunkBytes
+	blockBytes    = 8192
+)
+
+// tableCopy is the backfill of one table.
+type tableCopy struct {
+	reader   *Reader
+	table    *change.Table
+	fileNode uint32
+	// ranges has the ranges that the source owned when the generation began.
+	ranges  shardmap.RangeSet
+	planner *chunkPlanner
+}
+
+// copyTables sends every row of the generation's ranges that a destination lacks.
+func (r *Reader) copyTables(ctx context.Context, copySnapshot *snapshot, states []*shufflepb.StreamState) error {
+	var copies []*tableCopy
+	if ranges := shardmap.RangeSet(states[0].GetCopiedRanges()); ranges.CountRanges() > 0 {
+		for _, table := range r.Schema.Tables {
+			next := &tableCopy{reader: r, table: table, ranges: ranges}
+			if err := next.planChunks(ctx, copySnapshot.conns[0], states); err != nil {
+				return fmt.Errorf("table %s: %w", table.QuotedName, err)
+			}
+			copies = append(copies, next)
+		}
+	}
+	// The group also runs the deliveries, so a worker reads on while earlier chunks commit.
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, conn := range copySnapshot.conns {
+		group.Go(func() error {
+			for _, next := range copies {
+				if err := next.copyChunks(groupCtx, conn, group); err != nil {
+					return fmt.Errorf("table %s: %w", next.table.QuotedName, err)
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	_, err := callDestinations(ctx, r, shufflepb.ShuffleClient.FinishCopy, func(stream *shufflepb.Stream) *shufflepb.Stream { return stream })
+	return err
+}
+
+func (c *tableCopy) planChunks(ctx context.Context, conn *pgx.Conn, states []*shufflepb.StreamState) error {
+	// The lock keeps the table from being rewritten for the rest of the copy.
+	if _, err := conn.Exec(ctx, "LOCK TABLE ONLY "+c.table.QuotedName+" IN ACCESS SHARE MODE"); err != nil {
+		return err
+	}
+	c.planner = &chunkPlanner{targetBytes: chunkBytes}
+	var diskBytes int64
+	err := conn.QueryRow(ctx, `SELECT pg_relation_filenode(t), pg_relation_size(t) / current_setting('block_size')::bigint, pg_table_size(t)
+		FROM CAST($1::text AS regclass) AS t`, c.table.QuotedName).Scan(&c.fileNode, &c.planner.blockCount, &diskBytes)
+	if err != nil {
+		return err
+	}
+	c.planner.bytesPerBlock = diskBytes / max(c.planner.blockCount, 1)
+	for _, state := range states {
+		progress := state.GetTables()[int32(c.table.Index)] //nolint:gosec // A table index is small.
+		loaded := progress.GetLoadedBlocks()
+		if state.GetStage() != shufflepb.StreamState_STAGE_COPYING {
+			loaded = []*shufflepb.BlockInterval{{End: math.MaxInt64}}
+		} else if progress != nil && progress.GetFileNode() != c.fileNode {
+			return fmt.Errorf("%w: the table was rewritten during its copy", errGap)
+		}
+		c.planner.loaded = append(c.planner.loaded, loaded)
+	}
+	return nil
+}
+
+func (c *tableCopy) copyChunks(ctx context.Context, conn *pgx.Conn, deliveries *errgroup.Group) error {
+	for {
+		if err := c.reader.WaitUntilResumed(ctx); err != nil {
+			return err
+		}
+		next, exists := c.planner.takeChunk()
+		if !exists {
+			return nil
+		}
+		if err := c.copyChunk(ctx, conn, deliveries, next); err != nil {
+			return err
+		}
+	}
+}
+
+// copyChunk reads a chunk and starts its deliveries, each of which returns its share of the budget.
+func (c *tableCopy) copyChunk(ctx context.Context, conn *pgx.Conn, deliveries *errgroup.Group, next chunk) error {
+	budget := c.reader.CopyBudget
+	if err := budget.Acquire(ctx, chunkBytes); err != nil {
+		return err
+	}
+	splitter := &rowSplitter{copy: c, chunk: next, values: make([]change.Value, len(c.table.Columns)), pieces: make([][]byte, len(next.isNeeded))}
+	_, err := conn.PgConn().CopyTo(ctx, splitter, fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)') TO STDOUT (FORMAT binary)",
+		c.table.FormatColumnList(), c.table.QuotedName, next.firstBlock, next.endBlock))
+	if err != nil {
+		budget.Release(chunkBytes)
+		return err
+	}
+	c.reader.readBytes.Add(splitter.byteCount)
+	c.planner.recordSize(next, splitter.byteCount)
+	if splitter.isOversized() {
+		budget.Release(chunkBytes)
+		for _, half := range splitChunk(next) {
+			if err := c.copyChunk(ctx, conn, deliveries, half); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	unusedBytes := int64(chunkBytes)
+	for peerIndex, rows := range splitter.pieces {
+		if !next.isNeeded[peerIndex] {
+			continue
+		}
+		share := int64(len(rows)) * chunkBytes / max(splitter.byteCount, chunkBytes)
+		unusedBytes -= share
+		request := &shufflepb.LoadRowsRequest{
+			Stream: c.reader.createStream(peerIndex), TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
+			Blocks: &shufflepb.BlockInterval{First: next.firstBlock, End: next.endBlock}, Rows: rows,
+		}
+		deliveries.Go(func() error {
+			defer budget.Release(share)
+			_, err := shuffle.Call(ctx, c.reader.Shuffle, request.GetStream().GetDestination(), shufflepb.ShuffleClient.LoadRows, request)
+			return err
+		})
+	}
+	budget.Release(unusedBytes)
+	return nil
+}
+
+// rowSplitter receives the output of COPY, one row per Write, and appends each row to its destination's piece.
+type rowSplitter struct {
+	copy      *tableCopy
+	chunk     chunk
+	values    []change.Value
+	pieces    [][]byte
+	byteCount int64
+}
+
+func (s *rowSplitter) isOversized() bool {
+	return s.byteCount > maxChunkBytes && s.chunk.endBlock-s.chunk.firstBlock > 1
+}
+
+func (s *rowSplitter) Write(message []byte) (int, error) {
+	row := bytes.TrimPrefix(message, []byte(change.CopyHeader))
+	if string(row) == change.CopyTrailer {
+		return len(message), nil
+	}
+	if s.byteCount += int64(len(row)); s.isOversized() {
+		return len(message), nil
+	}
+	if err := change.ParseCopyRow(row, s.values); err != nil {
+		return 0, err
+	}
+	location, err := s.copy.reader.Schema.LocateRow(s.copy.table, s.values)
+	if err != nil {
+		return 0, err
+	}
+	if location.IsMisplaced {
+		return 0, fmt.Errorf("a row in blocks %d to %d has a shard key that belongs to another shard; move it there or delete it", s.chunk.firstBlock, s.chunk.endBlock)
+	}
+	if s.copy.ranges.Contains(location.Range) && s.chunk.isNeeded[location.PeerIndex] {
+		piece := &s.pieces[location.PeerIndex]
+		if *piece == nil {
+			*piece = make([]byte, 0, chunkBytes/len(s.pieces))
+		}
+		*piece = append(*piece, row...)
+	}
+	return len(message), nil
+}

@@ -1,0 +1,150 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+)
+
+// statePollInterval is how often a barrier asks a destination that is loading or has parked rows.
+const statePollInterval = 20 * time.Millisecond
+
+// WaitForBarrier returns when the followers of ranges have durably applied every
+// change that committed before barrier, and have no parked row in those ranges.
+// A destination without such changes is not contacted. If ctx ends, the error says what is missing.
+func (r *Reader) WaitForBarrier(ctx context.Context, barrier pglogrepl.LSN, ranges []int) error {
+	t, err := r.getTail()
+	if err != nil {
+		return err
+	}
+	queues := t.queues
+	if r.Schema.IsForward() {
+		followers := r.Schema.RangeLayout.ListShards(ranges)
+		queues = slices.DeleteFunc(slices.Clone(queues), func(q *queue) bool { return !slices.Contains(followers, q.stream.GetDestination()) })
+	}
+	return t.waitUntilApplied(ctx, queues, barrier, ranges)
+}
+
+func (t *tail) waitUntilApplied(ctx context.Context, queues []*queue, barrier pglogrepl.LSN, ranges []int) error {
+	t.addWaiters(1)
+	defer t.addWaiters(-1)
+	t.releaseSignal.notify()
+	t.waiterSignal.notify()
+	pollTicker := time.NewTicker(statePollInterval)
+	defer pollTicker.Stop()
+	for isPollDue := true; ; {
+		t.mutex.Lock()
+		obstacle, progressed := t.findObstacle(queues, barrier, ranges, isPollDue), t.progressed
+		t.mutex.Unlock()
+		if obstacle == nil {
+			return nil
+		}
+		isPollDue = false
+		select {
+		case <-progressed:
+		case <-pollTicker.C:
+			isPollDue = true
+		case <-t.stopped:
+			return errNotRunning
+		case <-ctx.Done():
+			return obstacle
+		}
+	}
+}
+
+func (t *tail) addWaiters(count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.waiterCount += count
+}
+
+// findObstacle returns why the barrier has not passed, or nil. The caller holds t.mutex.
+func (t *tail) findObstacle(queues []*queue, barrier pglogrepl.LSN, ranges []int, isPollDue bool) error {
+	if t.decoded.LSN < barrier {
+		return fmt.Errorf("its log is decoded up to %d bytes before the barrier", barrier-t.decoded.LSN)
+	}
+	if t.released.LSN < barrier {
+		return errors.New("its standbys have not confirmed the barrier")
+	}
+	var obstacle error
+	for _, q := range queues {
+		destination := q.stream.GetDestination()
+		parkedIndex := slices.IndexFunc(q.state.GetParkedRanges(), func(parked int32) bool { return slices.Contains(ranges, int(parked)) })
+		switch {
+		case !q.isStreaming():
+			obstacle = fmt.Errorf("shard %s is still loading its rows", destination)
+		case t.findDeliveredLSN(q) < barrier:
+			obstacle = fmt.Errorf("shard %s has not applied %d of its changes", destination, len(q.entries))
+			continue
+		case parkedIndex >= 0:
+			obstacle = fmt.Errorf("shard %s has rows of range %d that violate a unique index; they are in its tables pgrekey.parked_*, "+
+				"and the range moves once the application deletes or changes the duplicates", destination, q.state.GetParkedRanges()[parkedIndex])
+		default:
+			continue
+		}
+		if isPollDue {
+			q.requestPoll()
+		}
+	}
+	return obstacle
+}
+
+// Pin holds every destination at the position of a snapshot of the source.
+type Pin struct {
+	// Conn is in a transaction with that snapshot. The caller closes it.
+	Conn *pgx.Conn
+	tail *tail
+}
+
+// Pin takes a snapshot, and returns when every destination has applied exactly the changes that it contains.
+func (r *Reader) Pin(ctx context.Context) (*Pin, error) {
+	t, err := r.getTail()
+	if err != nil {
+		return nil, err
+	}
+	// Nothing may be released until the snapshot's position is known.
+	t.mutex.Lock()
+	isPinned := t.hold != nil
+	if !isPinned {
+		t.hold = new(t.released)
+	}
+	t.mutex.Unlock()
+	if isPinned {
+		return nil, errors.New("another verification holds the stream")
+	}
+	pin := &Pin{tail: t}
+	pinned, err := openSnapshot(ctx, r.Config, "", 1)
+	if err != nil {
+		return nil, errors.Join(err, pin.Release())
+	}
+	t.setHold(&pinned.position)
+	if err := t.waitUntilApplied(ctx, t.queues, pinned.position.LSN, nil); err != nil {
+		pinned.close(ctx)
+		return nil, errors.Join(err, pin.Release())
+	}
+	pin.Conn = pinned.conns[0]
+	return pin, nil
+}
+
+// Release lets the stream continue. It returns an error if the stream was not held throughout.
+func (p *Pin) Release() error {
+	p.tail.setHold(nil)
+	if p.tail.hasStopped() {
+		return errNotRunning
+	}
+	return nil
+}
+
+func (t *tail) setHold(hold *change.Position) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hold = hold
+	t.releaseSignal.notify()
+}

@@ -1,0 +1,73 @@
+package source
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+)
+
+// chunk is an interval of heap blocks that one COPY reads.
+type chunk struct {
+	firstBlock, endBlock int64
+	// isNeeded says, by destination, whether it lacks the rows of these blocks.
+	isNeeded []bool
+}
+
+// chunkPlanner divides a table into chunks of about targetBytes, and omits what the destinations have.
+type chunkPlanner struct {
+	blockCount  int64
+	targetBytes int64
+	// loaded has each destination's loaded blocks, sorted and disjoint.
+	loaded [][]*shufflepb.BlockInterval
+
+	mutex     sync.Mutex
+	nextBlock int64
+	// bytesPerBlock starts from the table's size on disk and follows the recent chunks.
+	bytesPerBlock int64
+}
+
+// takeChunk returns the next chunk, or false at the end of the table. Within one
+// chunk, each destination has either all blocks or none.
+func (p *chunkPlanner) takeChunk() (chunk, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.nextBlock < p.blockCount {
+		next := chunk{firstBlock: p.nextBlock, endBlock: p.blockCount, isNeeded: make([]bool, len(p.loaded))}
+		for peerIndex, intervals := range p.loaded {
+			index := sort.Search(len(intervals), func(index int) bool { return intervals[index].GetEnd() > next.firstBlock })
+			switch {
+			case index == len(intervals):
+				next.isNeeded[peerIndex] = true
+			case intervals[index].GetFirst() > next.firstBlock:
+				next.isNeeded[peerIndex] = true
+				next.endBlock = min(next.endBlock, intervals[index].GetFirst())
+			default:
+				next.endBlock = min(next.endBlock, intervals[index].GetEnd())
+			}
+		}
+		if slices.Contains(next.isNeeded, true) {
+			next.endBlock = min(next.endBlock, next.firstBlock+max(1, p.targetBytes/max(p.bytesPerBlock, blockBytes)))
+			p.nextBlock = next.endBlock
+			return next, true
+		}
+		p.nextBlock = next.endBlock
+	}
+	return chunk{}, false
+}
+
+// recordSize adapts the size of later chunks to the byteCount that a chunk produced.
+func (p *chunkPlanner) recordSize(read chunk, byteCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.bytesPerBlock = max(byteCount/(read.endBlock-read.firstBlock), p.bytesPerBlock/2)
+}
+
+// splitChunk returns the halves of a chunk of at least two blocks.
+func splitChunk(whole chunk) [2]chunk {
+	halves := [2]chunk{whole, whole}
+	halves[0].endBlock = (whole.firstBlock + whole.endBlock) / 2
+	halves[1].firstBlock = halves[0].endBlock
+	return halves
+}

@@ -1,0 +1,173 @@
+package source
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+)
+
+const publicationName = "pgrekey_move"
+
+// identityStatus is the replica identity of a table, relative to the columns that a move needs.
+type identityStatus struct {
+	// clause restores the present identity in ALTER TABLE ... REPLICA IDENTITY.
+	clause string
+	// isSufficient is true if the log already has the needed columns for every delete and key change.
+	isSufficient bool
+	// usableIndex is the quoted name of an index that could be the identity, or nil.
+	usableIndex *string
+}
+
+const identityStatusQuery = `
+WITH candidate AS (
+    SELECT quote_ident(c.relname) AS name, i.indisprimary, i.indisreplident, i.indnkeyatts
+    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
+    JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])
+    WHERE i.indrelid = $1::text::regclass AND i.indisunique AND i.indisvalid AND i.indimmediate AND i.indpred IS NULL AND i.indexprs IS NULL
+    GROUP BY 1, 2, 3, 4
+    HAVING bool_and(a.attnotnull AND a.attgenerated = '') AND array_agg(a.attname::text) @> $2::text[]
+)
+SELECT CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' ELSE coalesce(
+           (SELECT 'USING INDEX ' || quote_ident(c.relname) FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
+            WHERE i.indrelid = t.oid AND i.indisreplident), 'DEFAULT') END,
+       relreplident = 'f' OR EXISTS (SELECT FROM candidate WHERE relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident),
+       (SELECT name FROM candidate ORDER BY indnkeyatts, name LIMIT 1)
+FROM pg_class t WHERE oid = $1::text::regclass`
+
+// createPublication gives every table a sufficient replica identity, then
+// publishes the tables. In the other order the application's updates could fail.
+func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	var exists bool
+	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", publicationName).Scan(&exists); err != nil || exists {
+		return err
+	}
+	if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS pgrekey.original_identity (table_name text PRIMARY KEY, clause text NOT NULL)"); err != nil {
+		return err
+	}
+	tableNames := make([]string, len(schema.Tables))
+	for _, table := range schema.Tables {
+		if err := setReplicaIdentity(ctx, conn, table); err != nil {
+			return fmt.Errorf("set the replica identity of table %s: %w", table.QuotedName, err)
+		}
+		tableNames[table.Index] = "ONLY " + table.QuotedName
+	}
+	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
+		statement := "CREATE PUBLICATION " + publicationName + " FOR TABLE " + strings.Join(tableNames, ", ")
+		if getMajorVersion(conn.PgConn()) >= 18 {
+			if err := checkVirtualColumns(ctx, tx, schema); err != nil {
+				return err
+			}
+			// Under REPLICA IDENTITY FULL, updates fail if a generated column is unpublished.
+			statement += " WITH (publish_generated_columns = stored)"
+		}
+		_, err := tx.Exec(ctx, statement)
+		return err
+	})
+}
+
+// checkVirtualColumns refuses a table whose updates would fail once it is published.
+func checkVirtualColumns(ctx context.Context, tx pgx.Tx, schema *change.Schema) error {
+	for _, table := range schema.Tables {
+		var isUnpublishable bool
+		err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid
+			WHERE c.oid = $1::text::regclass AND c.relreplident = 'f' AND a.attgenerated = 'v')`, table.QuotedName).Scan(&isUnpublishable)
+		if err != nil {
+			return err
+		}
+		if isUnpublishable {
+			return fmt.Errorf("table %s has a virtual generated column and needs REPLICA IDENTITY FULL, which PostgreSQL cannot publish; "+
+				"abort the move and make its key columns NOT NULL", table.QuotedName)
+		}
+	}
+	return nil
+}
+
+// setReplicaIdentity prefers an existing index, then a new one, then FULL, which writes the most WAL.
+func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table) error {
+	var status identityStatus
+	err := conn.QueryRow(ctx, identityStatusQuery, table.QuotedName, table.ListIdentityNames()).Scan(&status.clause, &status.isSufficient, &status.usableIndex)
+	if err != nil || status.isSufficient {
+		return err
+	}
+	clause := "FULL"
+	if status.usableIndex != nil {
+		clause = "USING INDEX " + *status.usableIndex
+	} else if !slices.ContainsFunc(table.Identity, func(columnIndex int) bool { return table.Columns[columnIndex].IsNullable }) {
+		// An interrupted build leaves an invalid index of this name.
+		if err := dropIdentityIndex(ctx, conn, table); err != nil {
+			return err
+		}
+		_, err := conn.Exec(ctx, fmt.Sprintf("CREATE UNIQUE INDEX CONCURRENTLY %s ON %s (%s)",
+			formatIdentityIndexName(table), table.QuotedName, postgres.FormatColumnList("", table.ListIdentityNames())))
+		if err != nil {
+			return err
+		}
+		clause = "USING INDEX " + formatIdentityIndexName(table)
+	}
+	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "INSERT INTO pgrekey.original_identity VALUES ($1, $2) ON CONFLICT DO NOTHING", table.QuotedName, status.clause); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, "ALTER TABLE "+table.QuotedName+" REPLICA IDENTITY "+clause)
+		return err
+	})
+}
+
+func formatIdentityIndexName(table *change.Table) string {
+	nameDigest := sha256.Sum256([]byte(table.QuotedName))
+	return fmt.Sprintf("pgrekey_identity_%x", nameDigest[:8])
+}
+
+func dropIdentityIndex(ctx context.Context, conn *pgx.Conn, table *change.Table) error {
+	_, err := conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+pgx.Identifier{table.Schema, formatIdentityIndexName(table)}.Sanitize())
+	return err
+}
+
+// Remove drops the shard's slots and publication, and restores the replica
+// identities. It is idempotent. The shard's Reader must have stopped.
+func Remove(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	if err := dropSlots(ctx, conn, schema); err != nil {
+		return err
+	}
+	var hasOriginalIdentities bool
+	err := conn.QueryRow(ctx, "SELECT to_regclass('pgrekey.original_identity') IS NOT NULL").Scan(&hasOriginalIdentities)
+	if err != nil || !hasOriginalIdentities {
+		return err
+	}
+	if _, err := conn.Exec(ctx, "DROP PUBLICATION IF EXISTS "+publicationName); err != nil {
+		return err
+	}
+	for _, table := range schema.Tables {
+		if err := restoreReplicaIdentity(ctx, conn, table); err != nil {
+			return fmt.Errorf("restore the replica identity of table %s: %w", table.QuotedName, err)
+		}
+	}
+	_, err = conn.Exec(ctx, "DROP TABLE pgrekey.original_identity")
+	return err
+}
+
+func restoreReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table) error {
+	err := postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
+		var clause string
+		err := tx.QueryRow(ctx, "DELETE FROM pgrekey.original_identity WHERE table_name = $1 RETURNING clause", table.QuotedName).Scan(&clause)
+		if errors.Is(err, pgx.ErrNoRows) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		_, err = tx.Exec(ctx, "ALTER TABLE "+table.QuotedName+" REPLICA IDENTITY "+clause)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return dropIdentityIndex(ctx, conn, table)
+}

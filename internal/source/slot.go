@@ -1,0 +1,109 @@
+package source
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+)
+
+// slotTerminationTimeoutMilliseconds bounds the wait for a walsender that is told to exit.
+const slotTerminationTimeoutMilliseconds = 2000
+
+func formatSlotPrefix(schema *change.Schema) string {
+	return fmt.Sprintf("pgrekey_move%d_", schema.RangeLayout.ID)
+}
+
+func formatSlotName(schema *change.Schema, generation int64) string {
+	return formatSlotPrefix(schema) + strconv.FormatInt(generation, 10)
+}
+
+func formatTemporarySlotName() string { return "pgrekey_snapshot_" + strings.ToLower(rand.Text()) }
+
+func getMajorVersion(conn *pgconn.PgConn) int {
+	var major int
+	_, _ = fmt.Sscanf(conn.ParameterStatus("server_version"), "%d", &major) // The server always reports it.
+	return major
+}
+
+func connectReplication(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
+	replicationConfig := config.Config.Copy()
+	replicationConfig.RuntimeParams["replication"] = "database"
+	return pgconn.ConnectConfig(ctx, replicationConfig)
+}
+
+// releaseSlots ends the walsenders of an earlier Reader of this move.
+func releaseSlots(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	var isReleased bool
+	err := conn.QueryRow(ctx, `SELECT coalesce(bool_and(pg_terminate_backend(active_pid, $2)), true) FROM pg_replication_slots
+		WHERE starts_with(slot_name, $1) AND active_pid IS NOT NULL`, formatSlotPrefix(schema), slotTerminationTimeoutMilliseconds).Scan(&isReleased)
+	if err == nil && !isReleased {
+		return fmt.Errorf("the previous walsender of slot %s* does not respond", formatSlotPrefix(schema))
+	}
+	return err
+}
+
+func dropSlots(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	if err := releaseSlots(ctx, conn, schema); err != nil {
+		return err
+	}
+	_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, $1)", formatSlotPrefix(schema))
+	return err
+}
+
+// snapshot is a set of connections that see exactly the transactions that committed before position.
+type snapshot struct {
+	position change.Position
+	conns    []*pgx.Conn
+}
+
+// openSnapshot creates a logical slot and imports its snapshot into connCount
+// connections. Only a slot's snapshot has a known position in the log. An empty
+// slotName creates a temporary slot, which is gone when the function returns.
+func openSnapshot(ctx context.Context, config *pgx.ConnConfig, slotName string, connCount int) (*snapshot, error) {
+	replication, err := connectReplication(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer replication.Close(ctx)
+	definition := slotName + " LOGICAL pgoutput (SNAPSHOT 'export')"
+	if slotName == "" {
+		definition = formatTemporarySlotName() + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"
+	} else if getMajorVersion(replication) >= 17 {
+		definition = slotName + " LOGICAL pgoutput (SNAPSHOT 'export', FAILOVER true)"
+	}
+	slot, err := pglogrepl.ParseCreateReplicationSlot(replication.Exec(ctx, "CREATE_REPLICATION_SLOT "+definition))
+	if err != nil {
+		return nil, fmt.Errorf("create a replication slot: %w", err)
+	}
+	result := &snapshot{}
+	if result.position.LSN, err = pglogrepl.ParseLSN(slot.ConsistentPoint); err != nil {
+		return nil, err
+	}
+	for range connCount {
+		conn, err := pgx.ConnectConfig(ctx, config)
+		if err == nil {
+			result.conns = append(result.conns, conn)
+			_, err = conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+postgres.QuoteLiteral(slot.SnapshotName))
+		}
+		if err != nil {
+			result.close(ctx)
+			return nil, fmt.Errorf("import a snapshot: %w", err)
+		}
+	}
+	return result, nil
+}
+
+func (s *snapshot) close(ctx context.Context) {
+	for _, conn := range s.conns {
+		_ = conn.Close(ctx) // A read-only transaction has nothing to lose.
+	}
+}

@@ -1,0 +1,95 @@
+package source
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+)
+
+// statusInterval is how often the slot is told what the destinations have.
+const statusInterval = 250 * time.Millisecond
+
+// decodeLog streams the slot into the queues.
+func (t *tail) decodeLog(ctx context.Context) error {
+	conn, err := connectReplication(ctx, t.reader.Config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	arguments := []string{"proto_version '1'", "publication_names '" + publicationName + "'", "binary 'true'", "messages 'true'"}
+	if getMajorVersion(conn) >= 16 {
+		arguments = append(arguments, "origin 'none'")
+	}
+	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}
+	if err := pglogrepl.StartReplication(ctx, conn, formatSlotName(t.reader.Schema, t.reader.generation), t.findConfirmedLSN(), options); err != nil {
+		return fmt.Errorf("start logical replication: %w", err)
+	}
+	socket := conn.Conn()
+	group, groupCtx := errgroup.WithContext(ctx)
+	defer context.AfterFunc(groupCtx, func() { _ = socket.Close() })()
+	group.Go(func() error { return t.confirmPositions(groupCtx, socket) })
+	group.Go(func() error { return t.receiveMessages(groupCtx, conn) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("decode the log: %w", err)
+	}
+	return context.Cause(ctx)
+}
+
+func (t *tail) receiveMessages(ctx context.Context, conn *pgconn.PgConn) error {
+	decoder := newDecoder(t.reader.Schema, func(peerIndex int, next *change.Change) error { return t.enqueueChange(ctx, peerIndex, next) }, t.advanceDecoded)
+	for {
+		// Closing the socket ends the call; watching ctx for every message costs more than decoding it.
+		message, err := conn.ReceiveMessage(context.Background())
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *pgproto3.CopyData:
+			if err := decoder.decodeFrame(message.Data); err != nil {
+				return err
+			}
+		case *pgproto3.ErrorResponse:
+			return pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			return errors.New("the server is shutting down")
+		}
+	}
+}
+
+// confirmPositions advances the slot. It writes to the socket directly, so that
+// the walsender hears from it even while receiveMessages waits for the budget.
+func (t *tail) confirmPositions(ctx context.Context, socket net.Conn) error {
+	ticker := time.NewTicker(statusInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		confirmed := uint64(t.findConfirmedLSN())
+		update := []byte{pglogrepl.StandbyStatusUpdateByteID}
+		// The written, flushed and applied positions, then a client time that only statistics use.
+		for _, field := range [...]uint64{confirmed, confirmed, confirmed, 0} {
+			update = binary.BigEndian.AppendUint64(update, field)
+		}
+		const noReplyRequested = 0
+		frame, err := (&pgproto3.CopyData{Data: append(update, noReplyRequested)}).Encode(nil)
+		if err == nil {
+			_, err = socket.Write(frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

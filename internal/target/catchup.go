@@ -1,0 +1,149 @@
+package target
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+)
+
+const (
+	// One transaction drains at most this much of the inbox, so that the tail's commits interleave.
+	maxDrainBatchCount = 4096
+	maxDrainBytes      = 8 << 20
+
+	foreignKeyRetryInterval = 500 * time.Millisecond
+	codeForeignKeyViolation = "23503"
+)
+
+// pendingStatement is one row of pgrekey.pending_ddl.
+type pendingStatement struct {
+	Ordinal int
+	IsIndex bool
+	SQL     string
+}
+
+func (a *Applier) getPendingStatement() (pendingStatement, bool) {
+	a.stateMutex.Lock()
+	defer a.stateMutex.Unlock()
+	if len(a.pendingDDL) == 0 {
+		return pendingStatement{}, false
+	}
+	return a.pendingDDL[0], true
+}
+
+func (a *Applier) listDrainingSources() []string {
+	a.stateMutex.Lock()
+	defer a.stateMutex.Unlock()
+	var sources []string
+	for source, s := range a.streams {
+		if s.stage == shufflepb.StreamState_STAGE_DRAINING {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
+// runCatchUpStep runs one bounded step and reports whether another may follow. On
+// a new shard the order is: indexes, inbox, other statements, inbox again.
+func (a *Applier) runCatchUpStep(ctx context.Context) (hasMoreSteps bool, err error) {
+	a.loadMutex.Lock()
+	defer a.loadMutex.Unlock()
+	sources := a.listDrainingSources()
+	statement, isPending := a.getPendingStatement()
+	switch {
+	case len(sources) == 0, isPending && len(sources) < len(a.Schema.PeerLayout.Shards):
+		return false, nil
+	case isPending && (statement.IsIndex || a.isDrainedForDDL):
+		if err := a.runPendingStatement(ctx, statement); err != nil {
+			return false, fmt.Errorf("complete the schema: %w", err)
+		}
+	default:
+		if a.isDrainedForDDL, err = a.drainInbox(ctx, sources, !isPending); err != nil {
+			return false, fmt.Errorf("drain the inbox: %w", err)
+		}
+	}
+	return true, nil
+}
+
+// runPendingStatement leaves the statement pending if the rows do not satisfy it yet.
+func (a *Applier) runPendingStatement(ctx context.Context, statement pendingStatement) error {
+	s := a.loadSession
+	err := s.runTransaction(ctx, func() error {
+		if _, err := s.conn.PgConn().Exec(ctx, statement.SQL).ReadAll(); err != nil {
+			return err
+		}
+		_, err := s.conn.Exec(ctx, "DELETE FROM pgrekey.pending_ddl WHERE ordinal = $1", statement.Ordinal)
+		return err
+	})
+	if isConflict(err) {
+		return a.parkDuplicates(ctx, err)
+	}
+	if err != nil && postgres.GetSQLState(err) != codeForeignKeyViolation {
+		return err
+	}
+	a.stateMutex.Lock()
+	if a.ddlError = err; err == nil {
+		a.pendingDDL = a.pendingDDL[1:]
+	}
+	a.stateMutex.Unlock()
+	if err != nil {
+		// After a resumed copy the rows are consistent only once the log has passed the newest snapshot.
+		a.isDrainedForDDL = false
+		time.Sleep(foreignKeyRetryInterval)
+	}
+	return nil
+}
+
+const drainQuery = `WITH drained AS (
+    DELETE FROM pgrekey.inbox WHERE id = ANY (ARRAY(
+        SELECT id FROM (
+            SELECT id, sum(byte_count) OVER (ORDER BY id) - byte_count AS preceding_bytes
+            FROM pgrekey.inbox WHERE source = ANY ($1) ORDER BY id LIMIT $2) AS oldest
+        WHERE preceding_bytes < $3))
+    RETURNING id, source, changes)
+SELECT source, changes FROM drained ORDER BY id`
+
+// drainInbox applies the oldest changes of sources, and reports whether none are left.
+// In that case, if canStream is true, the same transaction starts their streaming stage.
+func (a *Applier) drainInbox(ctx context.Context, sources []string, canStream bool) (isEmpty bool, err error) {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	const streaming = shufflepb.StreamState_STAGE_STREAMING
+	err = a.commitChanges(ctx, a.loadSession, true, func(batch *pgx.Batch, coalescer *change.Coalescer) error {
+		batch.Queue(drainQuery, sources, maxDrainBatchCount, maxDrainBytes).Query(func(rows pgx.Rows) error { return a.addInboxRows(rows, coalescer) })
+		batch.Queue(`WITH inbox AS (SELECT NOT EXISTS (SELECT FROM pgrekey.inbox WHERE source = ANY ($1)) AS is_empty),
+			updated AS (UPDATE pgrekey.stream SET stage = $2 FROM inbox WHERE source = ANY ($1) AND is_empty AND $3)
+			SELECT is_empty FROM inbox`, sources, int32(streaming), canStream).QueryRow(func(row pgx.Row) error { return row.Scan(&isEmpty) })
+		return nil
+	})
+	if err == nil && isEmpty && canStream {
+		for _, source := range sources {
+			a.updateStream(source, func(s *stream) { s.stage = streaming })
+		}
+	}
+	return isEmpty, err
+}
+
+func (a *Applier) addInboxRows(rows pgx.Rows, coalescer *change.Coalescer) error {
+	for rows.Next() {
+		var source string
+		var changes [][]byte
+		if err := rows.Scan(&source, &changes); err != nil {
+			return err
+		}
+		for _, encoded := range changes {
+			decoded, err := a.Schema.Decode(encoded)
+			if err != nil {
+				return err
+			}
+			coalescer.AddChange(source, decoded)
+		}
+	}
+	return rows.Err()
+}

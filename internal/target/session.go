@@ -1,0 +1,78 @@
+package target
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+)
+
+// The replication origins of an Applier's two sessions. PostgreSQL lends an
+// origin to one session at a time, so a server has at most one Applier.
+const (
+	tailOrigin = change.OriginPrefix + "tail"
+	loadOrigin = change.OriginPrefix + "load"
+)
+
+const sessionTerminationTimeoutMilliseconds = 2000
+
+// session is a connection whose writes carry an origin and fire no triggers, so
+// neither the fence nor the application's triggers and foreign keys see them.
+type session struct {
+	conn *pgx.Conn
+	// statementNames has the name of each prepared row statement.
+	statementNames map[rowStatement]string
+}
+
+func openSession(ctx context.Context, config *pgx.ConnConfig, origin string) (*session, error) {
+	config = config.Copy()
+	config.RuntimeParams["application_name"] = origin
+	config.RuntimeParams["session_replication_role"] = "replica"
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if err = terminateSessions(ctx, conn, origin); err == nil {
+		_, err = conn.Exec(ctx, "SELECT pg_replication_origin_create($1) WHERE pg_replication_origin_oid($1) IS NULL", origin)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, "SELECT pg_replication_origin_session_setup($1)", origin)
+	}
+	if err != nil {
+		_ = conn.Close(ctx) // err is the cause.
+		return nil, fmt.Errorf("acquire replication origin %s: %w", origin, err)
+	}
+	return &session{conn: conn, statementNames: map[rowStatement]string{}}, nil
+}
+
+// terminateSessions ends the sessions of an earlier Applier, which may still be running a statement.
+func terminateSessions(ctx context.Context, conn *pgx.Conn, origin string) error {
+	_, err := conn.Exec(ctx, `SELECT pg_terminate_backend(pid, $2) FROM pg_stat_activity
+		WHERE application_name = $1 AND usename = current_user AND pid <> pg_backend_pid()`, origin, sessionTerminationTimeoutMilliseconds)
+	return err
+}
+
+// runTransaction runs body in a transaction, and succeeds only if the standbys have its commit.
+func (s *session) runTransaction(ctx context.Context, body func() error) error {
+	return postgres.ExecuteDurably(s.conn.PgConn(), func() error {
+		return pgx.BeginFunc(ctx, s.conn, func(pgx.Tx) error { return body() })
+	})
+}
+
+// executeDurably runs one statement in its own transaction.
+func (s *session) executeDurably(ctx context.Context, statement string, arguments ...any) error {
+	return postgres.ExecuteDurably(s.conn.PgConn(), func() error {
+		_, err := s.conn.Exec(ctx, statement, arguments...)
+		return err
+	})
+}
+
+// isConflict reports whether err is the violation of a unique index or an exclusion constraint.
+func isConflict(err error) bool {
+	const codeUniqueViolation, codeExclusionViolation = "23505", "23P01"
+	code := postgres.GetSQLState(err)
+	return code == codeUniqueViolation || code == codeExclusionViolation
+}

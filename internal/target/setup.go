@@ -1,0 +1,74 @@
+package target
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+)
+
+//go:embed schema.sql
+var schemaSQL string
+
+// DeferredDDL has the statements that complete a new shard's schema after the backfill.
+type DeferredDDL struct {
+	// Indexes run when every source's rows are loaded.
+	Indexes []string
+	// Others, such as foreign keys, run when the inbox has been drained.
+	Others []string
+}
+
+// IsPrepared reports whether Prepare has committed on the shard.
+func IsPrepared(ctx context.Context, conn *pgx.Conn) (isPrepared bool, err error) {
+	err = conn.QueryRow(ctx, "SELECT to_regclass('pgrekey.stream') IS NOT NULL").Scan(&isPrepared)
+	return isPrepared, err
+}
+
+// Prepare creates the state of the shard's applier. It is idempotent. ddl is nil
+// for an old shard, whose schema is complete.
+func Prepare(ctx context.Context, conn *pgx.Conn, schema *change.Schema, ddl *DeferredDDL) error {
+	if isPrepared, err := IsPrepared(ctx, conn); err != nil || isPrepared {
+		return err
+	}
+	statements, tableNames := []string{schemaSQL}, []string{}
+	for _, table := range schema.Tables {
+		statements = append(statements, fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA; CREATE INDEX ON %[1]s (%[4]s)",
+			formatParkedName(table), table.FormatColumnList(), table.QuotedName, postgres.FormatColumnList("", table.PrimaryKey)))
+		tableNames = append(tableNames, table.QuotedName)
+	}
+	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, strings.Join(statements, ";\n")); err != nil {
+			return err
+		}
+		if _, err := tx.Exec(ctx, "INSERT INTO pgrekey.stream (source) SELECT unnest($1::text[])", schema.PeerLayout.Shards); err != nil || ddl == nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, `INSERT INTO pgrekey.pending_ddl SELECT ordinal, ordinal <= cardinality($1::text[]) + 1, statement
+			FROM unnest($1::text[] || $2::text || $3::text[]) WITH ORDINALITY AS deferred (statement, ordinal)`,
+			append([]string{}, ddl.Indexes...), "ANALYZE "+strings.Join(tableNames, ", "), ddl.Others)
+		return err
+	})
+}
+
+// Remove drops what Prepare and the applier created. It is idempotent. The shard's Applier must have stopped.
+func Remove(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	tableNames := []string{"pgrekey.stream", "pgrekey.copy_progress", "pgrekey.inbox", "pgrekey.pending_ddl"}
+	for _, table := range schema.Tables {
+		tableNames = append(tableNames, formatParkedName(table))
+	}
+	for _, origin := range []string{tailOrigin, loadOrigin} {
+		if err := terminateSessions(ctx, conn, origin); err != nil {
+			return err
+		}
+		if _, err := conn.Exec(ctx, "SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE roname = $1", origin); err != nil {
+			return err
+		}
+	}
+	_, err := conn.Exec(ctx, "DROP TABLE IF EXISTS "+strings.Join(tableNames, ", "))
+	return err
+}

@@ -1,0 +1,113 @@
+package target
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+)
+
+// operation is what a statement does to one row.
+type operation int
+
+const (
+	operationInsert operation = iota
+	operationUpdate
+	operationDelete
+	// operationPark moves the row from its table to the parked table.
+	operationPark
+)
+
+// rowStatement identifies the text of a statement on one row.
+type rowStatement struct {
+	table     *change.Table
+	operation operation
+	// isParked makes an insert, update or delete address the parked table.
+	isParked bool
+	// assigned has, for an update, one byte per column: 1 if it is a parameter after the identity.
+	assigned string
+}
+
+// bindRowStatement returns the statement that performs operation with values, and its parameters.
+func bindRowStatement(table *change.Table, operation operation, isParked bool, values []change.Value) (rowStatement, [][]byte) {
+	statement := rowStatement{table: table, operation: operation, isParked: isParked}
+	if operation == operationInsert {
+		parameters := make([][]byte, len(values))
+		for columnIndex, value := range values {
+			parameters[columnIndex] = value.Data
+		}
+		return statement, parameters
+	}
+	parameters := table.ListIdentityValues(values)
+	if operation == operationUpdate {
+		assigned := make([]byte, len(values))
+		for columnIndex, value := range values {
+			if value.IsPresent && !slices.Contains(table.Identity, columnIndex) {
+				assigned[columnIndex], parameters = 1, append(parameters, value.Data)
+			}
+		}
+		statement.assigned = string(assigned)
+	}
+	return statement, parameters
+}
+
+func (s rowStatement) formatSQL() string {
+	table := s.table
+	relation := table.QuotedName
+	if s.isParked {
+		relation = formatParkedName(table)
+	}
+	switch s.operation {
+	case operationInsert:
+		placeholders := make([]string, len(table.Columns))
+		for columnIndex := range placeholders {
+			placeholders[columnIndex] = fmt.Sprintf("$%d", columnIndex+1)
+		}
+		return fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)", relation, table.FormatColumnList(), strings.Join(placeholders, ", "))
+	case operationDelete:
+		return fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", relation, table.FormatIdentityCondition())
+	case operationPark:
+		return formatParkStatement(table, table.FormatIdentityCondition())
+	default:
+		return s.formatUpdate(relation)
+	}
+}
+
+func (s rowStatement) formatUpdate(relation string) string {
+	var assignments []string
+	condition, parameterCount := s.table.FormatIdentityCondition(), len(s.table.Identity)
+	for columnIndex, column := range s.table.Columns {
+		if s.assigned[columnIndex] == 0 {
+			continue
+		}
+		parameterCount++
+		term := fmt.Sprintf("%s = $%d::%s", postgres.QuoteIdentifier(column.Name), parameterCount, column.TypeName)
+		if column.IsAlwaysIdentity {
+			// UPDATE cannot assign it. If it changed, no row matches and the row is replaced.
+			condition += " AND " + term
+		} else {
+			assignments = append(assignments, term)
+		}
+	}
+	if len(assignments) == 0 {
+		return fmt.Sprintf("SELECT true FROM ONLY %s WHERE %s", relation, condition)
+	}
+	return fmt.Sprintf("UPDATE ONLY %s SET %s WHERE %s", relation, strings.Join(assignments, ", "), condition)
+}
+
+// prepareRowStatement returns the name of statement, which it prepares on first use.
+func (s *session) prepareRowStatement(ctx context.Context, statement rowStatement) (string, error) {
+	name, isPrepared := s.statementNames[statement]
+	if isPrepared {
+		return name, nil
+	}
+	name = fmt.Sprintf("row_%d", len(s.statementNames))
+	if _, err := s.conn.PgConn().Prepare(ctx, name, statement.formatSQL(), nil); err != nil {
+		return "", fmt.Errorf("prepare a statement on table %s: %w", statement.table.QuotedName, err)
+	}
+	s.statementNames[statement] = name
+	return name, nil
+}
