@@ -70,7 +70,10 @@ CROSS JOIN LATERAL (
             json_agg(pg_get_indexdef(indexrelid, key_number, false) ORDER BY key_number) AS expressions,
             bool_and(coalesce(attnotnull AND attgenerated = '', false)) AS is_total
         FROM generate_series(1, indnkeyatts) AS key_number
-        LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[key_number - 1]) AS index_keys
+        LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[key_number - 1]
+            -- With its own nondeterministic collation, an index key has another equality than the column.
+            AND NOT EXISTS (SELECT FROM pg_collation
+                            WHERE oid = indcollation[key_number - 1] AND oid <> attcollation AND NOT collisdeterministic)) AS index_keys
     WHERE indrelid = relation.oid AND indisunique AND indisvalid AND NOT starts_with(index_relation.relname, 'pgrekey_')
 ) AS indexes
 WHERE relation.relkind IN ('r', 'p') AND NOT relation.relispartition

@@ -72,7 +72,7 @@ func newExhaustedError(sequence shardmap.Sequence, shardCount int) Error {
 	return Error{
 		Reason: fmt.Sprintf("sequence %s has too few ungranted values (%d to %d, increment %d) for %d shards",
 			sequence.Name, sequence.NextValue, sequence.MaxValue, sequence.Increment, shardCount),
-		Remedy: "change the sequence and its columns to bigint with no MAXVALUE in the schema, or use fewer shards",
+		Remedy: "change the sequence and the columns that it fills to bigint, or use fewer shards",
 	}
 }
 

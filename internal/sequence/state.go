@@ -17,7 +17,7 @@ type State struct {
 	// Name is quoted and schema-qualified.
 	Name               string
 	MinValue, MaxValue int64
-	// TypeMaxValue is the maximum of the sequence's data type.
+	// TypeMaxValue is as in shardmap.Sequence.
 	TypeMaxValue int64
 	Increment    int64
 	IsCyclic     bool
@@ -28,22 +28,29 @@ type State struct {
 	MaxStoredValue *int64
 }
 
-// definitionsQuery returns each sequence, with a query for the maximum of each
+// definitionsQuery returns each sequence, with a subquery for the maximum of each
 // column that it fills. Only columns that lead an index are read, which bounds the time.
 const definitionsQuery = `
-SELECT formatted_name, seqmin, seqmax, seqincrement, seqcycle,
-    CASE seqtypid WHEN 'int2'::regtype THEN 32767 WHEN 'int4'::regtype THEN 2147483647 ELSE 9223372036854775807 END,
-    (SELECT coalesce(string_agg(format(', (SELECT max(%I) FROM %s)', attname, attrelid::regclass), ''), '')
-     FROM (SELECT refobjid, refobjsubid FROM pg_depend
-           WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = 'pg_class'::regclass
-           UNION
-           SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
-           WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid) AS filled (table_oid, column_number)
-     JOIN pg_attribute ON (attrelid, attnum) = (table_oid, column_number)
-     WHERE atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) AND EXISTS (
-         SELECT FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_am ON pg_am.oid = relam
-         WHERE indrelid = attrelid AND indkey[0] = attnum AND indpred IS NULL AND indisvalid AND amname = 'btree'))
-FROM pg_sequence JOIN application_relation ON application_relation.oid = seqrelid
+WITH integer_type (type_oid, max_value) AS (
+    VALUES ('int2'::regtype, 32767), ('int4'::regtype, 2147483647), ('int8'::regtype, 9223372036854775807)
+)
+SELECT formatted_name, seqmin, seqmax, seqincrement, seqcycle, least(max_value, column_max_value), coalesce(subqueries, '')
+FROM pg_sequence
+JOIN application_relation ON application_relation.oid = seqrelid
+JOIN integer_type ON type_oid = seqtypid
+CROSS JOIN LATERAL (
+    SELECT min(max_value) AS column_max_value,
+        string_agg(format(', (SELECT max(%I) FROM %s)', attname, attrelid::regclass), '') FILTER (WHERE EXISTS (
+            SELECT FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_am ON pg_am.oid = relam
+            WHERE indrelid = attrelid AND indkey[0] = attnum AND indpred IS NULL AND indisvalid AND amname = 'btree')) AS subqueries
+    FROM (SELECT refobjid, refobjsubid FROM pg_depend
+          WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = 'pg_class'::regclass
+          UNION
+          SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+          WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid) AS filled (table_oid, column_number)
+    JOIN pg_attribute ON (attrelid, attnum) = (table_oid, column_number)
+    JOIN pg_type ON pg_type.oid = atttypid
+    JOIN integer_type ON type_oid IN (atttypid, typbasetype)) AS filled_columns
 ORDER BY nspname, relname`
 
 // ReadStates returns the application's sequences on one shard, sorted by schema and name.
@@ -82,11 +89,14 @@ func Read(ctx context.Context, conn *pgx.Conn) ([]shardmap.Sequence, error) {
 			err = errors.Join(err, *definitionError)
 			continue
 		}
-		sequence := shardmap.Sequence{Name: state.Name, NextValue: state.LastValue, MaxValue: state.MaxValue, Increment: state.Increment}
+		sequence := shardmap.Sequence{
+			Name: state.Name, NextValue: state.LastValue, Increment: state.Increment,
+			MaxValue: min(state.MaxValue, state.TypeMaxValue), TypeMaxValue: state.TypeMaxValue,
+		}
 		if state.IsCalled {
 			sequence = skipValues(sequence, state.LastValue)
 		}
-		if state.MaxStoredValue != nil && *state.MaxStoredValue <= state.MaxValue {
+		if state.MaxStoredValue != nil && *state.MaxStoredValue <= sequence.MaxValue {
 			sequence = skipValues(sequence, *state.MaxStoredValue)
 		}
 		sequences = append(sequences, sequence)

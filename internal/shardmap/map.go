@@ -35,8 +35,10 @@ type Sequence struct {
 	Name string `json:"name"`
 	// NextValue is the lowest value that no shard of any layout was ever granted.
 	NextValue int64 `json:"next_value"`
-	// MaxValue is the MAXVALUE that the schema declared.
+	// MaxValue is the MAXVALUE that the schema declared, at most TypeMaxValue.
 	MaxValue int64 `json:"max_value"`
+	// TypeMaxValue is the maximum of the narrowest type among the sequence and the columns that it fills.
+	TypeMaxValue int64 `json:"type_max_value"`
 	// Increment is positive. NextValue and every grant are aligned to it.
 	Increment int64 `json:"increment"`
 }

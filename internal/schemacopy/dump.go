@@ -1,0 +1,144 @@
+// Package schemacopy copies the roles, the schema and the reference tables of a source shard to target shards.
+//
+// The source is dumped once. Each target then receives plain SQL over a
+// connection, so the cost per target includes no process.
+package schemacopy
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/postgres"
+)
+
+// Kind is the class of a post-data statement.
+type Kind string
+
+// The kinds of post-data statements, in the order in which they must run.
+const (
+	// KindIndex is an index, or a primary key, unique or exclusion constraint.
+	KindIndex Kind = "index"
+	// KindOther is a foreign key, a trigger or any other object.
+	KindOther Kind = "other"
+)
+
+// Statement creates one object. SQL is one or more commands that can run in a
+// transaction, with search_path = pg_catalog, and that change no session setting.
+type Statement struct {
+	Kind Kind   `json:"kind"`
+	SQL  string `json:"sql"`
+}
+
+// Schema is the dump of one source shard.
+type Schema struct {
+	// PostData is what to run after the rows are loaded, in dependency order, with every KindIndex first.
+	PostData []Statement
+
+	// roleNames has SQL identifiers.
+	roleNames []string
+	// roleScript alters the roles and grants their memberships. It contains password verifiers.
+	roleScript string
+	// preDataScript alters the database and creates the objects that loading needs.
+	preDataScript string
+}
+
+// ownObjectPattern matches the SQL of an object that pgrekey created outside its own schema.
+var ownObjectPattern = regexp.MustCompile(`^(CREATE|ALTER|COMMENT ON) (UNIQUE |CONSTRAINT |EVENT )?(INDEX|TRIGGER|PUBLICATION) ` +
+	`((\w+|("[^"]*")+)\.)?"?~?pgrekey_`)
+
+// Dump returns the roles and the schema of database on the server at sourceAddress, without the objects of pgrekey.
+func Dump(ctx context.Context, installation *postgres.Installation, connector *postgres.Connector, sourceAddress, database string) (*Schema, error) {
+	tasks, ctx := errgroup.WithContext(ctx)
+	runProgram := func(input []byte, program string, arguments ...string) ([]byte, error) {
+		command := installation.CreateClientCommand(ctx, connector, sourceAddress, database, program, arguments...)
+		var standardError bytes.Buffer
+		command.Stdin, command.Stderr = bytes.NewReader(input), &standardError
+		output, err := command.Output()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w: %s", program, err, bytes.TrimSpace(standardError.Bytes()))
+		}
+		return output, nil
+	}
+	schema := &Schema{}
+	tasks.Go(func() error {
+		script, err := runProgram(nil, "pg_dumpall", "--roles-only", "--encoding=UTF8", "--database="+database)
+		if err != nil {
+			return err
+		}
+		return parseInto(script, schema.setRoles)
+	})
+	tasks.Go(func() error {
+		// One archive gives both sections the same snapshot.
+		archive, err := runProgram(nil, "pg_dump", "--format=custom", "--schema-only", "--encoding=UTF8",
+			"--exclude-schema=pgrekey", "--no-subscriptions", "--lock-wait-timeout=10s")
+		if err != nil {
+			return err
+		}
+		script, err := runProgram(archive, "pg_restore", "--file=-", "--no-tablespaces", "--section=pre-data", "--create")
+		if err != nil {
+			return err
+		}
+		if err := parseInto(script, schema.setPreData); err != nil {
+			return err
+		}
+		script, err = runProgram(archive, "pg_restore", "--file=-", "--no-tablespaces", "--section=post-data")
+		if err != nil {
+			return err
+		}
+		return parseInto(script, schema.setPostData)
+	})
+	if err := tasks.Wait(); err != nil {
+		return nil, fmt.Errorf("dump the schema of %s: %w", sourceAddress, err)
+	}
+	return schema, nil
+}
+
+func parseInto(script []byte, setEntries func([]Entry)) error {
+	entries, err := ParseScript(string(script))
+	if err == nil {
+		setEntries(entries)
+	}
+	return err
+}
+
+func (s *Schema) setRoles(entries []Entry) {
+	var lines []string
+	for _, line := range entries[0].Lines {
+		if name, isCreation := strings.CutPrefix(line, "CREATE ROLE "); isCreation {
+			s.roleNames = append(s.roleNames, strings.TrimSuffix(name, ";"))
+		} else {
+			lines = append(lines, line)
+		}
+	}
+	s.roleScript = strings.Join(lines, "\n")
+}
+
+func (s *Schema) setPreData(entries []Entry) {
+	var lines []string
+	for _, entry := range entries {
+		lines = append(lines, entry.Lines...)
+	}
+	lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasPrefix(line, "CREATE DATABASE ") })
+	s.preDataScript = strings.Join(lines, "\n")
+}
+
+func (s *Schema) setPostData(entries []Entry) {
+	var others []Statement
+	for _, entry := range entries {
+		entry.Lines = slices.DeleteFunc(entry.Lines, func(line string) bool { return strings.HasPrefix(line, "SET default_") })
+		switch sql := entry.FormatSQL(); {
+		case sql == "", ownObjectPattern.MatchString(sql):
+		case entry.Type == "INDEX", entry.Type == "CONSTRAINT":
+			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: sql})
+		default:
+			others = append(others, Statement{Kind: KindOther, SQL: sql})
+		}
+	}
+	s.PostData = append(s.PostData, others...)
+}
