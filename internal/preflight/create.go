@@ -1,0 +1,120 @@
+package preflight
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/placement"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/sequence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// CreatePlan inspects the primaries of the current layout and returns the plan
+// for request. If the move is not safe, the error is a *RefusalError with every problem.
+func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shardmap.State, request Request) (*Plan, error) {
+	shardMap := state.Map
+	if shardMap == nil {
+		return nil, errors.New("the cluster has no shard map; run `pgrekey cluster up` first")
+	}
+	var findings report
+	findings.checkRequest(shardMap, request)
+	if err := findings.getRefusal(); err != nil {
+		return nil, err
+	}
+	sources := make([]*source, len(shardMap.Current.Shards))
+	for index, shard := range shardMap.Current.Shards {
+		sources[index] = &source{shard: shard}
+		defer sources[index].closeConnection(ctx)
+	}
+	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) error { return source.inspect(ctx, connector, state) })
+	if err != nil {
+		return nil, err
+	}
+
+	plan := &Plan{Tables: sources[0].tables, CurrentKeyColumns: shardMap.Current.KeyColumns}
+	findings.checkSources(sources)
+	tableKeys := findings.checkTables(shardMap, plan.Tables, request.KeyColumns)
+	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].exclusions, tableKeys, request)
+	plan.Sequences = findings.checkSequences(shardMap.Sequences, sources, request.ShardCount)
+	if err := findings.getRefusal(); err != nil {
+		return nil, err
+	}
+
+	uniform, err := placement.CreateUniformLayout(shardMap.LastLayoutID+1, request.ShardCount, request.KeyColumns, plan.Tables)
+	if err != nil {
+		return nil, err
+	}
+	if err := sampleSources(ctx, sources, uniform); err != nil {
+		return nil, err
+	}
+	samples := plan.addSourceEstimates(sources)
+	plan.Target = placement.Balance(*uniform, samples, canSplitTenants)
+	prediction := placement.Predict(plan.Target, samples)
+	plan.SplitTenantCount = prediction.SplitTenantCount
+	for index, weight := range prediction.ShardWeights {
+		plan.After = append(plan.After, newShardEstimate(plan.Target.Shards[index], weight))
+	}
+	findings.checkBalance(prediction, placement.SumWeights(samples))
+	plan.Warnings = findings.warnings
+	return plan, nil
+}
+
+func (r *report) checkRequest(shardMap *shardmap.Map, request Request) {
+	if shardMap.Move != nil {
+		r.addProblem(fmt.Sprintf("a move is already running, in phase %s", shardMap.Move.Phase),
+			"end it with `pgrekey reshard retire` or `pgrekey reshard abort`")
+	}
+	if err := placement.ValidateShardCount(request.ShardCount); err != nil {
+		r.addProblem(err.Error(), "correct --shards")
+	}
+	if err := catalog.ValidateKey(request.KeyColumns); err != nil {
+		r.addProblem(err.Error(), "correct --key")
+	}
+}
+
+func (r *report) checkSequences(recorded []shardmap.Sequence, sources []*source, targetShardCount int) []shardmap.Sequence {
+	shards := make([]sequence.ShardStates, len(sources))
+	for index, source := range sources {
+		shards[index] = sequence.ShardStates{Shard: source.shard, States: source.sequences}
+	}
+	result := sequence.Reconcile(recorded, shards, targetShardCount)
+	for _, err := range result.Errors {
+		r.addProblem(err.Reason, err.Remedy)
+	}
+	r.warnings = append(r.warnings, result.Warnings...)
+	return result.Sequences
+}
+
+// checkBalance warns about a key value that alone exceeds the mean shard.
+func (r *report) checkBalance(prediction placement.Prediction, total placement.Weight) {
+	shardCount := float64(len(prediction.ShardWeights))
+	warnIfIndivisible := func(quantity string, keyWeight, totalWeight float64) {
+		if keyWeight*shardCount > totalWeight && shardCount > 1 {
+			r.addWarning("one value of the new key has %.0f%% of the %s, %.1f times the mean shard, and cannot be split; to split it, add a column to the key",
+				100*keyWeight/totalWeight, quantity, keyWeight*shardCount/totalWeight)
+		}
+	}
+	warnIfIndivisible("bytes", prediction.MaxKeyWeight.Bytes, total.Bytes)
+	warnIfIndivisible("writes", prediction.MaxKeyWeight.Load, total.Load)
+}
+
+// addSourceEstimates sets Before and the totals, and returns the samples of all sources.
+func (p *Plan) addSourceEstimates(sources []*source) []placement.Sample {
+	var samples []placement.Sample
+	for _, source := range sources {
+		estimate := newShardEstimate(source.shard, placement.SumWeights(source.samples))
+		p.Before = append(p.Before, estimate)
+		p.EstimatedBytes += estimate.Bytes
+		p.EstimatedRows += int64(math.Round(source.rowCount))
+		samples = append(samples, source.samples...)
+	}
+	return samples
+}
+
+func newShardEstimate(shard string, weight placement.Weight) ShardEstimate {
+	return ShardEstimate{Shard: shard, Bytes: int64(math.Round(weight.Bytes)), WritesPerSecond: weight.Load}
+}

@@ -1,0 +1,110 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/placement"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// The write load is measured without a change to the source. A shard's rate is the
+// rate at which it assigns transaction ids, and the rows with a recent xmin show
+// which keys those transactions wrote. journal/load-sampling.md has the accuracy.
+const (
+	// minRateInterval is the shortest time between the two readings of a transaction counter.
+	minRateInterval = 500 * time.Millisecond
+	// minTransactionCount is the number of transactions in the whole cluster, in that time, below which it is idle.
+	minTransactionCount = 64
+	// writesPerTargetShard is the number of recent transactions to observe.
+	writesPerTargetShard = 512
+	// loadPageCount is the number of pages that are searched for recent rows in the whole cluster.
+	loadPageCount = 256 << 10
+	// maxWritesPerSource bounds the result if single transactions wrote many rows.
+	maxWritesPerSource = 64 << 10
+)
+
+// transactionCounter is one reading of a shard's highest completed transaction id.
+type transactionCounter struct {
+	value    int64
+	readTime time.Time
+}
+
+func readTransactionCounter(ctx context.Context, conn *pgx.Conn) (transactionCounter, error) {
+	var value int64
+	if err := conn.QueryRow(ctx, "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint").Scan(&value); err != nil {
+		return transactionCounter{}, fmt.Errorf("read the transaction counter: %w", err)
+	}
+	return transactionCounter{value: value, readTime: time.Now()}, nil
+}
+
+// sampleLoad adds samples of the write load to each source, unless the cluster is idle. The samples of bytes must exist.
+func sampleLoad(ctx context.Context, sources []*source, target *shardmap.Layout) error {
+	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) (err error) {
+		select {
+		case <-time.After(time.Until(source.firstCounter.readTime.Add(minRateInterval))):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		source.lastCounter, err = readTransactionCounter(ctx, source.conn)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var transactionCount int64
+	var clusterRate, clusterPages float64
+	for _, source := range sources {
+		_, total := source.listSampledTables(target)
+		clusterPages += total.HeapPages
+		clusterRate += source.computeWriteRate()
+		transactionCount += source.lastCounter.value - source.firstCounter.value
+	}
+	if transactionCount < minTransactionCount {
+		return nil
+	}
+	return runOnSources(ctx, sources, func(ctx context.Context, source *source) error {
+		tables, total := source.listSampledTables(target)
+		rate := source.computeWriteRate()
+		if rate == 0 || len(tables) == 0 {
+			return nil
+		}
+		pageFraction := min(1, loadPageCount/clusterPages, maxPagesPerSource/total.HeapPages)
+		writeCount := float64(writesPerTargetShard*len(target.Shards)) * rate / clusterRate
+		maxAge := int64(min(math.Ceil(writeCount/pageFraction), math.MaxInt32/2))
+		writes, err := source.readRecentWrites(ctx, tables, pageFraction, maxAge)
+		if err != nil {
+			return fmt.Errorf("sample the recent writes: %w", err)
+		}
+		if len(writes) == maxWritesPerSource {
+			maxAge = writes[len(writes)-1].Age
+		}
+		source.samples = append(source.samples, placement.EstimateLoad(writes, maxAge, rate, source.samples)...)
+		return nil
+	})
+}
+
+// computeWriteRate returns the write transactions per second between the two readings of the counter.
+func (s *source) computeWriteRate() float64 {
+	return float64(s.lastCounter.value-s.firstCounter.value) / s.lastCounter.readTime.Sub(s.firstCounter.readTime).Seconds()
+}
+
+// readRecentWrites returns the newest distinct writes of age up to maxAge, newest
+// first. It is one statement so that all tables have the same snapshot and origin of ages.
+func (s *source) readRecentWrites(ctx context.Context, tables []sampledTable, pageFraction float64, maxAge int64) ([]placement.RecentWrite, error) {
+	scans := make([]string, len(tables))
+	for index, table := range tables {
+		scans[index] = fmt.Sprintf("SELECT %s, age(xmin) FROM %s TABLESAMPLE SYSTEM ($1) WHERE age(xmin) BETWEEN 1 AND $2", table.idExpression, table.Name)
+	}
+	rows, err := s.conn.Query(ctx, "SELECT DISTINCT * FROM ("+strings.Join(scans, " UNION ALL ")+") AS writes ORDER BY 2 LIMIT $3",
+		100*pageFraction, maxAge, maxWritesPerSource)
+	if err != nil {
+		return nil, err
+	}
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[placement.RecentWrite])
+}

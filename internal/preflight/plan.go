@@ -1,0 +1,95 @@
+// Package preflight decides whether a move is safe and chooses its target layout. It changes nothing.
+package preflight
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// AssumeAll in Request.AssumeUnique or Request.AssumeColocated stands for every constraint.
+const AssumeAll = "all"
+
+// Request describes the move that the operator asks for.
+type Request struct {
+	ShardCount int `json:"shard_count"`
+	// KeyColumns is a result of catalog.ParseKey.
+	KeyColumns []string `json:"key_columns"`
+	// AssumeUnique names the unique and exclusion constraints that the application enforces across shards.
+	AssumeUnique []string `json:"assume_unique,omitempty"`
+	// AssumeColocated names the foreign keys whose two rows always have equal values of the new key.
+	AssumeColocated []string `json:"assume_colocated,omitempty"`
+}
+
+// Plan is a move that passed every check.
+type Plan struct {
+	Target *shardmap.Layout `json:"target"`
+	// Tables is the present definition of the tables. It replaces shardmap.Map.Tables.
+	Tables []catalog.Table `json:"tables"`
+	// Sequences replaces shardmap.Map.Sequences. It still includes the values that sequence.Allocate grants to Target.
+	Sequences []shardmap.Sequence `json:"sequences,omitempty"`
+	// EstimatedBytes and EstimatedRows are the binary COPY data of the sharded tables.
+	EstimatedBytes int64 `json:"estimated_bytes"`
+	EstimatedRows  int64 `json:"estimated_rows"`
+	// CurrentKeyColumns is the key of the layout that the move starts from.
+	CurrentKeyColumns []string `json:"current_key_columns"`
+	// Before and After are in the order of the shards of the current layout and of Target.
+	Before []ShardEstimate `json:"before"`
+	After  []ShardEstimate `json:"after"`
+	// SplitTenantCount is the number of values of the first key column that are in more than one range.
+	SplitTenantCount int      `json:"split_tenant_count"`
+	Warnings         []string `json:"warnings,omitempty"`
+}
+
+// ShardEstimate is the estimated size and load of one shard.
+type ShardEstimate struct {
+	Shard string `json:"shard"`
+	// Bytes is binary COPY data.
+	Bytes int64 `json:"bytes"`
+	// WritesPerSecond counts transactions. It is 0 on every shard if the cluster was idle.
+	WritesPerSecond float64 `json:"writes_per_second"`
+}
+
+// Problem is one reason to refuse a move.
+type Problem struct {
+	Reason string `json:"reason"`
+	Remedy string `json:"remedy"`
+}
+
+// RefusalError is the error of a move that is not safe. Retrying does not help until its Problems are fixed.
+type RefusalError struct {
+	Problems []Problem `json:"problems"`
+}
+
+func (e *RefusalError) Error() string {
+	var text strings.Builder
+	text.WriteString("the move is refused:")
+	for index, problem := range e.Problems {
+		fmt.Fprintf(&text, "\n%3d. %s\n     remedy: %s", index+1, problem.Reason, problem.Remedy)
+	}
+	return text.String()
+}
+
+// report collects the results of the checks.
+type report struct {
+	problems []Problem
+	warnings []string
+}
+
+func (r *report) addProblem(reason, remedy string) {
+	r.problems = append(r.problems, Problem{Reason: reason, Remedy: remedy})
+}
+
+func (r *report) addWarning(format string, arguments ...any) {
+	r.warnings = append(r.warnings, fmt.Sprintf(format, arguments...))
+}
+
+// getRefusal returns a *RefusalError, or nil if there is no problem.
+func (r *report) getRefusal() error {
+	if len(r.problems) == 0 {
+		return nil
+	}
+	return &RefusalError{Problems: r.problems}
+}

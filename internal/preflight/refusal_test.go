@@ -1,0 +1,179 @@
+package preflight_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+const (
+	keyColumnsSQL   = "customer_id bigint, tenant_id bigint, account_id bigint"
+	createItemsSQL  = "CREATE TABLE items (id bigserial PRIMARY KEY, " + keyColumnsSQL
+	createAuditSQL  = "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; CREATE TRIGGER audit BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION audit();"
+	createTenantSQL = "CREATE TABLE tenants (tenant_id bigint PRIMARY KEY, customer_id bigint);"
+)
+
+// checkCase is one schema and the outcome of planning a move from customerKey to accountKey.
+type checkCase struct {
+	name string
+	// schema is applied at cluster creation. changeAll and changeSecond are applied afterward, to all shards and to the second.
+	schema, changeAll, changeSecond string
+	assumeUnique, assumeColocated   []string
+	// expectedProblems and expectedWarnings have one substring for each problem and for each warning, in order.
+	expectedProblems, expectedWarnings []string
+}
+
+var constraintCases = []checkCase{
+	{name: "unique without the key", schema: "CREATE UNIQUE INDEX by_number ON invoices (tenant_id, number)",
+		expectedProblems: []string{`"by_number" of table "public"."invoices" lacks (account_id)`}},
+	{name: "unique with the key only in an expression or INCLUDE", schema: "CREATE UNIQUE INDEX by_number ON invoices ((tenant_id / 2), number) INCLUDE (account_id)",
+		expectedProblems: []string{"lacks (tenant_id, account_id)"}},
+	{name: "unique with the key", schema: "CREATE UNIQUE INDEX ON invoices (account_id, lower(status), tenant_id) WHERE total > 0"},
+	{name: "unique on a generated UUID", schema: createItemsSQL + ", token uuid UNIQUE DEFAULT gen_random_uuid())"},
+	{name: "unique assumed by name", schema: `CREATE UNIQUE INDEX by_number ON invoices (number); CREATE UNIQUE INDEX "By Total" ON invoices (total); CREATE UNIQUE INDEX third ON invoices (status)`,
+		assumeUnique: []string{"Public.BY_NUMBER", "By Total"}, expectedProblems: []string{`"third"`}},
+	{name: "unique assumed for all", schema: "CREATE UNIQUE INDEX by_number ON invoices (number)",
+		assumeUnique: []string{"all"}, expectedWarnings: []string{"enforced only within each new shard"}},
+	{name: "assumption of an unknown name", assumeUnique: []string{"by_numbr"}, assumeColocated: []string{"invoices_pkey"},
+		expectedProblems: []string{`--assume-unique "by_numbr"`, `--assume-colocated "invoices_pkey"`}},
+	{name: "deferrable unique", schema: "ALTER TABLE invoices ADD UNIQUE (tenant_id, account_id, number) DEFERRABLE",
+		assumeUnique: []string{"all"}, expectedProblems: []string{"is deferrable"}},
+	{name: "exclusion without the key", schema: createItemsSQL + ", period int4range, EXCLUDE USING gist (period WITH &&))",
+		expectedProblems: []string{`exclusion constraint "items_period_excl"`}},
+	{name: "exclusion with the key", schema: createItemsSQL + ", EXCLUDE (tenant_id WITH =, account_id WITH =))"},
+	{name: "foreign key without the key", schema: createItemsSQL + ", invoice_id bigint REFERENCES invoices)",
+		expectedProblems: []string{"--assume-colocated items_invoice_id_fkey"}},
+	{name: "foreign key that crosses the key columns",
+		schema:           createItemsSQL + ", FOREIGN KEY (id, customer_id, account_id, tenant_id) REFERENCES invoices (id, customer_id, tenant_id, account_id))",
+		expectedProblems: []string{"does not pair (tenant_id, account_id)"}},
+	{name: "foreign key assumed", schema: createItemsSQL + ", invoice_id bigint REFERENCES invoices)",
+		assumeColocated: []string{"items.items_invoice_id_fkey"}, expectedWarnings: []string{"is assumed to join"}},
+	{name: "foreign key to a prefix of the key", schema: createTenantSQL + "ALTER TABLE invoices ADD FOREIGN KEY (tenant_id) REFERENCES tenants",
+		expectedWarnings: []string{"no tenant is split"}},
+	{name: "foreign key to an unsharded table", schema: "CREATE TABLE statuses (status text PRIMARY KEY); ALTER TABLE invoices ADD FOREIGN KEY (status) REFERENCES statuses",
+		assumeColocated: []string{"all"}, expectedProblems: []string{"a table on one shard and a table on all shards"}},
+	{name: "foreign key from a reference table", schema: "ALTER TABLE currencies ADD invoice_id bigint REFERENCES invoices",
+		assumeColocated: []string{"all"}, expectedProblems: []string{"is on every shard"}},
+}
+
+var tableCases = []checkCase{
+	{name: "supported column kinds", schema: `CREATE TYPE mood AS ENUM ('low'); CREATE DOMAIN account AS integer;
+		CREATE TABLE "Odd ""Name""" (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, dropped int, customer_id int, tenant_id smallint, account_id account,
+			moods mood[], doubled bigint GENERATED ALWAYS AS (id * 2) STORED);
+		ALTER TABLE "Odd ""Name""" DROP dropped; CREATE VIEW totals AS SELECT sum(total) FROM invoices;` + createAuditSQL,
+		changeAll: `INSERT INTO "Odd ""Name""" (moods, tenant_id) SELECT '{low}', nullif(n, 1) FROM generate_series(1, 500) AS n`},
+	{name: "no new key", schema: "CREATE TABLE customers (customer_id bigint PRIMARY KEY)", expectedProblems: []string{`has no column "tenant_id"`}},
+	{name: "no primary key", schema: "CREATE TABLE events (" + keyColumnsSQL + ")", expectedProblems: []string{"has no primary key"}},
+	{name: "generated primary key", schema: "CREATE TABLE events (" + keyColumnsSQL + ", id bigint GENERATED ALWAYS AS (customer_id) STORED, PRIMARY KEY (id, tenant_id, account_id))",
+		expectedProblems: []string{`generated column "id"`}},
+	{name: "generated key column", schema: "CREATE TABLE items (id bigserial PRIMARY KEY, customer_id bigint, tenant_id bigint GENERATED ALWAYS AS (customer_id) STORED)",
+		expectedProblems: []string{"is generated"}},
+	{name: "key types", schema: "CREATE TABLE items (id bigserial PRIMARY KEY, customer_id bigint, tenant_id text, account_id numeric)",
+		expectedProblems: []string{"has type text, but type bigint", "has type numeric, which has no key hash"}},
+	{name: "relation kinds", schema: `CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY HASH (id); CREATE TABLE part PARTITION OF parts FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+		CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent); CREATE UNLOGGED TABLE cache (id int PRIMARY KEY);
+		CREATE MATERIALIZED VIEW totals AS SELECT 1; CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER remote FOREIGN DATA WRAPPER wrapper;
+		CREATE FOREIGN TABLE remote_rows (id int) SERVER remote`,
+		expectedProblems: []string{"foreign table", "materialized view", "is unlogged", "inherits", "is partitioned"}},
+	{name: "column types", schema: "CREATE TYPE permission AS (item aclitem);" + createItemsSQL + ", permissions permission[], relation regclass)",
+		expectedProblems: []string{"no binary send and receive", "stores OIDs"}},
+	{name: "large object", changeSecond: "SELECT lo_create(0)", expectedProblems: []string{"on shard1_001: the database has large objects"}},
+	{name: "replica actions", schema: createAuditSQL + `ALTER TABLE invoices ENABLE ALWAYS TRIGGER audit;
+		CREATE RULE notify AS ON DELETE TO invoices DO ALSO NOTIFY deleted; ALTER TABLE invoices ENABLE REPLICA RULE notify`,
+		expectedProblems: []string{`rule "notify"`, `trigger "audit"`}},
+	{name: "subscription", changeAll: "CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION feed WITH (connect = false)", expectedProblems: []string{`subscription "feed"`}},
+}
+
+var differenceCases = []checkCase{
+	{name: "own objects", schema: createAuditSQL, changeSecond: `CREATE SCHEMA pgrekey; CREATE TABLE pgrekey.state (); CREATE UNIQUE INDEX pgrekey_identity ON invoices (number);
+		CREATE TRIGGER "~pgrekey_fence" BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION audit(); ALTER TABLE invoices ENABLE ALWAYS TRIGGER "~pgrekey_fence"`},
+	{name: "different attribute numbers", changeSecond: "ALTER TABLE invoices ADD dropped int; ALTER TABLE invoices DROP dropped"},
+	{name: "different column", changeSecond: "ALTER TABLE invoices ALTER total TYPE numeric", expectedProblems: []string{`on shard1_001: the definition of table "public"."invoices" differs`}},
+	{name: "different indexes", changeSecond: "DROP INDEX invoices_account_index; CREATE INDEX extra ON invoices (total)",
+		expectedProblems: []string{`"extra" exists, but is missing on shard1_000`, `"invoices_account_index" is missing`}},
+	{name: "different function and enum", schema: "CREATE TYPE mood AS ENUM ('low'); CREATE FUNCTION get_rate() RETURNS int RETURN 1",
+		changeSecond:     "ALTER TYPE mood ADD VALUE 'high'; CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN 2",
+		expectedProblems: []string{"function public.get_rate()", "type public.mood"}},
+	{name: "different reference rows", changeSecond: "UPDATE currencies SET name = 'Yem' WHERE code = 'JPY'", expectedProblems: []string{"rows of reference table"}},
+	{name: "reordered reference rows", changeSecond: "UPDATE currencies SET name = name WHERE code = 'EUR'"},
+	{name: "added column", changeAll: "ALTER TABLE invoices ADD note text"},
+	{name: "added table", changeAll: "CREATE TABLE notes (id int PRIMARY KEY)", expectedProblems: []string{"is not in the shard map"}},
+	{name: "dropped table", changeAll: "DROP TABLE invoice_lines", expectedWarnings: []string{"no longer exists"}},
+	{name: "renamed current key", changeAll: "ALTER TABLE invoices RENAME customer_id TO buyer_id", expectedProblems: []string{`no longer has column "customer_id"`}},
+	{name: "unbounded sequence", changeSecond: "ALTER SEQUENCE invoices_id_seq NO MAXVALUE", expectedProblems: []string{"on shard shard1_001 can issue values up to"}},
+	{name: "added sequence", changeAll: "CREATE SEQUENCE numbers", expectedProblems: []string{"overlapping intervals"}},
+}
+
+func TestCreatePlan_ChecksSchema(t *testing.T) {
+	t.Parallel()
+	for name, cases := range map[string][]checkCase{"constraints": constraintCases, "tables": tableCases, "differences": differenceCases} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			servers := postgrestest.StartServers(t, 2)
+			for index, testCase := range cases {
+				t.Run(testCase.name, func(t *testing.T) {
+					runCheckCase(t, createCluster(t, servers, fmt.Sprint("case", index), customerKey, testCase.schema), testCase)
+				})
+			}
+		})
+	}
+}
+
+func runCheckCase(t *testing.T, cluster *testCluster, testCase checkCase) {
+	cluster.executeOnAll(t, testCase.changeAll)
+	cluster.execute(t, 1, testCase.changeSecond)
+	plan, err := cluster.createPlan(t, preflight.Request{
+		ShardCount: 4, KeyColumns: accountKey, AssumeUnique: testCase.assumeUnique, AssumeColocated: testCase.assumeColocated,
+	})
+	if testCase.expectedProblems != nil {
+		requireProblems(t, err, testCase.expectedProblems...)
+		return
+	}
+	require.NoError(t, err)
+	requireSubstrings(t, plan.Warnings, testCase.expectedWarnings)
+}
+
+func requireProblems(t *testing.T, err error, expected ...string) {
+	t.Helper()
+	var refusal *preflight.RefusalError
+	require.ErrorAs(t, err, &refusal)
+	var messages []string
+	for _, problem := range refusal.Problems {
+		require.NotEmpty(t, problem.Remedy)
+		require.ErrorContains(t, err, problem.Reason)
+		messages = append(messages, problem.Reason+"; "+problem.Remedy)
+	}
+	requireSubstrings(t, messages, expected)
+}
+
+func requireSubstrings(t *testing.T, messages, expected []string) {
+	t.Helper()
+	require.Len(t, messages, len(expected), strings.Join(messages, "\n"))
+	for index, message := range messages {
+		require.Contains(t, message, expected[index])
+	}
+}
+
+func TestCreatePlan_ChecksRequest(t *testing.T) {
+	t.Parallel()
+	state := &shardmap.State{Map: &shardmap.Map{Move: &shardmap.Move{Phase: shardmap.PhaseCopying}}}
+	for _, shardCount := range []int{0, shardmap.MaxShardCount + 1} {
+		_, err := preflight.CreatePlan(t.Context(), nil, state, preflight.Request{ShardCount: shardCount})
+		requireProblems(t, err, "already running", fmt.Sprint("the shard count is ", shardCount), "the key has 0 columns")
+	}
+}
+
+func TestCreatePlan_ChecksServer(t *testing.T) {
+	t.Parallel()
+	cluster := createCluster(t, postgrestest.StartServers(t, 1), "shop", customerKey, "")
+	cluster.execute(t, 0, `SELECT pg_create_physical_replication_slot('slot' || n, false, true)
+		FROM generate_series(2, current_setting('max_replication_slots')::int) AS n`)
+	_, err := cluster.createPlan(t, preflight.Request{ShardCount: 2, KeyColumns: accountKey})
+	requireProblems(t, err, "fewer than 2 replication slots")
+}

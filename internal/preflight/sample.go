@@ -1,0 +1,165 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/placement"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// The sample of bytes is bounded by the shard counts, not by the size of the data.
+const (
+	// pagesPerTargetShard gives a standard error of about 3% for a shard's bytes, even if each page has one tenant.
+	pagesPerTargetShard = 1024
+	minSampledPageCount = 16 << 10
+	maxSampledPageCount = 256 << 10
+	// maxPagesPerSource bounds the random reads of one query on one server.
+	maxPagesPerSource = 32 << 10
+	// minPagesPerTable makes the sample of a small table exact.
+	minPagesPerTable = 16
+	// rowsPerSampledPage thins the sample of a table with narrow rows, which bounds memory.
+	rowsPerSampledPage = 4
+	// minRowsPerTable is the sample size below which rows are not thinned.
+	minRowsPerTable = 1024
+	// pilotPageCount is the size of the sample that measures the rows per page.
+	pilotPageCount = 64
+	// encodedRowCount is how many sampled rows of a table are detoasted and encoded, to convert stored bytes to binary COPY bytes.
+	encodedRowCount = 200
+	// maxEncodedRowBytes is the stored size above which a row is not encoded.
+	maxEncodedRowBytes = 1 << 20
+)
+
+// tableSize is in pages.
+type tableSize struct {
+	Name      string
+	HeapPages float64
+	// TotalPages includes the TOAST table.
+	TotalPages float64
+}
+
+func readTableSizes(ctx context.Context, conn *pgx.Conn) (map[string]tableSize, error) {
+	sizes, err := catalog.Query(ctx, conn, `
+		SELECT formatted_name, pg_relation_size(oid) / page_bytes,
+			(pg_relation_size(oid) + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)) / page_bytes
+		FROM application_relation, CAST(current_setting('block_size') AS float8) AS page_bytes
+		WHERE relkind = 'r' AND pg_relation_size(oid) > 0`, pgx.RowToStructByPos[tableSize])
+	if err != nil {
+		return nil, fmt.Errorf("read the table sizes: %w", err)
+	}
+	sizesByName := make(map[string]tableSize, len(sizes))
+	for _, size := range sizes {
+		sizesByName[size.Name] = size
+	}
+	return sizesByName, nil
+}
+
+// sampledTable is a sharded table that has pages on one source.
+type sampledTable struct {
+	tableSize
+	columns []catalog.Column
+	// idExpression is the SQL of a row's id in the target layout.
+	idExpression string
+}
+
+func (s *source) listSampledTables(target *shardmap.Layout) (tables []sampledTable, total tableSize) {
+	for _, table := range s.tables {
+		if size, hasPages := s.tableSizes[table.FormatName()]; hasPages && !table.IsReference {
+			tables = append(tables, sampledTable{size, table.ListStoredColumns(), target.TableKeys[size.Name].FormatIDExpression("")})
+			total.HeapPages += size.HeapPages
+			total.TotalPages += size.TotalPages
+		}
+	}
+	return tables, total
+}
+
+// sampleSources sets the samples and the row count of each source. The ids are those of the key of target.
+func sampleSources(ctx context.Context, sources []*source, target *shardmap.Layout) error {
+	var clusterPages float64
+	for _, source := range sources {
+		_, total := source.listSampledTables(target)
+		clusterPages += total.TotalPages
+	}
+	pageBudget := float64(min(max(pagesPerTargetShard*len(target.Shards), minSampledPageCount), maxSampledPageCount))
+	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) error {
+		tables, total := source.listSampledTables(target)
+		// Each table gets a share of the budget that is proportional to its bytes.
+		budgetPerPage := min(pageBudget/clusterPages, maxPagesPerSource/total.TotalPages)
+		for _, table := range tables {
+			if err := source.sampleBytes(ctx, table, max(budgetPerPage*table.TotalPages, minPagesPerTable)); err != nil {
+				return fmt.Errorf("sample table %s: %w", table.Name, err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return sampleLoad(ctx, sources, target)
+}
+
+// sampleBytes adds a sample of at most about pageCount pages of table to s.samples.
+func (s *source) sampleBytes(ctx context.Context, table sampledTable, pageCount float64) error {
+	pilotFraction := min(1, pilotPageCount/table.HeapPages)
+	var pilotRowCount float64
+	err := s.conn.QueryRow(ctx, "SELECT count(*) FROM "+table.Name+" TABLESAMPLE SYSTEM ($1)", 100*pilotFraction).Scan(&pilotRowCount)
+	if err != nil {
+		return err
+	}
+	pageFraction := min(1, pageCount/table.HeapPages)
+	scannedRowCount := max(pilotRowCount, 1) / pilotFraction * pageFraction
+	rowFraction := min(1, max(rowsPerSampledPage*pageCount, minRowsPerTable)/scannedRowCount)
+	encodedFraction := min(1, encodedRowCount/(scannedRowCount*rowFraction))
+
+	rows, err := s.conn.Query(ctx, formatSampleQuery(table), 100*pageFraction, rowFraction, encodedFraction)
+	if err != nil {
+		return err
+	}
+	firstIndex := len(s.samples)
+	var id keyspace.ID
+	var storedBytes, copyBytes, storedSum, copySum int64
+	_, err = pgx.ForEachRow(rows, []any{&id, &storedBytes, &copyBytes}, func() error {
+		s.samples = append(s.samples, placement.Sample{ID: id, Weight: placement.Weight{Bytes: float64(storedBytes)}})
+		if copyBytes > 0 {
+			storedSum, copySum = storedSum+storedBytes, copySum+copyBytes
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	rowsPerSample := 1 / (pageFraction * rowFraction)
+	s.rowCount += float64(len(s.samples)-firstIndex) * rowsPerSample
+	scale := rowsPerSample
+	if storedSum > 0 {
+		scale *= float64(copySum) / float64(storedSum)
+	}
+	for index := firstIndex; index < len(s.samples); index++ {
+		s.samples[index].Bytes *= scale
+	}
+	return nil
+}
+
+// formatSampleQuery returns a query for the id, the stored bytes and the binary
+// COPY bytes (or 0) of a sample of rows. Its parameters are the percentage of the
+// pages, the fraction of their rows, and the fraction of those rows to encode.
+func formatSampleQuery(table sampledTable) string {
+	// Binary COPY has 2 bytes for each row and 4 for each field. record_send has 4 and 8.
+	copyOverhead := 2 + 4*len(table.columns)
+	names := make([]string, len(table.columns))
+	sizes := make([]string, len(table.columns))
+	for index, column := range table.columns {
+		names[index] = pgx.Identifier{column.Name}.Sanitize()
+		sizes[index] = "pg_column_size(" + names[index] + ")" // Does not read the TOAST table.
+	}
+	stored := fmt.Sprintf("(%d::bigint + coalesce(%s, 0))", copyOverhead, strings.Join(sizes, ", 0) + coalesce("))
+	return fmt.Sprintf(`SELECT %s, %s,
+		CASE WHEN random() < $3 AND %[2]s < %d THEN octet_length(record_send(ROW(%s))) - %d ELSE 0 END
+		FROM %s TABLESAMPLE SYSTEM ($1) WHERE random() < $2`,
+		table.idExpression, stored, maxEncodedRowBytes, strings.Join(names, ", "), copyOverhead, table.Name)
+}

@@ -1,0 +1,148 @@
+package preflight
+
+import (
+	"context"
+	_ "embed" // Required by go:embed.
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/placement"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/sequence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+var (
+	//go:embed unsupported.sql
+	unsupportedQuery string
+	//go:embed definitions.sql
+	definitionsQuery string
+)
+
+// sessionSettings make the session read-only, bound its time, and make the text
+// of a row or a definition independent of the server's configuration.
+const sessionSettings = `
+SET default_transaction_read_only = on;
+SET default_transaction_isolation = 'read committed';
+SET statement_timeout = '2min';
+SET lock_timeout = '5s';
+SET jit = off;
+SET TimeZone = 'UTC';
+SET DateStyle = 'ISO, MDY';
+SET IntervalStyle = postgres;
+SET extra_float_digits = 3;
+SET bytea_output = hex`
+
+// source is one shard of the current layout, and what was read from its primary.
+type source struct {
+	shard string
+	conn  *pgx.Conn
+
+	tables      []catalog.Table
+	exclusions  []exclusionConstraint
+	sequences   []sequence.State
+	unsupported []Problem
+	// digests has a hash of each object's definition and of each reference table's rows.
+	digests map[digestKey]string
+	// tableSizes is by catalog.Table.FormatName.
+	tableSizes map[string]tableSize
+	// firstCounter is read when the connection opens, and lastCounter after the sample of bytes.
+	firstCounter, lastCounter transactionCounter
+
+	samples  []placement.Sample
+	rowCount float64
+}
+
+// digestKey names what a digest covers.
+type digestKey struct {
+	object string
+	// isData is true for the rows of a reference table, and false for a definition.
+	isData bool
+}
+
+// runOnSources calls run for all sources in parallel and returns the first error.
+func runOnSources(ctx context.Context, sources []*source, run func(context.Context, *source) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, source := range sources {
+		tasks.Go(func() error {
+			if err := run(ctx, source); err != nil {
+				return fmt.Errorf("inspect shard %s: %w", source.shard, err)
+			}
+			return nil
+		})
+	}
+	return tasks.Wait()
+}
+
+func (s *source) closeConnection(ctx context.Context) {
+	if s.conn != nil {
+		s.conn.Close(ctx)
+	}
+}
+
+// inspect connects to the primary and reads everything but the samples.
+func (s *source) inspect(ctx context.Context, connector *postgres.Connector, state *shardmap.State) error {
+	address, err := state.FindPrimaryAddress(s.shard)
+	if err != nil {
+		return err
+	}
+	if s.conn, err = connector.Connect(ctx, address, state.Map.Database); err != nil {
+		return err
+	}
+	if _, err := s.conn.Exec(ctx, sessionSettings); err != nil {
+		return err
+	}
+	if s.firstCounter, err = readTransactionCounter(ctx, s.conn); err != nil {
+		return err
+	}
+	if s.tables, err = catalog.ReadTables(ctx, s.conn, nil); err != nil {
+		return err
+	}
+	for index := range s.tables {
+		table := &s.tables[index]
+		table.IsReference = slices.ContainsFunc(state.Map.Tables, func(recorded catalog.Table) bool {
+			return recorded.IsReference && recorded.Schema == table.Schema && recorded.Name == table.Name
+		})
+	}
+	if s.exclusions, err = catalog.Query(ctx, s.conn, exclusionsQuery, pgx.RowToStructByPos[exclusionConstraint]); err != nil {
+		return fmt.Errorf("read the exclusion constraints: %w", err)
+	}
+	if s.unsupported, err = catalog.Query(ctx, s.conn, unsupportedQuery, pgx.RowToStructByPos[Problem]); err != nil {
+		return fmt.Errorf("read the unsupported objects and settings: %w", err)
+	}
+	if s.sequences, err = sequence.ReadStates(ctx, s.conn); err != nil {
+		return err
+	}
+	if s.tableSizes, err = readTableSizes(ctx, s.conn); err != nil {
+		return err
+	}
+	return s.readDigests(ctx)
+}
+
+func (s *source) readDigests(ctx context.Context) error {
+	definitions, err := catalog.Query(ctx, s.conn, definitionsQuery, pgx.RowToStructByPos[struct{ Object, Digest string }])
+	if err != nil {
+		return fmt.Errorf("read the object definitions: %w", err)
+	}
+	s.digests = make(map[digestKey]string, len(definitions))
+	for _, definition := range definitions {
+		s.digests[digestKey{object: definition.Object}] = definition.Digest
+	}
+	for _, table := range s.tables {
+		if !table.IsReference {
+			continue
+		}
+		var digest string
+		err := s.conn.QueryRow(ctx, "SELECT concat(count(*), ' ', sum(hashtextextended(ROW(scanned.*)::text, 0))) FROM "+
+			table.FormatName()+" AS scanned").Scan(&digest)
+		if err != nil {
+			return fmt.Errorf("read reference table %s: %w", table.FormatName(), err)
+		}
+		s.digests[digestKey{object: table.FormatName(), isData: true}] = digest
+	}
+	return nil
+}

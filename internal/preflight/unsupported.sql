@@ -1,0 +1,71 @@
+-- Returns a reason and a remedy for each object or setting of this shard that a move cannot handle.
+WITH RECURSIVE type_component (type_oid, component_oid) AS MATERIALIZED (
+    SELECT oid, typelem FROM pg_type WHERE typelem <> 0
+    UNION ALL SELECT oid, typbasetype FROM pg_type WHERE typbasetype <> 0
+    UNION ALL SELECT rngtypid, rngsubtype FROM pg_range
+    UNION ALL SELECT rngmultitypid, rngsubtype FROM pg_range
+    UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
+              WHERE attnum > 0 AND NOT attisdropped AND reltype <> 0
+), unsupported_type (type_oid, cause) AS (
+    SELECT oid, 'has no binary send and receive functions' FROM pg_type WHERE typsend = 0 OR typreceive = 0
+    UNION
+    SELECT oid, 'stores OIDs, which differ between shards' FROM pg_type
+    WHERE typnamespace = 'pg_catalog'::regnamespace AND starts_with(typname, 'reg')
+    UNION
+    SELECT container.type_oid, cause FROM type_component AS container JOIN unsupported_type ON component_oid = unsupported_type.type_oid
+)
+SELECT format(reason, formatted_name), remedy
+FROM application_relation
+CROSS JOIN LATERAL (VALUES
+    (relkind = 'p' AND NOT relispartition, 'table %s is partitioned, which is not supported', 'replace it with an ordinary table'),
+    (relkind = 'f', '%s is a foreign table, which is not supported', 'drop it, and create it again after the move'),
+    (relkind = 'm', '%s is a materialized view, whose rows cannot be moved', 'drop it, and create it again after the move'),
+    (relkind = 'r' AND relpersistence = 'u', 'table %s is unlogged, so its changes are not in the replication stream', 'run ALTER TABLE ... SET LOGGED'),
+    (relkind = 'S' AND relpersistence = 'u', 'sequence %s is unlogged, so it repeats values after a crash', 'run ALTER SEQUENCE ... SET LOGGED'),
+    (relkind = 'r' AND NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits),
+     'table %s inherits from another table, which is not supported', 'run ALTER TABLE ... NO INHERIT')
+) AS relation_check (is_failed, reason, remedy)
+WHERE is_failed
+
+UNION ALL
+SELECT format('column "%s" of table %s has type %s, which %s', attname, formatted_name, format_type(atttypid, atttypmod), cause),
+    'change the column to another type, such as text'
+FROM pg_attribute
+JOIN application_relation ON application_relation.oid = attrelid
+JOIN unsupported_type ON type_oid = atttypid
+WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped
+
+UNION ALL
+SELECT format('%s "%s"%s is enabled %s, so it would fire again for each replicated change',
+              kind, name, ' of table ' || table_name, CASE enabled WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END),
+    'enable it without ALWAYS or REPLICA, or disable it'
+FROM (SELECT 'trigger', tgname, formatted_name, tgenabled FROM pg_trigger JOIN application_relation ON application_relation.oid = tgrelid
+      UNION ALL SELECT 'rule', rulename, formatted_name, ev_enabled FROM pg_rewrite JOIN application_relation ON application_relation.oid = ev_class
+      UNION ALL SELECT 'event trigger', evtname, NULL, evtenabled FROM pg_event_trigger) AS action (kind, name, table_name, enabled)
+WHERE enabled IN ('A', 'R') AND name !~ '^~?pgrekey_'
+
+UNION ALL
+SELECT format('subscription "%s" writes to this shard without a router, and the new shards would not receive its changes', subname),
+    'drop the subscription'
+FROM pg_subscription JOIN pg_database ON pg_database.oid = subdbid WHERE datname = current_database()
+
+UNION ALL
+SELECT reason, remedy FROM (VALUES
+    (EXISTS (SELECT FROM pg_largeobject_metadata),
+     'the database has large objects, which are not in the replication stream', 'store their data in bytea columns and remove them with lo_unlink'),
+    (current_setting('server_version_num')::integer / 10000 NOT BETWEEN 15 AND 18,
+     format('the server is PostgreSQL %s', current_setting('server_version')), 'use PostgreSQL 15 to 18'),
+    (pg_is_in_recovery(), 'the server that the shard map names as the primary is a standby', 'wait until the failover has finished'),
+    (current_setting('is_superuser') <> 'on', format('role "%s" is not a superuser', current_user), 'run ALTER ROLE ... SUPERUSER'),
+    (current_setting('wal_level') <> 'logical',
+     format('wal_level is %s, so changes cannot be decoded', current_setting('wal_level')), 'set wal_level = logical and restart the server'),
+    -- One slot and one sender for the stream, and one of each for verification.
+    (current_setting('max_replication_slots')::integer < 2 + (SELECT count(*) FROM pg_replication_slots),
+     'fewer than 2 replication slots are free', 'drop unused slots, or raise max_replication_slots and restart the server'),
+    (current_setting('max_wal_senders')::integer < 2 + (SELECT count(*) FROM pg_stat_replication),
+     'fewer than 2 WAL senders are free', 'raise max_wal_senders and restart the server'),
+    (current_setting('server_encoding') <> 'UTF8',
+     format('the database has encoding %s, so text keys would hash differently in routers', current_setting('server_encoding')), 'use a UTF8 database')
+) AS server_check (is_failed, reason, remedy)
+WHERE is_failed
+ORDER BY 1
