@@ -12,6 +12,7 @@ import (
 
 // The default ports. They are below the ephemeral range of every operating system.
 const (
+	DefaultRouterPort        = 6432
 	DefaultAPIPort           = 7400
 	DefaultEtcdClientPort    = 7401
 	DefaultEtcdPeerPort      = 7402
@@ -33,6 +34,7 @@ type Cluster struct {
 	DataDirectory string       `yaml:"data_directory"`
 	Controllers   []Controller `yaml:"controllers"`
 	Hosts         []Host       `yaml:"hosts"`
+	Routers       []Router     `yaml:"routers,omitempty"`
 	Postgres      Postgres     `yaml:"postgres,omitempty"`
 }
 
@@ -53,6 +55,13 @@ type Host struct {
 	Domain            string `yaml:"domain,omitempty"`
 	AgentPort         int    `yaml:"agent_port,omitempty"`
 	FirstPostgresPort int    `yaml:"first_postgres_port,omitempty"`
+}
+
+// Router is one router process. A router that is started with --listen needs no entry.
+type Router struct {
+	Name    string `yaml:"name"`
+	Address string `yaml:"address"`
+	Port    int    `yaml:"port,omitempty"`
 }
 
 // Postgres configures the instances that agents run.
@@ -94,6 +103,9 @@ func (c *Cluster) applyDefaults(directory string) {
 		controller.EtcdClientPort = cmp.Or(controller.EtcdClientPort, DefaultEtcdClientPort)
 		controller.EtcdPeerPort = cmp.Or(controller.EtcdPeerPort, DefaultEtcdPeerPort)
 	}
+	for index := range c.Routers {
+		c.Routers[index].Port = cmp.Or(c.Routers[index].Port, DefaultRouterPort)
+	}
 	for index := range c.Hosts {
 		host := &c.Hosts[index]
 		host.Domain = cmp.Or(host.Domain, host.Name)
@@ -117,6 +129,9 @@ func (c *Cluster) validate() error {
 	for _, node := range c.Hosts {
 		errs = append(errs, validator.validateNode(node.Name, node.Address, node.AgentPort, node.FirstPostgresPort))
 	}
+	for _, node := range c.Routers {
+		errs = append(errs, validator.validateNode(node.Name, node.Address, node.Port))
+	}
 	for name := range c.Postgres.Settings {
 		if !settingNamePattern.MatchString(name) {
 			errs = append(errs, fmt.Errorf("%q is not the name of a PostgreSQL setting", name))
@@ -136,7 +151,7 @@ func (v nodeValidator) validateNode(name, address string, ports ...int) error {
 	case !nodeNamePattern.MatchString(name):
 		return fmt.Errorf("name %q is invalid; use 1 to 63 letters, digits, '.', '_' or '-'", name)
 	case v.names[name]:
-		return fmt.Errorf("name %q is used twice; give each controller and host its own name", name)
+		return fmt.Errorf("name %q is used twice; give each controller, host and router its own name", name)
 	case !addressPattern.MatchString(address) || (net.ParseIP(address) == nil && hasPort(address)):
 		return fmt.Errorf("address %q of %s is invalid; use an IP address or a DNS name, without a port", address, name)
 	}
@@ -162,6 +177,9 @@ func hasPort(address string) bool {
 func formatEndpoint(address string, port int) string {
 	return net.JoinHostPort(address, strconv.Itoa(port))
 }
+
+// FormatAddress returns the host:port that applications connect to.
+func (r Router) FormatAddress() string { return formatEndpoint(r.Address, r.Port) }
 
 // FormatAPIAddress returns the host:port of the admin API.
 func (c Controller) FormatAPIAddress() string { return formatEndpoint(c.Address, c.APIPort) }

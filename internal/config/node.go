@@ -12,7 +12,7 @@ const ClusterFileName = "cluster.yaml"
 // Node is the configuration of one controller, agent or router process.
 type Node struct {
 	*Cluster
-	// Name selects an entry of Controllers or Hosts. A router has no entry.
+	// Name selects an entry of Controllers, Hosts or Routers.
 	Name        string
 	Credentials *Credentials
 }
@@ -56,6 +56,15 @@ func (n *Node) FindHost() (Host, error) {
 		return Host{}, fmt.Errorf("the configuration has no host named %q; pass one of its names as --name", n.Name)
 	}
 	return n.Hosts[index], nil
+}
+
+// FindRouter returns the entry of Routers that Name selects.
+func (n *Node) FindRouter() (Router, error) {
+	index := slices.IndexFunc(n.Routers, func(router Router) bool { return router.Name == n.Name })
+	if index < 0 {
+		return Router{}, fmt.Errorf("the configuration has no router named %q; pass one of its names as --name, or pass --listen", n.Name)
+	}
+	return n.Routers[index], nil
 }
 
 // BuildClient returns the client configuration for the node's cluster.

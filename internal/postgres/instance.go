@@ -38,7 +38,7 @@ hostssl replication all all scram-sha-256
 type Instance struct {
 	Installation *Installation
 	Credentials  *config.Credentials
-	// Directory is an absolute path. It contains the data directory and the log.
+	// Directory is an absolute path, which identifies the instance. It contains the data directory and the log.
 	Directory string
 	// Address is the host:port to listen on.
 	Address string

@@ -3,6 +3,7 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -30,12 +31,17 @@ const (
 )
 
 // formatClusterName returns the cluster_name, which PostgreSQL shows in the title of every child process.
-func (i *Instance) formatClusterName() string { return "pgrekey@" + i.Address }
+func (i *Instance) formatClusterName() string {
+	digest := sha256.Sum256([]byte(i.Directory))
+	return fmt.Sprintf("%.30s-%x", filepath.Base(i.Directory), digest[:8])
+}
 
-// isOwnProcess reports whether commandLine is that of the instance's postmaster or of one of its children.
-func (i *Instance) isOwnProcess(commandLine string) bool {
-	return strings.HasPrefix(commandLine, "postgres: "+i.formatClusterName()+": ") ||
-		strings.Contains(commandLine, "\x00--cluster_name="+i.formatClusterName()+"\x00")
+// buildProcessFilter returns a function that accepts the command lines of the postmaster and its children.
+func (i *Instance) buildProcessFilter() func(commandLine string) bool {
+	titlePrefix, argument := "postgres: "+i.formatClusterName()+": ", "\x00--cluster_name="+i.formatClusterName()+"\x00"
+	return func(commandLine string) bool {
+		return strings.HasPrefix(commandLine, titlePrefix) || strings.Contains(commandLine, argument)
+	}
 }
 
 // Start starts the postmaster, which outlives this process. No process of the instance may be running.
@@ -61,7 +67,7 @@ func (i *Instance) FindPostmaster() *process.Process {
 	if err != nil {
 		return nil
 	}
-	return process.Adopt(pid, i.isOwnProcess)
+	return process.Adopt(pid, i.buildProcessFilter())
 }
 
 func (i *Instance) readPIDFileLine(index int) string {
@@ -79,7 +85,7 @@ func (i *Instance) WaitUntilReady(ctx context.Context, postmaster *process.Proce
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-postmaster.Exited:
-			return fmt.Errorf("PostgreSQL at %s exited during startup: %s", i.Address, ReadLogTail(filepath.Join(i.Directory, LogFileName)))
+			return fmt.Errorf("PostgreSQL in %s exited during startup: %s", i.Directory, ReadLogTail(filepath.Join(i.Directory, LogFileName)))
 		case <-time.After(2 * pollInterval):
 		}
 	}
@@ -124,7 +130,7 @@ func (i *Instance) Stop(ctx context.Context) error {
 func (i *Instance) Kill() error {
 	creatorPIDs := map[string]bool{i.readPIDFileLine(pidLine): true}
 	for {
-		pids, err := process.List(i.isOwnProcess)
+		pids, err := process.List(i.buildProcessFilter())
 		if err != nil {
 			return err
 		}
@@ -134,7 +140,7 @@ func (i *Instance) Kill() error {
 		for _, pid := range pids {
 			creatorPIDs[strconv.Itoa(pid)] = true
 			if err := syscall.Kill(pid, syscall.SIGKILL); err != nil && !errors.Is(err, syscall.ESRCH) {
-				return fmt.Errorf("kill process %d of PostgreSQL at %s: %w", pid, i.Address, err)
+				return fmt.Errorf("kill process %d of PostgreSQL in %s: %w", pid, i.Directory, err)
 			}
 		}
 		time.Sleep(pollInterval)

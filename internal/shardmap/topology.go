@@ -11,6 +11,13 @@ import (
 // heartbeat that the primary then committed through its quorum.
 const ReadLeaseDuration = time.Second
 
+// Settings are the properties that a cluster is initialized with.
+type Settings struct {
+	ReplicaCount int `json:"replica_count"`
+	// Database is Map.Database. Agents need it before the map exists.
+	Database string `json:"database"`
+}
+
 // Host is one machine, or one loopback address of a local cluster. It runs one agent.
 type Host struct {
 	Name    string `json:"name"`
@@ -38,6 +45,13 @@ type Group struct {
 	PrimaryIndex int `json:"primary_index"`
 	// Term increases whenever PrimaryIndex may change.
 	Term int64 `json:"term"`
+	// TimelineStart is the primary's WAL position when it became the primary.
+	// It is zero until the first primary has been created.
+	TimelineStart WALPosition `json:"timeline_start"`
+	// LastTimeline is the highest timeline that any replica was ever told to create.
+	LastTimeline uint32 `json:"last_timeline"`
+	// Election is set while the group has no primary. PrimaryIndex is then the previous primary.
+	Election *Election `json:"election,omitempty"`
 }
 
 // GetPrimary returns the replica that is the primary.

@@ -13,6 +13,8 @@ type State struct {
 	Map    *Map
 	Groups map[string]*Group
 	Hosts  map[string]*Host
+	// Settings is nil until the initialization of the cluster has begun.
+	Settings *Settings
 }
 
 // View holds the newest State that a process has seen. It may be arbitrarily stale.

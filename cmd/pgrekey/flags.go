@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/fileutil"
+)
+
+// clientFlags name a cluster in one of three ways.
+type clientFlags struct {
+	dataDirectory, configPath, endpoints, credentialsPath string
+}
+
+// addClientFlags adds the flags that name a cluster to command and its subcommands.
+// The returned function loads the client configuration after the flags have been parsed.
+func addClientFlags(command *cobra.Command) func() (*config.Client, error) {
+	return declareClientFlags(command).loadClient
+}
+
+func declareClientFlags(command *cobra.Command) *clientFlags {
+	f, flags := &clientFlags{}, command.PersistentFlags()
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "directory of a local cluster (PGREKEY_DATA_DIR)")
+	flags.StringVar(&f.configPath, "config", "", "configuration file of a deployed cluster (PGREKEY_CONFIG)")
+	flags.StringVar(&f.endpoints, "endpoints", "", "comma-separated host:port of the controllers' admin API (PGREKEY_ENDPOINTS)")
+	flags.StringVar(&f.credentialsPath, "credentials", "", "credentials file, for --endpoints (PGREKEY_CREDENTIALS)")
+	return f
+}
+
+// applyEnvironment reads the variables unless a flag names the cluster.
+func (f *clientFlags) applyEnvironment() {
+	if f.dataDirectory == "" && f.configPath == "" && f.endpoints == "" {
+		f.dataDirectory, f.configPath, f.endpoints = os.Getenv("PGREKEY_DATA_DIR"), os.Getenv("PGREKEY_CONFIG"), os.Getenv("PGREKEY_ENDPOINTS")
+	}
+	f.credentialsPath = cmp.Or(f.credentialsPath, os.Getenv("PGREKEY_CREDENTIALS"))
+}
+
+func (f *clientFlags) loadClient() (*config.Client, error) {
+	f.applyEnvironment()
+	configPath := f.configPath
+	switch {
+	case f.dataDirectory != "" && f.configPath == "" && f.endpoints == "":
+		if configPath = filepath.Join(f.dataDirectory, config.ClusterFileName); !fileutil.IsPresent(configPath) {
+			return nil, fmt.Errorf("%s contains no cluster; create one with `pgrekey cluster up`", f.dataDirectory)
+		}
+	case f.configPath != "" && f.dataDirectory == "" && f.endpoints == "":
+	case f.endpoints != "" && f.dataDirectory == "" && f.configPath == "":
+		if f.credentialsPath == "" {
+			return nil, errors.New("--endpoints needs the cluster's credentials file; pass --credentials")
+		}
+		credentials, err := config.LoadCredentials(f.credentialsPath)
+		return &config.Client{Endpoints: strings.Split(strings.ReplaceAll(f.endpoints, " ", ""), ","), Credentials: credentials}, err
+	default:
+		return nil, errors.New("name the cluster with exactly one of --data-dir, --config and --endpoints")
+	}
+	node, err := config.LoadNode(configPath, "")
+	if err != nil {
+		return nil, err
+	}
+	return node.BuildClient(), nil
+}
+
+// addConfigFlag adds --config, and returns a function that loads the configuration of the node called name.
+func addConfigFlag(command *cobra.Command) func(name string) (*config.Node, error) {
+	path := command.Flags().String("config", os.Getenv("PGREKEY_CONFIG"), "configuration file of the cluster (PGREKEY_CONFIG)")
+	return func(name string) (*config.Node, error) {
+		if *path == "" {
+			return nil, errors.New("pass the cluster's configuration file as --config")
+		}
+		return config.LoadNode(*path, name)
+	}
+}
+
+// newRoleCommand returns the command of a long-running role. A signal ends it with status 0.
+func newRoleCommand(role, description string, run func(context.Context, *config.Node, *slog.Logger) error) *cobra.Command {
+	command := &cobra.Command{Use: role, Short: description, Args: cobra.NoArgs}
+	loadNode := addConfigFlag(command)
+	hostname, _ := os.Hostname() // Without it, --name has no default.
+	name := command.Flags().String("name", cmp.Or(os.Getenv("PGREKEY_NAME"), hostname), "name of this node in the configuration file (PGREKEY_NAME)")
+	logLevel := command.Flags().String("log-level", cmp.Or(os.Getenv("PGREKEY_LOG_LEVEL"), "info"), "debug, info, warn or error (PGREKEY_LOG_LEVEL)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var level slog.Level
+		if err := level.UnmarshalText([]byte(*logLevel)); err != nil {
+			return fmt.Errorf("--log-level %q is invalid; use debug, info, warn or error", *logLevel)
+		}
+		node, err := loadNode(*name)
+		if err != nil {
+			return err
+		}
+		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		if err := run(command.Context(), node, logger); command.Context().Err() == nil {
+			return err
+		}
+		return nil
+	}
+	return command
+}

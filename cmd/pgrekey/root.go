@@ -1,0 +1,28 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func newRootCommand() *cobra.Command {
+	root := newCommandGroup("pgrekey", "Change the shard key and the shard count of a live PostgreSQL cluster")
+	root.SilenceUsage, root.SilenceErrors = true, true
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+	})
+	root.AddCommand(
+		newControllerCommand(),
+		newAgentCommand(),
+	)
+	return root
+}
+
+// newCommandGroup returns a command that only has subcommands, and that fails on an unknown one.
+func newCommandGroup(name, description string) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}

@@ -1,0 +1,137 @@
+// Package controller runs a controller: an etcd member, the admin API and, on the leader, failover and the workflow.
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/rpc"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// controller has what the controller's services share.
+type controller struct {
+	node         *config.Node
+	logger       *slog.Logger
+	member       *etcdstore.Member
+	store        *etcdstore.Store
+	view         *shardmap.View
+	installation *postgres.Installation
+	connector    *postgres.Connector
+	dialer       *rpc.Dialer
+}
+
+// Run runs the controller that node names until ctx ends or its etcd member fails.
+func Run(ctx context.Context, node *config.Node, logger *slog.Logger) (err error) {
+	c := &controller{node: node, logger: logger, dialer: rpc.NewDialer(node.Credentials)}
+	defer c.dialer.Close()
+	// The port also keeps a second controller of the same name away from the data directory.
+	listener, err := listen(ctx, node)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if c.installation, err = postgres.OpenInstallation(node.Postgres.BinDirectory); err != nil {
+		return err
+	}
+	if c.connector, err = postgres.NewConnector(node.Credentials); err != nil {
+		return err
+	}
+	if c.member, err = etcdstore.NewMember(node, logger); err != nil {
+		return err
+	}
+	defer c.member.Close()
+	c.store = c.member.GetStore()
+
+	var mux atomic.Pointer[http.ServeMux]
+	mux.Store(c.createStartupMux())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.serveAPI(ctx, listener, &mux) })
+	group.Go(func() (err error) {
+		if err := c.member.Start(ctx); err != nil {
+			return err
+		}
+		group.Go(func() error { return c.member.Wait(ctx) })
+		if c.view, err = c.store.Watch(ctx); err != nil {
+			return err
+		}
+		mux.Store(c.createMux())
+		logger.Info("controller is ready")
+		c.store.RunAsLeader(ctx, c.runLeaderTasks)
+		return nil
+	})
+	return group.Wait()
+}
+
+// createMux returns the admin API.
+func (c *controller) createMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+etcdstore.MemberStatusPath, rpc.ServeJSON(c.member.GetStatus))
+	mux.Handle("GET "+clusterstatus.ControllerReportPath, rpc.ServeJSON(c.buildReport))
+	return mux
+}
+
+// runLeaderTasks runs the tasks of the leading controller until ctx ends.
+func (c *controller) runLeaderTasks(ctx context.Context) {
+	c.logger.Info("became the leader")
+	var tasks sync.WaitGroup
+	tasks.Go(func() { <-ctx.Done() })
+	tasks.Wait()
+	c.logger.Info("stopped leading")
+}
+
+// createStartupMux returns the admin API of a controller whose etcd member has not started yet.
+func (c *controller) createStartupMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+etcdstore.MemberStatusPath, rpc.ServeJSON(c.member.GetStatus))
+	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, "controller "+c.node.Name+" is waiting for a majority of the controllers", http.StatusServiceUnavailable)
+	})
+	return mux
+}
+
+func (c *controller) buildReport() clusterstatus.NodeReport {
+	return clusterstatus.NodeReport{
+		Name: c.node.Name, PID: os.Getpid(), IsLeader: c.member.IsLeader(), Topology: clusterstatus.ExtractTopology(c.view.GetState()),
+		Controllers: c.node.Controllers, Routers: c.node.Routers,
+	}
+}
+
+func listen(ctx context.Context, node *config.Node) (net.Listener, error) {
+	entry, err := node.FindController()
+	if err != nil {
+		return nil, err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", entry.FormatAPIAddress())
+	if err != nil {
+		return nil, fmt.Errorf("%w; check the address and api_port of %s, and that it is not already running", err, node.Name)
+	}
+	return listener, nil
+}
+
+func (c *controller) serveAPI(ctx context.Context, listener net.Listener, mux *atomic.Pointer[http.ServeMux]) error {
+	server := &http.Server{
+		Handler:   http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { mux.Load().ServeHTTP(writer, request) }),
+		TLSConfig: c.node.Credentials.BuildServerTLSConfig(), ReadHeaderTimeout: 10 * time.Second,
+		ErrorLog: slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the admin API: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package etcdstore
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+const (
+	// statePrefix covers the keys of a shardmap.State.
+	statePrefix = "/pgrekey/state/"
+	mapKey      = statePrefix + "map"
+	settingsKey = statePrefix + "settings"
+	groupPrefix = statePrefix + "groups/"
+	hostPrefix  = statePrefix + "hosts/"
+	// watermarksKey changes every second, so it is outside the watched prefix.
+	watermarksKey = "/pgrekey/watermarks"
+)
+
+// envelope is the stored form of every value.
+type envelope[T any] struct {
+	FormatVersion int `json:"format_version"`
+	Value         *T  `json:"value"`
+}
+
+func encodeValue[T any](key string, value *T) (string, error) {
+	encoded, err := json.Marshal(envelope[T]{FormatVersion: shardmap.FormatVersion, Value: value})
+	if err != nil {
+		return "", fmt.Errorf("encode etcd key %s: %w", key, err)
+	}
+	if len(encoded) > maxValueSize {
+		return "", fmt.Errorf("etcd key %s would have %d bytes, above the limit of %d; use fewer tables or ranges", key, len(encoded), maxValueSize)
+	}
+	return string(encoded), nil
+}
+
+func decodeValue[T any](key string, encoded []byte) (*T, error) {
+	decoded := envelope[T]{Value: new(T)}
+	err := json.Unmarshal(encoded, &decoded)
+	if decoded.FormatVersion != shardmap.FormatVersion {
+		return nil, fmt.Errorf("etcd key %s has format version %d, but this pgrekey reads version %d; run the release that wrote it",
+			key, decoded.FormatVersion, shardmap.FormatVersion)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode etcd key %s: %w", key, err)
+	}
+	return decoded.Value, nil
+}

@@ -1,0 +1,86 @@
+package etcdstore
+
+import (
+	"cmp"
+	"slices"
+)
+
+// MemberStatusPath is the admin API path of Member.GetStatus.
+const MemberStatusPath = "/v1/etcd/member"
+
+// LogPosition is the position of a Raft log entry.
+type LogPosition struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// isEmpty is also true for a log with only the initial membership, which etcd writes in term 1.
+func (p LogPosition) isEmpty() bool { return p.Term <= 1 }
+
+// MemberStatus is what a starting member asks the others for.
+type MemberStatus struct {
+	Name string `json:"name"`
+	// LogEnd is the end of the log that the controller found on disk when it started.
+	LogEnd LogPosition `json:"log_end"`
+	// IsVoting is true if the member is running and is not a learner.
+	IsVoting     bool `json:"is_voting"`
+	HasLeader    bool `json:"has_leader"`
+	HasHadLeader bool `json:"has_had_leader"`
+}
+
+// StartMode is the way in which a member starts.
+type StartMode string
+
+// The values of StartMode.
+const (
+	// StartLater asks the other members again.
+	StartLater StartMode = "later"
+	// StartNewCluster starts from nothing, together with all the others.
+	StartNewCluster StartMode = "new cluster"
+	// StartAsLearner discards the disk, and votes only after it has caught up with the leader.
+	StartAsLearner StartMode = "learner"
+	// StartFromDisk votes with the log on disk.
+	StartFromDisk StartMode = "from disk"
+)
+
+// ChooseStartMode decides how the member self starts. others has a nil entry for each member that did not answer.
+//
+// Raft assumes that a disk forgets nothing, but a member cannot tell whether its
+// disk is an old copy. So it uses the disk only if the others have no quorum without it.
+// After a full restart, the majority with the longest logs starts first; it then has
+// every committed entry even if one disk is old. hasTimedOut ends the wait for that order.
+func ChooseStartMode(self MemberStatus, others []*MemberStatus, hasTimedOut bool) StartMode {
+	hasAllAnswers := !slices.Contains(others, nil)
+	answers := slices.DeleteFunc(slices.Clone(others), func(other *MemberStatus) bool { return other == nil })
+	switch {
+	case slices.ContainsFunc(answers, func(other *MemberStatus) bool { return other.HasLeader }):
+		return StartAsLearner
+	case self.LogEnd.isEmpty():
+		hasData := func(other *MemberStatus) bool { return !other.LogEnd.isEmpty() || other.HasHadLeader }
+		if hasAllAnswers && !slices.ContainsFunc(answers, hasData) {
+			return StartNewCluster
+		}
+		return StartLater
+	case hasTimedOut || hasAllAnswers && isNeededForQuorum(self, answers):
+		return StartFromDisk
+	default:
+		return StartLater
+	}
+}
+
+func isNeededForQuorum(self MemberStatus, others []*MemberStatus) bool {
+	quorum := (len(others)+1)/2 + 1
+	votingCount, precedingCount, hasLongestLog := 0, 0, true
+	hasRunningCluster := false
+	for _, other := range others {
+		order := cmp.Or(cmp.Compare(other.LogEnd.Term, self.LogEnd.Term), cmp.Compare(other.LogEnd.Index, self.LogEnd.Index))
+		hasRunningCluster = hasRunningCluster || other.HasHadLeader
+		hasLongestLog = hasLongestLog && order <= 0
+		if other.IsVoting {
+			votingCount++
+		} else if cmp.Or(order, cmp.Compare(self.Name, other.Name)) > 0 {
+			precedingCount++
+		}
+	}
+	return votingCount+precedingCount < quorum || hasLongestLog && !hasRunningCluster
+}

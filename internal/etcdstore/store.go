@@ -1,0 +1,115 @@
+// Package etcdstore keeps the cluster's shared state in etcd, and runs the etcd member of a controller.
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/rpc"
+)
+
+const (
+	// maxValueSize limits the map, which grows with the number of tables and ranges.
+	maxValueSize = 32 << 20
+	// A request that is sent to a paused member, or forwarded to a dead leader, is never
+	// answered. Its timeout starts low and grows, so that a slow member can still answer.
+	minAttemptTimeout = 250 * time.Millisecond
+	maxAttemptTimeout = 3 * time.Second
+	retryDelay        = 20 * time.Millisecond
+)
+
+// Store reads and writes the shared state. Its methods retry until their context ends.
+type Store struct {
+	// clients has one client for each member. etcd's own balancer would keep using a paused member.
+	clients        []*clientv3.Client
+	preferredIndex atomic.Int32
+	cache          *stateCache
+	logger         *slog.Logger
+	// member is nil unless this process is a controller.
+	member *Member
+}
+
+// Open returns a store for the cluster of node. It does not wait for a connection.
+func Open(node *config.Node, logger *slog.Logger) (*Store, error) {
+	store := &Store{cache: newStateCache(), logger: logger}
+	for _, controller := range node.Controllers {
+		client, err := clientv3.New(clientv3.Config{
+			Endpoints: []string{"https://" + controller.FormatEtcdClientAddress()}, TLS: node.Credentials.BuildClientTLSConfig(),
+			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 5 * time.Second,
+			MaxCallSendMsgSize: 2 * maxValueSize, MaxUnaryRetries: 1, Logger: zap.NewNop(),
+			DialOptions: []grpc.DialOption{grpc.WithConnectParams(rpc.ConnectParams), grpc.WithAuthority(config.ServerName), grpc.WithNoProxy()},
+		})
+		if err != nil {
+			store.Close()
+			return nil, fmt.Errorf("create etcd client for controller %s: %w", controller.Name, err)
+		}
+		client.ActiveConnection().Connect()
+		store.clients = append(store.clients, client)
+	}
+	return store, nil
+}
+
+// Close closes the connections.
+func (s *Store) Close() {
+	for _, client := range s.clients {
+		_ = client.Close() // It reports only its own cancellation.
+	}
+}
+
+// callWithRetry calls request on one member after another until it succeeds. request must be idempotent.
+func callWithRetry[T any](ctx context.Context, store *Store, request func(context.Context, *clientv3.Client) (T, error)) (T, error) {
+	for timeout := minAttemptTimeout; ; {
+		index := store.chooseClientIndex()
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		response, err := request(attemptCtx, store.clients[index])
+		if attemptCtx.Err() != nil {
+			timeout = min(timeout*5/4, maxAttemptTimeout)
+		}
+		cancel()
+		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrNoSpace) {
+			return response, err
+		}
+		store.preferredIndex.Store(int32((index + 1) % len(store.clients))) //nolint:gosec // An index of a short slice.
+		if sleep(ctx, retryDelay) != nil {
+			return response, fmt.Errorf("no majority of the controllers answered (%v): %w", err, context.Cause(ctx)) //nolint:errorlint // The cause is the context's.
+		}
+	}
+}
+
+// chooseClientIndex returns the first connected client from the preferred one on.
+func (s *Store) chooseClientIndex() int {
+	preferredIndex := int(s.preferredIndex.Load())
+	for offset := range s.clients {
+		if index := (preferredIndex + offset) % len(s.clients); s.clients[index].ActiveConnection().GetState() == connectivity.Ready {
+			return index
+		}
+	}
+	return preferredIndex
+}
+
+// get is a linearizable read.
+func (s *Store) get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return callWithRetry(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {
+		return client.Get(ctx, key, options...)
+	})
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

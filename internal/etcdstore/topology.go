@@ -1,0 +1,103 @@
+package etcdstore
+
+import (
+	"context"
+	"fmt"
+	"maps"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// CreateSettings stores settings, unless the cluster already has different ones.
+func (s *Store) CreateSettings(ctx context.Context, settings shardmap.Settings) error {
+	_, err := updateValue(ctx, s, settingsKey, func(stored *shardmap.Settings) error {
+		if *stored != (shardmap.Settings{}) && *stored != settings {
+			return fmt.Errorf("the cluster already has %d replicas and the database %q; pass those values", stored.ReplicaCount, stored.Database)
+		}
+		*stored = settings
+		return nil
+	})
+	return err
+}
+
+// PutHost adds or replaces a host.
+func (s *Store) PutHost(ctx context.Context, host config.Host) error {
+	_, err := updateValue(ctx, s, hostPrefix+host.Name, func(stored *shardmap.Host) error {
+		*stored = shardmap.Host(host)
+		return nil
+	})
+	return err
+}
+
+// CreateGroups creates the missing replica groups of layout. Agents then start their instances.
+func (s *Store) CreateGroups(ctx context.Context, layout *shardmap.Layout) error {
+	for {
+		if _, err := s.LoadState(ctx); err != nil {
+			return err
+		}
+		state, revision := s.cache.getState()
+		groups, err := state.PlanGroups(layout)
+		if err != nil || len(groups) == 0 {
+			return err
+		}
+		operations := make([]clientv3.Op, len(groups))
+		for index, group := range groups {
+			encoded, err := encodeValue(groupPrefix+group.Name, group)
+			if err != nil {
+				return err
+			}
+			operations[index] = clientv3.OpPut(groupPrefix+group.Name, encoded)
+		}
+		// A group that was created since revision may have taken the same ports.
+		hasNoNewGroup := clientv3.Compare(clientv3.CreateRevision(groupPrefix), "<", revision+1).WithPrefix()
+		_, err = callWithRetry(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+			return client.Txn(ctx).If(hasNoNewGroup).Then(operations...).Commit()
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// UpdateGroup is UpdateMap for an existing group.
+func (s *Store) UpdateGroup(ctx context.Context, name string, update func(*shardmap.Group) error) (*shardmap.Group, error) {
+	return updateValue(ctx, s, groupPrefix+name, func(group *shardmap.Group) error {
+		if group.Name == "" {
+			return fmt.Errorf("shard %s has no replica group", name)
+		}
+		return update(group)
+	})
+}
+
+// DeleteGroup deletes a group if it exists. Agents then stop its instances and delete their data.
+func (s *Store) DeleteGroup(ctx context.Context, name string) error {
+	_, err := callWithRetry(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.DeleteResponse, error) {
+		return client.Delete(ctx, groupPrefix+name)
+	})
+	return err
+}
+
+// Watermarks has, by group, a WAL position that a quorum of its replicas is known to have reached.
+type Watermarks = map[string]shardmap.WALPosition
+
+// RaiseWatermarks merges observed into the stored watermarks and returns the result.
+// Those of groups that are missing from observed are removed.
+func (s *Store) RaiseWatermarks(ctx context.Context, observed Watermarks) (Watermarks, error) {
+	merged, err := updateValue(ctx, s, watermarksKey, func(stored *Watermarks) error {
+		raised := maps.Clone(observed)
+		for name, position := range *stored {
+			if observedPosition, isPresent := raised[name]; isPresent && position.Compare(observedPosition) > 0 {
+				raised[name] = position
+			}
+		}
+		*stored = raised
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return *merged, nil
+}

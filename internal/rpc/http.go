@@ -1,0 +1,50 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/config"
+)
+
+const maxErrorBodySize = 4096
+
+// NewHTTPClient returns a client for the controllers' admin API.
+func NewHTTPClient(credentials *config.Credentials) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.BuildClientTLSConfig(), IdleConnTimeout: 10 * time.Second}}
+}
+
+// FetchJSON decodes the response to a GET request for path at address (host:port).
+func FetchJSON[T any](ctx context.Context, client *http.Client, address, path string) (*T, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize)) // The status alone is a sufficient error.
+		return nil, fmt.Errorf("GET %s: %s: %s", request.URL, response.Status, bytes.TrimSpace(body))
+	}
+	value := new(T)
+	if err := json.NewDecoder(response.Body).Decode(value); err != nil {
+		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
+	}
+	return value, nil
+}
+
+// ServeJSON returns a handler that responds with the result of getValue.
+func ServeJSON[T any](getValue func() T) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(getValue()) // An error means that the client has disconnected.
+	}
+}

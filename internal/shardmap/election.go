@@ -1,0 +1,45 @@
+package shardmap
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// WALPosition is the end of a WAL record. Each timeline of a group is created
+// by exactly one promotion, so it orders logs in the way that a Raft term does.
+type WALPosition struct {
+	Timeline uint32 `json:"timeline"`
+	LSN      uint64 `json:"lsn"`
+}
+
+// Compare orders positions by timeline, then by LSN.
+func (p WALPosition) Compare(other WALPosition) int {
+	return cmp.Or(cmp.Compare(p.Timeline, other.Timeline), cmp.Compare(p.LSN, other.LSN))
+}
+
+// String returns the timeline and the LSN in PostgreSQL's notation.
+func (p WALPosition) String() string {
+	return fmt.Sprintf("%d:%X/%X", p.Timeline, p.LSN>>32, p.LSN&0xFFFFFFFF)
+}
+
+// Election replaces the primary of a group. Package failover has its rules.
+type Election struct {
+	// Votes is indexed like Group.Replicas. An entry is nil until that replica has voted.
+	Votes []*Vote `json:"votes"`
+	// IsPrimaryStopped is true if no process of the previous primary is left to serve a read.
+	IsPrimaryStopped bool `json:"is_primary_stopped,omitempty"`
+	// WinnerIndex is the replica that must promote itself to Group.LastTimeline, or nil.
+	WinnerIndex *int `json:"winner_index,omitempty"`
+}
+
+// Vote is a replica's promise to receive no more WAL in this term, with the end of its WAL.
+type Vote struct {
+	// Position is zero if the replica has no usable data.
+	Position WALPosition `json:"position"`
+	// IsCaughtUp is true if the replica has caught up with a primary since its
+	// postmaster started, which proves that it did not start from an old disk.
+	IsCaughtUp bool `json:"is_caught_up,omitempty"`
+}
+
+// HasPrimary reports whether the replica at PrimaryIndex has been created and is not being replaced.
+func (g *Group) HasPrimary() bool { return g.TimelineStart.Timeline != 0 && g.Election == nil }

@@ -1,0 +1,78 @@
+package shardmap
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// hostLoad counts the instances of one host. The layout's own are balanced
+// first, because the other layout's are deleted after the move.
+type hostLoad struct {
+	host                                   *Host
+	layoutPrimaryCount, layoutReplicaCount int
+	replicaCount                           int
+	nextPort                               int
+}
+
+// PlanGroups returns a new group for each shard of layout that has none. The
+// replicas of a group are in different failure domains, and primaries are spread evenly.
+func (s *State) PlanGroups(layout *Layout) ([]*Group, error) {
+	if s.Settings == nil {
+		return nil, errors.New("the cluster is not initialized; run `pgrekey cluster init`")
+	}
+	loads := map[string]*hostLoad{}
+	for name, host := range s.Hosts {
+		loads[name] = &hostLoad{host: host, nextPort: host.FirstPostgresPort}
+	}
+	for _, group := range s.Groups {
+		for index, replica := range group.Replicas {
+			loads[replica.Host].addReplica(replica.Port, group.LayoutID == layout.ID, index == group.PrimaryIndex)
+		}
+	}
+	var groups []*Group
+	for _, shard := range layout.Shards {
+		if s.Groups[shard] != nil {
+			continue
+		}
+		replicas, err := chooseReplicas(slices.Collect(maps.Values(loads)), s.Settings.ReplicaCount)
+		if err != nil {
+			return nil, err
+		}
+		groups = append(groups, &Group{Name: shard, LayoutID: layout.ID, Replicas: replicas, Term: 1, LastTimeline: 1})
+	}
+	return groups, nil
+}
+
+// chooseReplicas returns the replicas of one group, the primary first, and adds them to candidates' loads.
+func chooseReplicas(candidates []*hostLoad, replicaCount int) ([]Replica, error) {
+	var replicas []Replica
+	for index := range replicaCount {
+		if len(candidates) == 0 {
+			return nil, fmt.Errorf("%d replicas need %[1]d failure domains, but the hosts are in %d; add hosts or lower --replicas", replicaCount, index)
+		}
+		chosen := slices.MinFunc(candidates, func(a, b *hostLoad) int {
+			if index == 0 && a.layoutPrimaryCount != b.layoutPrimaryCount {
+				return cmp.Compare(a.layoutPrimaryCount, b.layoutPrimaryCount)
+			}
+			return cmp.Or(cmp.Compare(a.layoutReplicaCount, b.layoutReplicaCount), cmp.Compare(a.replicaCount, b.replicaCount), cmp.Compare(a.host.Name, b.host.Name))
+		})
+		replicas = append(replicas, Replica{Host: chosen.host.Name, Port: chosen.nextPort})
+		chosen.addReplica(chosen.nextPort, true, index == 0)
+		candidates = slices.DeleteFunc(candidates, func(load *hostLoad) bool { return load.host.Domain == chosen.host.Domain })
+	}
+	return replicas, nil
+}
+
+func (l *hostLoad) addReplica(port int, isInLayout, isPrimary bool) {
+	l.nextPort = max(l.nextPort, port+1)
+	l.replicaCount++
+	if isInLayout {
+		l.layoutReplicaCount++
+		if isPrimary {
+			l.layoutPrimaryCount++
+		}
+	}
+}
