@@ -1,0 +1,110 @@
+package sqlroute
+
+import (
+	_ "embed"
+	"regexp"
+	"strings"
+	"sync"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+//go:embed builtin.txt
+var builtinText string
+
+// nameClass says what a name in pg_catalog is. The values are the first words of the lines of builtin.txt.
+type nameClass string
+
+const (
+	classUserDefined nameClass = ""
+	classRelation    nameClass = "relation"
+	classAggregate   nameClass = "aggregate"
+	classSet         nameClass = "set"
+	classVolatile    nameClass = "volatile"
+	classScalar      nameClass = "scalar"
+)
+
+type builtinName struct {
+	name       string
+	isRelation bool
+}
+
+var getBuiltinClasses = sync.OnceValue(func() map[builtinName]nameClass {
+	classes := make(map[builtinName]nameClass)
+	for line := range strings.Lines(builtinText) {
+		if words := strings.Fields(line); words[0] != "#" {
+			class := nameClass(words[0])
+			for _, name := range words[1:] {
+				classes[builtinName{name, class == classRelation}] = class
+			}
+		}
+	}
+	return classes
+})
+
+// isCatalogRelation reports whether table names a system catalog or view.
+func isCatalogRelation(table *pg.RangeVar) bool {
+	if table.Schemaname == "" {
+		return getBuiltinClasses()[builtinName{table.Relname, true}] == classRelation
+	}
+	return table.Schemaname == "pg_catalog" || table.Schemaname == "information_schema"
+}
+
+// getBuiltinName returns the last part of a qualified name that can refer to pg_catalog, or "".
+func getBuiltinName(parts []*pg.Node) string {
+	if len(parts) == 1 || len(parts) == 2 && getString(parts[0]) == "pg_catalog" {
+		return getString(parts[len(parts)-1])
+	}
+	return ""
+}
+
+func classifyFunction(call *pg.FuncCall) nameClass {
+	if len(call.Funcname) == 2 && getString(call.Funcname[0]) == "information_schema" {
+		return classScalar
+	}
+	return getBuiltinClasses()[builtinName{name: getBuiltinName(call.Funcname)}]
+}
+
+// isAggregateCall reports whether call is certainly an aggregate or window function.
+func isAggregateCall(call *pg.FuncCall) bool {
+	return classifyFunction(call) == classAggregate || call.Over != nil || call.AggStar || call.AggDistinct ||
+		call.AggFilter != nil || len(call.AggOrder) > 0
+}
+
+// refusedFunctions act on state of one shard or of one pooled connection.
+var refusedFunctions = []struct {
+	pattern      *regexp.Regexp
+	reason, hint string
+}{
+	{regexp.MustCompile(`^pg_(try_)?advisory_`), "an advisory lock exists on only one shard", "Lock a row with SELECT ... FOR UPDATE."},
+	{regexp.MustCompile(`^(set_config|setseed)$`), "it changes a setting of one pooled connection", "Use SET or SET LOCAL."},
+	{regexp.MustCompile(`^(currval|lastval)$`), "it reads the state of one pooled connection", "Use INSERT ... RETURNING."},
+	{regexp.MustCompile(`^setval$`), "each shard issues its own interval of a sequence", "Use nextval."},
+	{regexp.MustCompile(`^pg_notify$`), "a notification reaches only one shard", "Use a queue table."},
+	{regexp.MustCompile(`^(lo_|loread$|lowrite$)`), "large objects are not sharded", "Use a bytea column."},
+	{
+		regexp.MustCompile(`^((query|table|cursor|schema|database)_to_xml|ts_stat$|ts_rewrite$)`),
+		"it runs a query that the router cannot see", "Send the query itself.",
+	},
+	{
+		regexp.MustCompile(`^pg_((cancel|terminate)_backend$|export_snapshot$|logical_|replication_origin_)`),
+		"it acts on one shard's server", "Connect to the shard as the administrator.",
+	},
+}
+
+// checkFunction refuses a call that cannot be exact on any route.
+func checkFunction(call *pg.FuncCall) *Error {
+	if count := len(call.Funcname); count > 1 && getString(call.Funcname[count-2]) == "pgrekey" {
+		return newRefusal("Remove the call.", "the functions of schema pgrekey are reserved for the router")
+	}
+	name := getString(call.Funcname[len(call.Funcname)-1])
+	if getBuiltinClasses()[builtinName{name: name}] == classUserDefined {
+		return nil
+	}
+	for _, refused := range refusedFunctions {
+		if refused.pattern.MatchString(name) {
+			return newRefusal(refused.hint, "function %s is not supported: %s", name, refused.reason)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package sqlroute
+
+import (
+	"reflect"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// Planner creates plans and caches them within a memory limit. One Planner serves all sessions concurrently.
+type Planner struct {
+	latest atomic.Pointer[schemaVersion]
+}
+
+// schemaVersion remembers which slice was last compared with schema, because
+// every epoch has its own copy of the same tables.
+type schemaVersion struct {
+	tables []catalog.Table
+	schema *schema
+}
+
+// NewPlanner returns a Planner with an empty cache.
+func NewPlanner() *Planner {
+	planner := &Planner{}
+	planner.latest.Store(&schemaVersion{schema: newSchema(nil)})
+	return planner
+}
+
+func (p *Planner) getSchema(tables []catalog.Table) *schema {
+	latest := p.latest.Load()
+	if len(tables) == len(latest.tables) && (len(tables) == 0 || &tables[0] == &latest.tables[0]) {
+		return latest.schema
+	}
+	next := &schemaVersion{tables: tables, schema: latest.schema}
+	if !reflect.DeepEqual(tables, latest.tables) {
+		next.schema = newSchema(tables)
+	}
+	if !p.latest.CompareAndSwap(latest, next) {
+		return p.getSchema(tables)
+	}
+	return next.schema
+}
+
+// IsCurrent reports whether shardMap has the tables that the plan was made for.
+// It is cheap. If it is false, or the search path has changed, call GetPlan again.
+func (p *Plan) IsCurrent(shardMap *shardmap.Map) bool {
+	return p.planner.getSchema(shardMap.Tables) == p.schema
+}
+
+// GetPlan returns the plan of sql, which has at most one statement.
+func (p *Planner) GetPlan(shardMap *shardmap.Map, searchPath SearchPath, sql string) (*Plan, error) {
+	tables := p.getSchema(shardMap.Tables)
+	key := planKey{sql: sql, searchPath: searchPath}
+	if plan, isCached := tables.plans.getPlan(key); isCached {
+		return plan, nil
+	}
+	if err := checkText(sql); err != nil {
+		return nil, err
+	}
+	if err := checkNesting(sql); err != nil {
+		return nil, err
+	}
+	if plan := p.instantiateTemplate(tables, searchPath, sql); plan != nil {
+		return plan, nil
+	}
+	plan, err := p.createPlan(tables, searchPath, sql)
+	if err != nil {
+		return nil, err
+	}
+	tables.plans.addPlan(key, plan)
+	return plan, nil
+}
+
+// instantiateTemplate returns a plan that shares its analysis with the
+// statements that differ from sql only in literals, or nil if sql needs its own.
+func (p *Planner) instantiateTemplate(tables *schema, searchPath SearchPath, sql string) *Plan {
+	templateSQL, literals := extractLiterals(sql)
+	if len(literals) == 0 {
+		return nil
+	}
+	key := planKey{sql: templateSQL, searchPath: searchPath, isTemplate: true}
+	template, isCached := tables.plans.getPlan(key)
+	if !isCached {
+		// A refusal is cached as nil. Planning sql itself reports it, with the right position.
+		template, _ = p.createPlan(tables, searchPath, templateSQL)
+		tables.plans.addPlan(key, template)
+	}
+	if template == nil {
+		return nil
+	}
+	plan := *template
+	plan.SQL, plan.ParameterCount, plan.literals = sql, 0, literals
+	return &plan
+}
+
+func (p *Planner) createPlan(tables *schema, searchPath SearchPath, sql string) (*Plan, *Error) {
+	statement, err := parseStatement(sql)
+	if err != nil {
+		return nil, err
+	}
+	plan := &Plan{SQL: sql, planner: p, schema: tables}
+	if isQuery(statement) {
+		err = plan.analyzeQuery(statement, searchPath)
+	} else {
+		err = plan.classifyUtility(statement)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return plan, nil
+}
+
+const (
+	// maxCacheBytes bounds the estimated size of the cached plans.
+	maxCacheBytes = 64 << 20
+	// A plan is estimated at planBaseBytes plus planBytesPerSQLByte for each byte of its text.
+	planBaseBytes       = 2048
+	planBytesPerSQLByte = 16
+)
+
+type planKey struct {
+	sql        string
+	searchPath SearchPath
+	isTemplate bool
+}
+
+func (k planKey) estimateBytes() int { return planBaseBytes + planBytesPerSQLByte*len(k.sql) }
+
+// planCache evicts at random, so that a hit writes nothing and needs only the shared lock.
+type planCache struct {
+	mutex     sync.RWMutex
+	plans     map[planKey]*Plan
+	byteCount int
+}
+
+func (c *planCache) getPlan(key planKey) (*Plan, bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	plan, isCached := c.plans[key]
+	return plan, isCached
+}
+
+func (c *planCache) addPlan(key planKey, plan *Plan) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, isCached := c.plans[key]; isCached || key.estimateBytes() > maxCacheBytes/16 {
+		return
+	}
+	if c.plans == nil {
+		c.plans = make(map[planKey]*Plan)
+	}
+	c.byteCount += key.estimateBytes()
+	for evictedKey := range c.plans {
+		if c.byteCount <= maxCacheBytes {
+			break
+		}
+		delete(c.plans, evictedKey)
+		c.byteCount -= evictedKey.estimateBytes()
+	}
+	c.plans[key] = plan
+}

@@ -1,0 +1,187 @@
+package sqlroute
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// variant says what is added to a statement. The zero value adds nothing.
+type variant struct {
+	hasAssertion bool
+	// hasFilter hides the rows outside the asserted set of ranges of layout filterLayoutID.
+	hasFilter      bool
+	filterLayoutID int
+	// isMerged makes the statement return the partial result that a Merger needs.
+	isMerged bool
+}
+
+type rewrittenText struct {
+	variant             variant
+	firstFenceParameter int
+	sql                 string
+}
+
+// maxTextsPerQuery exceeds the number of variants that one move needs.
+const maxTextsPerQuery = 8
+
+func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destination, isMerged bool) variant {
+	// fence.WriteAssertion locks one range or the whole shard, but not a set of ranges.
+	isSet := destination.Ranges != nil
+	readsRows := p.Kind != KindAnyShard && !p.query.references[0].isInserted
+	selected := variant{
+		hasAssertion: p.Kind == KindRead || p.Kind == KindAnyShard && p.query.readsReferenceTable || isSet && readsRows,
+		hasFilter:    readsRows && (destination.NeedsFilter || isSet && p.query.hasLockingClause),
+		isMerged:     isMerged,
+	}
+	if selected.hasFilter {
+		selected.filterLayoutID = shardMap.Move.Target.ID
+	}
+	return selected
+}
+
+// getText returns the SQL of one variant, for a client that binds valueCount parameters.
+func (p *Plan) getText(shardMap *shardmap.Map, selected variant, valueCount int) (string, *Error) {
+	if selected == (variant{}) {
+		return p.SQL, nil
+	}
+	if p.literals == nil {
+		return p.getRewrittenText(shardMap, selected, valueCount+1)
+	}
+	template, err := p.getRewrittenText(shardMap, selected, len(p.literals)+1)
+	return insertLiterals(template, p.literals, valueCount+1), err
+}
+
+func (p *Plan) getRewrittenText(shardMap *shardmap.Map, selected variant, firstFenceParameter int) (string, *Error) {
+	var texts []rewrittenText
+	if cached := p.query.texts.Load(); cached != nil {
+		texts = *cached
+	}
+	for _, text := range texts {
+		if text.variant == selected && text.firstFenceParameter == firstFenceParameter {
+			return text.sql, nil
+		}
+	}
+	sql, err := p.rewriteStatement(shardMap, selected, firstFenceParameter)
+	if err != nil {
+		return "", err
+	}
+	// A concurrent addition can be lost, which only repeats its rewrite.
+	updated := slices.Concat([]rewrittenText{{selected, firstFenceParameter, sql}}, texts[:min(len(texts), maxTextsPerQuery-1)])
+	p.query.texts.Store(&updated)
+	return sql, nil
+}
+
+// rewriteStatement parses and analyzes the statement again, to get a tree that it can modify.
+func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstFenceParameter int) (string, *Error) {
+	statement, err := parseStatement(p.query.sql)
+	if err != nil {
+		return "", err
+	}
+	a, top := runAnalyzer(statement, p.schema, p.query.searchPath)
+	if selected.hasFilter {
+		for index, filtered := range a.relations {
+			a.addFilter(filtered, index, shardMap.Move.Target, firstFenceParameter+2)
+		}
+	}
+	if selected.hasAssertion {
+		assertion := a.parseExpression(fence.FormatReadAssertion(firstFenceParameter))
+		clauses := a.shardedWhereClauses
+		if p.Kind != KindWrite {
+			clauses = listTopWhereClauses(stripExplain(statement).GetSelectStmt())
+		}
+		for _, clause := range clauses {
+			addConjunct(clause, assertion)
+		}
+	}
+	if selected.isMerged {
+		a.rewriteForMerge(statement.GetSelectStmt(), top)
+	}
+	if a.err != nil {
+		return "", a.err
+	}
+	return formatStatement(statement)
+}
+
+// listTopWhereClauses returns the WHERE clause of statement, or of each arm of a
+// set operation. VALUES has none, so it is first wrapped in a SELECT.
+func listTopWhereClauses(statement *pg.SelectStmt) []**pg.Node {
+	if statement.Larg != nil {
+		return append(listTopWhereClauses(statement.Larg), listTopWhereClauses(statement.Rarg)...)
+	}
+	if len(statement.ValuesLists) > 0 {
+		statement.FromClause = []*pg.Node{makeSubquery(&pg.SelectStmt{ValuesLists: statement.ValuesLists}, "pgrekey_values")}
+		statement.TargetList = []*pg.Node{pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{pg.MakeAStarNode()}, 0), 0)}
+		statement.ValuesLists = nil
+	}
+	return []**pg.Node{&statement.WhereClause}
+}
+
+// addFilter hides the follower rows of one relation. A FROM item t becomes
+// (t JOIN (SELECT) AS f ON filter). That applies the filter below any outer
+// join and keeps t's name, columns, row type and primary key.
+func (a *analyzer) addFilter(filtered *relation, index int, target *shardmap.Layout, rangesParameter int) {
+	key := target.TableKeys[filtered.table.FormatName()]
+	key.Columns = slices.Clone(key.Columns)
+	for keyIndex, keyColumn := range key.Columns {
+		position := slices.IndexFunc(filtered.terms, func(candidate term) bool { return candidate.column.Name == keyColumn.Name })
+		if 0 <= position && position < len(filtered.columnAliases) {
+			key.Columns[keyIndex].Name = getString(filtered.columnAliases[position])
+		}
+	}
+	formatFilter := fence.FormatFollowerFilter
+	if a.hasLockingClause {
+		formatFilter = fence.FormatLockingFilter
+	}
+	filter := a.parseExpression(formatFilter(target.ID, key, pgx.Identifier{filtered.scopeName}.Sanitize()+".", rangesParameter))
+	if filtered.whereClause != nil {
+		addConjunct(filtered.whereClause, filter)
+		return
+	}
+	emptyRow := makeSubquery(&pg.SelectStmt{}, fmt.Sprintf("pgrekey_filter_%d", index))
+	filtered.fromItem.Node = pg.MakeJoinExprNode(pg.JoinType_JOIN_INNER, &pg.Node{Node: filtered.fromItem.Node}, emptyRow, filter).Node
+}
+
+func makeSelectNode(statement *pg.SelectStmt) *pg.Node {
+	statement.Op, statement.LimitOption = pg.SetOperation_SETOP_NONE, pg.LimitOption_LIMIT_OPTION_DEFAULT
+	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: statement}}
+}
+
+func makeSubquery(statement *pg.SelectStmt, alias string) *pg.Node {
+	subquery := &pg.RangeSubselect{Subquery: makeSelectNode(statement), Alias: &pg.Alias{Aliasname: alias}}
+	return &pg.Node{Node: &pg.Node_RangeSubselect{RangeSubselect: subquery}}
+}
+
+func addConjunct(clause **pg.Node, conjunct *pg.Node) {
+	switch conjunction := (*clause).GetBoolExpr(); {
+	case *clause == nil:
+		*clause = conjunct
+	case conjunction.GetBoolop() == pg.BoolExprType_AND_EXPR:
+		conjunction.Args = append(conjunction.Args, conjunct)
+	default:
+		*clause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{*clause, conjunct}, 0)
+	}
+}
+
+// parseExpression returns the tree of generated SQL, or records the error and returns nil.
+func (a *analyzer) parseExpression(sql string) *pg.Node {
+	statement, err := parseStatement("SELECT " + sql)
+	if err != nil {
+		a.refuse(&Error{Code: codeInternalError, Message: fmt.Sprintf("cannot parse the generated expression %q: %s", sql, err.Message)})
+		return nil
+	}
+	return statement.GetSelectStmt().TargetList[0].GetResTarget().Val
+}
+
+// formatExpression returns the SQL of expression in parentheses, or records the error.
+func (a *analyzer) formatExpression(expression *pg.Node) string {
+	sql, err := formatStatement(makeSelectNode(&pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(expression, 0)}}))
+	a.refuse(err)
+	return "(" + strings.TrimPrefix(sql, "SELECT ") + ")"
+}
