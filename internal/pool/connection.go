@@ -1,0 +1,256 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+)
+
+const (
+	maxCachedStatementCount = 256
+	maxCachedStatementBytes = 64 << 10
+	// maxRetainedBufferBytes is the largest write buffer that outlives its batch.
+	maxRetainedBufferBytes = 64 << 10
+)
+
+// The transaction statuses of ReadyForQuery.
+const (
+	StatusIdle          = 'I'
+	StatusInTransaction = 'T'
+	StatusFailed        = 'E'
+)
+
+var (
+	// ErrUnavailable is the cause of every error that means that a primary could
+	// not be reached or that the connection to it was lost.
+	ErrUnavailable = errors.New("the primary is unavailable")
+	// ErrCommitNotReplicated means that the server committed locally, but stopped waiting for its standbys.
+	ErrCommitNotReplicated = errors.New("the wait for synchronous replication was canceled")
+)
+
+// Statement identifies a prepared statement.
+type Statement struct {
+	SQL string
+	// ParameterTypes has four bytes for each OID.
+	ParameterTypes string
+	// ParserSettings has the values of the settings that affect the meaning of constants in SQL.
+	ParserSettings string
+	// IsSingleUse keeps the statement out of the cache.
+	IsSingleUse bool
+}
+
+// Connection is one backend session. The Queue methods build a batch, Send
+// writes it with a Sync, and ReadMessage reads the replies up to ReadyForQuery.
+// Only Interrupt and CancelStatement may be called concurrently.
+type Connection struct {
+	// Parameters has the values that the server has reported by ParameterStatus.
+	Parameters map[string]string
+
+	owner     *rolePool
+	socket    *net.TCPConn
+	stream    net.Conn
+	reader    *pgwire.Reader
+	batch     []byte
+	processID uint32
+	lease     *lease
+	isClosed  atomic.Bool
+
+	status byte
+	// isBusy is true from Send until ReadyForQuery.
+	isBusy bool
+	// isCommitNotReplicated is true if the current or last batch received that warning.
+	isCommitNotReplicated bool
+	// settingsSQL is the Request.SettingsSQL that the session has.
+	settingsSQL    string
+	hasLockingSlot bool
+	releaseTime    time.Duration
+
+	statementNames     *simplelru.LRU[Statement, string]
+	lastStatementIndex int
+	// unconfirmed has the Parse messages of the batch without a ParseComplete yet, in order.
+	unconfirmed []Statement
+	// evictedNames are closed at the start of the next batch, where no error can skip the Close.
+	evictedNames []string
+}
+
+// GetStatus returns the transaction status of the last ReadyForQuery.
+func (c *Connection) GetStatus() byte { return c.status }
+
+// IsCommitNotReplicated reports whether the last batch received the warning of ErrCommitNotReplicated.
+func (c *Connection) IsCommitNotReplicated() bool { return c.isCommitNotReplicated }
+
+// Interrupt closes the socket, which fails a blocked call and makes the server
+// roll back. It never cancels a commit. The holder must still call Release.
+func (c *Connection) Interrupt() {
+	if !c.isClosed.Swap(true) {
+		_ = c.socket.Close() // Nothing can be done about a failure.
+	}
+}
+
+// IsAlive reports whether an idle connection is open and has no unread input,
+// such as the server's shutdown message. It costs one system call.
+func (c *Connection) IsAlive() bool {
+	rawSocket, err := c.socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	var peekErr error
+	err = rawSocket.Control(func(descriptor uintptr) {
+		var input [1]byte
+		_, _, peekErr = syscall.Recvfrom(int(descriptor), input[:], syscall.MSG_PEEK|syscall.MSG_DONTWAIT) //nolint:gosec // A file descriptor.
+	})
+	return err == nil && errors.Is(peekErr, syscall.EAGAIN)
+}
+
+// ClearStatementCache makes later batches prepare their statements again.
+func (c *Connection) ClearStatementCache() { c.statementNames.Purge() }
+
+// QueueParse queues a Parse unless the statement is cached, and returns the statement's name.
+func (c *Connection) QueueParse(statement Statement) string {
+	if len(c.batch) == 0 {
+		for _, name := range c.evictedNames {
+			c.batch = pgwire.AppendObjectMessage(c.batch, pgwire.TypeClose, pgwire.ObjectStatement, name)
+		}
+		c.evictedNames = nil
+	}
+	var name string
+	if !statement.IsSingleUse && len(statement.SQL) <= maxCachedStatementBytes {
+		if cachedName, isCached := c.statementNames.Get(statement); isCached {
+			return cachedName
+		}
+		c.lastStatementIndex++
+		name = "pgrekey_" + strconv.Itoa(c.lastStatementIndex)
+		c.statementNames.Add(statement, name)
+	}
+	c.unconfirmed = append(c.unconfirmed, statement)
+	c.batch = pgwire.AppendParse(c.batch, name, statement.SQL, statement.ParameterTypes)
+	return name
+}
+
+// QueueBind queues the creation of a portal.
+func (c *Connection) QueueBind(portalName string, statement Statement, arguments *pgwire.Arguments) {
+	statementName := c.QueueParse(statement)
+	c.batch = pgwire.AppendBind(c.batch, portalName, statementName, arguments)
+}
+
+// QueueDescribe queues a Describe.
+func (c *Connection) QueueDescribe(objectType byte, name string) {
+	c.batch = pgwire.AppendObjectMessage(c.batch, pgwire.TypeDescribe, objectType, name)
+}
+
+// QueueClosePortal queues a Close of a portal.
+func (c *Connection) QueueClosePortal(portalName string) {
+	c.batch = pgwire.AppendObjectMessage(c.batch, pgwire.TypeClose, pgwire.ObjectPortal, portalName)
+}
+
+// QueueExecute queues an Execute.
+func (c *Connection) QueueExecute(portalName string, rowLimit int) {
+	c.batch = pgwire.AppendExecute(c.batch, portalName, rowLimit)
+}
+
+// Send writes the batch and a Sync with one call.
+func (c *Connection) Send() error {
+	c.batch = pgwire.AppendMessage(c.batch, pgwire.TypeSync)
+	return c.writeBatch()
+}
+
+func (c *Connection) writeBatch() error {
+	c.isBusy, c.isCommitNotReplicated = true, false
+	_, err := c.stream.Write(c.batch)
+	if c.batch = c.batch[:0]; cap(c.batch) > maxRetainedBufferBytes {
+		c.batch = nil
+	}
+	if err != nil {
+		return c.markLost(err)
+	}
+	return nil
+}
+
+// markLost closes the connection and returns an ErrUnavailable with the text of cause.
+func (c *Connection) markLost(cause error) error {
+	c.Interrupt()
+	return fmt.Errorf("%w: the connection to %s failed: %s", ErrUnavailable, c.owner.server.address, cause.Error())
+}
+
+// ReadMessage returns the next reply, valid until the next call. It consumes the
+// messages that concern only the connection. Every error wraps ErrUnavailable.
+func (c *Connection) ReadMessage() (pgwire.Message, error) {
+	for {
+		message, err := c.reader.ReadMessage()
+		if err != nil {
+			return nil, c.markLost(err)
+		}
+		switch message.GetType() {
+		case pgwire.TypeBindComplete, pgwire.TypeCloseComplete:
+		case pgwire.TypeParseComplete:
+			c.unconfirmed = c.unconfirmed[min(1, len(c.unconfirmed)):]
+		case pgwire.TypeParameterStatus:
+			var parameter pgproto3.ParameterStatus
+			if err := parameter.Decode(message.GetBody()); err != nil {
+				return nil, c.markLost(err)
+			}
+			c.Parameters[parameter.Name] = parameter.Value
+		case pgwire.TypeNoticeResponse:
+			if pgwire.DecodeError(message).Routine != "SyncRepWaitForLSN" {
+				return message, nil
+			}
+			c.isCommitNotReplicated = true
+		case pgwire.TypeReadyForQuery:
+			c.finishBatch(message.GetBody()[0])
+			return message, nil
+		default:
+			return message, nil
+		}
+	}
+}
+
+func (c *Connection) finishBatch(status byte) {
+	for _, statement := range c.unconfirmed {
+		c.statementNames.Remove(statement)
+	}
+	c.unconfirmed, c.status, c.isBusy = nil, status, false
+}
+
+// Query runs sql by the simple protocol and returns the values of the last row.
+// An error of the server is a *pgwire.Error.
+func (c *Connection) Query(sql string) (values []string, err error) {
+	c.batch = pgwire.AppendStringMessage(c.batch, pgwire.TypeQuery, sql)
+	if err := c.writeBatch(); err != nil {
+		return nil, err
+	}
+	for c.isBusy {
+		message, readErr := c.ReadMessage()
+		if readErr != nil {
+			return nil, readErr
+		}
+		switch message.GetType() {
+		case pgwire.TypeErrorResponse:
+			err = pgwire.DecodeError(message)
+		case pgwire.TypeDataRow:
+			var row pgproto3.DataRow
+			err, values = row.Decode(message.GetBody()), nil
+			for _, value := range row.Values {
+				values = append(values, string(value))
+			}
+		}
+	}
+	if c.isCommitNotReplicated {
+		return nil, ErrCommitNotReplicated
+	}
+	return values, err
+}
+
+// queryWithTimeout is Query, but loses the connection after internalQueryTimeout.
+func (c *Connection) queryWithTimeout(sql string) ([]string, error) {
+	defer time.AfterFunc(internalQueryTimeout, c.Interrupt).Stop()
+	return c.Query(sql)
+}

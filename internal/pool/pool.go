@@ -1,0 +1,218 @@
+// Package pool keeps bounded sets of connections to the primaries, by shard and
+// role. It follows the primaries in the view and maintains their read leases.
+package pool
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/scram"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+const (
+	// internalQueryTimeout limits connecting, and each query that the pool itself sends.
+	internalQueryTimeout = 5 * time.Second
+	maintenanceInterval  = 500 * time.Millisecond
+	// warmConnectionCount is the minimum for each shard and role while cuts are possible.
+	warmConnectionCount = 3
+	// warmConcurrency limits the load that warming puts on the servers.
+	warmConcurrency = 4
+)
+
+// ErrExhausted means that no connection became free within Options.WaitTimeout.
+var ErrExhausted = errors.New("the connection pool is exhausted")
+
+// Options configures a Pool.
+type Options struct {
+	View *shardmap.View
+	// BuildTLSConfig returns the configuration that verifies the server at address.
+	BuildTLSConfig func(address string) *tls.Config
+	// MaxConnectionCount is the limit for each shard and role. It is at least 2.
+	MaxConnectionCount int
+	// WaitTimeout limits the wait for a free connection and for a heartbeat.
+	WaitTimeout time.Duration
+	// IdleTimeout is the time after which an unused connection is closed.
+	IdleTimeout time.Duration
+	// WarmUpSQL runs on each connection that is opened in advance, to fill the backend's caches.
+	WarmUpSQL string
+	Logger    *slog.Logger
+}
+
+// Request selects a connection.
+type Request struct {
+	Shard string
+	// User must have been passed to SetKeys.
+	User string
+	// SettingsSQL gives a new session the settings that the holder needs. The
+	// holder must not change a setting beyond the end of its transaction.
+	SettingsSQL string
+	// MayHoldLocks is true if the holder can wait for a row lock or for its client.
+	// Such holders never get the last connections, so that a transaction that they
+	// wait for can always read another shard and finish.
+	MayHoldLocks bool
+}
+
+type rolePoolKey struct{ shard, user string }
+
+// Pool is safe for concurrent use. A caller that needs several connections at
+// once must acquire them in ascending order of shard name.
+type Pool struct {
+	ctx     context.Context
+	options Options
+
+	mutex     sync.RWMutex
+	keys      map[string]scram.Keys
+	servers   map[string]*server
+	rolePools map[rolePoolKey]*rolePool
+}
+
+// New returns a pool that closes all its connections when ctx ends.
+func New(ctx context.Context, options Options) *Pool {
+	p := &Pool{
+		ctx: ctx, options: options,
+		keys: map[string]scram.Keys{}, servers: map[string]*server{}, rolePools: map[rolePoolKey]*rolePool{},
+	}
+	go p.watchState(p.closeDeposedServers)
+	go p.watchState(p.resizeRolePools)
+	return p
+}
+
+// SetKeys sets the keys that new connections of user authenticate with.
+func (p *Pool) SetKeys(user string, keys scram.Keys) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.keys[user] = keys
+}
+
+func (p *Pool) getKeys(user string) scram.Keys {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.keys[user]
+}
+
+// Acquire returns a connection outside a transaction. The caller must Release it.
+// An error wraps ErrUnavailable or ErrExhausted, is the cause of ctx, or is the
+// *pgwire.Error with which the server refused the role or the settings.
+func (p *Pool) Acquire(ctx context.Context, request Request) (*Connection, error) {
+	rolePool, err := p.findRolePool(rolePoolKey{shard: request.Shard, user: request.User})
+	if err != nil {
+		return nil, err
+	}
+	return rolePool.acquire(ctx, request)
+}
+
+// Preconnect opens, concurrently, a connection of user to each of shards that
+// has none. Failures are left for Acquire to report.
+func (p *Pool) Preconnect(user string, shards []string) {
+	var group sync.WaitGroup
+	for _, shard := range shards {
+		if rolePool, err := p.findRolePool(rolePoolKey{shard: shard, user: user}); err == nil && rolePool.countConnections() == 0 {
+			group.Go(func() { rolePool.warm(1) })
+		}
+	}
+	group.Wait()
+}
+
+func (p *Pool) findRolePool(key rolePoolKey) (*rolePool, error) {
+	p.mutex.RLock()
+	existing := p.rolePools[key]
+	p.mutex.RUnlock()
+	if existing != nil {
+		return existing, nil
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.servers[key.shard] == nil {
+		state := p.options.View.GetState()
+		identity, err := findPrimary(state, key.shard)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		p.servers[key.shard] = newServer(p, identity, state.Map.Database)
+	}
+	if p.rolePools[key] == nil {
+		p.rolePools[key] = newRolePool(p.servers[key.shard], key.user)
+	}
+	return p.rolePools[key], nil
+}
+
+// watchState calls update after each change of the view, and periodically.
+func (p *Pool) watchState(update func()) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for p.ctx.Err() == nil {
+		_, replaced := p.options.View.WatchState()
+		update()
+		select {
+		case <-replaced:
+		case <-ticker.C:
+		case <-p.ctx.Done():
+		}
+	}
+}
+
+func (p *Pool) closeDeposedServers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.options.View.GetState()
+	for shard, server := range p.servers {
+		if current, err := findPrimary(state, shard); err != nil || current != server.primary {
+			server.cancel(fmt.Errorf("%s is no longer the primary of shard %s in term %d", server.address, shard, server.term))
+			delete(p.servers, shard)
+		}
+	}
+	maps.DeleteFunc(p.rolePools, func(_ rolePoolKey, rolePool *rolePool) bool { return rolePool.server.ctx.Err() != nil })
+}
+
+// isWarm reports whether a cut can send requests to shard at any moment.
+func isWarm(state *shardmap.State, shard string) bool {
+	return slices.Contains(listWarmShards(state), shard)
+}
+
+func listWarmShards(state *shardmap.State) []string {
+	if state.Map == nil || state.Map.Move == nil || state.Map.Move.Phase != shardmap.PhaseStreaming {
+		return nil
+	}
+	return slices.Concat(state.Map.Move.Target.Shards, state.Map.Current.Shards)
+}
+
+// resizeRolePools closes idle connections, and opens those that a cut will need for the roles in use.
+func (p *Pool) resizeRolePools() {
+	warmShards := listWarmShards(p.options.View.GetState())
+	p.mutex.RLock()
+	rolePools := maps.Clone(p.rolePools)
+	p.mutex.RUnlock()
+
+	activeUsers := map[string]bool{}
+	for key, rolePool := range rolePools {
+		retainedCount := 0
+		if slices.Contains(warmShards, key.shard) {
+			retainedCount = warmConnectionCount
+		}
+		rolePool.closeExpired(retainedCount)
+		if rolePool.countConnections() > 0 {
+			activeUsers[key.user] = true
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(warmConcurrency)
+	for user := range activeUsers {
+		for _, shard := range warmShards {
+			if rolePool, err := p.findRolePool(rolePoolKey{shard: shard, user: user}); err == nil && rolePool.countConnections() < warmConnectionCount {
+				group.Go(func() error { rolePool.warm(warmConnectionCount); return nil })
+			}
+		}
+	}
+	_ = group.Wait() // No function returns an error.
+}

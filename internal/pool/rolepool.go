@@ -1,0 +1,222 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// livenessCheckIdleDuration is the idle time from which a connection is checked before use.
+	livenessCheckIdleDuration = 10 * time.Millisecond
+	// resetSettingsSQL restores the settings of a new connection. RESET ALL omits the first two.
+	resetSettingsSQL = "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; "
+)
+
+// rolePool has the connections of one role to one server.
+type rolePool struct {
+	server *server
+	user   string
+	// slots has one element for each acquired connection. lockingSlots has one for
+	// each with Request.MayHoldLocks, and is smaller. Both are first in, first out.
+	slots, lockingSlots chan struct{}
+	isWarming           atomic.Bool
+
+	mutex sync.Mutex
+	// idle is ordered by release time.
+	idle []*Connection
+}
+
+func newRolePool(server *server, user string) *rolePool {
+	limit := server.pool.options.MaxConnectionCount
+	return &rolePool{
+		server: server, user: user,
+		slots:        make(chan struct{}, limit),
+		lockingSlots: make(chan struct{}, limit-max(1, limit/8)),
+	}
+}
+
+func (r *rolePool) acquire(ctx context.Context, request Request) (*Connection, error) {
+	if request.MayHoldLocks {
+		if err := r.takeSlot(ctx, r.lockingSlots); err != nil {
+			return nil, err
+		}
+	}
+	err := r.takeSlot(ctx, r.slots)
+	if err == nil {
+		var connection *Connection
+		if connection, err = r.getConnection(ctx, request.SettingsSQL); err == nil {
+			connection.hasLockingSlot = request.MayHoldLocks
+			return connection, nil
+		}
+		<-r.slots
+	}
+	if request.MayHoldLocks {
+		<-r.lockingSlots
+	}
+	return nil, err
+}
+
+func (r *rolePool) takeSlot(ctx context.Context, slots chan struct{}) error {
+	select {
+	case slots <- struct{}{}:
+		return nil
+	default:
+	}
+	waitTimeout := r.server.pool.options.WaitTimeout
+	select {
+	case slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-r.server.ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(r.server.ctx))
+	case <-time.After(waitTimeout):
+		return fmt.Errorf("%w: all %d connections of role %q to shard %s were in use for %s", ErrExhausted, cap(slots), r.user, r.server.shard, waitTimeout)
+	}
+}
+
+// getConnection returns an idle or new connection with the settings of settingsSQL.
+func (r *rolePool) getConnection(ctx context.Context, settingsSQL string) (*Connection, error) {
+	now := readClock()
+	r.server.recordUse(now)
+	connection := r.popIdle(settingsSQL)
+	for connection != nil && !connection.isReusable(now) {
+		connection.close()
+		connection = r.popIdle(settingsSQL)
+	}
+	if connection == nil {
+		var err error
+		if connection, err = r.openConnection(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if connection.settingsSQL != settingsSQL {
+		// The statements form one transaction, so a failure changes nothing.
+		if _, err := connection.queryWithTimeout(resetSettingsSQL + settingsSQL); err != nil {
+			r.pushIdle(connection)
+			return nil, err
+		}
+		connection.settingsSQL = settingsSQL
+	}
+	return connection, nil
+}
+
+func (c *Connection) isReusable(now time.Duration) bool {
+	return !c.isClosed.Load() && c.lease == c.owner.server.lease.Load() && (now-c.releaseTime < livenessCheckIdleDuration || c.IsAlive())
+}
+
+// openConnection dials and sends the first heartbeat.
+func (r *rolePool) openConnection(ctx context.Context) (*Connection, error) {
+	connection, err := r.dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, connection.Interrupt)()
+	if err := connection.sendHeartbeat(); err != nil {
+		connection.close()
+		return nil, err
+	}
+	r.server.lastDialedPool.Store(r)
+	r.server.startHeartbeats()
+	return connection, nil
+}
+
+// popIdle returns the most recently used connection, preferably one that has settingsSQL, or nil.
+func (r *rolePool) popIdle(settingsSQL string) *Connection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.idle) == 0 {
+		return nil
+	}
+	selectedIndex := len(r.idle) - 1
+	for index, connection := range slices.Backward(r.idle) {
+		if connection.settingsSQL == settingsSQL {
+			selectedIndex = index
+			break
+		}
+	}
+	connection := r.idle[selectedIndex]
+	r.idle = slices.Delete(r.idle, selectedIndex, selectedIndex+1)
+	return connection
+}
+
+func (r *rolePool) pushIdle(connection *Connection) {
+	if connection.isClosed.Load() || connection.isBusy || connection.status != StatusIdle {
+		connection.close()
+		return
+	}
+	connection.releaseTime = readClock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.idle = append(r.idle, connection)
+}
+
+// Release returns the connection to its pool. An open transaction is rolled back
+// in the background, and a connection with unread replies is closed.
+func (c *Connection) Release() {
+	if len(c.batch) > 0 {
+		c.Interrupt() // The statement cache includes the unsent batch.
+	}
+	if c.status == StatusIdle || c.isBusy || c.isClosed.Load() {
+		c.returnToPool()
+		return
+	}
+	go func() {
+		_, _ = c.queryWithTimeout("ROLLBACK") // After a failure, pushIdle closes the connection.
+		c.returnToPool()
+	}()
+}
+
+func (c *Connection) returnToPool() {
+	owner, hasLockingSlot := c.owner, c.hasLockingSlot
+	owner.pushIdle(c)
+	<-owner.slots
+	if hasLockingSlot {
+		<-owner.lockingSlots
+	}
+}
+
+// closeExpired closes the connections that exceeded the idle timeout, but keeps retainedCount.
+func (r *rolePool) closeExpired(retainedCount int) {
+	oldestReleaseTime := readClock() - r.server.pool.options.IdleTimeout
+	r.mutex.Lock()
+	expiredCount := 0
+	for expiredCount < len(r.idle)-retainedCount && r.idle[expiredCount].releaseTime < oldestReleaseTime {
+		expiredCount++
+	}
+	expired := slices.Clone(r.idle[:expiredCount])
+	r.idle = slices.Delete(r.idle, 0, expiredCount)
+	r.mutex.Unlock()
+	for _, connection := range expired {
+		connection.close()
+	}
+}
+
+func (r *rolePool) countConnections() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.idle) + len(r.slots)
+}
+
+// warm opens connections until the pool has minCount.
+func (r *rolePool) warm(minCount int) {
+	if r.isWarming.Swap(true) {
+		return
+	}
+	defer r.isWarming.Store(false)
+	for r.countConnections() < min(minCount, cap(r.slots)) && r.takeSlot(r.server.ctx, r.slots) == nil {
+		r.server.recordUse(readClock())
+		connection, err := r.openConnection(r.server.ctx)
+		if err != nil {
+			<-r.slots
+			return
+		}
+		// A failure only leaves the caches cold.
+		_, _ = connection.queryWithTimeout(r.server.pool.options.WarmUpSQL)
+		connection.returnToPool()
+	}
+}

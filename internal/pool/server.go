@@ -1,0 +1,91 @@
+package pool
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// primary identifies the primary of one shard in one term.
+type primary struct {
+	shard, address string
+	term           int64
+}
+
+func findPrimary(state *shardmap.State, shard string) (primary, error) {
+	address, err := state.FindPrimaryAddress(shard)
+	if err != nil {
+		return primary{}, err
+	}
+	return primary{shard: shard, address: address, term: state.Groups[shard].Term}, nil
+}
+
+// server has the connections and the lease of one primary.
+type server struct {
+	primary
+	pool         *Pool
+	database     string
+	getTLSConfig func() *tls.Config
+	// ctx ends when the primary is deposed or the pool is closed.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// lease is that of the most recent heartbeat. It changes only under mutex.
+	lease atomic.Pointer[lease]
+	// lastUseTime is a value of readClock.
+	lastUseTime atomic.Int64
+	isUsed      chan struct{}
+	// lastDialedPool has the role that heartbeats connect as: the last one that the server accepted.
+	lastDialedPool  atomic.Pointer[rolePool]
+	startHeartbeats func()
+
+	mutex        sync.Mutex
+	leaseRenewed chan struct{}
+	connections  map[*Connection]struct{}
+}
+
+func newServer(pool *Pool, identity primary, database string) *server {
+	s := &server{
+		primary: identity, pool: pool, database: database,
+		getTLSConfig: sync.OnceValue(func() *tls.Config { return pool.options.BuildTLSConfig(identity.address) }),
+		isUsed:       make(chan struct{}, 1),
+		leaseRenewed: make(chan struct{}),
+		connections:  map[*Connection]struct{}{},
+	}
+	s.ctx, s.cancel = context.WithCancelCause(pool.ctx)
+	s.lease.Store(&lease{})
+	s.lastUseTime.Store(int64(-recentUseDuration))
+	s.startHeartbeats = sync.OnceFunc(func() { go s.runHeartbeats() })
+	context.AfterFunc(s.ctx, s.interruptConnections)
+	return s
+}
+
+func (s *server) addConnection(connection *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections[connection] = struct{}{}
+	if s.ctx.Err() != nil {
+		connection.Interrupt()
+	}
+}
+
+func (s *server) removeConnection(connection *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, connection)
+}
+
+// interruptConnections unblocks the requests that wait for a silent primary.
+func (s *server) interruptConnections() {
+	s.mutex.Lock()
+	connections := slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, connection := range connections {
+		connection.Interrupt()
+	}
+}

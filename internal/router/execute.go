@@ -1,0 +1,281 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+// writeFlushThresholdBytes is high, so that a client that reads slowly does not keep a write's locks held.
+const writeFlushThresholdBytes = 16 << 20
+
+// execution is one run of a portal, over all its attempts.
+type execution struct {
+	portal   *portal
+	rowLimit int
+	// needsDescription adds the RowDescription to the reply.
+	needsDescription, isSimpleQuery bool
+	// isLast is true if ReadyForQuery follows the statement.
+	isLast bool
+
+	// wasHeld is true if an earlier attempt failed.
+	wasHeld bool
+	// usesSequence lifts the read-only restriction of modeRead.
+	usesSequence bool
+	// outputStart is the offset in session.output of the attempt's reply.
+	outputStart int
+	// isStreamed is true if the client has received a part of the reply, which rules out a retry.
+	isStreamed bool
+
+	// The remaining fields describe the current attempt.
+	shardMap *shardmap.Map
+	mode     participantMode
+	// takesLock is true if fence.WriteAssertion precedes the statement.
+	takesLock bool
+	// isBuffered is true if the reply must not be streamed.
+	isBuffered bool
+	// participants has one element for each target that the statement was sent to, in order.
+	participants     []*participant
+	participantArray [1]*participant
+}
+
+func (e *execution) getKind() sqlroute.Kind { return e.portal.statement.plan.Kind }
+
+// executeOnShards runs a statement until a shard accepts it.
+func (s *session) executeOnShards(e *execution) error {
+	err := s.retry(func(shardMap *shardmap.Map) error {
+		e.outputStart = len(s.output)
+		err := s.attemptExecution(e, shardMap)
+		if err == nil {
+			return nil
+		}
+		s.output, e.wasHeld = s.output[:e.outputStart], true
+		if e.isStreamed {
+			return refuseRetry(err)
+		}
+		return s.explainReadOnlyError(e, err)
+	})
+	if serverError, isFound := errors.AsType[*pgwire.Error](err); isFound && serverError.Position != 0 {
+		return s.correctPosition(e.portal.statement, serverError)
+	}
+	return err
+}
+
+// explainReadOnlyError handles a SELECT that wrote in modeRead, where the write would not be part of the transaction.
+func (s *session) explainReadOnlyError(e *execution, err error) error {
+	serverError, isFound := errors.AsType[*pgwire.Error](err)
+	if !isFound || serverError.Code != codeReadOnlyTransaction || e.mode != modeRead && e.mode != modeCursor || s.transaction.isReadOnly || e.usesSequence {
+		return err
+	}
+	if strings.Contains(serverError.Message, "nextval()") {
+		// A sequence ignores rollbacks, so any transaction can advance it.
+		e.usesSequence = true
+		return &transientError{cause: err}
+	}
+	return serverError.AddHint("Inside a transaction, a SELECT can write only on the shard that the transaction has already written to.")
+}
+
+// correctPosition replaces an error whose position refers to the rewritten text.
+func (s *session) correctPosition(failed *statement, serverError *pgwire.Error) error {
+	if s.transaction.pinned == nil {
+		original := statement{plan: failed.plan, parameterCount: failed.parameterCount, shardParameterTypes: failed.shardParameterTypes}
+		if err := s.readDescription(&original, s.selectAnyShard(s.router.View.GetState().Map)); pgwire.GetCode(err) == serverError.Code {
+			return err
+		}
+	}
+	serverError.Position = 0
+	return serverError
+}
+
+func (s *session) attemptExecution(e *execution, shardMap *shardmap.Map) error {
+	if e.shardMap = shardMap; s.transaction.snapshotMap != nil {
+		e.shardMap = s.transaction.snapshotMap
+	}
+	if err := s.routeExecution(e); err != nil {
+		return err
+	}
+	if err := s.selectMode(e); err != nil {
+		return err
+	}
+	e.participants = e.participantArray[:0]
+	var holder *participant
+	var err error
+	if len(s.route.Targets) == 1 {
+		holder, err = s.runOnSingleShard(e)
+	} else {
+		holder, err = s.runOnMultipleShards(e)
+	}
+	if err != nil {
+		s.undoAttempt(e, err)
+		return err
+	}
+	s.finishAttempt(e, holder)
+	return nil
+}
+
+func (s *session) routeExecution(e *execution) error {
+	st := e.portal.statement
+	if err := s.refreshPlan(st, e.shardMap); err != nil {
+		return err
+	}
+	request := sqlroute.Request{Values: e.portal.arguments.Values, Formats: e.portal.arguments.Formats, TypeOIDs: st.parameterTypes}
+	switch st.plan.Kind {
+	case sqlroute.KindShow:
+		destination := shardmap.Destination{Shard: s.selectAnyShard(e.shardMap), Range: shardmap.NoRange}
+		s.route = sqlroute.Route{Targets: []sqlroute.Target{{Destination: destination, SQL: st.plan.SQL}}}
+		return nil
+	case sqlroute.KindAnyShard:
+		request.PreferredShard = s.selectAnyShard(e.shardMap)
+	}
+	return st.plan.Route(e.shardMap, &request, &s.route)
+}
+
+// selectMode decides in which transaction the statement runs on the shards other than the pinned one.
+func (s *session) selectMode(e *execution) error {
+	tx, targets := &s.transaction, s.route.Targets
+	isSingleShard, isAlone := len(targets) == 1, e.isLast && tx.isEmpty()
+	e.takesLock, e.isBuffered = e.getKind().NeedsWriteAssertion(), false
+	needsSnapshot := !isAlone && tx.keepsSnapshot() && (e.takesLock || e.getKind() == sqlroute.KindRead)
+	switch {
+	case isAlone && (isSingleShard || !e.takesLock):
+		e.mode = modeAutocommit
+	case needsSnapshot && !isSingleShard:
+		return pgwire.NewError(codeNotSupported, "a %s transaction must stay on one shard, but the statement addresses %d shards",
+			strings.ToUpper(tx.isolationLevel), len(targets)).AddHint("Restrict the statement by its shard key, or use READ COMMITTED.")
+	case e.takesLock || needsSnapshot:
+		if isSingleShard && tx.pinned != nil && tx.pinned.shard != targets[0].Shard {
+			return newSpanError(e, tx.pinned.shard, targets[0].Shard)
+		}
+		// The early lock makes a cut wait for the transaction. A later write with a stale snapshot would fail.
+		e.mode, e.takesLock = modeJoin, e.takesLock || tx.pinned == nil && !tx.isReadOnly
+	case e.rowLimit > 0 && isSingleShard:
+		e.mode = modeCursor
+	default:
+		e.mode = modeRead
+	}
+	return nil
+}
+
+// newSpanError refuses a transaction that needs two shards.
+func newSpanError(e *execution, firstShard, secondShard string) error {
+	if e.wasHeld {
+		return newRetryableError("a cutover moved rows while the transaction ran, so it would span shards %s and %s", firstShard, secondShard)
+	}
+	return pgwire.NewError(codeNotSupported, "the transaction would span shards %s and %s", firstShard, secondShard).
+		AddHint("Writes, row locks and REPEATABLE READ or SERIALIZABLE reads of one transaction must stay on one shard. Use one transaction for each shard key.")
+}
+
+// runOnSingleShard returns the participant that a modeJoin pins.
+func (s *session) runOnSingleShard(e *execution) (*participant, error) {
+	e.portal.cursorName = ""
+	if e.rowLimit > 0 && e.mode != modeAutocommit {
+		s.lastCursorIndex++
+		e.portal.cursorName = "pgrekey_" + strconv.Itoa(s.lastCursorIndex)
+	}
+	if err := s.sendToTarget(e, &s.route.Targets[0]); err != nil {
+		return nil, err
+	}
+	return e.participants[0], s.relayReply(e, e.participants[0])
+}
+
+// relayReply copies the reply of one shard to the output.
+func (s *session) relayReply(e *execution, p *participant) error {
+	for message := p.readMessage(); message != nil; message = p.readMessage() {
+		if e.isSimpleQuery && message.GetType() == pgwire.TypeNoData {
+			continue
+		}
+		s.output = append(s.output, message...)
+		if err := s.limitOutput(e); err != nil {
+			if p.commitsWrite && isTransient(err) {
+				return newOutcomeUnknownError(err)
+			}
+			return err
+		}
+	}
+	if err := p.confirmResult(); err != nil {
+		return err
+	}
+	s.output = append(s.output, p.completion...)
+	return nil
+}
+
+// limitOutput streams a large reply. Every participant must have begun its reply, and so have taken its snapshot.
+func (s *session) limitOutput(e *execution) error {
+	switch replyBytes := len(s.output) - e.outputStart; {
+	case replyBytes <= flushThresholdBytes:
+		return nil
+	case e.isBuffered && replyBytes > maxBufferedResultBytes:
+		return pgwire.NewError(codeLimitExceeded, "the result of a multi-shard write, locking read or fetch with a row limit exceeds %d bytes", maxBufferedResultBytes).
+			AddHint("Restrict the statement by its shard key, or fetch all rows at once.")
+	case e.isBuffered, e.takesLock && replyBytes <= writeFlushThresholdBytes:
+		return nil
+	}
+	for _, p := range e.participants {
+		if !e.isStreamed {
+			if err := p.connection.ConfirmLease(s.ctx); err != nil {
+				return &transientError{cause: err}
+			}
+		}
+	}
+	e.isStreamed, e.outputStart = true, 0
+	return s.flush()
+}
+
+// finishAttempt pins holder, which may be nil, if the mode requires it, and releases what is no longer needed.
+func (s *session) finishAttempt(e *execution, holder *participant) {
+	tx := &s.transaction
+	if e.mode == modeJoin && tx.pinned == nil && holder != nil {
+		if tx.pinned = holder; tx.keepsSnapshot() {
+			tx.snapshotMap = e.shardMap
+		}
+	}
+	for _, p := range e.participants {
+		if target := s.findTarget(p.shard); e.takesLock && p.isPinned() && target.Ranges == nil && !p.holdsLock(target) {
+			p.lockedRanges = append(p.lockedRanges, target.Range)
+		}
+		if p.isSuspended() && e.mode != modeAutocommit {
+			e.portal.cursor = p
+		} else {
+			p.releaseUnlessPinned()
+		}
+	}
+}
+
+func (s *session) findTarget(shard string) *sqlroute.Target {
+	return &s.route.Targets[slices.IndexFunc(s.route.Targets, func(target sqlroute.Target) bool { return target.Shard == shard })]
+}
+
+// undoAttempt releases the connections of a failed attempt and, before a retry, restores the pinned one.
+func (s *session) undoAttempt(e *execution, cause error) {
+	isClientLost := !isTransient(cause) && convertError(cause, pgwire.SeverityError) == nil
+	for _, p := range e.participants {
+		if isClientLost {
+			p.connection.Interrupt()
+		}
+		p.drainBatch()
+		if p.isPinned() && p.hasRetrySavepoint && isTransient(cause) {
+			p.hasRetrySavepoint = false
+			_ = p.runCommands(undoSavepointSQL, releaseSavepointSQL) // transaction.canContinue reports a failure.
+		}
+		p.releaseUnlessPinned()
+	}
+}
+
+// holdsLock reports whether a lock of the transaction keeps every cut away from target.
+func (p *participant) holdsLock(target *sqlroute.Target) bool {
+	return target.Ranges == nil && slices.Contains(p.lockedRanges, target.Range)
+}
+
+// buildShardStatement returns the statement that the shard prepares for target.
+func (s *session) buildShardStatement(st *statement, target *sqlroute.Target) pool.Statement {
+	return pool.Statement{
+		SQL: target.SQL, ParameterTypes: st.shardParameterTypes,
+		ParserSettings: s.transaction.effective.parserSettings, IsSingleUse: st.isSingleUse,
+	}
+}

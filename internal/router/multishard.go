@@ -1,0 +1,139 @@
+package router
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+const selectCommandTag = "SELECT"
+
+// runOnMultipleShards sends the statement to every target before it reads any
+// reply. It returns the only participant that wrote or locked rows, or nil.
+func (s *session) runOnMultipleShards(e *execution) (*participant, error) {
+	sources, err := s.sendToAllTargets(e)
+	if err != nil {
+		return nil, err
+	}
+	// Whether a write may stand is unknown until every shard has replied.
+	e.isBuffered = e.takesLock || e.rowLimit > 0
+	rowCount, err := s.mergeRows(e, s.route.NewMerger(sources, e.portal.arguments.ResultFormats))
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range e.participants {
+		p.drainBatch()
+		if err := p.confirmResult(); err != nil {
+			return nil, err
+		}
+	}
+	holder, err := s.findLockHolder(e)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case e.portal.statement.plan.CommandTag == selectCommandTag:
+		s.sendCommandTag(selectCommandTag + " " + strconv.Itoa(rowCount))
+	case holder != nil:
+		s.output = append(s.output, holder.completion...)
+	default:
+		s.output = append(s.output, e.participants[0].completion...)
+	}
+	if e.rowLimit > 0 {
+		e.portal.bufferedReply = bytes.Clone(s.output[e.outputStart:])
+		s.output = s.output[:e.outputStart]
+		s.sendBufferedRows(e.portal, e.rowLimit)
+	}
+	return holder, nil
+}
+
+// sendToAllTargets returns one source for each target, in the route's order.
+// It acquires connections in the order of shard names, so that two statements cannot wait for each other's.
+func (s *session) sendToAllTargets(e *execution) ([]sqlroute.RowSource, error) {
+	targets := s.route.Targets
+	shards, targetIndexes := make([]string, len(targets)), make([]int, len(targets))
+	for index, target := range targets {
+		shards[index], targetIndexes[index] = target.Shard, index
+	}
+	s.router.pool.Preconnect(s.user, shards)
+	slices.SortFunc(targetIndexes, func(left, right int) int { return strings.Compare(shards[left], shards[right]) })
+	sources := make([]sqlroute.RowSource, len(targets))
+	for _, index := range targetIndexes {
+		if err := s.sendToTarget(e, &targets[index]); err != nil {
+			return nil, err
+		}
+		sources[index] = &rowSource{execution: e, participant: e.participants[len(e.participants)-1]}
+	}
+	return sources, nil
+}
+
+func (s *session) mergeRows(e *execution, merger *sqlroute.Merger) (rowCount int, err error) {
+	for row := (pgproto3.DataRow{}); ; rowCount++ {
+		if row.Values, err = merger.ReadRow(); errors.Is(err, io.EOF) {
+			return rowCount, nil
+		} else if err != nil {
+			return 0, err
+		}
+		s.send(&row)
+		if err := s.limitOutput(e); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// findLockHolder returns the participant that wrote or locked rows, or nil. It refuses a second shard.
+func (s *session) findLockHolder(e *execution) (holder *participant, err error) {
+	for _, p := range e.participants {
+		if !e.takesLock || bytes.HasSuffix(p.completion, []byte(" 0\x00")) {
+			continue
+		}
+		for _, other := range []*participant{s.transaction.pinned, holder} {
+			if other != nil && other != p {
+				return nil, newSpanError(e, other.shard, p.shard)
+			}
+		}
+		holder = p
+	}
+	return holder, nil
+}
+
+// rowSource yields the rows of one participant, and copies its other messages to the output.
+type rowSource struct {
+	execution   *execution
+	participant *participant
+	row         pgproto3.DataRow
+}
+
+// ReadRow implements sqlroute.RowSource.
+func (r *rowSource) ReadRow() ([][]byte, error) {
+	p, s := r.participant, r.participant.session
+	for message := p.readMessage(); message != nil; message = p.readMessage() {
+		switch message.GetType() {
+		case pgwire.TypeDataRow:
+			err := r.row.Decode(message.GetBody())
+			return r.row.Values, err
+		case pgwire.TypeRowDescription:
+			if err := s.sendRowDescription(message, func(fields []pgproto3.FieldDescription) []pgproto3.FieldDescription {
+				return fields[:len(fields)-s.route.HiddenColumnCount]
+			}); err != nil {
+				return nil, err
+			}
+		default:
+			if !r.execution.isSimpleQuery || message.GetType() != pgwire.TypeNoData {
+				s.output = append(s.output, message...)
+			}
+		}
+	}
+	if p.getResult() != nil {
+		return nil, p.confirmResult()
+	}
+	return nil, io.EOF
+}

@@ -1,0 +1,319 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pool"
+)
+
+// participantMode says which transaction a connection runs its statement in.
+type participantMode int
+
+const (
+	// modeAutocommit is the implicit transaction of one batch.
+	modeAutocommit participantMode = iota
+	// modeRead is a read-only transaction of one batch, on behalf of a READ COMMITTED transaction.
+	modeRead
+	// modeCursor is modeRead, but stays open for a suspended portal.
+	modeCursor
+	// modeJoin is the client's transaction, which becomes pinned if the statement succeeds.
+	modeJoin
+)
+
+// noStep is the step index of something that a batch does not contain.
+const noStep = -1
+
+const (
+	createSavepointSQL  = "SAVEPOINT pgrekey_retry"
+	releaseSavepointSQL = "RELEASE pgrekey_retry"
+	undoSavepointSQL    = "ROLLBACK TO pgrekey_retry"
+)
+
+// participant is a connection that a session holds.
+type participant struct {
+	session *session
+	// connection is nil after release.
+	connection *pool.Connection
+	shard      string
+	mode       participantMode
+	batch
+	// hasRetrySavepoint is true until the next batch releases the savepoint, which saves a round trip.
+	hasRetrySavepoint bool
+	closedPortalNames []string
+	// lockedRanges has the range locks that are certainly held. shardmap.NoRange stands for the whole shard.
+	lockedRanges []int
+
+	// The remaining fields are written under session.mutex.
+	cancellation *cancellation
+	isCancelable bool
+	isCommitting bool
+	// isAborted is true if the router rolled the transaction back for a cut.
+	isAborted bool
+	// requestedRanges has the range locks that may be held since lockTime. shardmap.NoRange stands for any range.
+	requestedRanges []int
+	lockTime        time.Time
+}
+
+// batch is one round trip: a list of statements, called steps, of which the client sees at most one.
+type batch struct {
+	stepCount, completedCount   int
+	statementStep, assertedStep int
+	// commitsWrite is true if the batch can make a write durable.
+	commitsWrite bool
+	// hasOwnLockTimeout is true if a lock timeout is the router's, not the client's.
+	hasOwnLockTimeout bool
+	isReading         bool
+	// completion is the message that ended the client's statement.
+	completion      pgwire.Message
+	completionArray [32]byte
+	serverError     *pgwire.Error
+	connectionError error
+}
+
+// getParticipant returns the pinned participant if it is on shard, or else acquires one in mode.
+func (s *session) getParticipant(shard string, mode participantMode, mayHoldLocks bool) (*participant, error) {
+	tx := &s.transaction
+	if tx.pinned != nil && tx.pinned.shard == shard {
+		return tx.pinned, nil
+	}
+	settings := tx.effective
+	if mode == modeJoin {
+		settings = s.environment
+	}
+	// A pinned session must be able to finish while others wait for its locks, so it may use the reserve.
+	request := pool.Request{Shard: shard, User: s.user, SettingsSQL: settings.settingsSQL, MayHoldLocks: mayHoldLocks && tx.pinned == nil}
+	connection, err := s.router.pool.Acquire(s.requestCtx, request)
+	if err != nil {
+		return nil, classifyPoolError(err)
+	}
+	p := &participant{session: s, connection: connection, shard: shard, mode: mode}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.participants = append(s.participants, p)
+	return p, nil
+}
+
+func (p *participant) isPinned() bool { return p.session.transaction.pinned == p }
+
+func (p *participant) isSuspended() bool {
+	return p.completion != nil && p.completion.GetType() == pgwire.TypePortalSuspended
+}
+
+// release returns the connection to the pool, which rolls back an open transaction. It is idempotent.
+func (p *participant) release() {
+	if p.connection == nil {
+		return
+	}
+	p.finishBatch()
+	s := p.session
+	s.mutex.Lock()
+	s.participants = slices.DeleteFunc(s.participants, func(other *participant) bool { return other == p })
+	s.mutex.Unlock()
+	p.connection.Release()
+	p.connection = nil
+}
+
+func (p *participant) releaseUnlessPinned() {
+	if !p.isPinned() {
+		p.release()
+	}
+}
+
+// beginBatch must be followed by sendBatch.
+func (p *participant) beginBatch() {
+	p.batch = batch{statementStep: noStep, assertedStep: noStep}
+	if p.hasRetrySavepoint && p.connection.GetStatus() == pool.StatusInTransaction {
+		p.queueCommand(releaseSavepointSQL)
+	}
+	for _, name := range p.closedPortalNames {
+		p.connection.QueueClosePortal(name)
+	}
+	p.hasRetrySavepoint, p.closedPortalNames = false, nil
+}
+
+// beginCancelableBatch is beginBatch for a batch that a CancelRequest interrupts.
+func (p *participant) beginCancelableBatch() error {
+	s := p.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.requestCtx.Err() != nil {
+		return context.Cause(s.requestCtx)
+	}
+	p.isCancelable = true
+	p.beginBatch()
+	return nil
+}
+
+func (p *participant) queueStep(step pool.Statement, arguments *pgwire.Arguments) {
+	p.connection.QueueBind("", step, arguments)
+	p.connection.QueueExecute("", 0)
+	p.stepCount++
+}
+
+// queueCommand queues a step whose text recurs.
+func (p *participant) queueCommand(sql string) {
+	p.queueStep(pool.Statement{SQL: sql}, &pgwire.Arguments{})
+}
+
+// queueSingleUseCommand queues a step whose text is not worth caching.
+func (p *participant) queueSingleUseCommand(sql string) {
+	p.queueStep(pool.Statement{SQL: sql, IsSingleUse: true}, &pgwire.Arguments{})
+}
+
+// markStatement counts the messages that were just queued as the step that the client sees.
+func (p *participant) markStatement() {
+	p.statementStep = p.stepCount
+	p.stepCount++
+}
+
+// sendBatch leaves a failure for getResult to report.
+func (p *participant) sendBatch() {
+	if p.connectionError = p.connection.Send(); p.connectionError == nil {
+		p.isReading = true
+	} else {
+		p.finishBatch()
+	}
+}
+
+// readMessage returns the next description, row or notice of the client's statement, or nil after the batch.
+func (p *participant) readMessage() pgwire.Message {
+	for p.isReading {
+		message, err := p.connection.ReadMessage()
+		if err != nil {
+			p.connectionError = err
+			p.finishBatch()
+			break
+		}
+		switch messageType := message.GetType(); messageType {
+		case pgwire.TypeReadyForQuery:
+			p.finishBatch()
+		case pgwire.TypeErrorResponse:
+			if p.serverError == nil {
+				p.serverError = pgwire.DecodeError(message)
+			}
+		case pgwire.TypeCommandComplete, pgwire.TypePortalSuspended:
+			if p.completedCount == p.statementStep {
+				p.completion = append(p.completionArray[:0], message...)
+			}
+			p.completedCount++
+		default:
+			if p.completedCount == p.statementStep || messageType == pgwire.TypeNoticeResponse && p.completedCount > p.statementStep {
+				return message
+			}
+		}
+	}
+	return nil
+}
+
+// drainBatch discards the rest of the reply.
+func (p *participant) drainBatch() {
+	for p.isReading {
+		p.readMessage()
+	}
+}
+
+// runCommands runs statements that neither read nor commit, in one batch.
+func (p *participant) runCommands(statements ...string) error {
+	p.beginBatch()
+	for _, sql := range statements {
+		p.queueSingleUseCommand(sql)
+	}
+	p.sendBatch()
+	p.drainBatch()
+	return refuseRetry(p.getResult())
+}
+
+// commit ends the pinned transaction. Neither a CancelRequest nor a cut interrupts it.
+func (p *participant) commit() error {
+	s := p.session
+	s.mutex.Lock()
+	isAborted := p.isAborted
+	p.isCommitting = true
+	s.mutex.Unlock()
+	switch {
+	case isAborted:
+		return errBlockedCut
+	case !s.transaction.canContinue():
+		return errTransactionLost
+	}
+	p.hasRetrySavepoint = false
+	p.beginBatch()
+	p.statementStep, p.commitsWrite = p.stepCount, true
+	p.queueCommand("COMMIT")
+	p.sendBatch()
+	for message := p.readMessage(); message != nil; message = p.readMessage() {
+		s.output = append(s.output, message...)
+	}
+	if err := p.getResult(); err != nil {
+		// The violation of a deferred constraint is a read.
+		return refuseRetry(p.confirmResult())
+	}
+	return nil
+}
+
+// confirmResult is getResult, but only accepts an answer from within the read lease.
+func (p *participant) confirmResult() error {
+	result := p.getResult()
+	code := pgwire.GetCode(result)
+	if isTransient(result) || p.connectionError != nil || code == codeQueryCanceled || code == codeOutcomeUnknown {
+		return result
+	}
+	if err := p.connection.ConfirmLease(p.session.ctx); err != nil {
+		if p.commitsWrite && result == nil {
+			return newOutcomeUnknownError(err)
+		}
+		return &transientError{cause: err}
+	}
+	return result
+}
+
+// getResult classifies the outcome of the batch.
+func (p *participant) getResult() error {
+	switch {
+	case p.connection.IsCommitNotReplicated():
+		return newOutcomeUnknownError(pool.ErrCommitNotReplicated)
+	case p.serverError != nil && !p.serverError.IsFatal():
+		return p.classifyServerError()
+	case p.serverError == nil && p.connectionError == nil:
+		return nil
+	}
+	cause := p.connectionError
+	if p.serverError != nil {
+		cause = errors.Join(p.serverError, cause)
+	}
+	// A FATAL message follows all earlier output, so it shows how far the batch ran.
+	endedBeforeCommit := p.serverError != nil && p.mode == modeAutocommit && p.completedCount <= p.statementStep
+	switch {
+	case p.commitsWrite && !endedBeforeCommit:
+		return newOutcomeUnknownError(cause)
+	case p.wasAborted():
+		return errBlockedCut
+	}
+	return &transientError{cause: cause}
+}
+
+func (p *participant) classifyServerError() error {
+	err := p.serverError
+	switch code := err.Code; {
+	case code == fence.CodeNotOwner, code == fence.CodeFrozen,
+		code == codeSerializationFailure && p.completedCount == p.assertedStep,
+		code == codeLockNotAvailable && p.hasOwnLockTimeout && err.Routine == "ProcessInterrupts":
+		return &transientError{cause: err}
+	case code == codeQueryCanceled && p.wasAborted():
+		return errBlockedCut
+	case code == fence.CodeMisplacedRow:
+		return pgwire.NewError(codeNotSupported, "the write would leave a row on the wrong shard: %s", err.Message).
+			AddHint("To change the shard key of a row, delete it and insert it in separate transactions.")
+	case code == fence.CodeRefusedStatement:
+		return pgwire.NewError(codeNotSupported, "%s", err.Message)
+	case err.Routine == "RevalidateCachedQuery":
+		// The schema has changed. The client prepares its statement again, and so must the connection.
+		p.connection.ClearStatementCache()
+	}
+	return err
+}

@@ -1,0 +1,167 @@
+// Package router serves the PostgreSQL protocol to applications and runs their
+// statements on the shards that own the rows.
+//
+// One goroutine serves each client. It sends a statement to a shard as one batch
+// that includes the fence assertion, and holds back the reply until it is known
+// to be valid, so that a refused statement can be retried unnoticed.
+package router
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+// The defaults of Options.
+const (
+	defaultMaxClientCount          = 10000
+	defaultMaxShardConnectionCount = 48
+	defaultMaxHeldRequestCount     = 5000
+	defaultHoldTimeout             = 10 * time.Second
+)
+
+// The fixed limits.
+const (
+	maxMessageBytes        = 256 << 20
+	maxStartupMessageBytes = 10000
+	// maxBufferedResultBytes limits a result that cannot be streamed to the client.
+	maxBufferedResultBytes = 64 << 20
+	// maxReplayedCommandCount limits the savepoints and settings before a transaction's first write.
+	maxReplayedCommandCount = 1000
+	startupTimeout          = 30 * time.Second
+	connectionIdleTimeout   = 30 * time.Second
+	acceptRetryDelay        = 50 * time.Millisecond
+)
+
+// warmUpSQL loads PL/pgSQL and the fence's tables. On a follower it raises an error, which is ignored.
+const warmUpSQL = "SELECT pgrekey.assert_readable(NULL, 0, NULL)"
+
+// Options configures a router. A limit that is zero has its default value.
+type Options struct {
+	Listener    net.Listener
+	View        *shardmap.View
+	Credentials *config.Credentials
+	Connector   *postgres.Connector
+	Logger      *slog.Logger
+
+	// MaxClientCount limits the client connections.
+	MaxClientCount int
+	// MaxShardConnectionCount limits the pooled connections of one role to one shard. It is at least 2.
+	MaxShardConnectionCount int
+	// MaxHeldRequestCount limits the requests that wait for a cut or a failover.
+	MaxHeldRequestCount int
+	// HoldTimeout limits the wait of one request for a cut, a failover or a free connection.
+	HoldTimeout time.Duration
+}
+
+// router has the state that all sessions share.
+type router struct {
+	Options
+	pool         *pool.Pool
+	planner      *sqlroute.Planner
+	verifiers    *verifierCache
+	environments *lru.Cache[environmentKey, *environment]
+	tlsConfig    *tls.Config
+
+	clientCount, heldRequestCount atomic.Int64
+
+	mutex         sync.Mutex
+	sessions      map[uint32]*session
+	lastProcessID uint32
+}
+
+// Run serves clients until ctx ends. It closes options.Listener and every connection before it returns.
+func Run(ctx context.Context, options Options) error {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer options.Listener.Close()
+	context.AfterFunc(ctx, func() { _ = options.Listener.Close() }) // Accept reports the result.
+
+	r := newRouter(ctx, options)
+	goroutines.Go(func() { r.runBlockerRollback(ctx) })
+	for {
+		client, err := options.Listener.Accept()
+		switch {
+		case err == nil:
+			goroutines.Go(func() { r.serveClient(ctx, client) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept a client on %s: %w", options.Listener.Addr(), err)
+		default:
+			r.Logger.Warn("cannot accept a client", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func newRouter(ctx context.Context, options Options) *router {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.MaxClientCount = cmp.Or(options.MaxClientCount, defaultMaxClientCount)
+	options.MaxShardConnectionCount = max(2, cmp.Or(options.MaxShardConnectionCount, defaultMaxShardConnectionCount))
+	options.MaxHeldRequestCount = cmp.Or(options.MaxHeldRequestCount, defaultMaxHeldRequestCount)
+	options.HoldTimeout = cmp.Or(options.HoldTimeout, defaultHoldTimeout)
+	r := &router{
+		Options:   options,
+		planner:   sqlroute.NewPlanner(),
+		verifiers: newVerifierCache(options),
+		tlsConfig: options.Credentials.BuildServerTLSConfig(),
+		sessions:  map[uint32]*session{},
+		pool: pool.New(ctx, pool.Options{
+			View: options.View, Logger: options.Logger, WarmUpSQL: warmUpSQL,
+			BuildTLSConfig:     func(address string) *tls.Config { return options.Connector.BuildConfig(address, "").TLSConfig },
+			MaxConnectionCount: options.MaxShardConnectionCount, WaitTimeout: options.HoldTimeout, IdleTimeout: connectionIdleTimeout,
+		}),
+	}
+	r.tlsConfig.ClientAuth = tls.NoClientCert
+	r.environments, _ = lru.New[environmentKey, *environment](maxCachedEnvironmentCount) // The size is positive.
+	return r
+}
+
+// registerSession assigns the process ID by which a CancelRequest names s.
+func (r *router) registerSession(s *session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for s.processID == 0 || r.sessions[s.processID] != nil {
+		r.lastProcessID = (r.lastProcessID + 1) % (1 << 31)
+		s.processID = r.lastProcessID
+	}
+	r.sessions[s.processID] = s
+}
+
+func (r *router) unregisterSession(s *session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.sessions, s.processID)
+}
+
+func (r *router) findSession(processID uint32) *session {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.sessions[processID]
+}
+
+func (r *router) listSessions() []*session {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.sessions))
+}

@@ -1,0 +1,147 @@
+package router
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+// Two multi-shard writes can each hold a row on one shard and wait for the other's
+// row on another, which no server detects. A lock timeout in this interval, at
+// random so that only one of them times out, ends the attempt instead.
+const (
+	minLockTimeoutMilliseconds = 500
+	maxLockTimeoutMilliseconds = 1500
+)
+
+// fenceArguments has the three fence parameters of one target, in binary format.
+type fenceArguments struct {
+	pgwire.Arguments
+	epoch      [8]byte
+	rangeIndex [4]byte
+	ranges     []byte
+}
+
+func (f *fenceArguments) encode(epoch int64, destination *shardmap.Destination) {
+	var rangeIndex, ranges []byte
+	if destination.Range != shardmap.NoRange {
+		rangeIndex = binary.BigEndian.AppendUint32(f.rangeIndex[:0], uint32(destination.Range)) //nolint:gosec // At most MaxRangeCount.
+	}
+	if destination.Ranges != nil {
+		f.ranges = destination.Ranges.AppendVarbit(f.ranges[:0])
+		ranges = f.ranges
+	}
+	f.Reset()
+	f.Append(binary.BigEndian.AppendUint64(f.epoch[:0], uint64(epoch)), pgwire.FormatBinary) //nolint:gosec // Positive.
+	f.Append(rangeIndex, pgwire.FormatBinary)
+	f.Append(ranges, pgwire.FormatBinary)
+}
+
+// sendToTarget sends the batch of the statement to one shard, and appends its participant to e.participants.
+func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
+	p, err := s.getParticipant(target.Shard, e.mode, e.takesLock || e.mode == modeJoin || e.mode == modeCursor)
+	if err != nil {
+		return err
+	}
+	commitsWrite := e.takesLock && e.mode == modeAutocommit
+	if commitsWrite {
+		// A write that is held here can be retried. One that a failing primary has received cannot.
+		err = classifyPoolError(p.connection.ConfirmLease(s.requestCtx))
+	}
+	if err == nil {
+		err = p.beginCancelableBatch()
+	}
+	if err != nil {
+		p.releaseUnlessPinned()
+		return err
+	}
+	e.participants, p.commitsWrite = append(e.participants, p), commitsWrite
+	s.fenceArguments.encode(e.shardMap.Epoch, &target.Destination)
+	s.queuePrologue(e, p, target)
+	s.queueStatement(e, p, target)
+	queueEpilogue(p)
+	p.sendBatch()
+	return nil
+}
+
+// queuePrologue queues the steps before the client's statement.
+func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.Target) {
+	tx := &s.transaction
+	isMultiShardLock := e.takesLock && len(s.route.Targets) > 1
+	switch {
+	case p.isPinned():
+		// A snapshot that was refused stays stale, so a retry is exact only at READ COMMITTED.
+		if !tx.keepsSnapshot() && e.getKind() != sqlroute.KindShow && (isMultiShardLock || !p.holdsLock(target)) {
+			p.queueCommand(createSavepointSQL)
+			p.hasRetrySavepoint = true
+		}
+	case p.mode == modeAutocommit:
+	case p.mode == modeJoin:
+		tx.queueOpening(p)
+		for _, replayed := range tx.commands {
+			p.queueSingleUseCommand(replayed.sql)
+		}
+	case e.getKind() == sqlroute.KindShow || e.usesSequence:
+		tx.queueOpening(p)
+	default:
+		p.queueCommand("BEGIN READ ONLY")
+	}
+	if !e.takesLock {
+		return
+	}
+	if p.hasOwnLockTimeout = isMultiShardLock && !tx.effective.hasLockTimeout; p.hasOwnLockTimeout {
+		timeout := minLockTimeoutMilliseconds + rand.IntN(maxLockTimeoutMilliseconds-minLockTimeoutMilliseconds)
+		p.queueSingleUseCommand(fmt.Sprintf("SET LOCAL lock_timeout = %d", timeout))
+	}
+	p.recordLockRequest(target.Range)
+	p.assertedStep = p.stepCount
+	p.queueStep(pool.Statement{SQL: fence.WriteAssertion}, &s.fenceArguments.Arguments)
+}
+
+func (tx *transaction) queueOpening(p *participant) {
+	if len(tx.opening) == 0 {
+		p.queueCommand("BEGIN")
+	}
+	for _, sql := range tx.opening {
+		p.queueCommand(sql)
+	}
+}
+
+func (s *session) queueStatement(e *execution, p *participant, target *sqlroute.Target) {
+	clientArguments, arguments := &e.portal.arguments, &s.shardArguments
+	arguments.Values = append(append(arguments.Values, clientArguments.Values...), s.fenceArguments.Values...)
+	arguments.Formats = append(append(arguments.Formats, clientArguments.Formats...), s.fenceArguments.Formats...)
+	arguments.ResultFormats = append(arguments.ResultFormats, clientArguments.ResultFormats...)
+	if len(clientArguments.ResultFormats) > 1 {
+		arguments.ResultFormats = append(arguments.ResultFormats, make([]int16, s.route.HiddenColumnCount)...)
+	}
+	portalName, rowLimit := e.portal.cursorName, e.rowLimit
+	if len(s.route.Targets) > 1 {
+		portalName, rowLimit = "", 0
+	}
+	p.connection.QueueBind(portalName, s.buildShardStatement(e.portal.statement, target), arguments)
+	arguments.Reset()
+	if e.needsDescription && len(e.participants) == 1 {
+		p.connection.QueueDescribe(pgwire.ObjectPortal, portalName)
+	}
+	p.connection.QueueExecute(portalName, rowLimit)
+	p.markStatement()
+}
+
+// queueEpilogue queues the steps after the client's statement.
+func queueEpilogue(p *participant) {
+	switch {
+	case p.commitsWrite:
+		p.queueCommand(pool.CommitGuard)
+	case p.hasOwnLockTimeout:
+		p.queueCommand("SET LOCAL lock_timeout = 0")
+	case p.mode == modeRead:
+		p.queueCommand("COMMIT")
+	}
+}

@@ -1,0 +1,215 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+// flushThresholdBytes is the size from which output is written before the client asks for it.
+const flushThresholdBytes = 64 << 10
+
+// session is one client connection. Only the fields after mutex are shared with other goroutines.
+type session struct {
+	router *router
+	// ctx ends with the router.
+	ctx       context.Context
+	client    net.Conn
+	reader    *pgwire.Reader
+	output    []byte
+	user      string
+	processID uint32
+	cancelKey [4]byte
+
+	startupSettings []sqlroute.Setting
+	// environment has the settings that apply outside a transaction.
+	environment *environment
+	// reportedEnvironment is the one that the client's ParameterStatus values came from.
+	reportedEnvironment *environment
+	transaction         transaction
+
+	statements      map[string]*statement
+	unnamedPortal   portal
+	namedPortals    map[string]*portal
+	lastCursorIndex int
+	// isSkippingToSync is true after an error in the extended protocol.
+	isSkippingToSync bool
+	// preferredShard answers the statements that any shard can answer, or is empty.
+	preferredShard string
+
+	// Scratch space that makes an execution allocation-free.
+	execution      execution
+	route          sqlroute.Route
+	shardArguments pgwire.Arguments
+	fenceArguments fenceArguments
+
+	mutex sync.Mutex
+	// requestCtx ends with a CancelRequest. It is replaced, under mutex, before the next request.
+	requestCtx       context.Context
+	cancelRequestCtx context.CancelCauseFunc
+	// participants has every connection that the session holds.
+	participants []*participant
+}
+
+func newSession(ctx context.Context, r *router, client net.Conn) *session {
+	s := &session{router: r, ctx: ctx, client: client, statements: map[string]*statement{}, namedPortals: map[string]*portal{}}
+	s.requestCtx, s.cancelRequestCtx = context.WithCancelCause(ctx)
+	return s
+}
+
+func (s *session) close() {
+	s.router.unregisterSession(s)
+	for len(s.participants) > 0 {
+		s.participants[0].release()
+	}
+	s.cancelRequestCtx(nil)
+}
+
+func (s *session) send(message pgproto3.Message) { s.output = pgwire.AppendEncoded(s.output, message) }
+
+func (s *session) sendEmpty(messageType byte) { s.output = pgwire.AppendMessage(s.output, messageType) }
+
+func (s *session) sendCommandTag(tag string) {
+	s.output = pgwire.AppendStringMessage(s.output, pgwire.TypeCommandComplete, tag)
+}
+
+func (s *session) sendWarning(code, message string) {
+	s.send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: code, Message: message})
+}
+
+func (s *session) sendReady() error {
+	s.reportParameters()
+	s.output = pgwire.AppendMessage(s.output, pgwire.TypeReadyForQuery, s.transaction.getStatus())
+	return s.flush()
+}
+
+func (s *session) flush() error {
+	if len(s.output) == 0 {
+		return nil
+	}
+	_, err := s.client.Write(s.output)
+	if s.output = s.output[:0]; cap(s.output) > 2*flushThresholdBytes {
+		s.output = nil
+	}
+	return err
+}
+
+// serve handles messages until the connection is unusable.
+func (s *session) serve() error {
+	for isIdle := true; ; {
+		message, err := s.reader.ReadMessage()
+		if err != nil {
+			return err
+		}
+		if isIdle {
+			s.forgetCancellation()
+		}
+		messageType := message.GetType()
+		switch messageType {
+		case pgwire.TypeTerminate:
+			return io.EOF
+		case pgwire.TypeSync:
+			s.isSkippingToSync = false
+		}
+		if s.isSkippingToSync {
+			continue
+		}
+		endsRequest := messageType == pgwire.TypeSync || messageType == pgwire.TypeQuery || messageType == pgwire.TypeFunctionCall
+		isIdle = endsRequest || messageType == pgwire.TypeFlush
+		if err := s.finishMessage(s.handleMessage(message), endsRequest); err != nil {
+			return err
+		}
+	}
+}
+
+// finishMessage reports the result of a message. With endsRequest, it ends the implicit transaction and sends ReadyForQuery.
+func (s *session) finishMessage(result error, endsRequest bool) error {
+	if result == nil && endsRequest && !s.transaction.isExplicit {
+		result = s.commitTransaction()
+	}
+	if result != nil {
+		clientError := convertError(result, pgwire.SeverityError)
+		if clientError == nil {
+			return result
+		}
+		s.failTransaction()
+		s.send(clientError)
+		s.isSkippingToSync = !endsRequest
+	}
+	switch {
+	case endsRequest:
+		return s.sendReady()
+	case result != nil || len(s.output) > flushThresholdBytes:
+		return s.flush()
+	}
+	return nil
+}
+
+func (s *session) handleMessage(message pgwire.Message) error {
+	switch body := message.GetBody(); message.GetType() {
+	case pgwire.TypeQuery:
+		return s.handleQuery(body)
+	case pgwire.TypeParse:
+		return s.handleParse(body)
+	case pgwire.TypeBind:
+		return s.handleBind(body)
+	case pgwire.TypeDescribe:
+		return s.handleDescribe(body)
+	case pgwire.TypeExecute:
+		return s.handleExecute(body)
+	case pgwire.TypeClose:
+		return s.handleClose(body)
+	case pgwire.TypeFlush:
+		return s.flush()
+	case pgwire.TypeSync, pgwire.TypeCopyData, pgwire.TypeCopyDone, pgwire.TypeCopyFail:
+		// PostgreSQL also ignores the COPY messages that follow a refused COPY.
+		return nil
+	case pgwire.TypeFunctionCall:
+		return pgwire.NewError(codeNotSupported, "the router does not support the function call protocol").AddHint("Call the function in a SELECT.")
+	}
+	return fmt.Errorf("%w: unexpected type %q", pgwire.ErrMalformed, message.GetType())
+}
+
+// handleQuery runs the statements of a simple query in one implicit transaction.
+func (s *session) handleQuery(body []byte) error {
+	sql, err := pgwire.DecodeString(body)
+	if err != nil {
+		return err
+	}
+	delete(s.statements, "")
+	s.closePortal(&s.unnamedPortal)
+	texts, err := sqlroute.SplitStatements(string(sql))
+	if err != nil {
+		return err
+	}
+	if len(texts) == 0 {
+		s.sendEmpty(pgwire.TypeEmptyQueryResponse)
+	}
+	for index, text := range texts {
+		parsed, err := s.createStatement(text, nil)
+		if err != nil {
+			return err
+		}
+		if parsed.parameterCount > 0 {
+			return pgwire.NewError(codeUndefinedParameter, "there is no parameter $%d", parsed.parameterCount)
+		}
+		parsed.isSingleUse = true
+		s.execution = execution{portal: &portal{statement: parsed}, needsDescription: true, isSimpleQuery: true, isLast: index == len(texts)-1}
+		if err := s.executeStatement(&s.execution); err != nil {
+			return err
+		}
+		if len(s.output) > flushThresholdBytes {
+			if err := s.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package router
+
+import (
+	"bytes"
+	"encoding/binary"
+	"regexp"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+// firstUserOID is the lowest OID that can differ between shards.
+const firstUserOID = 16384
+
+// fenceParameterTypes follow the client's parameter types.
+var fenceParameterTypes = [...]uint32{pgtype.Int8OID, pgtype.Int4OID, pgtype.VarbitOID}
+
+// relativeTimePattern matches the constants that PostgreSQL evaluates once, at Parse.
+var relativeTimePattern = regexp.MustCompile(`(?i)'\s*(?:now|today|tomorrow|yesterday)\b`)
+
+// statement is a prepared statement of the client.
+type statement struct {
+	plan *sqlroute.Plan
+	// searchPath is the one that plan was made with.
+	searchPath     sqlroute.SearchPath
+	parameterCount int
+	// parameterTypes has parameterCount elements. Zero lets the shard infer the type.
+	parameterTypes []uint32
+	// shardParameterTypes is the wire form of parameterTypes and fenceParameterTypes.
+	shardParameterTypes string
+	// isSingleUse keeps the statement out of the connections' caches.
+	isSingleUse bool
+	// parameterDescription and rowDescription are complete messages, or nil until describeStatement.
+	parameterDescription, rowDescription pgwire.Message
+}
+
+// createStatement plans sql. declaredTypes has four bytes for each OID.
+func (s *session) createStatement(sql string, declaredTypes []byte) (*statement, error) {
+	searchPath := s.transaction.effective.searchPath
+	plan, err := s.router.planner.GetPlan(s.router.View.GetState().Map, searchPath, sql)
+	if err != nil {
+		return nil, err
+	}
+	created := &statement{plan: plan, searchPath: searchPath, parameterCount: max(plan.ParameterCount, len(declaredTypes)/4)}
+	if limit := pgwire.MaxParameterCount - len(fenceParameterTypes); created.parameterCount > limit {
+		return nil, pgwire.NewError(codeLimitExceeded, "the statement has %d parameters, but the limit is %d", created.parameterCount, limit)
+	}
+	created.parameterTypes = make([]uint32, created.parameterCount)
+	for index := range len(declaredTypes) / 4 {
+		created.parameterTypes[index] = binary.BigEndian.Uint32(declaredTypes[4*index:])
+	}
+	created.encodeShardParameterTypes()
+	return created, nil
+}
+
+func hasRelativeTime(sql string) bool {
+	return strings.Contains(sql, "'") && relativeTimePattern.MatchString(sql)
+}
+
+func (st *statement) encodeShardParameterTypes() {
+	encoded := make([]byte, 0, 64)
+	for _, types := range [][]uint32{st.parameterTypes, fenceParameterTypes[:]} {
+		for _, oid := range types {
+			encoded = binary.BigEndian.AppendUint32(encoded, oid)
+		}
+	}
+	st.shardParameterTypes = string(encoded)
+}
+
+// refreshPlan plans the statement again if the tables or the search path have changed.
+func (s *session) refreshPlan(st *statement, shardMap *shardmap.Map) error {
+	searchPath := s.transaction.effective.searchPath
+	if st.searchPath == searchPath && st.plan.IsCurrent(shardMap) {
+		return nil
+	}
+	plan, err := s.router.planner.GetPlan(shardMap, searchPath, st.plan.SQL)
+	if err == nil {
+		st.plan, st.searchPath = plan, searchPath
+	}
+	return err
+}
+
+// runsOnShards reports whether the statement's reply comes from a shard, not from the router.
+func (st *statement) runsOnShards() bool {
+	return st.plan.Kind.IsRouted() || st.plan.Kind == sqlroute.KindShow
+}
+
+// describeStatement validates the client's text on any shard and stores its description.
+func (s *session) describeStatement(st *statement) error {
+	switch {
+	case st.rowDescription != nil:
+		return nil
+	case !st.runsOnShards():
+		st.parameterDescription = pgwire.AppendEncoded(nil, &pgproto3.ParameterDescription{ParameterOIDs: st.parameterTypes})
+		st.rowDescription = pgwire.AppendMessage(nil, pgwire.TypeNoData)
+		return nil
+	case s.transaction.isFailed:
+		return errFailedTransaction
+	}
+	if err := s.retry(func(shardMap *shardmap.Map) error { return s.readDescription(st, s.selectAnyShard(shardMap)) }); err != nil {
+		st.rowDescription = nil
+		return err
+	}
+	// The rewritten text must get the types that the client was told, even if it does not imply them.
+	var description pgproto3.ParameterDescription
+	if err := description.Decode(st.parameterDescription.GetBody()); err != nil {
+		return err
+	}
+	for index, oid := range description.ParameterOIDs[:min(st.parameterCount, len(description.ParameterOIDs))] {
+		if oid < firstUserOID {
+			st.parameterTypes[index] = oid
+		}
+	}
+	st.encodeShardParameterTypes()
+	return nil
+}
+
+func (s *session) readDescription(st *statement, shard string) error {
+	p, err := s.getParticipant(shard, modeAutocommit, false)
+	if err != nil {
+		return err
+	}
+	defer p.releaseUnlessPinned()
+	if err := p.beginCancelableBatch(); err != nil {
+		return err
+	}
+	name := p.connection.QueueParse(pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.shardParameterTypes[:4*st.parameterCount], IsSingleUse: true})
+	p.connection.QueueDescribe(pgwire.ObjectStatement, name)
+	p.markStatement()
+	p.sendBatch()
+	for message := p.readMessage(); message != nil; message = p.readMessage() {
+		switch message.GetType() {
+		case pgwire.TypeParameterDescription:
+			st.parameterDescription = bytes.Clone(message)
+		case pgwire.TypeRowDescription, pgwire.TypeNoData:
+			st.rowDescription = bytes.Clone(message)
+		}
+	}
+	return p.getResult()
+}
+
+// sendRowDescription sends description, a RowDescription or NoData, after edit has changed its fields.
+func (s *session) sendRowDescription(description pgwire.Message, edit func([]pgproto3.FieldDescription) []pgproto3.FieldDescription) error {
+	if description.GetType() == pgwire.TypeNoData {
+		s.sendEmpty(pgwire.TypeNoData)
+		return nil
+	}
+	var decoded pgproto3.RowDescription
+	if err := decoded.Decode(description.GetBody()); err != nil {
+		return err
+	}
+	decoded.Fields = edit(decoded.Fields)
+	s.send(&decoded)
+	return nil
+}

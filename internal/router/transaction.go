@@ -1,0 +1,266 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+// transaction is the client's transaction: explicit, or implicit up to the next ReadyForQuery.
+//
+// It exists only in the router until a statement needs a lock or a lasting
+// snapshot. That statement replays opening and commands on its shard and, if it
+// succeeds, pins the connection. So a refusal before then leaves nothing behind.
+type transaction struct {
+	isExplicit, isFailed bool
+	// isolationLevel and isReadOnly include the session's defaults.
+	isolationLevel string
+	isReadOnly     bool
+	// effective has the current settings, and afterCommit those that outlast a commit.
+	effective, afterCommit *environment
+
+	// opening has the BEGIN and SET TRANSACTION statements, which must precede the first snapshot.
+	opening []string
+	// commands has the open savepoints, and the other commands from before the pin.
+	commands []command
+
+	// pinned is the only connection on which the transaction has locks or writes, or nil.
+	pinned *participant
+	// snapshotMap routes the statements of a pinned transaction that keeps one snapshot, or is nil.
+	// In that snapshot the shard still owns what it owned then.
+	snapshotMap *shardmap.Map
+}
+
+// command is a statement that is replayed when the transaction is pinned.
+type command struct {
+	sql string
+	// savepoint is nil unless sql is a SAVEPOINT.
+	savepoint *savepoint
+}
+
+// savepoint has the state that ROLLBACK TO restores.
+type savepoint struct {
+	name                   string
+	effective, afterCommit *environment
+	wasPinned              bool
+}
+
+func (tx *transaction) getStatus() byte {
+	switch {
+	case tx.isFailed:
+		return pool.StatusFailed
+	case tx.isExplicit:
+		return pool.StatusInTransaction
+	}
+	return pool.StatusIdle
+}
+
+// keepsSnapshot reports whether the level is REPEATABLE READ or SERIALIZABLE.
+func (tx *transaction) keepsSnapshot() bool {
+	return tx.isolationLevel == "repeatable read" || tx.isolationLevel == "serializable"
+}
+
+// isEmpty reports whether the transaction is implicit and has nothing to commit or replay.
+func (tx *transaction) isEmpty() bool {
+	return !tx.isExplicit && tx.pinned == nil && len(tx.opening) == 0 && len(tx.commands) == 0
+}
+
+// canContinue reports whether the transaction is still open and unfailed on its shard, if it has one.
+func (tx *transaction) canContinue() bool {
+	return tx.pinned == nil || tx.pinned.connection.GetStatus() == pool.StatusInTransaction && tx.pinned.connection.IsAlive()
+}
+
+func (tx *transaction) hasSavepoint() bool {
+	return slices.ContainsFunc(tx.commands, func(replayed command) bool { return replayed.savepoint != nil })
+}
+
+// checkAllowed refuses, in a failed transaction, every statement that does not end the failure.
+func (tx *transaction) checkAllowed(plan *sqlroute.Plan) error {
+	if tx.isFailed && !slices.Contains([]sqlroute.Kind{sqlroute.KindCommit, sqlroute.KindRollback, sqlroute.KindRollbackTo, sqlroute.KindEmpty}, plan.Kind) {
+		return errFailedTransaction
+	}
+	return nil
+}
+
+// unpin releases the pinned connection, which rolls back whatever is still open on it.
+func (tx *transaction) unpin() {
+	if tx.pinned != nil {
+		tx.pinned.release()
+		tx.pinned, tx.snapshotMap = nil, nil
+	}
+}
+
+// resetTransaction discards the transaction and starts an empty, implicit one.
+func (s *session) resetTransaction() {
+	s.closePortals()
+	tx := &s.transaction
+	tx.unpin()
+	*tx = transaction{
+		isolationLevel: s.environment.isolationLevel, isReadOnly: s.environment.isReadOnly,
+		effective: s.environment, afterCommit: s.environment,
+	}
+}
+
+// failTransaction follows every error that the client receives.
+func (s *session) failTransaction() {
+	tx := &s.transaction
+	if !tx.isExplicit {
+		s.rollBackTransaction()
+		return
+	}
+	tx.isFailed = true
+	if !tx.hasSavepoint() {
+		tx.unpin()
+	}
+}
+
+func (s *session) commitTransaction() error {
+	defer s.resetTransaction()
+	if pinned := s.transaction.pinned; pinned != nil {
+		if err := pinned.commit(); err != nil {
+			return err
+		}
+	}
+	s.environment = s.transaction.afterCommit
+	return nil
+}
+
+func (s *session) rollBackTransaction() {
+	if pinned := s.transaction.pinned; pinned != nil {
+		_ = pinned.runCommands("ROLLBACK") // After a failure the connection is closed, which also rolls back.
+	}
+	s.resetTransaction()
+}
+
+// endTransaction runs COMMIT or ROLLBACK and returns its command tag.
+func (s *session) endTransaction(plan *sqlroute.Plan) (string, error) {
+	ended := s.transaction
+	if !ended.isExplicit {
+		if plan.IsChained {
+			return "", newNoTransactionError(plan.CommandTag + " AND CHAIN")
+		}
+		s.sendWarning(codeNoActiveTransaction, "there is no transaction in progress")
+	}
+	tag := "COMMIT"
+	if plan.Kind == sqlroute.KindRollback || ended.isFailed {
+		tag = "ROLLBACK"
+		s.rollBackTransaction()
+	} else if err := s.commitTransaction(); err != nil {
+		return "", err
+	}
+	if plan.IsChained {
+		tx := &s.transaction
+		tx.isExplicit, tx.isolationLevel, tx.isReadOnly, tx.opening = true, ended.isolationLevel, ended.isReadOnly, ended.opening
+	}
+	return tag, nil
+}
+
+func newNoTransactionError(commandName string) error {
+	return pgwire.NewError(codeNoActiveTransaction, "%s can only be used in transaction blocks", commandName)
+}
+
+func (s *session) beginTransaction(plan *sqlroute.Plan) error {
+	tx := &s.transaction
+	if tx.isExplicit {
+		s.sendWarning(codeActiveTransaction, "there is already a transaction in progress")
+	}
+	tx.isExplicit, tx.isReadOnly = true, tx.isReadOnly || plan.IsReadOnly
+	return s.setTransactionModes(plan)
+}
+
+// setTransactionModes runs a BEGIN, SET TRANSACTION or SET CONSTRAINTS.
+func (s *session) setTransactionModes(plan *sqlroute.Plan) error {
+	tx := &s.transaction
+	if tx.pinned != nil || tx.hasSavepoint() {
+		return s.runTransactionCommand(plan.SQL)
+	}
+	if len(tx.opening) == 0 && plan.Kind != sqlroute.KindBegin {
+		tx.opening = append(tx.opening, "BEGIN")
+	}
+	tx.opening = append(tx.opening, plan.SQL)
+	tx.isolationLevel = cmp.Or(plan.IsolationLevel, tx.isolationLevel)
+	return tx.checkReplayLimit()
+}
+
+// runTransactionCommand runs sql on the pinned connection, or records it for the replay.
+func (s *session) runTransactionCommand(sql string) error {
+	tx := &s.transaction
+	if tx.pinned != nil {
+		return tx.pinned.runCommands(sql)
+	}
+	tx.commands = append(tx.commands, command{sql: sql})
+	return tx.checkReplayLimit()
+}
+
+func (tx *transaction) checkReplayLimit() error {
+	if len(tx.opening)+len(tx.commands) > maxReplayedCommandCount {
+		return pgwire.NewError(codeLimitExceeded, "the transaction has more than %d settings and open savepoints before its first write", maxReplayedCommandCount)
+	}
+	return nil
+}
+
+func (s *session) createSavepoint(plan *sqlroute.Plan) error {
+	tx := &s.transaction
+	if !tx.isExplicit {
+		return newNoTransactionError("SAVEPOINT")
+	}
+	created := &savepoint{name: plan.Name, effective: tx.effective, afterCommit: tx.afterCommit, wasPinned: tx.pinned != nil}
+	if err := s.runTransactionCommand(plan.SQL); err != nil {
+		return err
+	}
+	if created.wasPinned {
+		tx.commands = append(tx.commands, command{})
+	}
+	tx.commands[len(tx.commands)-1].savepoint = created
+	return nil
+}
+
+// findSavepoint returns the index in commands of the newest savepoint called name.
+func (tx *transaction) findSavepoint(commandName, name string) (int, error) {
+	if !tx.isExplicit {
+		return 0, newNoTransactionError(commandName)
+	}
+	for index, replayed := range slices.Backward(tx.commands) {
+		if replayed.savepoint != nil && replayed.savepoint.name == name {
+			return index, nil
+		}
+	}
+	return 0, pgwire.NewError(codeUndefinedSavepoint, "savepoint %q does not exist", name)
+}
+
+func (tx *transaction) releaseSavepoint(plan *sqlroute.Plan) error {
+	index, err := tx.findSavepoint("RELEASE SAVEPOINT", plan.Name)
+	if err == nil && tx.pinned != nil {
+		err = tx.pinned.runCommands(plan.SQL)
+	}
+	if err != nil {
+		return err
+	}
+	remaining := slices.DeleteFunc(tx.commands[index:], func(replayed command) bool { return replayed.savepoint != nil })
+	tx.commands = tx.commands[:index+len(remaining)]
+	return nil
+}
+
+func (tx *transaction) rollBackToSavepoint(plan *sqlroute.Plan) error {
+	index, err := tx.findSavepoint("ROLLBACK TO SAVEPOINT", plan.Name)
+	if err != nil {
+		return err
+	}
+	restored := tx.commands[index].savepoint
+	if tx.pinned != nil {
+		// The rollback releases the range locks that were taken after the savepoint.
+		tx.pinned.lockedRanges = nil
+		err := tx.pinned.runCommands(plan.SQL)
+		if !restored.wasPinned && !tx.keepsSnapshot() {
+			tx.unpin()
+		} else if err != nil {
+			return err
+		}
+	}
+	tx.commands, tx.effective, tx.afterCommit, tx.isFailed = tx.commands[:index+1], restored.effective, restored.afterCommit, false
+	return nil
+}

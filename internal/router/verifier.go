@@ -1,0 +1,104 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/scram"
+)
+
+const (
+	maxCachedVerifierCount = 4096
+	// verifierLifetime bounds how long a changed password or a dropped role goes unnoticed.
+	verifierLifetime = 2 * time.Second
+	// verifierReadTimeout is the wait for one shard before another is tried.
+	verifierReadTimeout = 2 * time.Second
+	verifierRetryDelay  = 50 * time.Millisecond
+	// maxVerifierReadCount limits the administrator connections that unauthenticated clients can cause.
+	maxVerifierReadCount = 2
+
+	verifierSQL = `SELECT rolpassword FROM pg_catalog.pg_authid
+		WHERE rolname = $1 AND rolcanlogin AND rolpassword IS NOT NULL AND coalesce(rolvaliduntil > now(), true)`
+)
+
+type cachedVerifier struct {
+	verifier *scram.Verifier
+	readTime time.Time
+}
+
+// verifierCache reads the roles' verifiers, which are identical on all shards.
+type verifierCache struct {
+	options   Options
+	entries   *lru.Cache[string, cachedVerifier]
+	reads     singleflight.Group
+	readSlots *semaphore.Weighted
+}
+
+func newVerifierCache(options Options) *verifierCache {
+	entries, _ := lru.New[string, cachedVerifier](maxCachedVerifierCount) // The size is positive.
+	return &verifierCache{options: options, entries: entries, readSlots: semaphore.NewWeighted(maxVerifierReadCount)}
+}
+
+// invalidate makes the next authentication of user read its verifier again.
+func (c *verifierCache) invalidate(user string) { c.entries.Remove(user) }
+
+// getVerifier returns the verifier of user, or one that refuses every password if the role cannot log in.
+func (c *verifierCache) getVerifier(ctx context.Context, user string) (*scram.Verifier, error) {
+	if entry, isCached := c.entries.Get(user); isCached && time.Since(entry.readTime) < verifierLifetime {
+		return entry.verifier, nil
+	}
+	verifier, err, _ := c.reads.Do(user, func() (any, error) {
+		for deadline := time.Now().Add(c.options.HoldTimeout); ; time.Sleep(verifierRetryDelay) {
+			verifier, err := c.readVerifier(ctx, user)
+			if err == nil {
+				c.entries.Add(user, cachedVerifier{verifier: verifier, readTime: time.Now()})
+				return verifier, nil
+			}
+			if time.Now().After(deadline) || ctx.Err() != nil {
+				c.options.Logger.Warn("cannot read a password verifier", "user", user, "error", err)
+				return nil, pgwire.NewError(codeCannotConnectNow, "no shard is available to authenticate user %q", user)
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return verifier.(*scram.Verifier), nil
+}
+
+// readVerifier asks one random shard.
+func (c *verifierCache) readVerifier(ctx context.Context, user string) (*scram.Verifier, error) {
+	ctx, cancel := context.WithTimeout(ctx, verifierReadTimeout)
+	defer cancel()
+	if err := c.readSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.readSlots.Release(1)
+	state := c.options.View.GetState()
+	shards := state.Map.GetServingLayout().Shards
+	address, err := state.FindPrimaryAddress(shards[rand.IntN(len(shards))])
+	if err != nil {
+		return nil, err
+	}
+	conn, err := c.options.Connector.Connect(ctx, address, state.Map.Database)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close(ctx) //nolint:errcheck // The result has been read.
+	var text string
+	if err := conn.QueryRow(ctx, verifierSQL, pgx.QueryExecModeExec, user).Scan(&text); err != nil && !errors.Is(err, pgx.ErrNoRows) {
+		return nil, err
+	}
+	if verifier, err := scram.ParseVerifier(text); err == nil {
+		return verifier, nil
+	}
+	return scram.NewMockVerifier(c.options.Credentials.AdministratorPassword, user), nil
+}
