@@ -26,6 +26,9 @@ const (
 	chunkLength = 1024
 )
 
+// DefaultPartialKeyShare is the usual value of each share in Config.
+const DefaultPartialKeyShare = 0.001
+
 // Config describes the load of one Generator.
 type Config struct {
 	// DSNs has one entry for each router. Connections are spread evenly over them.

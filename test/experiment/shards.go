@@ -1,0 +1,109 @@
+package experiment
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/test/history"
+)
+
+const replayPollInterval = 10 * time.Millisecond
+
+// Balance compares the fullest and the busiest shard of a layout with the mean of its shards.
+type Balance struct {
+	RowCounts     []int64 `json:"row_counts"`
+	WriteCounts   []int64 `json:"write_counts"`
+	RowRatio      float64 `json:"max_to_mean_rows"`
+	WriteRatio    float64 `json:"max_to_mean_writes"`
+	MaxWriteShare float64 `json:"max_write_share"`
+}
+
+// keyGroup is the invoices that have equal values of both shard keys.
+type keyGroup struct{ customerID, tenantID, accountID int64 }
+
+// distribution has, for each shard, the row count of each keyGroup.
+type distribution []map[keyGroup]int64
+
+func queryShards(ctx context.Context, dsns []string, query func(ctx context.Context, conn *pgx.Conn, shardIndex int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for shardIndex, dsn := range dsns {
+		group.Go(func() error {
+			conn, err := pgx.Connect(ctx, dsn)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = conn.Close(ctx) }()
+			return query(ctx, conn, shardIndex)
+		})
+	}
+	return group.Wait()
+}
+
+func readDistribution(ctx context.Context, dsns []string) (distribution, error) {
+	shards := make(distribution, len(dsns))
+	return shards, queryShards(ctx, dsns, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
+		shards[shardIndex] = map[keyGroup]int64{}
+		var key keyGroup
+		var rowCount int64
+		rows, _ := conn.Query(ctx, "SELECT customer_id, tenant_id, account_id, count(*) FROM public.invoices GROUP BY 1, 2, 3")
+		_, err := pgx.ForEachRow(rows, []any{&key.customerID, &key.tenantID, &key.accountID, &rowCount}, func() error {
+			shards[shardIndex][key] = rowCount
+			return nil
+		})
+		return err
+	})
+}
+
+// computeBalance attributes every write in operations to the shard that stores its keys.
+func (d distribution) computeBalance(operations history.History) Balance {
+	writeCounts := map[keyGroup]int64{}
+	for index := range operations {
+		if key := operations[index].Key; operations[index].Kind.IsWrite() {
+			writeCounts[keyGroup{key.CustomerID, key.TenantID, key.AccountID}]++
+		}
+	}
+	balance := Balance{RowCounts: make([]int64, len(d)), WriteCounts: make([]int64, len(d))}
+	for shardIndex, rowCounts := range d {
+		for key, rowCount := range rowCounts {
+			balance.RowCounts[shardIndex] += rowCount
+			balance.WriteCounts[shardIndex] += writeCounts[key]
+		}
+	}
+	balance.MaxWriteShare = computeMaxShare(balance.WriteCounts)
+	balance.RowRatio, balance.WriteRatio = computeMaxShare(balance.RowCounts)*float64(len(d)), balance.MaxWriteShare*float64(len(d))
+	return balance
+}
+
+func computeMaxShare(counts []int64) float64 {
+	var sum int64
+	for _, count := range counts {
+		sum += count
+	}
+	return float64(slices.Max(counts)) / float64(max(sum, 1))
+}
+
+// waitForStandbys waits until standbyCount standbys of each primary have flushed and replayed its present WAL.
+func waitForStandbys(ctx context.Context, dsns []string, standbyCount int) error {
+	return queryShards(ctx, dsns, func(ctx context.Context, conn *pgx.Conn, _ int) error {
+		var position string
+		if err := conn.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&position); err != nil {
+			return err
+		}
+		for {
+			var caughtUpCount int
+			err := conn.QueryRow(ctx, `SELECT count(*) FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
+				WHERE datid IS NULL AND flush_lsn >= $1::pg_lsn AND replay_lsn >= $1::pg_lsn`, position).Scan(&caughtUpCount)
+			if err != nil || caughtUpCount >= standbyCount {
+				return err
+			}
+			if err := harness.Sleep(ctx, replayPollInterval); err != nil {
+				return err
+			}
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package harness
+
+import (
+	"context"
+	"time"
+
+	"github.com/pgrekey/pgrekey/test/checker"
+	"github.com/pgrekey/pgrekey/test/history"
+	"github.com/pgrekey/pgrekey/test/workload"
+)
+
+// WriteWaitLimit is the longest time that a move may delay a write.
+const WriteWaitLimit = 2 * time.Second
+
+// Testbed is a cluster with a dataset, its load, and the history of that load.
+type Testbed struct {
+	*Cluster
+	Dataset *workload.Dataset
+	// History has the operations of every load that was stopped.
+	History history.History
+
+	generators  []*workload.Generator
+	clientCount int64
+}
+
+// CreateTestbed is CreateCluster for a dataset of byteCount logical bytes. The caller must call Destroy.
+func CreateTestbed(options ClusterOptions, shape workload.Shape, byteCount int64) (*Testbed, error) {
+	dataset, err := workload.NewDataset(shape, byteCount, options.ShardCount)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := CreateCluster(options)
+	if err != nil {
+		return nil, err
+	}
+	return &Testbed{Cluster: cluster, Dataset: dataset}, nil
+}
+
+// SeedDataset loads the dataset into the cluster, which must be running and empty.
+func (b *Testbed) SeedDataset(ctx context.Context) error {
+	dsns, err := b.ListPrimaryDSNs(ctx, LayoutCurrent)
+	if err != nil {
+		return err
+	}
+	return b.Dataset.Seed(ctx, dsns)
+}
+
+// StartLoad starts one more generator. It sets config.Dataset, config.ClientIndex
+// and, if config.DSNs is empty, the DSNs of all routers.
+func (b *Testbed) StartLoad(ctx context.Context, config workload.Config) error {
+	if len(config.DSNs) == 0 {
+		status, err := b.GetClusterStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, router := range status.Routers {
+			config.DSNs = append(config.DSNs, router.DSN)
+		}
+	}
+	config.Dataset, config.ClientIndex = b.Dataset, b.clientCount
+	b.clientCount++
+	generator, err := workload.Start(ctx, config)
+	if err == nil {
+		b.generators = append(b.generators, generator)
+	}
+	return err
+}
+
+// StopLoad stops every generator and appends its operations to History.
+func (b *Testbed) StopLoad() {
+	for _, generator := range b.generators {
+		b.History = append(b.History, generator.Stop()...)
+	}
+	b.generators = nil
+}
+
+// CheckHistory stops the load and checks History against the primaries at dsns.
+// Any client error, and any write that waited over WriteWaitLimit, is a violation.
+func (b *Testbed) CheckHistory(ctx context.Context, dsns []string) (*checker.Report, error) {
+	b.StopLoad()
+	return checker.Check(ctx, checker.Options{History: b.History, Seed: b.Dataset, Storage: checker.Shards(dsns), WriteWaitLimit: WriteWaitLimit})
+}
+
+// Destroy destroys the cluster and stops the load, in that order, which ends any blocked request.
+func (b *Testbed) Destroy() error {
+	defer b.StopLoad()
+	return b.Cluster.Destroy()
+}
