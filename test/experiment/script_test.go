@@ -24,7 +24,7 @@ func TestParseScript(t *testing.T) {
 		_, err := experiment.ParseScript(name, 8)
 		require.NoError(t, err, name)
 	}
-	for script, message := range map[string]string{" ; ": "no step", "sleep": "needs one duration", "abrot": "is unknown"} {
+	for script, message := range map[string]string{"; ;": "no step", "sleep": "needs one duration", "abrot": "is unknown"} {
 		_, err := experiment.ParseScript(script, 8)
 		require.ErrorContains(t, err, message)
 	}
