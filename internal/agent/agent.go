@@ -73,6 +73,7 @@ func Run(ctx context.Context, node *config.Node, logger *slog.Logger) error {
 // startServices registers the gRPC services on server, and starts their tasks in group.
 func (a *agent) startServices(ctx context.Context, group *errgroup.Group, server *grpc.Server) {
 	a.startReplicaManager(ctx, group, server)
+	a.startMover(ctx, group, server)
 }
 
 func (a *agent) startReplicaManager(_ context.Context, _ *errgroup.Group, server *grpc.Server) {

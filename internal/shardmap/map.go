@@ -14,6 +14,8 @@ type Map struct {
 	FormatVersion int `json:"format_version"`
 	// Epoch increases by one with every change of the map.
 	Epoch int64 `json:"epoch"`
+	// CommandEpoch is the epoch at which the last operator command was recorded.
+	CommandEpoch int64 `json:"command_epoch,omitempty"`
 	// Database is the name of the application's database on every shard.
 	Database string `json:"database"`
 	// Tables is sorted by schema and name, and does not change while Move is set.

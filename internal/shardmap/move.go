@@ -34,6 +34,8 @@ const (
 type Move struct {
 	Target *Layout `json:"target"`
 	Phase  Phase   `json:"phase"`
+	// PhaseEpoch is the epoch at which Phase began.
+	PhaseEpoch int64 `json:"phase_epoch"`
 	// Moved has the ranges that Target owns. Map.Current owns the others.
 	Moved RangeSet `json:"moved"`
 	// EverMoved has the ranges that Target has owned at any time.
@@ -130,4 +132,12 @@ const RouterRollbackBlockedCount = 3
 // phases one layout owns every range and requests assert the whole shard.
 func (m *Move) IsFencedByRange() bool {
 	return m != nil && slices.Contains([]Phase{PhaseCopying, PhaseReversing, PhaseStreaming}, m.Phase)
+}
+
+// GetCut returns m.Cut, or nil if m is nil.
+func (m *Move) GetCut() *Cut {
+	if m == nil {
+		return nil
+	}
+	return m.Cut
 }

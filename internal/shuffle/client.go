@@ -43,15 +43,20 @@ type Client struct {
 	Dialer *rpc.Dialer
 }
 
-// CallAgent runs call once with the connection to the agent of the primary of
-// shard. The context of call is cancelled if the primary changes.
-func (c *Client) CallAgent(ctx context.Context, shard string, call func(context.Context, *grpc.ClientConn) error) error {
+// GetAgentConnection returns the connection to the agent of the primary of shard, and the shard's group.
+func (c *Client) GetAgentConnection(shard string) (*grpc.ClientConn, *shardmap.Group, error) {
 	state := c.View.GetState()
 	group, err := state.FindGroup(shard)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	connection, err := c.Dialer.GetConnection(state.Hosts[group.GetPrimary().Host].FormatAgentAddress())
+	return connection, group, err
+}
+
+// CallAgent runs call once with the result of GetAgentConnection. The context of call is cancelled if the primary changes.
+func (c *Client) CallAgent(ctx context.Context, shard string, call func(context.Context, *grpc.ClientConn) error) error {
+	connection, group, err := c.GetAgentConnection(shard)
 	if err != nil {
 		return err
 	}

@@ -47,3 +47,6 @@ func (r *Reader) GetProgress() *Progress {
 	progress.Lag = max(0, time.Since(t.sampleTime)-2*sampleInterval)
 	return progress
 }
+
+// HasOpened reports whether the stream is or was open.
+func (r *Reader) HasOpened() bool { return r.tail.Load() != nil }

@@ -61,7 +61,7 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 	}
 	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
 		statement := "CREATE PUBLICATION " + publicationName + " FOR TABLE " + strings.Join(tableNames, ", ")
-		if getMajorVersion(conn.PgConn()) >= 18 {
+		if postgres.GetMajorVersion(conn.PgConn()) >= 18 {
 			if err := checkVirtualColumns(ctx, tx, schema); err != nil {
 				return err
 			}

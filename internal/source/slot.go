@@ -28,12 +28,6 @@ func formatSlotName(schema *change.Schema, generation int64) string {
 
 func formatTemporarySlotName() string { return "pgrekey_snapshot_" + strings.ToLower(rand.Text()) }
 
-func getMajorVersion(conn *pgconn.PgConn) int {
-	var major int
-	_, _ = fmt.Sscanf(conn.ParameterStatus("server_version"), "%d", &major) // The server always reports it.
-	return major
-}
-
 func connectReplication(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
 	replicationConfig := config.Config.Copy()
 	replicationConfig.RuntimeParams["replication"] = "database"
@@ -77,7 +71,7 @@ func openSnapshot(ctx context.Context, config *pgx.ConnConfig, slotName string, 
 	definition := slotName + " LOGICAL pgoutput (SNAPSHOT 'export')"
 	if slotName == "" {
 		definition = formatTemporarySlotName() + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"
-	} else if getMajorVersion(replication) >= 17 {
+	} else if postgres.GetMajorVersion(replication) >= 17 {
 		definition = slotName + " LOGICAL pgoutput (SNAPSHOT 'export', FAILOVER true)"
 	}
 	slot, err := pglogrepl.ParseCreateReplicationSlot(replication.Exec(ctx, "CREATE_REPLICATION_SLOT "+definition))

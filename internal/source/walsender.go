@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
 // statusInterval is how often the slot is told what the destinations have.
@@ -27,7 +28,7 @@ func (t *tail) decodeLog(ctx context.Context) error {
 	}
 	defer conn.Close(ctx)
 	arguments := []string{"proto_version '1'", "publication_names '" + publicationName + "'", "binary 'true'", "messages 'true'"}
-	if getMajorVersion(conn) >= 16 {
+	if postgres.GetMajorVersion(conn) >= 16 {
 		arguments = append(arguments, "origin 'none'")
 	}
 	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}

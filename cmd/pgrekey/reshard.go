@@ -1,0 +1,80 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pgrekey/pgrekey/internal/api"
+)
+
+// reshardInvocation is what every reshard subcommand works with.
+type reshardInvocation struct {
+	client *api.Client
+	isJSON bool
+	stdin  io.Reader
+	// stdout has the result, and stderr the progress and the prompts.
+	stdout, stderr io.Writer
+}
+
+// reshardFactory creates a subcommand from its name, its description and its action.
+type reshardFactory func(name, description string, run func(context.Context, *reshardInvocation) error) *cobra.Command
+
+func newReshardCommand() *cobra.Command {
+	group := newCommandGroup("reshard", "Move the data to another shard key or shard count")
+	loadClient := addClientFlags(group)
+	isJSON := group.PersistentFlags().Bool("json", false, "print the result as JSON")
+	newCommand := func(name, description string, run func(context.Context, *reshardInvocation) error) *cobra.Command {
+		return &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+			configuration, err := loadClient()
+			if err != nil {
+				return err
+			}
+			err = run(command.Context(), &reshardInvocation{
+				client: api.NewClient(configuration), isJSON: *isJSON,
+				stdin: command.InOrStdin(), stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(),
+			})
+			if err != nil && command.Context().Err() != nil {
+				return fmt.Errorf("interrupted; work that the cluster has accepted continues, and `%s` attaches to it again", command.CommandPath())
+			}
+			return err
+		}}
+	}
+	for _, create := range []func(reshardFactory) *cobra.Command{
+		newPlanCommand, newStartCommand, newRunCommand, newReshardStatusCommand, newPauseCommand, newResumeCommand,
+		newVerifyCommand, newCutoverCommand, newRollbackCommand, newAbortCommand, newRetireCommand, newResyncCommand, newCleanupCommand,
+	} {
+		group.AddCommand(create(newCommand))
+	}
+	return group
+}
+
+func (r *reshardInvocation) printJSON(value any) error {
+	encoder := json.NewEncoder(r.stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// confirmAction returns an error unless the operator answers question with yes.
+func (r *reshardInvocation) confirmAction(ctx context.Context, question string) error {
+	fmt.Fprintf(r.stderr, "%s [y/N] ", question)
+	answers := make(chan string, 1)
+	go func() {
+		answer, _ := bufio.NewReader(r.stdin).ReadString('\n') // The end of the input is no consent.
+		answers <- strings.ToLower(strings.TrimSpace(answer))
+	}()
+	select {
+	case answer := <-answers:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("not confirmed, so nothing was changed; answer yes or pass --yes")
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/workflow"
+)
+
+// newRequestCommand returns a subcommand that submits request, as its flags leave it, and waits for the result.
+func newRequestCommand(newCommand reshardFactory, description string, request *shardmap.Request) *cobra.Command {
+	return newCommand(string(request.Command), description, func(ctx context.Context, r *reshardInvocation) error { return r.runRequest(ctx, *request) })
+}
+
+func newVerifyCommand(newCommand reshardFactory) *cobra.Command {
+	return newRequestCommand(newCommand, "Compare row counts and checksums of both layouts, online", &shardmap.Request{Command: shardmap.CommandVerify})
+}
+
+func newCutoverCommand(newCommand reshardFactory) *cobra.Command {
+	request := &shardmap.Request{Command: shardmap.CommandCutover}
+	command := newRequestCommand(newCommand, "Move traffic to the new layout, range by range; verifies first unless that has been done", request)
+	command.Flags().IntVar(&request.Percent, "percent", 100, "stop when this share of all ranges has moved")
+	return command
+}
+
+func newRollbackCommand(newCommand reshardFactory) *cobra.Command {
+	return newRequestCommand(newCommand, "Move all traffic back to the old layout and keep the streams", &shardmap.Request{Command: shardmap.CommandRollback})
+}
+
+func newAbortCommand(newCommand reshardFactory) *cobra.Command {
+	request := &shardmap.Request{Command: shardmap.CommandAbort}
+	command := newRequestCommand(newCommand, "Roll back, verify, and remove the move from the old shards", request)
+	command.Flags().BoolVar(&request.SkipVerification, "skip-verification", false, "finish although the layouts differ or cannot be compared")
+	return command
+}
+
+func newRetireCommand(newCommand reshardFactory) *cobra.Command {
+	var isConfirmed bool
+	command := newCommand("retire", "Verify, stop the streams and close the old shards for good", func(ctx context.Context, r *reshardInvocation) error {
+		if !isConfirmed {
+			if err := r.confirmAction(ctx, "After retirement the move cannot be rolled back. Retire the old layout?"); err != nil {
+				return err
+			}
+		}
+		return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandRetire})
+	})
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	return command
+}
+
+func (r *reshardInvocation) runRequest(ctx context.Context, request shardmap.Request) error {
+	accepted, err := r.client.SubmitRequest(ctx, request)
+	if err != nil {
+		return err
+	}
+	err = r.watchStatus(ctx, func(status *workflow.Status) (bool, error) {
+		switch newest := status.Request; {
+		case newest == nil || newest.ID != accepted.ID:
+			return true, fmt.Errorf("another command replaced this %s; see `pgrekey reshard status`", request.Command)
+		case newest.Error != "":
+			return true, errors.New(newest.Error)
+		default:
+			return newest.IsDone, nil
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return r.printStatus(ctx)
+}

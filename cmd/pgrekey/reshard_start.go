@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/workflow"
+)
+
+// newPlanningCommand returns a subcommand that has the flags which describe a move.
+func newPlanningCommand(newCommand reshardFactory, name, description string, run func(context.Context, *reshardInvocation, preflight.Request) error) *cobra.Command {
+	var request preflight.Request
+	var key string
+	command := newCommand(name, description, func(ctx context.Context, r *reshardInvocation) (err error) {
+		if request.KeyColumns, err = catalog.ParseKey(key); err != nil {
+			return fmt.Errorf("--key: %w", err)
+		}
+		return run(ctx, r, request)
+	})
+	flags := command.Flags()
+	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the new layout")
+	flags.StringVar(&key, "key", "", "comma-separated columns of the new shard key")
+	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil, "a unique constraint without the new key that the application enforces, or all")
+	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key whose rows always have equal values of the new key, or all")
+	cobra.CheckErr(command.MarkFlagRequired("shards"))
+	cobra.CheckErr(command.MarkFlagRequired("key"))
+	return command
+}
+
+func newPlanCommand(newCommand reshardFactory) *cobra.Command {
+	return newPlanningCommand(newCommand, "plan", "Check a move and predict its result, without changing anything",
+		func(ctx context.Context, r *reshardInvocation, request preflight.Request) error {
+			plan, err := r.client.CreatePlan(ctx, request)
+			switch {
+			case err != nil:
+				return err
+			case r.isJSON:
+				return r.printJSON(plan)
+			}
+			return plan.WriteText(r.stdout)
+		})
+}
+
+func newStartCommand(newCommand reshardFactory) *cobra.Command {
+	var shouldWait bool
+	command := newPlanningCommand(newCommand, "start", "Create the new shards, copy the data and follow the logs",
+		func(ctx context.Context, r *reshardInvocation, request preflight.Request) error {
+			if err := r.startMove(ctx, request, shouldWait); err != nil {
+				return err
+			}
+			return r.printStatus(ctx)
+		})
+	command.Flags().BoolVar(&shouldWait, "wait", false, "return when the data is copied and the streams have caught up")
+	return command
+}
+
+func newRunCommand(newCommand reshardFactory) *cobra.Command {
+	return newPlanningCommand(newCommand, "run", "Start, verify and cut over; the move can still be rolled back",
+		func(ctx context.Context, r *reshardInvocation, request preflight.Request) error {
+			if err := r.startMove(ctx, request, false); err != nil {
+				return err
+			}
+			// A cutover waits for the copy and verifies first, so the whole job survives the end of this process.
+			return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Percent: 100})
+		})
+}
+
+func (r *reshardInvocation) startMove(ctx context.Context, request preflight.Request, shouldWait bool) error {
+	plan, err := r.client.StartMove(ctx, request)
+	if err != nil {
+		return err
+	}
+	if plan != nil {
+		for _, warning := range plan.Warnings {
+			fmt.Fprintln(r.stderr, "warning:", warning)
+		}
+	}
+	if !shouldWait {
+		return nil
+	}
+	return r.watchStatus(ctx, func(status *workflow.Status) (bool, error) {
+		if status.Phase == shardmap.PhaseAborting || status.Phase == shardmap.PhaseAborted {
+			return true, errors.New("the move was aborted by another command")
+		}
+		return status.Phase == shardmap.PhaseStreaming || status.Phase == shardmap.PhaseRetiring || status.Phase == shardmap.PhaseRetired, nil
+	})
+}

@@ -1,0 +1,145 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/rpc"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/workflow"
+)
+
+const (
+	// retryDuration is how long a call keeps trying the controllers, counted from its first failure.
+	retryDuration = 20 * time.Second
+	retryInterval = 100 * time.Millisecond
+	// attemptTimeout and planTimeout bound one request to one controller.
+	attemptTimeout = 4 * time.Second
+	planTimeout    = 5 * time.Minute
+)
+
+// ErrUnavailable means that no controller could complete a call. The call may have taken effect, and can be repeated.
+var ErrUnavailable = errors.New("the cluster is unavailable")
+
+// Client calls whichever controller answers. It is not safe for concurrent use.
+type Client struct {
+	http      *http.Client
+	endpoints []string
+	// endpointIndex selects the controller that answered last.
+	endpointIndex int
+}
+
+// NewClient returns a client of the cluster that configuration names.
+func NewClient(configuration *config.Client) *Client {
+	return &Client{http: rpc.NewHTTPClient(configuration.Credentials), endpoints: configuration.Endpoints}
+}
+
+// GetStatus returns the status of the running or the last move.
+func (c *Client) GetStatus(ctx context.Context) (status *workflow.Status, err error) {
+	err = c.retryCall(ctx, func() error { return c.postJSON(ctx, statusPath, attemptTimeout, command[struct{}]{}, &status) })
+	return status, err
+}
+
+// CreatePlan is workflow.Workflow.CreatePlan.
+func (c *Client) CreatePlan(ctx context.Context, request preflight.Request) (*preflight.Plan, error) {
+	return sendCommand[*preflight.Plan](ctx, c, planPath, planTimeout, request)
+}
+
+// StartMove is workflow.Workflow.StartMove.
+func (c *Client) StartMove(ctx context.Context, request preflight.Request) (*preflight.Plan, error) {
+	return sendCommand[*preflight.Plan](ctx, c, startPath, planTimeout, request)
+}
+
+// SubmitRequest is workflow.Workflow.SubmitRequest.
+func (c *Client) SubmitRequest(ctx context.Context, request shardmap.Request) (*shardmap.Request, error) {
+	return sendCommand[*shardmap.Request](ctx, c, requestPath, attemptTimeout, request)
+}
+
+// SetPaused is workflow.Workflow.SetPaused.
+func (c *Client) SetPaused(ctx context.Context, isPaused bool) error {
+	_, err := sendCommand[struct{}](ctx, c, pausePath, attemptTimeout, isPaused)
+	return err
+}
+
+// Resynchronize is workflow.Workflow.Resynchronize.
+func (c *Client) Resynchronize(ctx context.Context, sources []string) error {
+	_, err := sendCommand[struct{}](ctx, c, resyncPath, attemptTimeout, sources)
+	return err
+}
+
+// DeleteRetiredShards is workflow.Workflow.DeleteRetiredShards.
+func (c *Client) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]string, error) {
+	return sendCommand[[]string](ctx, c, cleanupPath, planTimeout, isDryRun)
+}
+
+// sendCommand reads the status first, which finds a live controller and the epoch that the command refers to.
+func sendCommand[Result, Arguments any](ctx context.Context, c *Client, path string, timeout time.Duration, arguments Arguments) (result Result, err error) {
+	err = c.retryCall(ctx, func() error {
+		var status workflow.Status
+		if err := c.postJSON(ctx, statusPath, attemptTimeout, command[struct{}]{}, &status); err != nil {
+			return err
+		}
+		return c.postJSON(ctx, path, timeout, command[Arguments]{SeenEpoch: status.Epoch, Arguments: arguments}, &result)
+	})
+	return result, err
+}
+
+// refusalError is an answer that repeating the request would not change.
+type refusalError string
+
+func (r refusalError) Error() string { return string(r) }
+
+func (c *Client) retryCall(ctx context.Context, attempt func() error) error {
+	var deadline time.Time
+	for {
+		err := attempt()
+		if _, isRefusal := errors.AsType[refusalError](err); err == nil || isRefusal {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(retryDuration)
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("%w: %w; check it with `pgrekey cluster status`", ErrUnavailable, err)
+		}
+		c.endpointIndex = (c.endpointIndex + 1) % len(c.endpoints)
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *Client) postJSON(ctx context.Context, path string, timeout time.Duration, body, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.endpoints[c.endpointIndex]+path, bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return json.NewDecoder(response.Body).Decode(result)
+	}
+	reason, err := io.ReadAll(response.Body)
+	if reason = bytes.TrimSpace(reason); err != nil || response.StatusCode == http.StatusServiceUnavailable {
+		return errors.Join(errors.New(string(reason)), err)
+	}
+	return refusalError(reason)
+}

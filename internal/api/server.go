@@ -1,0 +1,75 @@
+// Package api is the admin API of a move: JSON over HTTPS with mutual TLS, served by every controller.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/workflow"
+)
+
+const (
+	pathPrefix  = "/v1/reshard/"
+	statusPath  = pathPrefix + "status"
+	planPath    = pathPrefix + "plan"
+	startPath   = pathPrefix + "start"
+	requestPath = pathPrefix + "request"
+	pausePath   = pathPrefix + "pause"
+	resyncPath  = pathPrefix + "resync"
+	cleanupPath = pathPrefix + "cleanup"
+
+	maxRequestBytes = 1 << 20
+)
+
+// command is the body of every request.
+type command[Arguments any] struct {
+	// SeenEpoch is the epoch of the status that the client read before it sent the command.
+	SeenEpoch int64     `json:"seen_epoch"`
+	Arguments Arguments `json:"arguments"`
+}
+
+// Register adds the API to mux. Status 409 is a refusal with its reason as text;
+// after status 503 the request can be repeated, on any controller.
+func Register(mux *http.ServeMux, w *workflow.Workflow) {
+	handleCommand(mux, statusPath, func(ctx context.Context, _ int64, _ struct{}) (*workflow.Status, error) { return w.GetStatus(ctx) })
+	handleCommand(mux, planPath, func(ctx context.Context, _ int64, request preflight.Request) (*preflight.Plan, error) {
+		return w.CreatePlan(ctx, request)
+	})
+	handleCommand(mux, startPath, w.StartMove)
+	handleCommand[shardmap.Request](mux, requestPath, w.SubmitRequest)
+	handleCommand(mux, pausePath, func(ctx context.Context, seenEpoch int64, isPaused bool) (struct{}, error) {
+		return struct{}{}, w.SetPaused(ctx, seenEpoch, isPaused)
+	})
+	handleCommand(mux, resyncPath, func(ctx context.Context, seenEpoch int64, sources []string) (struct{}, error) {
+		return struct{}{}, w.Resynchronize(ctx, seenEpoch, sources)
+	})
+	handleCommand(mux, cleanupPath, func(ctx context.Context, _ int64, isDryRun bool) ([]string, error) {
+		return w.DeleteRetiredShards(ctx, isDryRun)
+	})
+}
+
+func handleCommand[Arguments, Result any](mux *http.ServeMux, path string, run func(context.Context, int64, Arguments) (Result, error)) {
+	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
+		var body command[Arguments]
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&body); err != nil {
+			http.Error(writer, "the request is invalid: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		result, err := run(request.Context(), body.SeenEpoch, body.Arguments)
+		if _, isRefused := errors.AsType[workflow.RefusedError](err); isRefused {
+			http.Error(writer, err.Error(), http.StatusConflict)
+			return
+		} else if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(result) // An error means that the client has disconnected.
+	})
+}

@@ -1,0 +1,150 @@
+package cutover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/failpoint"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// MapStore changes the map by compare-and-set. update sees the new epoch, and an error from it writes nothing.
+type MapStore interface {
+	UpdateMap(ctx context.Context, update func(*shardmap.Map) error) (*shardmap.Map, error)
+}
+
+// Cluster performs the steps of a cut on one shard. Each step that succeeds is durable on the shard's standbys.
+type Cluster interface {
+	MapStore
+	// Freeze refuses further writes to the ranges on an owner, and returns a barrier after all earlier ones.
+	Freeze(ctx context.Context, shard string, cut *shardmap.Cut) (pglogrepl.LSN, error)
+	// WaitForBarrier returns when the followers of ranges have applied the log of shard up to barrier.
+	WaitForBarrier(ctx context.Context, shard string, barrier pglogrepl.LSN, ranges []int) error
+	// Close refuses reads of the ranges on an owner. It fails if the owner has thawed them.
+	Close(ctx context.Context, shard string, cut *shardmap.Cut) error
+	// ApplyDecision makes shard serve the ranges, unless a later cut has reached it.
+	ApplyDecision(ctx context.Context, shard string, cut *shardmap.Cut) error
+}
+
+// Run performs one cut, and returns how long its writes were held. After an error
+// the cut may still be in the map; Resolve completes it.
+func Run(ctx context.Context, cluster Cluster, batch Batch) (writePause time.Duration, err error) {
+	shardMap, err := cluster.UpdateMap(ctx, func(shardMap *shardmap.Map) error { return begin(shardMap, batch) })
+	if err != nil {
+		return 0, err
+	}
+	failpoint.Reach("cut-pending")
+	startTime, decision := time.Now(), shardmap.DecisionCommitted
+	prepareErr := prepareCut(ctx, cluster, shardMap)
+	if prepareErr != nil {
+		decision = shardmap.DecisionAborted
+	}
+	decidedMap, err := Decide(ctx, cluster, shardMap.Move.Cut.ID, decision)
+	if err != nil {
+		return 0, errors.Join(prepareErr, err)
+	}
+	failpoint.Reach("cut-decided")
+	if err := applyDecision(ctx, cluster, decidedMap); err != nil {
+		return 0, errors.Join(prepareErr, err)
+	}
+	writePause = time.Since(startTime)
+	failpoint.Reach("cut-applied")
+	if decidedMap.Move.Cut.Decision != decision && prepareErr == nil {
+		prepareErr = fmt.Errorf("the cut passed its deadline of %s", Deadline)
+	}
+	return writePause, errors.Join(prepareErr, removeCut(ctx, cluster, decidedMap, writePause))
+}
+
+// prepareCut freezes, drains and closes every owner. Only then may the cut commit.
+func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, Deadline)
+	defer cancel()
+	cut := shardMap.Move.Cut
+	owners, _ := ListParticipants(shardMap, cut.Ranges, cut.IsRollback)
+	err := RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
+		barrier, err := cluster.Freeze(ctx, shard, cut)
+		if err != nil {
+			return fmt.Errorf("freeze: %w", err)
+		}
+		failpoint.Reach("cut-frozen")
+		if err := cluster.WaitForBarrier(ctx, shard, barrier, cut.Ranges); err != nil {
+			return fmt.Errorf("drain: %w", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	failpoint.Reach("cut-drained")
+	err = RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
+		if err := cluster.Close(ctx, shard, cut); err != nil {
+			return fmt.Errorf("close: %w", err)
+		}
+		failpoint.Reach("cut-partly-closed")
+		return nil
+	})
+	failpoint.Reach("cut-closed")
+	return err
+}
+
+// Decide records decision unless the cut has one, and returns a map with the decision that stands.
+func Decide(ctx context.Context, store MapStore, cutID int64, decision shardmap.Decision) (*shardmap.Map, error) {
+	var seenMap *shardmap.Map
+	decidedMap, err := store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
+		seenMap = shardMap
+		return decide(shardMap, cutID, decision)
+	})
+	if errors.Is(err, errDecided) {
+		return seenMap, nil
+	}
+	return decidedMap, err
+}
+
+// Resolve completes a cut that an earlier Run left in the map. It aborts the cut if it is pending.
+func Resolve(ctx context.Context, cluster Cluster, cutID int64) error {
+	decidedMap, err := Decide(ctx, cluster, cutID, shardmap.DecisionAborted)
+	if errors.Is(err, ErrNoSuchCut) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := applyDecision(ctx, cluster, decidedMap); err != nil {
+		return err
+	}
+	return removeCut(ctx, cluster, decidedMap, 0)
+}
+
+// applyDecision gives every shard its chance, also if another one fails.
+func applyDecision(ctx context.Context, cluster Cluster, decidedMap *shardmap.Map) error {
+	return RunOnShards(ctx, ListServingShards(decidedMap), func(_ context.Context, shard string) error {
+		defer failpoint.Reach("cut-partly-applied")
+		return cluster.ApplyDecision(ctx, shard, decidedMap.Move.Cut)
+	})
+}
+
+func removeCut(ctx context.Context, store MapStore, decidedMap *shardmap.Map, writePause time.Duration) error {
+	_, err := store.UpdateMap(ctx, func(shardMap *shardmap.Map) error { return finish(shardMap, decidedMap.Move.Cut.ID, writePause) })
+	if errors.Is(err, ErrNoSuchCut) {
+		return nil
+	}
+	return err
+}
+
+// RunOnShards calls run for all shards in parallel. The first error, which names its shard, cancels the others.
+func RunOnShards(ctx context.Context, shards []string, run func(ctx context.Context, shard string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, shard := range shards {
+		group.Go(func() error {
+			if err := run(ctx, shard); err != nil {
+				return fmt.Errorf("shard %s: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,111 @@
+// Package cutover is the protocol that transfers a batch of ranges from their
+// owners to their followers. Cutover and rollback differ only in direction.
+// It does no I/O of its own; model/cutover.pml checks the same steps.
+package cutover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// Deadline is how long a cut may stay pending before any process aborts it. It
+// affects only how long writes wait: no step relies on a clock for safety.
+const Deadline = time.Second
+
+// ErrNoSuchCut means that the map no longer has the cut: another process finished it.
+var ErrNoSuchCut = errors.New("the cut is no longer in the map")
+
+// errDecided makes an update of the map write nothing.
+var errDecided = errors.New("the cut is already decided")
+
+// Batch is the subject of a cut.
+type Batch struct {
+	// LayoutID is the ID of the move's target layout.
+	LayoutID   int
+	Ranges     []int
+	IsRollback bool
+	// BlockedCount is as in shardmap.Cut.
+	BlockedCount int
+}
+
+// ListParticipants returns the shards that own the ranges before a cut, and those that own them after it commits.
+func ListParticipants(shardMap *shardmap.Map, ranges []int, isRollback bool) (owners, followers []string) {
+	oldShards, newShards := shardMap.Current.Shards, shardMap.Move.Target.ListShards(ranges)
+	if isRollback {
+		return newShards, oldShards
+	}
+	return oldShards, newShards
+}
+
+// ListServingShards returns the shards that must apply the decided cut of shardMap.
+func ListServingShards(shardMap *shardmap.Map) []string {
+	cut := shardMap.Move.Cut
+	owners, followers := ListParticipants(shardMap, cut.Ranges, cut.IsRollback)
+	if cut.Decision == shardmap.DecisionCommitted {
+		return followers
+	}
+	return owners
+}
+
+// begin records batch as a pending cut, whose ID is the map's new epoch.
+func begin(shardMap *shardmap.Map, batch Batch) error {
+	move := shardMap.Move
+	switch {
+	case move == nil || move.Target.ID != batch.LayoutID || move.Phase != shardmap.PhaseStreaming:
+		return fmt.Errorf("the move to layout %d is not streaming", batch.LayoutID)
+	case move.Cut != nil:
+		return fmt.Errorf("cut %d is not finished", move.Cut.ID)
+	case slices.ContainsFunc(batch.Ranges, func(rangeIndex int) bool { return move.Moved.Contains(rangeIndex) != batch.IsRollback }):
+		return errors.New("a range of the batch has another owner")
+	case !batch.IsRollback && (move.IsPaused || !move.IsVerified || move.Request == nil || move.Request.Command != shardmap.CommandCutover):
+		return errors.New("a forward cut needs a cutover request and a verified move that is not paused")
+	}
+	move.Cut = &shardmap.Cut{
+		ID: shardMap.Epoch, Ranges: batch.Ranges, IsRollback: batch.IsRollback, Decision: shardmap.DecisionPending, BlockedCount: batch.BlockedCount,
+	}
+	return nil
+}
+
+func findCut(shardMap *shardmap.Map, cutID int64) (*shardmap.Cut, error) {
+	if shardMap.Move == nil || shardMap.Move.Cut == nil || shardMap.Move.Cut.ID != cutID {
+		return nil, ErrNoSuchCut
+	}
+	return shardMap.Move.Cut, nil
+}
+
+// decide is the commit point: the first decision stands, and a commit changes the owner in the same write.
+func decide(shardMap *shardmap.Map, cutID int64, decision shardmap.Decision) error {
+	cut, err := findCut(shardMap, cutID)
+	if err != nil {
+		return err
+	}
+	if cut.Decision != shardmap.DecisionPending {
+		return errDecided
+	}
+	cut.Decision, cut.DecisionEpoch = decision, shardMap.Epoch
+	if decision != shardmap.DecisionCommitted {
+		return nil
+	}
+	for _, rangeIndex := range cut.Ranges {
+		if cut.IsRollback {
+			shardMap.Move.Moved.Remove(rangeIndex)
+		} else {
+			shardMap.Move.Moved.Add(rangeIndex)
+			shardMap.Move.EverMoved.Add(rangeIndex)
+		}
+	}
+	return nil
+}
+
+// finish removes a cut whose decision every shard has applied.
+func finish(shardMap *shardmap.Map, cutID int64, writePause time.Duration) error {
+	if _, err := findCut(shardMap, cutID); err != nil {
+		return err
+	}
+	shardMap.Move.Cut, shardMap.Move.MaxWritePause = nil, max(shardMap.Move.MaxWritePause, writePause)
+	return nil
+}

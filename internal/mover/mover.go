@@ -1,0 +1,125 @@
+// Package mover is an agent's part of a move. For every shard of the move whose
+// primary is on the host, it runs the reader, the applier and a watchdog.
+package mover
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shuffle"
+	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/source"
+)
+
+// Options configures a Mover.
+type Options struct {
+	// Host is the shardmap.Host.Name of the agent.
+	Host      string
+	Store     cutover.MapStore
+	Shuffle   *shuffle.Client
+	Connector *postgres.Connector
+	Logger    *slog.Logger
+}
+
+// Mover keeps the host's workers in step with the map.
+type Mover struct {
+	Options
+	copyBudget *semaphore.Weighted
+
+	mutex sync.Mutex
+	// shards is by shard name.
+	shards map[string]*shardWorkers
+	// epoch is that of the map with which shards was last reconciled.
+	epoch int64
+}
+
+// New returns a Mover whose services are registered with server.
+func New(options Options, server grpc.ServiceRegistrar) *Mover {
+	m := &Mover{Options: options, copyBudget: semaphore.NewWeighted(source.CopyBudgetBytes), shards: map[string]*shardWorkers{}}
+	shufflepb.RegisterShuffleServer(server, &shuffleServer{mover: m})
+	moverpb.RegisterMoverServer(server, &moverServer{mover: m})
+	return m
+}
+
+// Run returns when ctx has ended and every worker has stopped.
+func (m *Mover) Run(ctx context.Context) {
+	var deadlineWatcher sync.WaitGroup
+	deadlineWatcher.Go(func() { m.abortOverdueCuts(ctx) })
+	defer deadlineWatcher.Wait()
+	defer m.reconcile(ctx, &shardmap.State{})
+	for {
+		state, replaced := m.Shuffle.View.WatchState()
+		m.reconcile(ctx, state)
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// reconcile stops the workers that state does not require, and then starts the missing ones.
+func (m *Mover) reconcile(ctx context.Context, state *shardmap.State) {
+	required := m.listAssignments(state)
+	var stopping sync.WaitGroup
+	for shard, workers := range m.shards { // Only this goroutine writes m.shards.
+		stopping.Go(func() { workers.stopUnassigned(required[shard]) })
+	}
+	stopping.Wait()
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for shard, workers := range m.shards {
+		if workers.primary != required[shard].primary {
+			delete(m.shards, shard)
+		}
+	}
+	for shard, next := range required {
+		if m.shards[shard] == nil {
+			m.shards[shard] = newShardWorkers(m, state, shard, next.primary)
+		}
+		m.shards[shard].startAssigned(ctx, next, len(required))
+	}
+	if state.Map != nil {
+		m.epoch = state.Map.Epoch
+	}
+}
+
+// listAssignments returns, by shard name, what the host must run.
+func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
+	if state.Map == nil || state.Map.Move == nil {
+		return nil
+	}
+	move, assignments := state.Map.Move, map[string]assignment{}
+	hasForwardStreams := move.IsFencedByRange()
+	hasReverseStreams := hasForwardStreams && move.Phase != shardmap.PhaseCopying
+	for shard, group := range state.Groups {
+		isOld := group.LayoutID == state.Map.Current.ID
+		if group.GetPrimary().Host != m.Host || !isOld && group.LayoutID != move.Target.ID {
+			continue
+		}
+		next := assignment{
+			primary:   primaryKey{layoutID: move.Target.ID, term: group.Term, replicaIndex: group.PrimaryIndex},
+			hasReader: hasForwardStreams, hasApplier: hasReverseStreams, minGeneration: move.MinGenerations[shard],
+		}
+		if !isOld {
+			next.hasReader, next.hasApplier = next.hasApplier, next.hasReader
+		}
+		assignments[shard] = next
+	}
+	return assignments
+}
+
+func (m *Mover) findWorkers(shard string) *shardWorkers {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.shards[shard]
+}

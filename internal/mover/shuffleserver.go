@@ -1,0 +1,65 @@
+package mover
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pgrekey/pgrekey/internal/shuffle"
+	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/source"
+	"github.com/pgrekey/pgrekey/internal/target"
+)
+
+// shuffleServer passes each request to the applier or reader of the shard that it names.
+type shuffleServer struct {
+	shufflepb.UnimplementedShuffleServer
+	mover *Mover
+}
+
+func callApplier[Request, Response any](ctx context.Context, m *Mover, stream *shufflepb.Stream,
+	method func(*target.Applier, context.Context, Request) (*Response, error), request Request,
+) (*Response, error) {
+	workers := m.findWorkers(stream.GetDestination())
+	if workers == nil || workers.applier.Load() == nil {
+		return nil, shuffle.EncodeError(fmt.Errorf("host %s has no applier of the shard", m.Host))
+	}
+	response, err := method(workers.applier.Load(), ctx, request)
+	return response, shuffle.EncodeError(err)
+}
+
+func (m *Mover) findReader(shard string) (*shardWorkers, *source.Reader, error) {
+	workers := m.findWorkers(shard)
+	if workers == nil || workers.reader.Load() == nil {
+		return nil, nil, fmt.Errorf("host %s has no reader of the shard", m.Host)
+	}
+	return workers, workers.reader.Load(), nil
+}
+
+func (s *shuffleServer) OpenStream(ctx context.Context, request *shufflepb.Stream) (*shufflepb.StreamState, error) {
+	return callApplier(ctx, s.mover, request, (*target.Applier).OpenStream, request)
+}
+
+func (s *shuffleServer) BeginGeneration(ctx context.Context, request *shufflepb.BeginGenerationRequest) (*shufflepb.StreamState, error) {
+	return callApplier(ctx, s.mover, request.GetStream(), (*target.Applier).BeginGeneration, request)
+}
+
+func (s *shuffleServer) LoadRows(ctx context.Context, request *shufflepb.LoadRowsRequest) (*shufflepb.LoadRowsResponse, error) {
+	return callApplier(ctx, s.mover, request.GetStream(), (*target.Applier).LoadRows, request)
+}
+
+func (s *shuffleServer) FinishCopy(ctx context.Context, request *shufflepb.Stream) (*shufflepb.StreamState, error) {
+	return callApplier(ctx, s.mover, request, (*target.Applier).FinishCopy, request)
+}
+
+func (s *shuffleServer) ApplyChanges(ctx context.Context, request *shufflepb.ApplyChangesRequest) (*shufflepb.StreamState, error) {
+	return callApplier(ctx, s.mover, request.GetStream(), (*target.Applier).ApplyChanges, request)
+}
+
+func (s *shuffleServer) FetchRow(ctx context.Context, request *shufflepb.FetchRowRequest) (*shufflepb.FetchRowResponse, error) {
+	response := &shufflepb.FetchRowResponse{}
+	_, reader, err := s.mover.findReader(request.GetSource())
+	if err == nil {
+		response.Change, err = reader.FetchRow(ctx, request.GetChange())
+	}
+	return response, shuffle.EncodeError(err)
+}

@@ -1,0 +1,191 @@
+package mover
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/source"
+	"github.com/pgrekey/pgrekey/internal/target"
+	"github.com/pgrekey/pgrekey/internal/verify"
+)
+
+const (
+	// tailBudgetBytes is divided among a host's readers, so that a held stream cannot block another.
+	tailBudgetBytes    = 96 << 20
+	minTailBudgetBytes = 1 << 20
+
+	minRestartInterval = 20 * time.Millisecond
+	maxRestartInterval = time.Second
+	// errorRetention is how long a worker must run before its last error is no longer reported.
+	errorRetention = 5 * time.Second
+)
+
+// primaryKey identifies one primary's part in one move. The zero value is no part.
+type primaryKey struct {
+	layoutID     int
+	term         int64
+	replicaIndex int
+}
+
+// assignment is what a host runs for one shard.
+type assignment struct {
+	primary               primaryKey
+	hasReader, hasApplier bool
+	minGeneration         int64
+}
+
+// shardWorkers are the workers of one primary.
+type shardWorkers struct {
+	mover   *Mover
+	shard   string
+	primary primaryKey
+	// shardMap is any version of the map during the move; its tables and layouts do not change.
+	shardMap                *shardmap.Map
+	config                  *pgx.ConnConfig
+	synchronousStandbyCount int
+	logger                  *slog.Logger
+
+	// minGeneration is that of the running reader.
+	minGeneration                               int64
+	readerWorker, applierWorker, watchdogWorker worker
+
+	reader       atomic.Pointer[source.Reader]
+	applier      atomic.Pointer[target.Applier]
+	verification atomic.Pointer[verify.Session]
+	// readerSeenTime is when the outgoing stream was last known to be open, or was first required.
+	readerSeenTime atomic.Pointer[time.Time]
+}
+
+func newShardWorkers(m *Mover, state *shardmap.State, shard string, primary primaryKey) *shardWorkers {
+	group := state.Groups[shard]
+	return &shardWorkers{
+		mover: m, shard: shard, primary: primary, shardMap: state.Map, logger: m.Logger.With("shard", shard),
+		config:                  m.Connector.BuildConfig(state.FormatReplicaAddress(group.GetPrimary()), state.Map.Database),
+		synchronousStandbyCount: group.CountSynchronousStandbys(),
+	}
+}
+
+func (w *shardWorkers) stopUnassigned(next assignment) {
+	isReplaced := next.primary != w.primary
+	if isReplaced || !next.hasReader || next.minGeneration != w.minGeneration {
+		w.readerWorker.stop()
+	}
+	if isReplaced || !next.hasApplier {
+		w.applierWorker.stop()
+	}
+	if isReplaced {
+		w.watchdogWorker.stop()
+	}
+}
+
+func (w *shardWorkers) startAssigned(ctx context.Context, next assignment, shardCount int) {
+	w.watchdogWorker.start(ctx, w.logger.With("worker", "watchdog"), w.runWatchdog)
+	if next.hasApplier {
+		w.applierWorker.start(ctx, w.logger.With("worker", "applier"), w.runApplier)
+	}
+	if next.hasReader {
+		w.minGeneration = next.minGeneration
+		w.readerSeenTime.CompareAndSwap(nil, new(time.Now()))
+		w.readerWorker.start(ctx, w.logger.With("worker", "reader"), func(ctx context.Context) error {
+			return w.runReader(ctx, next.minGeneration, max(tailBudgetBytes/int64(shardCount), minTailBudgetBytes))
+		})
+	}
+}
+
+func (w *shardWorkers) runReader(ctx context.Context, minGeneration, tailBudgetBytes int64) error {
+	schema, err := change.NewSchema(w.shardMap, w.shard)
+	if err != nil {
+		return err
+	}
+	reader := source.NewReader(source.Options{
+		Schema: schema, Config: w.config, Term: w.primary.term, SynchronousStandbyCount: w.synchronousStandbyCount, MinGeneration: minGeneration,
+		Shuffle: w.mover.Shuffle, CopyBudget: w.mover.copyBudget, TailBudgetBytes: tailBudgetBytes, Logger: w.logger,
+		WaitUntilResumed: func(ctx context.Context) error {
+			// A reverse copy is never paused: a rollback waits for it.
+			_, err := w.mover.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
+				return !schema.IsForward() || state.Map.Move == nil || !state.Map.Move.IsPaused
+			})
+			return err
+		},
+	})
+	w.reader.Store(reader)
+	err = reader.Run(ctx)
+	if reader.HasOpened() {
+		w.readerSeenTime.Store(new(time.Now()))
+	}
+	return err
+}
+
+func (w *shardWorkers) runApplier(ctx context.Context) error {
+	schema, err := change.NewSchema(w.shardMap, w.shard)
+	if err != nil {
+		return err
+	}
+	applier := target.NewApplier(target.Options{Schema: schema, Config: w.config, Shuffle: w.mover.Shuffle, Logger: w.logger})
+	w.applier.Store(applier)
+	return applier.Run(ctx)
+}
+
+// worker repeats a function until it is stopped. Only the Mover's goroutine calls start and stop.
+type worker struct {
+	cancel  context.CancelFunc
+	stopped chan struct{}
+	failure atomic.Pointer[failure]
+}
+
+type failure struct {
+	err  error
+	time time.Time
+}
+
+// start does nothing if the worker is running.
+func (w *worker) start(ctx context.Context, logger *slog.Logger, run func(context.Context) error) {
+	if w.cancel != nil {
+		return
+	}
+	ctx, w.cancel = context.WithCancel(ctx)
+	w.stopped = make(chan struct{})
+	go func() {
+		defer close(w.stopped)
+		for interval := minRestartInterval; ; interval = min(2*interval, maxRestartInterval) {
+			err := run(ctx)
+			if ctx.Err() != nil {
+				return
+			}
+			if previous := w.getError(); previous == nil {
+				interval = minRestartInterval
+				logger.Warn("restarting after an error", "error", err)
+			} else if previous.Error() != err.Error() {
+				logger.Warn("restarting after another error", "error", err)
+			}
+			w.failure.Store(&failure{err: err, time: time.Now()})
+			select {
+			case <-time.After(interval):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+}
+
+func (w *worker) stop() {
+	if w.cancel != nil {
+		w.cancel()
+		<-w.stopped
+		w.cancel = nil
+	}
+}
+
+// getError returns the worker's last error if it is recent.
+func (w *worker) getError() error {
+	if last := w.failure.Load(); last != nil && time.Since(last.time) < errorRetention {
+		return last.err
+	}
+	return nil
+}

@@ -1,0 +1,233 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/sequence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// RefusedError is the error of a command that the state of the cluster does not allow. Repeating it does not help.
+type RefusedError struct{ error }
+
+func (e RefusedError) Unwrap() error { return e.error }
+
+func refuse(format string, arguments ...any) error {
+	return RefusedError{fmt.Errorf(format, arguments...)}
+}
+
+var errNoMove = refuse("no move is running; begin one with `pgrekey reshard start`")
+
+func (w *Workflow) loadState(ctx context.Context) (*shardmap.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	state, err := w.Store.LoadState(ctx)
+	if err == nil && state.Map == nil {
+		return nil, refuse("the cluster is not initialized")
+	}
+	return state, err
+}
+
+// recordCommand is Store.UpdateMap for an operator's command, except that errUnchanged
+// is success. seenEpoch is the epoch of a status that the operator's client read
+// first. It keeps a copy of the command that a paused controller delayed from undoing a later command.
+func (w *Workflow) recordCommand(ctx context.Context, seenEpoch int64, update func(*shardmap.Map) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	_, err := w.Store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
+		if shardMap.CommandEpoch > seenEpoch {
+			return fmt.Errorf("another command was recorded after epoch %d", seenEpoch)
+		}
+		shardMap.CommandEpoch = shardMap.Epoch
+		return update(shardMap)
+	})
+	if errors.Is(err, errUnchanged) {
+		return nil
+	}
+	return err
+}
+
+func refuseSecondMove(move *shardmap.Move) error {
+	return refuse("a move to %d shards on (%s) is in phase %s; finish it with `pgrekey reshard retire` or `pgrekey reshard abort` first",
+		len(move.Target.Shards), strings.Join(move.Target.KeyColumns, ", "), move.Phase)
+}
+
+// CreatePlan checks a move and chooses its layout. It changes nothing.
+func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*preflight.Plan, error) {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if state.Map.Move != nil {
+		return nil, refuseSecondMove(state.Map.Move)
+	}
+	plan, err := preflight.CreatePlan(ctx, w.Connector, state, request)
+	if _, isRefusal := errors.AsType[*preflight.RefusalError](err); isRefusal {
+		return nil, RefusedError{err}
+	}
+	return plan, err
+}
+
+// StartMove begins the move of request. It returns a nil plan if that move is already running.
+func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request preflight.Request) (*preflight.Plan, error) {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if move := state.Map.Move; move != nil && !isEnding(move) &&
+		len(move.Target.Shards) == request.ShardCount && slices.Equal(move.Target.KeyColumns, request.KeyColumns) {
+		return nil, nil
+	}
+	plan, err := w.CreatePlan(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	sequences, grants, err := sequence.Allocate(plan.Sequences, request.ShardCount)
+	if err != nil {
+		return nil, RefusedError{err}
+	}
+	return plan, w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
+		if shardMap.LastLayoutID+1 != plan.Target.ID {
+			return errors.New("another move was started during the planning")
+		}
+		rangeCount := plan.Target.CountRanges()
+		shardMap.LastLayoutID, shardMap.Tables, shardMap.Sequences = plan.Target.ID, plan.Tables, sequences
+		shardMap.Move = &shardmap.Move{
+			Target: plan.Target, Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
+			SequenceGrants: grants, EstimatedBytes: plan.EstimatedBytes, PhaseStartTimes: map[shardmap.Phase]time.Time{},
+		}
+		setPhase(shardMap, shardmap.PhaseProvisioning)
+		return nil
+	})
+}
+
+// isEnding reports whether an abort is running, or a retirement has passed its verification.
+func isEnding(move *shardmap.Move) bool {
+	return move.Phase == shardmap.PhaseRetiring || move.Request != nil && !move.Request.IsDone && move.Request.Command == shardmap.CommandAbort
+}
+
+// SubmitRequest records an operator's command in place of any other that is running,
+// and returns it with its ID. If the same command is running, it returns that one.
+func (w *Workflow) SubmitRequest(ctx context.Context, seenEpoch int64, request shardmap.Request) (accepted *shardmap.Request, err error) {
+	request = shardmap.Request{Command: request.Command, Percent: request.Percent, SkipVerification: request.SkipVerification}
+	if commandSteps[request.Command] == nil && request.Command != shardmap.CommandAbort {
+		return nil, refuse("unknown command %q", request.Command)
+	}
+	if request.Percent < 0 || request.Percent > 100 {
+		return nil, refuse("percent must be from 0 to 100, not %d", request.Percent)
+	}
+	err = w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
+		accepted, err = acceptRequest(shardMap, request)
+		return err
+	})
+	return accepted, err
+}
+
+func acceptRequest(shardMap *shardmap.Map, request shardmap.Request) (*shardmap.Request, error) {
+	move := shardMap.Move
+	if move == nil {
+		// Repeating the command that ended the last move succeeds.
+		if last := shardMap.LastMove; last != nil && last.Request.Command == request.Command {
+			return last.Request, errUnchanged
+		}
+		return nil, errNoMove
+	}
+	if running := move.Request; running != nil && !running.IsDone {
+		request.ID = running.ID
+		isRemoving := move.Phase == shardmap.PhaseAborting || move.Phase == shardmap.PhaseRetiring
+		switch {
+		case request == *running, isRemoving && request.Command == running.Command:
+			return running, errUnchanged
+		case isEnding(move) && request.Command != running.Command:
+			return nil, refuse("the move is ending by `pgrekey reshard %s`", running.Command)
+		}
+	}
+	if request.Command == shardmap.CommandRetire {
+		if err := checkFullyMoved(move); err != nil {
+			return nil, RefusedError{err}
+		}
+	}
+	request.ID = shardMap.Epoch
+	request.IsDone = request.Command == shardmap.CommandRollback && move.Phase != shardmap.PhaseStreaming
+	move.Request, move.BlockedReason = &request, ""
+	return &request, nil
+}
+
+// SetPaused stops or resumes the backfill and the forward cuts.
+func (w *Workflow) SetPaused(ctx context.Context, seenEpoch int64, isPaused bool) error {
+	return w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
+		switch {
+		case shardMap.Move == nil:
+			return errNoMove
+		case shardMap.Move.IsPaused == isPaused:
+			return errUnchanged
+		}
+		shardMap.Move.IsPaused = isPaused
+		return nil
+	})
+}
+
+// Resynchronize makes each of sources, or every shard if it is empty, copy the ranges that it owns again.
+func (w *Workflow) Resynchronize(ctx context.Context, seenEpoch int64, sources []string) error {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return err
+	}
+	move := state.Map.Move
+	if move == nil || move.Phase != shardmap.PhaseStreaming {
+		return refuse("only a move in phase %s can be resynchronized", shardmap.PhaseStreaming)
+	}
+	shards := slices.Concat(state.Map.Current.Shards, move.Target.Shards)
+	if len(sources) == 0 {
+		sources = shards
+	}
+	progress, generations := w.collectProgress(ctx, state), map[string]int64{}
+	for _, shard := range sources {
+		if !slices.Contains(shards, shard) {
+			return refuse("shard %q is not in the move; `pgrekey cluster status` lists the shards", shard)
+		}
+		reader := progress.shards[shard].GetReader()
+		if reader == nil {
+			return fmt.Errorf("the stream of shard %s is not running", shard)
+		}
+		generations[shard] = reader.GetGeneration() + 1
+	}
+	return w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
+		if shardMap.Move == nil || shardMap.Move.Target.ID != move.Target.ID {
+			return errNoMove
+		}
+		for shard, generation := range shardMap.Move.MinGenerations {
+			generations[shard] = max(generations[shard], generation)
+		}
+		shardMap.Move.MinGenerations, shardMap.Move.IsVerified = generations, false
+		return nil
+	})
+}
+
+// DeleteRetiredShards deletes the servers and data of every shard that no layout
+// in use has, and returns their names. If isDryRun is true it only returns the names.
+func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]string, error) {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool {
+		return state.Map.Current.HasShard(shard) || state.Map.Move != nil && state.Map.Move.Target.HasShard(shard)
+	})
+	for _, shard := range retired {
+		if isDryRun {
+			break
+		}
+		if err := w.Store.DeleteGroup(ctx, shard); err != nil {
+			return nil, fmt.Errorf("delete shard %s: %w", shard, err)
+		}
+	}
+	return retired, nil
+}

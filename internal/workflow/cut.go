@@ -1,0 +1,141 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+const (
+	// probeTimeout is how quickly a barrier must pass for a cut to start.
+	probeTimeout = cutover.Deadline / 2
+	// freezeTimeout is how long a freeze waits for open transactions.
+	freezeTimeout = cutover.Deadline * 6 / 10
+	// replyMargin lets an agent's reason for a timeout arrive before the caller's own timeout.
+	replyMargin = 50 * time.Millisecond
+	// applyTimeout bounds one attempt to apply a decision. The shard's watchdog tries too.
+	applyTimeout = 2 * time.Second
+)
+
+func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
+	move := shardMap.Move
+	batch := cutover.ChooseForwardBatch(move, move.Request.Percent)
+	switch {
+	case len(batch.Ranges) == 0:
+		return d.completeRequest(ctx, shardMap, nil)
+	case move.IsPaused:
+		return errors.New("the move is paused; run `pgrekey reshard resume`")
+	case !move.IsVerified:
+		return d.verifyRanges(ctx, shardMap, nil, func(*shardmap.Map) {})
+	}
+	return d.runCut(ctx, shardMap, batch)
+}
+
+func (d *driver) rollBack(ctx context.Context, shardMap *shardmap.Map) error {
+	if batch := cutover.ChooseRollbackBatch(shardMap.Move); len(batch.Ranges) > 0 {
+		return d.runCut(ctx, shardMap, batch)
+	}
+	return d.completeRequest(ctx, shardMap, nil)
+}
+
+func (d *driver) resolveCut(ctx context.Context, shardMap *shardmap.Map) error {
+	return cutover.Resolve(ctx, d, shardMap.Move.Cut.ID)
+}
+
+// runCut freezes nothing unless a probe has just passed through every stream that the cut will drain.
+func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) error {
+	owners, followers := cutover.ListParticipants(shardMap, batch.Ranges, batch.IsRollback)
+	var err error
+	if batch.IsRollback {
+		// The followers only have to commit. A broken forward stream must not prevent a rollback.
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		err = d.runOnPrimaries(probeCtx, followers, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+			_, err := fence.EmitBarrier(ctx, conn)
+			return err
+		})
+		cancel()
+	} else {
+		// A range moves only while it could move back.
+		owners = append(followers, owners...)
+	}
+	if err == nil {
+		err = d.probeStreams(ctx, owners, batch.Ranges)
+	}
+	if err != nil {
+		return err
+	}
+	batch.BlockedCount = d.blockedCount
+	// A new command does not interrupt a cut, which would hold its writes for longer.
+	writePause, err := cutover.Run(context.WithoutCancel(ctx), d, batch)
+	if errors.Is(err, fence.ErrBlocked) {
+		d.blockedCount++
+	} else if err == nil {
+		d.blockedCount = 0
+	}
+	d.Logger.Info("cut", "range_count", len(batch.Ranges), "is_rollback", batch.IsRollback, "write_pause", writePause, "error", err)
+	return err
+}
+
+// probeStreams sends a barrier through the streams of sources. The error names a source that lags.
+func (d *driver) probeStreams(ctx context.Context, sources []string, ranges []int) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	err := d.runOnPrimaries(ctx, sources, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		barrier, err := fence.EmitBarrier(ctx, conn)
+		if err != nil {
+			return fmt.Errorf("commit a barrier: %w", err)
+		}
+		return d.WaitForBarrier(ctx, shard, barrier, ranges)
+	})
+	if err != nil {
+		return fmt.Errorf("waiting for the stream of %w", err)
+	}
+	return nil
+}
+
+// WaitForBarrier implements cutover.Cluster. ctx has a deadline.
+func (d *driver) WaitForBarrier(ctx context.Context, shard string, barrier pglogrepl.LSN, ranges []int) error {
+	deadline, _ := ctx.Deadline()
+	request := &moverpb.WaitForBarrierRequest{Shard: shard, Barrier: uint64(barrier), TimeoutNanoseconds: int64(time.Until(deadline) - replyMargin)}
+	for _, rangeIndex := range ranges {
+		request.Ranges = append(request.Ranges, int32(rangeIndex)) //nolint:gosec // At most MaxRangeCount.
+	}
+	return d.Shuffle.CallAgent(ctx, shard, func(ctx context.Context, connection *grpc.ClientConn) error {
+		if _, err := moverpb.NewMoverClient(connection).WaitForBarrier(ctx, request); err != nil {
+			return errors.New(status.Convert(err).Message())
+		}
+		return nil
+	})
+}
+
+// Freeze implements cutover.Cluster.
+func (d *driver) Freeze(ctx context.Context, shard string, cut *shardmap.Cut) (barrier pglogrepl.LSN, err error) {
+	err = d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		barrier, err = fence.Freeze(ctx, conn, cut, freezeTimeout)
+		return err
+	})
+	return barrier, err
+}
+
+// Close implements cutover.Cluster.
+func (d *driver) Close(ctx context.Context, shard string, cut *shardmap.Cut) error {
+	return d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error { return fence.Close(ctx, conn, cut) })
+}
+
+// ApplyDecision implements cutover.Cluster.
+func (d *driver) ApplyDecision(ctx context.Context, shard string, cut *shardmap.Cut) error {
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	return d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error { return fence.ApplyDecision(ctx, conn, cut) })
+}

@@ -1,0 +1,98 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/source"
+	"github.com/pgrekey/pgrekey/internal/target"
+)
+
+// closedShardTimeout bounds the removal of the move from the layout that no longer serves.
+const closedShardTimeout = 5 * time.Second
+
+// abortMove moves traffic back first, and then verifies the ranges that took writes on the new layout.
+func (d *driver) abortMove(ctx context.Context, shardMap *shardmap.Map) error {
+	move := shardMap.Move
+	if batch := cutover.ChooseRollbackBatch(move); len(batch.Ranges) > 0 {
+		return d.runCut(ctx, shardMap, batch)
+	}
+	if move.EverMoved.CountRanges() == 0 || move.Request.SkipVerification {
+		return d.enterPhase(ctx, shardMap, shardmap.PhaseAborting)
+	}
+	return d.verifyRanges(ctx, shardMap, move.EverMoved, func(newest *shardmap.Map) { setPhase(newest, shardmap.PhaseAborting) })
+}
+
+func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
+	if err := checkFullyMoved(shardMap.Move); err != nil { // A cut was in flight when the request was accepted.
+		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.Request.IsDone, newest.Move.Request.Error = true, err.Error() })
+	}
+	return d.verifyRanges(ctx, shardMap, nil, func(newest *shardmap.Map) { setPhase(newest, shardmap.PhaseRetiring) })
+}
+
+func checkFullyMoved(move *shardmap.Move) error {
+	if movedCount, rangeCount := move.Moved.CountRanges(), move.Target.CountRanges(); movedCount < rangeCount {
+		return fmt.Errorf("only %d of %d ranges have moved; run `pgrekey reshard cutover` first", movedCount, rangeCount)
+	}
+	return nil
+}
+
+// removeMove takes the streams and the range fences off the serving layout and ends
+// the move. The other layout keeps its data, and its ranges stay closed for good.
+func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
+	serving, closed, finalPhase := shardMap.Current, shardMap.Move.Target, shardmap.PhaseAborted
+	if shardMap.Move.Phase == shardmap.PhaseRetiring {
+		serving, closed, finalPhase = closed, serving, shardmap.PhaseRetired
+	}
+	// A worker that is still running could create its slot again.
+	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	if index := slices.IndexFunc(serving.Shards, func(shard string) bool { return progress.epochs[shard] == 0 }); index >= 0 {
+		return fmt.Errorf("the agent of shard %s does not answer", serving.Shards[index])
+	}
+	if slices.ContainsFunc(serving.Shards, func(shard string) bool { return progress.epochs[shard] < shardMap.Move.PhaseEpoch }) {
+		time.Sleep(progressInterval)
+		return waitingError{errors.New("the agents are stopping the streams")}
+	}
+	removeStreams := func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		schema, err := change.NewSchema(shardMap, shard)
+		if err != nil {
+			return nil //nolint:nilerr // Nothing is installed without a schema.
+		}
+		if err := source.Remove(ctx, conn, schema); err != nil {
+			return fmt.Errorf("remove the outgoing stream: %w", err)
+		}
+		return target.Remove(ctx, conn, schema)
+	}
+	err := d.runOnPrimaries(ctx, serving.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		if err := removeStreams(ctx, conn, shard); err != nil {
+			return err
+		}
+		return fence.Install(ctx, conn, shardMap, shard)
+	})
+	if err != nil {
+		return err
+	}
+	// A closed shard takes no writes, so what a failure leaves there retains no WAL.
+	closedCtx, cancel := context.WithTimeout(ctx, closedShardTimeout)
+	defer cancel()
+	_ = cutover.RunOnShards(closedCtx, closed.Shards, func(ctx context.Context, shard string) error {
+		if err := d.runOnPrimary(ctx, shard, removeStreams); err != nil {
+			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
+		}
+		return nil
+	})
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+		setPhase(newest, finalPhase)
+		newest.Move.Request.IsDone = true
+		newest.Current, newest.LastMove, newest.Move = serving, newest.Move, nil
+	})
+}

@@ -1,0 +1,131 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/schemacopy"
+	"github.com/pgrekey/pgrekey/internal/sequence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/target"
+)
+
+const (
+	// provisionTimeout is how long shards may take to start before the reason is reported. The step is then repeated.
+	provisionTimeout = time.Minute
+	// progressInterval is how often the agents are asked whether the streams have caught up.
+	progressInterval = 25 * time.Millisecond
+)
+
+func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) error {
+	layout := shardMap.Move.Target
+	readyCtx, cancel := context.WithTimeout(ctx, provisionTimeout)
+	defer cancel()
+	if err := d.Store.CreateGroups(readyCtx, layout); err != nil {
+		return fmt.Errorf("create the replica groups: %w", err)
+	}
+	if err := d.WaitUntilReady(readyCtx, layout.Shards); err != nil {
+		return fmt.Errorf("start the target shards: %w", err)
+	}
+	return d.enterPhase(ctx, shardMap, shardmap.PhasePreparing)
+}
+
+// prepareShards fences the old shards first, which stops the writes to the reference tables that the new ones copy.
+func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) error {
+	err := d.runOnPrimaries(ctx, shardMap.Current.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		return installMove(ctx, conn, shardMap, shard, nil)
+	})
+	if err != nil {
+		return err
+	}
+	var schema *schemacopy.Schema
+	err = d.runOnPrimaries(ctx, shardMap.Current.Shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
+		schema, err = schemacopy.Dump(ctx, d.Installation, d.Connector, conn.PgConn().Conn().RemoteAddr().String(), shardMap.Database)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = d.runOnPrimaries(ctx, shardMap.Move.Target.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		if isPrepared, err := target.IsPrepared(ctx, conn); err != nil || isPrepared {
+			return err
+		}
+		if err := schemacopy.CreateTables(ctx, d.Installation, d.Connector, conn.PgConn().Conn().RemoteAddr().String(), shardMap.Database, schema); err != nil {
+			return err
+		}
+		return d.prepareTarget(ctx, conn, shardMap, shard, schema.PostData)
+	})
+	if err != nil {
+		return err
+	}
+	return d.enterPhase(ctx, shardMap, shardmap.PhaseCopying)
+}
+
+func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, postData []schemacopy.Statement) error {
+	shardIndex := slices.Index(shardMap.Move.Target.Shards, shard)
+	if err := sequence.ApplyGrants(ctx, conn, shardMap.Move.SequenceGrants, shardIndex); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(shardMap.Tables, func(table catalog.Table) bool { return table.IsReference }) {
+		// Preflight found the copies equal, so the targets spread their reads over all old shards.
+		oldShard := shardMap.Current.Shards[shardIndex%len(shardMap.Current.Shards)]
+		err := d.runOnPrimaries(ctx, []string{oldShard}, func(ctx context.Context, oldConn *pgx.Conn, _ string) error {
+			return schemacopy.CopyReferenceTables(ctx, oldConn, conn, shardMap.Tables)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	ddl := &target.DeferredDDL{}
+	for _, statement := range postData {
+		if statement.Kind == schemacopy.KindIndex {
+			ddl.Indexes = append(ddl.Indexes, statement.SQL)
+		} else {
+			ddl.Others = append(ddl.Others, statement.SQL)
+		}
+	}
+	return installMove(ctx, conn, shardMap, shard, ddl)
+}
+
+// installMove ends with a commit that waits for the standbys, which makes the shard's earlier preparation durable too.
+func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, ddl *target.DeferredDDL) error {
+	schema, err := change.NewSchema(shardMap, shard)
+	if err != nil {
+		return err
+	}
+	if err := fence.Install(ctx, conn, shardMap, shard); err != nil {
+		return err
+	}
+	return target.Prepare(ctx, conn, schema, ddl)
+}
+
+// waitForStreams ends PhaseCopying or PhaseReversing when that direction's streams pass a barrier.
+func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) error {
+	sources, nextPhase := shardMap.Current.Shards, shardmap.PhaseReversing
+	if shardMap.Move.Phase == shardmap.PhaseReversing {
+		sources, nextPhase = shardMap.Move.Target.Shards, shardmap.PhaseStreaming
+	}
+	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	if slices.ContainsFunc(sources, func(shard string) bool {
+		return progress.shards[shard].GetReader().GetStage() != int32(shufflepb.StreamState_STAGE_STREAMING)
+	}) {
+		time.Sleep(progressInterval)
+		return waitingError{errors.New("the streams are loading")}
+	}
+	if err := d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges()); err != nil {
+		return err
+	}
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+		newest.Move.CopiedBytes = max(newest.Move.CopiedBytes, progress.sumCopiedBytes(newest.Move.Target))
+		setPhase(newest, nextPhase)
+	})
+}

@@ -1,0 +1,146 @@
+package workflow
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+)
+
+// PhaseNone is the Status.Phase of a cluster that never had a move.
+const PhaseNone shardmap.Phase = "none"
+
+// Status describes the running move or, without one, the last. docs/commands.md explains the fields.
+type Status struct {
+	Phase           shardmap.Phase `json:"phase"`
+	Epoch           int64          `json:"epoch"`
+	LayoutID        int            `json:"layout_id"`
+	ShardCount      int            `json:"shard_count"`
+	KeyColumns      []string       `json:"key_columns"`
+	RangeCount      int            `json:"range_count"`
+	MovedRangeCount int            `json:"moved_range_count"`
+	CopiedBytes     int64          `json:"copied_bytes"`
+	EstimatedBytes  int64          `json:"estimated_bytes"`
+	MaxLagSeconds   float64        `json:"max_lag_seconds"`
+	MaxWritePauseMS float64        `json:"max_write_pause_ms"`
+	IsPaused        bool           `json:"is_paused"`
+	IsVerified      bool           `json:"is_verified"`
+	BlockedReason   string         `json:"blocked_reason"`
+
+	VerificationTotalBytes   int64 `json:"verification_total_bytes"`
+	VerificationScannedBytes int64 `json:"verification_scanned_bytes"`
+
+	PhaseSeconds map[shardmap.Phase]float64 `json:"phase_seconds"`
+	Sources      []SourceStatus             `json:"sources"`
+	Request      *shardmap.Request          `json:"request,omitempty"`
+}
+
+// SourceStatus describes the outgoing stream of one shard.
+type SourceStatus struct {
+	Shard string `json:"shard"`
+	// Direction is "forward" or "reverse".
+	Direction        string  `json:"direction"`
+	State            string  `json:"state"`
+	Generation       int64   `json:"generation"`
+	LagSeconds       float64 `json:"lag_seconds"`
+	RetainedWALBytes int64   `json:"retained_wal_bytes"`
+	// ReadBytes is the COPY data that the source has read since its reader last started.
+	ReadBytes int64 `json:"read_bytes"`
+}
+
+// The values of SourceStatus.State.
+const (
+	StateUnreachable = "unreachable"
+	StateStarting    = "starting"
+	StateCopying     = "copying"
+	StateDraining    = "draining"
+	StateStreaming   = "streaming"
+)
+
+var stageNames = map[shufflepb.StreamState_Stage]string{
+	shufflepb.StreamState_STAGE_COPYING:   StateCopying,
+	shufflepb.StreamState_STAGE_DRAINING:  StateDraining,
+	shufflepb.StreamState_STAGE_STREAMING: StateStreaming,
+}
+
+// GetStatus returns the status as of a linearizable read of the map.
+func (w *Workflow) GetStatus(ctx context.Context) (*Status, error) {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := &Status{Phase: PhaseNone, Epoch: state.Map.Epoch, KeyColumns: []string{}, PhaseSeconds: map[shardmap.Phase]float64{}, Sources: []SourceStatus{}}
+	move := cmp.Or(state.Map.Move, state.Map.LastMove)
+	if move == nil {
+		return status, nil
+	}
+	status.addMove(move)
+	if move.IsFencedByRange() {
+		status.addProgress(state.Map, w.collectProgress(ctx, state))
+	}
+	return status, nil
+}
+
+func (s *Status) addMove(move *shardmap.Move) {
+	s.Phase, s.LayoutID, s.ShardCount, s.KeyColumns = move.Phase, move.Target.ID, len(move.Target.Shards), move.Target.KeyColumns
+	s.RangeCount, s.MovedRangeCount = move.Target.CountRanges(), move.Moved.CountRanges()
+	s.CopiedBytes, s.EstimatedBytes = move.CopiedBytes, move.EstimatedBytes
+	s.MaxWritePauseMS = float64(move.MaxWritePause.Microseconds()) / 1000
+	s.IsPaused, s.IsVerified, s.BlockedReason, s.Request = move.IsPaused, move.IsVerified, move.BlockedReason, move.Request
+
+	startTimes := move.PhaseStartTimes
+	phases := slices.SortedFunc(maps.Keys(startTimes), func(a, b shardmap.Phase) int { return startTimes[a].Compare(startTimes[b]) })
+	for index, phase := range phases {
+		endTime := time.Now()
+		if index+1 < len(phases) {
+			endTime = startTimes[phases[index+1]]
+		}
+		if phase != shardmap.PhaseAborted && phase != shardmap.PhaseRetired {
+			s.PhaseSeconds[phase] = endTime.Sub(startTimes[phase]).Seconds()
+		}
+	}
+}
+
+func (s *Status) addProgress(shardMap *shardmap.Map, progress clusterProgress) {
+	move := shardMap.Move
+	if move.Phase == shardmap.PhaseCopying {
+		s.CopiedBytes = progress.sumCopiedBytes(move.Target)
+	}
+	for _, shard := range slices.Concat(shardMap.Current.Shards, move.Target.Shards) {
+		report := progress.shards[shard]
+		s.VerificationTotalBytes += report.GetVerificationTotalBytes()
+		s.VerificationScannedBytes += report.GetVerificationScannedBytes()
+		if s.BlockedReason == "" && progress.epochs[shard] == 0 {
+			s.BlockedReason = fmt.Sprintf("the agent of shard %s does not answer", shard)
+		} else if s.BlockedReason == "" && len(report.GetErrors()) > 0 {
+			s.BlockedReason = fmt.Sprintf("shard %s: %s", shard, report.GetErrors()[0])
+		}
+		source := SourceStatus{Shard: shard, Direction: "forward"}
+		if move.Target.HasShard(shard) {
+			if source.Direction = "reverse"; move.Phase == shardmap.PhaseCopying {
+				continue
+			}
+		}
+		source.addReport(report, move)
+		s.Sources, s.MaxLagSeconds = append(s.Sources, source), max(s.MaxLagSeconds, source.LagSeconds)
+	}
+}
+
+// addReport treats unknown lag as the longest possible, never as zero.
+func (s *SourceStatus) addReport(report *moverpb.ShardProgress, move *shardmap.Move) {
+	switch reader := report.GetReader(); {
+	case report == nil:
+		s.State, s.LagSeconds = StateUnreachable, time.Since(move.PhaseStartTimes[move.Phase]).Seconds()
+	case reader == nil, reader.GetGeneration() < move.MinGenerations[s.Shard]:
+		s.State, s.LagSeconds = StateStarting, time.Duration(report.GetReaderDowntimeNanoseconds()).Seconds()
+	default:
+		s.State, s.LagSeconds = stageNames[shufflepb.StreamState_Stage(reader.GetStage())], time.Duration(reader.GetLagNanoseconds()).Seconds()
+		s.Generation, s.RetainedWALBytes, s.ReadBytes = reader.GetGeneration(), reader.GetRetainedWalBytes(), reader.GetReadBytes()
+	}
+}

@@ -1,0 +1,65 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/verify"
+)
+
+func (d *driver) verifyMove(ctx context.Context, shardMap *shardmap.Map) error {
+	return d.verifyRanges(ctx, shardMap, nil, func(newest *shardmap.Map) { newest.Move.Request.IsDone = true })
+}
+
+// verifyRanges compares ranges, or all of them if it is nil. If they match it applies
+// onMatch to the map, and if they differ it fails the request.
+func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet, onMatch func(*shardmap.Map)) error {
+	layout, isComplete := shardMap.Move.Target, ranges == nil
+	if isComplete {
+		ranges = shardmap.NewRangeSet(layout.CountRanges(), layout.ListAllRanges()...)
+	}
+	// Holding a stream that lags would hold all others for as long.
+	if err := d.probeStreams(ctx, slices.Concat(shardMap.Current.Shards, layout.Shards), ranges.ListRanges()); err != nil {
+		return err
+	}
+	d.setBlockedReason(ctx, shardMap, "")
+	err := verify.Run(ctx, shardMap, ranges, d.openVerification)
+	if _, isMismatch := errors.AsType[*verify.MismatchError](err); isMismatch {
+		return d.completeRequest(ctx, shardMap, err)
+	} else if err != nil {
+		return fmt.Errorf("verify: %w", err)
+	}
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+		newest.Move.IsVerified = newest.Move.IsVerified || isComplete
+		onMatch(newest)
+	})
+}
+
+func (d *driver) openVerification(ctx context.Context, shard string) (verify.Stream, error) {
+	connection, group, err := d.Shuffle.GetAgentConnection(shard)
+	if err != nil {
+		return nil, err
+	}
+	boundCtx, cancel := d.Shuffle.View.BindToPrimary(ctx, group)
+	context.AfterFunc(ctx, cancel)
+	return moverpb.NewMoverClient(connection).Verify(boundCtx)
+}
+
+// completeRequest ends the request of shardMap, with mismatch as its error unless that is nil.
+func (d *driver) completeRequest(ctx context.Context, shardMap *shardmap.Map, mismatch error) error {
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+		move := newest.Move
+		if move.Request.IsDone = true; mismatch == nil {
+			return
+		}
+		remedy := "`pgrekey reshard resync` copies every range again from its owner"
+		if move.Request.Command == shardmap.CommandAbort {
+			remedy = "the old layout serves all traffic; compare the rows, then run `pgrekey reshard abort --skip-verification`"
+		}
+		move.IsVerified, move.Request.Error = false, fmt.Sprintf("%s\n%s", mismatch, remedy)
+	})
+}

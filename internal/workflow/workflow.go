@@ -1,0 +1,215 @@
+// Package workflow drives a move from start to abort or retirement.
+//
+// An operator's command only changes the map. The leading controller then runs one
+// idempotent step after another, chosen from the map alone, so any controller can
+// continue where another stopped. Steps stay safe when a deposed leader repeats
+// them: map updates check the phase, and shards check the epoch.
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shuffle"
+)
+
+const (
+	// retryInterval also lets the writes that a failed cut held pass before the next one.
+	retryInterval = 250 * time.Millisecond
+	// storeTimeout bounds one update of the map, which an etcd election can leave unanswered.
+	storeTimeout = 2 * time.Second
+)
+
+// Store is the durable shared state.
+type Store interface {
+	cutover.MapStore
+	LoadState(ctx context.Context) (*shardmap.State, error)
+	CreateGroups(ctx context.Context, layout *shardmap.Layout) error
+	DeleteGroup(ctx context.Context, name string) error
+}
+
+// Workflow has the operator's commands, which any controller serves, and Run, for the leader.
+type Workflow struct {
+	Store     Store
+	Shuffle   *shuffle.Client
+	Connector *postgres.Connector
+	// Installation has pg_dump.
+	Installation *postgres.Installation
+	// WaitUntilReady returns when every replica of shards runs and their standbys stream.
+	WaitUntilReady func(ctx context.Context, shards []string) error
+	Logger         *slog.Logger
+}
+
+// driver is the state of one leadership. It implements cutover.Cluster.
+type driver struct {
+	*Workflow
+	connections connectionCache
+	// writtenEpoch is the epoch of this driver's last update of the map.
+	writtenEpoch int64
+	// blockedCount is the number of consecutive cuts that timed out behind a transaction.
+	blockedCount int
+}
+
+// step advances the move of a map by one unit.
+type step func(d *driver, ctx context.Context, shardMap *shardmap.Map) error
+
+var (
+	// errSuperseded means that the map has changed in a way that makes the step obsolete.
+	errSuperseded = errors.New("the step was superseded")
+	// errUnchanged makes an update of the map write nothing.
+	errUnchanged = errors.New("the map is unchanged")
+)
+
+// waitingError is the reason for a wait that belongs to normal progress.
+type waitingError struct{ error }
+
+// Run drives moves until ctx ends.
+func (w *Workflow) Run(ctx context.Context) {
+	d := &driver{Workflow: w}
+	defer d.connections.closeAll(ctx)
+	for {
+		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
+			return state.Map != nil && state.Map.Epoch >= d.writtenEpoch && (state.Map.Move == nil && d.connections.isInUse() || chooseStep(state.Map.Move) != nil)
+		})
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		if state.Map.Move == nil {
+			d.connections.closeAll(ctx)
+			continue
+		}
+		d.runStep(ctx, state.Map)
+	}
+}
+
+// chooseStep returns nil if move needs nothing.
+func chooseStep(move *shardmap.Move) step {
+	if move == nil {
+		return nil
+	}
+	var command shardmap.Command
+	if move.Request != nil && !move.Request.IsDone {
+		command = move.Request.Command
+	}
+	switch {
+	case move.Cut != nil:
+		return (*driver).resolveCut
+	case move.Phase == shardmap.PhaseAborting, move.Phase == shardmap.PhaseRetiring:
+		return (*driver).removeMove
+	case command == shardmap.CommandAbort:
+		return (*driver).abortMove
+	}
+	switch move.Phase {
+	case shardmap.PhaseProvisioning:
+		return (*driver).provisionTargets
+	case shardmap.PhasePreparing:
+		return (*driver).prepareShards
+	case shardmap.PhaseCopying, shardmap.PhaseReversing:
+		return (*driver).waitForStreams
+	default:
+		return commandSteps[command]
+	}
+}
+
+var commandSteps = map[shardmap.Command]step{
+	shardmap.CommandVerify:   (*driver).verifyMove,
+	shardmap.CommandCutover:  (*driver).cutOver,
+	shardmap.CommandRollback: (*driver).rollBack,
+	shardmap.CommandRetire:   (*driver).retireMove,
+}
+
+func getRequestID(move *shardmap.Move) int64 {
+	if move == nil || move.Request == nil {
+		return 0
+	}
+	return move.Request.ID
+}
+
+// runStep runs the next step until it returns or the operator issues another command, and records why it failed.
+func (d *driver) runStep(ctx context.Context, shardMap *shardmap.Map) {
+	stepCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		_, _ = d.Shuffle.View.WaitUntil(stepCtx, func(state *shardmap.State) bool { return getRequestID(state.Map.Move) != getRequestID(shardMap.Move) })
+		cancel(errSuperseded)
+	}()
+	err := chooseStep(shardMap.Move)(d, stepCtx, shardMap)
+	if stepCtx.Err() != nil {
+		return
+	}
+	if _, isWaiting := errors.AsType[waitingError](err); isWaiting || err == nil || errors.Is(err, errSuperseded) {
+		d.setBlockedReason(ctx, shardMap, "")
+		if err == nil || isWaiting {
+			return
+		}
+	} else if d.setBlockedReason(ctx, shardMap, err.Error()) {
+		d.Logger.Warn("the move is blocked", "phase", shardMap.Move.Phase, "error", err)
+	}
+	if cut := d.Shuffle.View.GetState().Map.Move.GetCut(); cut != nil && shardMap.Move.Cut == nil {
+		return // The cut that this step left holds writes.
+	}
+	select {
+	case <-time.After(retryInterval):
+	case <-stepCtx.Done():
+	}
+}
+
+// setBlockedReason reports whether reason is new. A failure is ignored, since the next step repeats the call.
+func (d *driver) setBlockedReason(ctx context.Context, shardMap *shardmap.Map, reason string) bool {
+	if shardMap.Move.BlockedReason == reason {
+		return false
+	}
+	_, _ = d.UpdateMap(ctx, func(newest *shardmap.Map) error {
+		if newest.Move == nil || newest.Move.Target.ID != shardMap.Move.Target.ID || newest.Move.BlockedReason == reason {
+			return errUnchanged
+		}
+		newest.Move.BlockedReason = reason
+		return nil
+	})
+	return true
+}
+
+// UpdateMap implements cutover.MapStore.
+func (d *driver) UpdateMap(ctx context.Context, update func(*shardmap.Map) error) (*shardmap.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	written, err := d.Store.UpdateMap(ctx, update)
+	if err == nil {
+		d.writtenEpoch = written.Epoch
+	}
+	return written, err
+}
+
+// updateMove applies update if the move still has the phase and the request of expected, and no cut.
+func (d *driver) updateMove(ctx context.Context, expected *shardmap.Map, update func(*shardmap.Map)) error {
+	_, err := d.UpdateMap(ctx, func(newest *shardmap.Map) error {
+		move := newest.Move
+		if move == nil || move.Target.ID != expected.Move.Target.ID || move.Phase != expected.Move.Phase ||
+			getRequestID(move) != getRequestID(expected.Move) || move.Cut != nil || string(move.Moved) != string(expected.Move.Moved) {
+			return errSuperseded
+		}
+		move.BlockedReason = ""
+		update(newest)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("update the map: %w", err)
+	}
+	return nil
+}
+
+func setPhase(shardMap *shardmap.Map, phase shardmap.Phase) {
+	move := shardMap.Move
+	move.Phase, move.PhaseEpoch, move.PhaseStartTimes[phase] = phase, shardMap.Epoch, time.Now()
+}
+
+func (d *driver) enterPhase(ctx context.Context, shardMap *shardmap.Map, phase shardmap.Phase) error {
+	d.Logger.Info("the move enters a phase", "phase", phase)
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) { setPhase(newest, phase) })
+}
