@@ -1,12 +1,6 @@
 package placement
 
-import (
-	"cmp"
-	"maps"
-	"slices"
-
-	"github.com/pgrekey/pgrekey/internal/keyspace"
-)
+import "github.com/pgrekey/pgrekey/internal/keyspace"
 
 // RecentWrite is the last write of a row, observed through its xmin.
 type RecentWrite struct {
@@ -16,45 +10,33 @@ type RecentWrite struct {
 }
 
 const (
-	// nearestWriteCount is how many of an id's most recent writes determine its rate.
-	nearestWriteCount = 32
+	// ageOffsetDivisor sets how much more the newest write weighs than the oldest: 9 times.
+	ageOffsetDivisor = 8
 	// priorWriteCount is the number of observed transactions at which they count
 	// as much as the prior, which is that load is proportional to bytes.
 	priorWriteCount = 32
 )
 
-// EstimateLoad distributes the write transactions per second of one shard over
-// ids. writes has the sampled rows of age up to maxAge, and byteSamples is the
-// shard's sample of bytes. The result has only Load, and its sum is rate unless both are empty.
+// EstimateLoad distributes rate, the write transactions per second of one shard,
+// over ids. writes has the distinct recent writes in a sample of the shard's rows,
+// and byteSamples is its sample of bytes. The result has only Load, and its sum is
+// rate unless both are empty.
 //
-// A row shows only its last write, so a count over a long window underestimates
-// hot rows, and a short window has too few writes of the others. Each id
-// therefore gets its own window, which ends at its nearestWriteCount-th write.
-func EstimateLoad(writes []RecentWrite, maxAge int64, rate float64, byteSamples []Sample) []Sample {
-	writes = slices.Clone(writes)
-	slices.SortFunc(writes, func(left, right RecentWrite) int {
-		return cmp.Or(cmp.Compare(left.ID, right.ID), cmp.Compare(left.Age, right.Age))
-	})
-	writes = slices.Compact(writes)
-	// A transaction has weight 1 however many ids it wrote, so a past bulk load is not mistaken for traffic.
+// A row shows only its last write, so a long window underestimates hot rows, and a
+// short one has too few writes. A weight that falls with age combines both.
+// journal/load-sampling.md compares the alternatives.
+func EstimateLoad(writes []RecentWrite, rate float64, byteSamples []Sample) []Sample {
+	// A transaction has the same weight however many ids it wrote, so a past bulk load is not mistaken for traffic.
 	idCountsByAge := make(map[int64]float64)
-	agesByID := make(map[keyspace.ID][]int64)
+	var maxAge int64
 	for _, write := range writes {
 		idCountsByAge[write.Age]++
-		agesByID[write.ID] = append(agesByID[write.ID], write.Age)
+		maxAge = max(maxAge, write.Age)
 	}
-	var observed []Sample
-	for _, id := range slices.Sorted(maps.Keys(agesByID)) {
-		ages, window := agesByID[id], maxAge
-		if len(ages) >= nearestWriteCount {
-			// For a Poisson process, (k - 1) / (age of the k-th event) is unbiased.
-			ages, window = ages[:nearestWriteCount-1], ages[nearestWriteCount-1]
-		}
-		sample := Sample{ID: id}
-		for _, age := range ages {
-			sample.Load += 1 / idCountsByAge[age] / float64(window)
-		}
-		observed = append(observed, sample)
+	observed := make([]Sample, len(writes))
+	for index, write := range writes {
+		ageWeight := 1 / (float64(write.Age) + float64(maxAge)/ageOffsetDivisor)
+		observed[index] = Sample{write.ID, Weight{Load: ageWeight / idCountsByAge[write.Age]}}
 	}
 
 	totalBytes := SumWeights(byteSamples).Bytes

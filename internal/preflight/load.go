@@ -81,10 +81,7 @@ func sampleLoad(ctx context.Context, sources []*source, target *shardmap.Layout)
 		if err != nil {
 			return fmt.Errorf("sample the recent writes: %w", err)
 		}
-		if len(writes) == maxWritesPerSource {
-			maxAge = writes[len(writes)-1].Age
-		}
-		source.samples = append(source.samples, placement.EstimateLoad(writes, maxAge, rate, source.samples)...)
+		source.samples = append(source.samples, placement.EstimateLoad(writes, rate, source.samples)...)
 		return nil
 	})
 }

@@ -39,6 +39,7 @@ func (p *Plan) WriteText(writer io.Writer) error {
 		return err
 	}
 
+	fmt.Fprintln(&text, "These figures come from samples. The real maximum after the move will be higher, especially for writes.")
 	if len(p.Warnings) > 0 {
 		fmt.Fprintf(&text, "\nWarning: %s.\n", strings.Join(p.Warnings, ".\nWarning: "))
 	}

@@ -69,13 +69,13 @@ func measureLine(script string) (int, error) {
 	return offset, nil
 }
 
-// measureToken returns the length of the quoted text, word or byte at the start of text, or 0 if a quote is not closed.
+// measureToken returns the length of the quoted text or the byte at the start of text, or 0 if a quote is not closed.
 func measureToken(text string) int {
-	switch {
-	case text[0] == '\'', text[0] == '"':
+	switch text[0] {
+	case '\'', '"':
 		// A doubled quote is measured as two adjacent tokens.
 		return measureQuotedText(text, text[:1])
-	case text[0] == '$':
+	case '$':
 		if delimiter := dollarQuotePattern.FindString(text); delimiter != "" {
 			return measureQuotedText(text, delimiter)
 		}
