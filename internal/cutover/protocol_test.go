@@ -22,7 +22,7 @@ import (
 type fault int
 
 const (
-	faultNone fault = iota
+	_ fault = iota // No fault.
 	// faultLostRequest fails the call now, and delivers it at the end of the scenario.
 	faultLostRequest
 	faultLostReply
