@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -22,7 +23,11 @@ func findPrimary(state *shardmap.State, shard string) (primary, error) {
 	if err != nil {
 		return primary{}, err
 	}
-	return primary{shard: shard, address: address, term: state.Groups[shard].Term}, nil
+	group := state.Groups[shard]
+	if group.Election != nil {
+		return primary{}, fmt.Errorf("shard %s is electing a primary in term %d", shard, group.Term)
+	}
+	return primary{shard: shard, address: address, term: group.Term}, nil
 }
 
 // server has the connections and the lease of one primary.
