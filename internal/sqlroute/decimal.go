@@ -46,7 +46,8 @@ func decodeDecimal(value []byte) (decimal, bool) {
 	number := decimal{coefficient: new(big.Int), scale: int(binary.BigEndian.Uint16(value[6:]))}
 	sign := binary.BigEndian.Uint16(value[4:])
 	if sign != signPositive && sign != signNegative {
-		return decimal{coefficient: number.coefficient, special: sign}, true
+		number.special = sign
+		return number, true
 	}
 	weight, _ := decodeInteger(value[2:4])
 	base, digit := big.NewInt(10000), new(big.Int)

@@ -28,19 +28,21 @@ func extractLiterals(sql string) (string, []literal) {
 		copiedLength   int
 		beforePrevious token
 		lists          listTracker
+		isAfterOrder   bool
 	)
 	for current := tokens.readToken(); current.kind != tokenEnd; beforePrevious, previous, current = previous, current, tokens.readToken() {
 		if current.kind == tokenParameter || current.isWord("group", "distinct") {
 			return "", nil
 		}
 		lists.addToken(previous, current)
+		isAfterOrder = isAfterOrder || current.isWord("order") // An integer can then be an ordinal.
 		start, before := current.start, previous
 		if isSign(sql, beforePrevious, previous, current) {
 			start, before = previous.start, beforePrevious
 		}
 		isValue := before.isSymbol(operatorCharacters) || before.isSymbol("(,") && lists.isInValueList()
 		isUnicodeString := current.kind == tokenString && before.isSymbol("&") // U&'...'
-		if !isValue || isUnicodeString || !isReplaceable(current, start != current.start, tokens) {
+		if !isValue || isAfterOrder || isUnicodeString || !isReplaceable(current, start != current.start, tokens) {
 			continue
 		}
 		literals = append(literals, literal(sql[start:tokens.offset]))
@@ -90,7 +92,7 @@ func (t *listTracker) addToken(previous, current token) {
 	case current.isSymbol(")]"):
 		t.isAfterRow = t.isInValueList()
 		t.valueListBits >>= 1
-	case current.isWord("select", "order"): // In a subquery, integers can be ordinals.
+	case current.isWord("select"): // The bracket is a subquery.
 		t.valueListBits &^= 1
 		t.isAfterRow = false
 	case !current.isSymbol(",") || !previous.isSymbol(")"):

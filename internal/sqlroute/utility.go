@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -108,7 +109,7 @@ func (p *Plan) setTransactionModes(modes []Setting) {
 		case "transaction_isolation":
 			p.IsolationLevel = strings.ToLower(mode.Value)
 		case "transaction_read_only":
-			p.IsReadOnly = mode.Value == "on"
+			p.IsReadOnly = slices.Contains(trueValues, strings.ToLower(mode.Value))
 		}
 	}
 }

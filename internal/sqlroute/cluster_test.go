@@ -1,0 +1,228 @@
+package sqlroute_test
+
+import (
+	_ "embed"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+var (
+	//go:embed testdata/schema.sql
+	schemaSQL string
+	//go:embed testdata/rows.sql
+	rowsSQL string
+)
+
+// testCluster is one unsharded database, and one fenced database for each shard with the same rows.
+type testCluster struct {
+	t         *testing.T
+	planner   *sqlroute.Planner
+	tables    []catalog.Table
+	shardMap  *shardmap.Map
+	unsharded *pgx.Conn
+	shards    map[string]*pgx.Conn
+}
+
+// startCluster creates the databases. Call installState next.
+func startCluster(t *testing.T) *testCluster {
+	server := postgrestest.StartServer(t)
+	administrator := server.Connect(t)
+	createDatabase := func(name string) *pgx.Conn {
+		executeSQL(t, administrator, "CREATE DATABASE "+name)
+		conn, err := server.Connector.Connect(t.Context(), server.Address, name)
+		require.NoError(t, err)
+		executeSQL(t, conn, "SET search_path = public; SET synchronous_commit = off; SET jit = off;"+schemaSQL)
+		return conn
+	}
+	cluster := &testCluster{t: t, planner: sqlroute.NewPlanner(), unsharded: createDatabase("unsharded"), shards: map[string]*pgx.Conn{}}
+	executeSQL(t, cluster.unsharded, rowsSQL)
+	var err error
+	cluster.tables, err = catalog.ReadTables(t.Context(), cluster.unsharded, []string{"currencies"})
+	require.NoError(t, err)
+	cluster.shardMap = createMap(t, cluster.tables, stateHalfMoved)
+	for _, shard := range slices.Concat(cluster.shardMap.Current.Shards, cluster.shardMap.Move.Target.Shards) {
+		cluster.shards[shard] = createDatabase(shard)
+	}
+	return cluster
+}
+
+func executeSQL(t *testing.T, conn *pgx.Conn, sql string) {
+	t.Helper()
+	_, err := conn.PgConn().Exec(t.Context(), sql).ReadAll()
+	require.NoError(t, err, sql)
+}
+
+// installState gives each shard its rows and its fence. Follower rows get a
+// wrong total, so that reading one instead of the owner's row changes a result.
+func (c *testCluster) installState(state moveState) {
+	epoch := c.shardMap.Epoch + 1
+	c.shardMap = createMap(c.t, c.tables, state)
+	c.shardMap.Epoch = epoch
+	move := c.shardMap.Move
+	for shard, conn := range c.shards {
+		layout := c.shardMap.Current
+		if !layout.HasShard(shard) {
+			if move == nil {
+				continue
+			}
+			layout = move.Target
+		}
+		sql := "SET LOCAL session_replication_role = replica;" + rowsSQL
+		for table := range layout.TableKeys {
+			sql += fmt.Sprintf("DELETE FROM %s WHERE NOT %s;", table, fence.FormatPlacementCondition(layout, shard, table, ""))
+			if move != nil && table != `"public"."tenants"` {
+				rangeIndex := fence.FormatRangeExpression(move.Target, move.Target.TableKeys[table].FormatIDExpression(""))
+				sql += fmt.Sprintf("UPDATE %s SET total = 777 WHERE %s = %t;", table, fence.FormatMembershipCondition(move.Moved, rangeIndex), layout != move.Target)
+			}
+		}
+		executeSQL(c.t, conn, sql)
+		require.NoError(c.t, fence.Install(c.t.Context(), conn, c.shardMap, shard))
+	}
+}
+
+// execution is a statement with its Bind message.
+type execution struct {
+	sql           string
+	request       sqlroute.Request
+	resultFormats []int16
+}
+
+// result has each row as one string, and the sum of the row counts of the command tags of a write.
+type result struct {
+	rows         []string
+	writtenCount int64
+}
+
+func (r *result) addRow(values [][]byte) {
+	row := ""
+	for _, value := range values {
+		if value == nil {
+			row += "NULL "
+		} else {
+			row += strconv.Quote(string(value)) + " "
+		}
+	}
+	r.rows = append(r.rows, row)
+}
+
+func (r *result) addCommandTag(tag pgconn.CommandTag) {
+	if tag.Insert() || tag.Update() || tag.Delete() {
+		r.writtenCount += tag.RowsAffected()
+	}
+}
+
+// executeAndRollBack runs send in a transaction that it rolls back.
+func (c *testCluster) executeAndRollBack(conn *pgx.Conn, send func(*pgconn.PgConn) *pgconn.ResultReader) ([][][]byte, pgconn.CommandTag, error) {
+	executeSQL(c.t, conn, "BEGIN")
+	defer executeSQL(c.t, conn, "ROLLBACK")
+	reply := send(conn.PgConn()).Read()
+	return reply.Rows, reply.CommandTag, reply.Err
+}
+
+func (c *testCluster) executeUnsharded(e execution) (expected result, err error) {
+	rows, tag, err := c.executeAndRollBack(c.unsharded, func(conn *pgconn.PgConn) *pgconn.ResultReader {
+		return conn.ExecParams(c.t.Context(), e.sql, e.request.Values, e.request.TypeOIDs, e.request.Formats, e.resultFormats)
+	})
+	for _, row := range rows {
+		expected.addRow(row)
+	}
+	expected.addCommandTag(tag)
+	return expected, err
+}
+
+// executeSharded does what a router with shardMap does.
+func (c *testCluster) executeSharded(shardMap *shardmap.Map, e execution) (actual result, err error) {
+	plan, err := c.planner.GetPlan(shardMap, defaultSearchPath, e.sql)
+	if err != nil {
+		return actual, err
+	}
+	var route sqlroute.Route
+	if err = plan.Route(shardMap, &e.request, &route); err != nil {
+		return actual, err
+	}
+	resultFormats := e.resultFormats
+	if len(resultFormats) > 1 {
+		resultFormats = append(slices.Clone(resultFormats), make([]int16, route.HiddenColumnCount)...)
+	}
+	var sources []sqlroute.RowSource
+	for _, target := range route.Targets {
+		fenced := appendFenceParameters(e.request, shardMap.Epoch, target.Destination)
+		rows, tag, err := c.executeAndRollBack(c.shards[target.Shard], func(conn *pgconn.PgConn) *pgconn.ResultReader {
+			if plan.Kind.NeedsWriteAssertion() {
+				only := appendFenceParameters(sqlroute.Request{}, shardMap.Epoch, target.Destination)
+				reader := conn.ExecParams(c.t.Context(), fence.WriteAssertion, only.Values, only.TypeOIDs, only.Formats, nil)
+				if _, err := reader.Close(); err != nil {
+					return reader
+				}
+			}
+			return conn.ExecParams(c.t.Context(), target.SQL, fenced.Values, fenced.TypeOIDs, fenced.Formats, resultFormats)
+		})
+		if err != nil {
+			return actual, fmt.Errorf("run %s on %s: %w", target.SQL, target.Shard, err)
+		}
+		actual.addCommandTag(tag)
+		sources = append(sources, &sliceSource{rows: rows})
+	}
+	rows := sources[0]
+	if len(sources) > 1 {
+		rows = route.NewMerger(sources, e.resultFormats)
+	}
+	for {
+		row, err := rows.ReadRow()
+		if err == io.EOF { //nolint:errorlint // The Merger must not wrap it.
+			return actual, nil
+		} else if err != nil {
+			return actual, err
+		}
+		actual.addRow(row)
+	}
+}
+
+func appendFenceParameters(request sqlroute.Request, epoch int64, destination shardmap.Destination) sqlroute.Request {
+	count := len(request.Values)
+	fenced := sqlroute.Request{
+		Values:   append(slices.Clone(request.Values), strconv.AppendInt(nil, epoch, 10), nil, nil),
+		Formats:  append(make([]int16, count), 0, 0, 1),
+		TypeOIDs: append(make([]uint32, count), pgtype.Int8OID, pgtype.Int4OID, pgtype.VarbitOID),
+	}
+	copy(fenced.Formats, request.Formats)
+	copy(fenced.TypeOIDs, request.TypeOIDs)
+	if destination.Range != shardmap.NoRange {
+		fenced.Values[count+1] = []byte(strconv.Itoa(destination.Range))
+	}
+	if destination.Ranges != nil {
+		fenced.Values[count+2] = destination.Ranges.AppendVarbit(nil)
+	}
+	return fenced
+}
+
+// sliceSource overwrites each row at the next call, as a connection's buffer does.
+type sliceSource struct {
+	rows     [][][]byte
+	previous [][]byte
+}
+
+func (s *sliceSource) ReadRow() ([][]byte, error) {
+	for _, value := range s.previous {
+		clear(value)
+	}
+	if len(s.rows) == 0 {
+		return nil, io.EOF
+	}
+	s.previous, s.rows = s.rows[0], s.rows[1:]
+	return s.previous, nil
+}
