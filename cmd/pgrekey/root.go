@@ -13,8 +13,10 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
 	root.AddCommand(
+		newReshardCommand(),
 		newControllerCommand(),
 		newAgentCommand(),
+		newDemoCommand(),
 	)
 	return root
 }
