@@ -175,5 +175,5 @@ func TestCreatePlan_ChecksServer(t *testing.T) {
 	cluster.execute(t, 0, `SELECT pg_create_physical_replication_slot('slot' || n, false, true)
 		FROM generate_series(2, current_setting('max_replication_slots')::int) AS n`)
 	_, err := cluster.createPlan(t, preflight.Request{ShardCount: 2, KeyColumns: accountKey})
-	requireProblems(t, err, "fewer than 2 replication slots")
+	requireProblems(t, err, "fewer than 4 replication slots")
 }

@@ -59,11 +59,11 @@ SELECT reason, remedy FROM (VALUES
     (current_setting('is_superuser') <> 'on', format('role "%s" is not a superuser', current_user), 'run ALTER ROLE ... SUPERUSER'),
     (current_setting('wal_level') <> 'logical',
      format('wal_level is %s, so changes cannot be decoded', current_setting('wal_level')), 'set wal_level = logical and restart the server'),
-    -- One slot and one sender for the stream, and one of each for verification.
-    (current_setting('max_replication_slots')::integer < 2 + (SELECT count(*) FROM pg_replication_slots),
-     'fewer than 2 replication slots are free', 'drop unused slots, or raise max_replication_slots and restart the server'),
-    (current_setting('max_wal_senders')::integer < 2 + (SELECT count(*) FROM pg_stat_replication),
-     'fewer than 2 WAL senders are free', 'raise max_wal_senders and restart the server'),
+    -- The stream, its snapshots and verification each use a slot and a sender.
+    (current_setting('max_replication_slots')::integer < 4 + (SELECT count(*) FROM pg_replication_slots),
+     'fewer than 4 replication slots are free', 'drop unused slots, or raise max_replication_slots and restart the server'),
+    (current_setting('max_wal_senders')::integer < 4 + (SELECT count(*) FROM pg_stat_replication),
+     'fewer than 4 WAL senders are free', 'raise max_wal_senders and restart the server'),
     (current_setting('server_encoding') <> 'UTF8',
      format('the database has encoding %s, so text keys would hash differently in routers', current_setting('server_encoding')), 'use a UTF8 database')
 ) AS server_check (is_failed, reason, remedy)
