@@ -55,11 +55,15 @@ func (s *session) executeOnShards(e *execution) error {
 		if err == nil {
 			return nil
 		}
-		s.output, e.wasHeld = s.output[:e.outputStart], true
+		e.wasHeld = true
+		// The description and the notices that precede a shard's own error belong to the reply.
+		if err = s.explainReadOnlyError(e, err); len(e.participants) != 1 || !errors.Is(err, e.participants[0].serverError) {
+			s.output = s.output[:e.outputStart]
+		}
 		if e.isStreamed {
 			return refuseRetry(err)
 		}
-		return s.explainReadOnlyError(e, err)
+		return err
 	})
 	if serverError, isFound := errors.AsType[*pgwire.Error](err); isFound && serverError.Position != 0 {
 		return s.correctPosition(e.portal.statement, serverError)

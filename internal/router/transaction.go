@@ -168,7 +168,7 @@ func (s *session) beginTransaction(plan *sqlroute.Plan) error {
 	if tx.isExplicit {
 		s.sendWarning(codeActiveTransaction, "there is already a transaction in progress")
 	}
-	tx.isExplicit, tx.isReadOnly = true, tx.isReadOnly || plan.IsReadOnly
+	tx.isExplicit = true
 	return s.setTransactionModes(plan)
 }
 
@@ -182,7 +182,7 @@ func (s *session) setTransactionModes(plan *sqlroute.Plan) error {
 		tx.opening = append(tx.opening, "BEGIN")
 	}
 	tx.opening = append(tx.opening, plan.SQL)
-	tx.isolationLevel = cmp.Or(plan.IsolationLevel, tx.isolationLevel)
+	tx.isolationLevel, tx.isReadOnly = cmp.Or(plan.IsolationLevel, tx.isolationLevel), tx.isReadOnly || plan.IsReadOnly
 	return tx.checkReplayLimit()
 }
 
