@@ -103,7 +103,8 @@ func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
 	hasReverseStreams := hasForwardStreams && move.Phase != shardmap.PhaseCopying
 	for shard, group := range state.Groups {
 		isOld := group.LayoutID == state.Map.Current.ID
-		if group.GetPrimary().Host != m.Host || !isOld && group.LayoutID != move.Target.ID {
+		// During an election the term is already the successor's, so the deposed primary must not use it.
+		if !group.HasPrimary() || group.GetPrimary().Host != m.Host || !isOld && group.LayoutID != move.Target.ID {
 			continue
 		}
 		next := assignment{

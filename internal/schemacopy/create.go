@@ -26,7 +26,7 @@ SELECT pg_advisory_xact_lock(hashtextextended('pgrekey.schemacopy', 0))`
 // the empty database on the server at targetAddress, in one transaction. It does
 // nothing if the database has an application relation, which after that transaction
 // means that an earlier call committed.
-func CreateTables(ctx context.Context, _ *postgres.Installation, connector *postgres.Connector, targetAddress, database string, schema *Schema) error {
+func CreateTables(ctx context.Context, connector *postgres.Connector, targetAddress, database string, schema *Schema) error {
 	conn, err := connector.Connect(ctx, targetAddress, database)
 	if err != nil {
 		return err

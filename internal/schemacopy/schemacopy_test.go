@@ -51,7 +51,7 @@ func dumpSchema(t *testing.T, server *postgrestest.Server) *schemacopy.Schema {
 }
 
 func createTables(t *testing.T, server *postgrestest.Server, schema *schemacopy.Schema) error {
-	return schemacopy.CreateTables(t.Context(), server.Installation, server.Connector, server.Address, postgrestest.Database, schema)
+	return schemacopy.CreateTables(t.Context(), server.Connector, server.Address, postgrestest.Database, schema)
 }
 
 // dumpServer returns pg_dumpall's description of the roles and schemas, without its random \restrict keys.

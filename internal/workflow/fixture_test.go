@@ -131,7 +131,10 @@ func (f *fixture) addShard(state *shardmap.State, shard string, layoutID int, se
 	port, err := strconv.Atoi(portText)
 	require.NoError(f.t, err)
 	state.Hosts[shard] = &shardmap.Host{Name: shard, Address: host, AgentPort: port + 1}
-	state.Groups[shard] = &shardmap.Group{Name: shard, LayoutID: layoutID, Term: 1, Replicas: []shardmap.Replica{{Host: shard, Port: port}}}
+	state.Groups[shard] = &shardmap.Group{
+		Name: shard, LayoutID: layoutID, Term: 1, TimelineStart: shardmap.WALPosition{Timeline: 1},
+		Replicas: []shardmap.Replica{{Host: shard, Port: port}},
+	}
 	f.servers[shard], f.conns[shard] = server, connectAsApplication(f.t, server)
 }
 

@@ -59,7 +59,7 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 		if isPrepared, err := target.IsPrepared(ctx, conn); err != nil || isPrepared {
 			return err
 		}
-		if err := schemacopy.CreateTables(ctx, d.Installation, d.Connector, conn.PgConn().Conn().RemoteAddr().String(), shardMap.Database, schema); err != nil {
+		if err := schemacopy.CreateTables(ctx, d.Connector, conn.PgConn().Conn().RemoteAddr().String(), shardMap.Database, schema); err != nil {
 			return err
 		}
 		return d.prepareTarget(ctx, conn, shardMap, shard, schema.PostData)
