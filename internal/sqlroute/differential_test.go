@@ -58,6 +58,7 @@ var supportedStatements = []string{
 	"SELECT * FROM lines ORDER BY 6, 1 DESC FETCH FIRST 9 ROWS ONLY",
 	"SELECT id, CASE WHEN is_paid THEN 1 END FROM invoices ORDER BY total % 7, lower(note) COLLATE \"C\" DESC, id LIMIT ALL",
 	"SELECT id FROM invoices ORDER BY id LIMIT 0",
+	"SELECT id, (NOT is_paid) IS NULL FROM invoices WHERE (id < 99 OR is_paid) IN (SELECT false) ORDER BY (id = 1) IN (true), id",
 	"SELECT total, id FROM invoices ORDER BY id IN (1, 2), (1), - - 2",
 	"SELECT id FROM invoices ORDER BY id LIMIT 9223372036854775807 OFFSET 148",
 	"SELECT 1 FROM invoices LIMIT 5 OFFSET 147",

@@ -94,7 +94,8 @@ func (r *partialRow) decode(values [][]byte, fieldCount int) error {
 		return errMalformedRow
 	}
 	for rest := r.record[4:]; len(rest) > 4; {
-		decoded, isValid := field{typeOID: binary.BigEndian.Uint32(rest)}, false
+		decoded := field{typeOID: binary.BigEndian.Uint32(rest)}
+		var isValid bool
 		if decoded.value, rest, isValid = cutValue(rest[4:]); !isValid {
 			return errMalformedRow
 		}

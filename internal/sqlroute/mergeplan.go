@@ -298,7 +298,7 @@ func (p *mergePlanner) isAdditive(node *pg.Node) bool {
 // makeCallNode returns call with the built-in function called name.
 func makeCallNode(call *pg.FuncCall, name string) *pg.Node {
 	node := pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode("pg_catalog"), pg.MakeStrNode(name)}, call.Args, 0)
-	node.GetFuncCall().AggFilter = call.AggFilter
+	node.GetFuncCall().AggFilter, node.GetFuncCall().Funcformat = call.AggFilter, pg.CoercionForm_COERCE_EXPLICIT_CALL
 	return node
 }
 

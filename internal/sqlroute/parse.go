@@ -149,17 +149,6 @@ func parseStatement(sql string) (*pg.Node, *Error) {
 	return tree.Stmts[0].Stmt, nil
 }
 
-// parserVersion is the PostgreSQL version of the trees that the deparser accepts.
-const parserVersion = 170007
-
-func formatStatement(statement *pg.Node) (string, *Error) {
-	sql, err := pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}})
-	if err != nil {
-		return "", &Error{Code: codeInternalError, Message: "cannot format the rewritten statement: " + err.Error()}
-	}
-	return sql, nil
-}
-
 func convertParserError(err error) *Error {
 	if parserError, isParserError := errors.AsType[*parser.Error](err); isParserError {
 		return &Error{Code: codeSyntaxError, Message: parserError.Message, Position: parserError.Cursorpos}

@@ -20,17 +20,21 @@ func walkNodes(visit func(*pg.Node) bool, nodes ...*pg.Node) {
 }
 
 func walkFields(visit func(*pg.Node) bool, message protoreflect.Message) {
-	walkMessage := func(child protoreflect.Message) {
+	visitChildren(message, func(child protoreflect.Message) {
 		if node, isNode := child.Interface().(*pg.Node); isNode {
 			walkNodes(visit, node)
 		} else {
 			walkFields(visit, child)
 		}
-	}
-	if oneofs := message.Descriptor().Oneofs(); oneofs.Len() == 1 && message.Descriptor().Name() == "Node" {
+	})
+}
+
+// visitChildren calls visit for each message in a field of message.
+func visitChildren(message protoreflect.Message, visit func(protoreflect.Message)) {
+	if _, isNode := message.Interface().(*pg.Node); isNode {
 		// Range would test each of the several hundred alternatives.
-		if field := message.WhichOneof(oneofs.Get(0)); field != nil {
-			walkMessage(message.Get(field).Message())
+		if field := message.WhichOneof(message.Descriptor().Oneofs().Get(0)); field != nil {
+			visit(message.Get(field).Message())
 		}
 		return
 	}
@@ -39,10 +43,10 @@ func walkFields(visit func(*pg.Node) bool, message protoreflect.Message) {
 		case field.Message() == nil:
 		case field.IsList():
 			for index := range value.List().Len() {
-				walkMessage(value.List().Get(index).Message())
+				visit(value.List().Get(index).Message())
 			}
 		default:
-			walkMessage(value.Message())
+			visit(value.Message())
 		}
 		return true
 	})
