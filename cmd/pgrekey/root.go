@@ -14,8 +14,10 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newReshardCommand(),
+		newClusterCommand(),
 		newControllerCommand(),
 		newAgentCommand(),
+		newRouterCommand(),
 		newDemoCommand(),
 	)
 	return root

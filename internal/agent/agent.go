@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/replica"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -76,8 +77,14 @@ func (a *agent) startServices(ctx context.Context, group *errgroup.Group, server
 	a.startMover(ctx, group, server)
 }
 
-func (a *agent) startReplicaManager(_ context.Context, _ *errgroup.Group, server *grpc.Server) {
+func (a *agent) startReplicaManager(ctx context.Context, group *errgroup.Group, server *grpc.Server) {
+	manager := replica.NewManager(replica.Options{
+		Node: a.node, Store: a.store, View: a.view, Installation: a.installation, Connector: a.connector, Logger: a.logger,
+	})
+	group.Go(func() error { return manager.Run(ctx) })
 	clusterstatus.RegisterAgent(server, func() clusterstatus.NodeReport {
-		return clusterstatus.NodeReport{Name: a.node.Name, PID: os.Getpid(), Topology: clusterstatus.ExtractTopology(a.view.GetState())}
+		return clusterstatus.NodeReport{
+			Name: a.node.Name, PID: os.Getpid(), Topology: clusterstatus.ExtractTopology(a.view.GetState()), Replicas: manager.BuildReports(),
+		}
 	})
 }

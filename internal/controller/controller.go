@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/internal/api"
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
@@ -82,6 +83,7 @@ func (c *controller) createMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+etcdstore.MemberStatusPath, rpc.ServeJSON(c.member.GetStatus))
 	mux.Handle("GET "+clusterstatus.ControllerReportPath, rpc.ServeJSON(c.buildReport))
+	api.Register(mux, c.createWorkflow())
 	return mux
 }
 
@@ -89,7 +91,8 @@ func (c *controller) createMux() *http.ServeMux {
 func (c *controller) runLeaderTasks(ctx context.Context) {
 	c.logger.Info("became the leader")
 	var tasks sync.WaitGroup
-	tasks.Go(func() { <-ctx.Done() })
+	tasks.Go(func() { c.createWorkflow().Run(ctx) })
+	tasks.Go(func() { c.runFailover(ctx) })
 	tasks.Wait()
 	c.logger.Info("stopped leading")
 }

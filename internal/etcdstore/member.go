@@ -122,6 +122,10 @@ func (m *Member) startServer(members []config.Controller, clusterState string) e
 	if settings.ListenPeerUrls, err = resolveURLs(m.controller.FormatEtcdPeerAddress()); err != nil {
 		return err
 	}
+	// Without a separate HTTP listener, etcd serves gRPC through net/http, which can starve watches.
+	if settings.ListenClientHttpUrls, err = resolveURLs(net.JoinHostPort(m.controller.Address, "0")); err != nil {
+		return err
+	}
 	entries := make([]string, len(members))
 	for index, member := range members {
 		entries[index] = member.Name + "=" + formatPeerURL(member)

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
@@ -71,8 +72,7 @@ func TestStore_Watch(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, view.GetState().Map)
 
-	require.NoError(t, store.CreateSettings(ctx, shardmap.Settings{ReplicaCount: 1, Database: "app"}))
-	require.ErrorContains(t, store.CreateSettings(ctx, shardmap.Settings{ReplicaCount: 3, Database: "app"}), "already has 1 replicas")
+	require.NoError(t, store.PutSettings(ctx, shardmap.Settings{ReplicaCount: 1, Database: "app"}))
 	require.NoError(t, store.PutHost(ctx, config.Host{Name: "host", FirstPostgresPort: 7500}))
 	layout := &shardmap.Layout{ID: 1, Shards: []string{"a", "b"}}
 	require.NoError(t, store.CreateGroups(ctx, layout))
@@ -98,6 +98,7 @@ func TestStore_LoadState_RefusesOtherFormatVersion(t *testing.T) {
 	store, node := etcdstoretest.StartStore(t)
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{node.Controllers[0].FormatEtcdClientAddress()}, TLS: node.Credentials.BuildClientTLSConfig(), Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithAuthority(config.ServerName)},
 	})
 	require.NoError(t, err)
 	defer client.Close()

@@ -11,12 +11,9 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// CreateSettings stores settings, unless the cluster already has different ones.
-func (s *Store) CreateSettings(ctx context.Context, settings shardmap.Settings) error {
+// PutSettings stores the settings, which apply to the groups that are created afterwards.
+func (s *Store) PutSettings(ctx context.Context, settings shardmap.Settings) error {
 	_, err := updateValue(ctx, s, settingsKey, func(stored *shardmap.Settings) error {
-		if *stored != (shardmap.Settings{}) && *stored != settings {
-			return fmt.Errorf("the cluster already has %d replicas and the database %q; pass those values", stored.ReplicaCount, stored.Database)
-		}
 		*stored = settings
 		return nil
 	})

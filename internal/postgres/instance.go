@@ -26,6 +26,9 @@ const (
 	LogFileName       = "postgres.log"
 )
 
+// StandbySignalName is the file in a data directory that makes the server start as a standby.
+const StandbySignalName = "standby.signal"
+
 // walSegmentMegabytes trades the disk space of an idle instance against the rate of file creation under load.
 const walSegmentMegabytes = 4
 
@@ -53,6 +56,9 @@ func (i *Instance) GetDataPath(elements ...string) string {
 func (i *Instance) HasData() bool {
 	return fileutil.IsPresent(i.GetDataPath("PG_VERSION")) && fileutil.IsPresent(i.GetDataPath("global", "pg_control"))
 }
+
+// IsStandby reports whether the instance starts as a standby and has not been promoted since.
+func (i *Instance) IsStandby() bool { return fileutil.IsPresent(i.GetDataPath(StandbySignalName)) }
 
 // CreateDirectory creates Directory, if necessary, for the OS user that runs PostgreSQL.
 func (i *Instance) CreateDirectory() error {

@@ -36,8 +36,8 @@ func (i *Instance) formatClusterName() string {
 	return fmt.Sprintf("%.30s-%x", filepath.Base(i.Directory), digest[:8])
 }
 
-// buildProcessFilter returns a function that accepts the command lines of the postmaster and its children.
-func (i *Instance) buildProcessFilter() func(commandLine string) bool {
+// BuildProcessFilter returns a function that accepts the command lines of the postmaster and its children.
+func (i *Instance) BuildProcessFilter() func(commandLine string) bool {
 	titlePrefix, argument := "postgres: "+i.formatClusterName()+": ", "\x00--cluster_name="+i.formatClusterName()+"\x00"
 	return func(commandLine string) bool {
 		return strings.HasPrefix(commandLine, titlePrefix) || strings.Contains(commandLine, argument)
@@ -61,13 +61,23 @@ func (i *Instance) Start() (*process.Process, error) {
 	return process.Start(command.Cmd)
 }
 
+// FindPostmasterPID returns the pid of the running postmaster, or 0.
+func (i *Instance) FindPostmasterPID() int {
+	pid, err := strconv.Atoi(i.readPIDFileLine(pidLine))
+	if err != nil || !i.BuildProcessFilter()(process.ReadCommandLine(pid)) {
+		return 0
+	}
+	return pid
+}
+
 // FindPostmaster returns the running postmaster, or nil.
 func (i *Instance) FindPostmaster() *process.Process {
-	pid, err := strconv.Atoi(i.readPIDFileLine(pidLine))
-	if err != nil {
-		return nil
-	}
-	return process.Adopt(pid, i.buildProcessFilter())
+	return process.Adopt(i.FindPostmasterPID(), i.BuildProcessFilter())
+}
+
+// IsLockedBy reports whether the data directory is still the one that postmaster started in.
+func (i *Instance) IsLockedBy(postmaster *process.Process) bool {
+	return i.readPIDFileLine(pidLine) == strconv.Itoa(postmaster.PID)
 }
 
 func (i *Instance) readPIDFileLine(index int) string {
@@ -80,7 +90,7 @@ func (i *Instance) readPIDFileLine(index int) string {
 
 // WaitUntilReady returns when postmaster accepts connections. If it exits, the error has the end of its log.
 func (i *Instance) WaitUntilReady(ctx context.Context, postmaster *process.Process) error {
-	for i.readPIDFileLine(statusLine) != "ready" || i.readPIDFileLine(pidLine) != strconv.Itoa(postmaster.PID) {
+	for i.readPIDFileLine(statusLine) != "ready" || !i.IsLockedBy(postmaster) {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -130,7 +140,7 @@ func (i *Instance) Stop(ctx context.Context) error {
 func (i *Instance) Kill() error {
 	creatorPIDs := map[string]bool{i.readPIDFileLine(pidLine): true}
 	for {
-		pids, err := process.List(i.buildProcessFilter())
+		pids, err := process.List(i.BuildProcessFilter())
 		if err != nil {
 			return err
 		}

@@ -36,6 +36,9 @@ func Start(command *exec.Cmd) (*Process, error) {
 
 // Adopt returns the process pid if isExpected accepts its command line, or nil.
 func Adopt(pid int, isExpected func(commandLine string) bool) *Process {
+	if pid <= 0 {
+		return nil
+	}
 	handle, err := os.FindProcess(pid)
 	if err != nil || !isExpected(ReadCommandLine(pid)) {
 		return nil
@@ -65,8 +68,21 @@ func (p *Process) Signal(signal syscall.Signal) { _ = p.handle.Signal(signal) }
 
 // IsPaused reports whether the process has been stopped by a signal such as SIGSTOP.
 func (p *Process) IsPaused() bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID)) // An exited process is not paused.
-	return bytes.HasPrefix(status[bytes.LastIndexByte(status, ')')+1:], []byte(" T"))
+	state, _ := readStat(p.PID)
+	return state == "T"
+}
+
+// ReadParentPID returns the pid of the parent of pid, or 0 if pid has exited.
+func ReadParentPID(pid int) int {
+	_, parentPID := readStat(pid)
+	return parentPID
+}
+
+// readStat returns zero values for a process that has exited.
+func readStat(pid int) (state string, parentPID int) {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	_, _ = fmt.Sscan(string(content[bytes.LastIndexByte(content, ')')+1:]), &state, &parentPID)
+	return state, parentPID
 }
 
 // ReadCommandLine returns the NUL-separated arguments of pid, or "" if it has exited.
@@ -75,17 +91,23 @@ func ReadCommandLine(pid int) string {
 	return string(commandLine)
 }
 
-// List returns the processes whose command line isExpected accepts.
-func List(isExpected func(commandLine string) bool) ([]int, error) {
+// Visit calls visit for each running process.
+func Visit(visit func(pid int, commandLine string)) error {
 	entries, err := os.ReadDir("/proc")
-	if err != nil {
-		return nil, err
-	}
-	var pids []int
 	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && isExpected(ReadCommandLine(pid)) {
-			pids = append(pids, pid)
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			visit(pid, ReadCommandLine(pid))
 		}
 	}
-	return pids, nil
+	return err
+}
+
+// List returns the processes whose command line isExpected accepts.
+func List(isExpected func(commandLine string) bool) (pids []int, err error) {
+	err = Visit(func(pid int, commandLine string) {
+		if isExpected(commandLine) {
+			pids = append(pids, pid)
+		}
+	})
+	return pids, err
 }

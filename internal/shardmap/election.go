@@ -28,6 +28,8 @@ type Election struct {
 	Votes []*Vote `json:"votes"`
 	// IsPrimaryStopped is true if no process of the previous primary is left to serve a read.
 	IsPrimaryStopped bool `json:"is_primary_stopped,omitempty"`
+	// RestartCount is the number of earlier winners that did not become the primary.
+	RestartCount int `json:"restart_count,omitempty"`
 	// WinnerIndex is the replica that must promote itself to Group.LastTimeline, or nil.
 	WinnerIndex *int `json:"winner_index,omitempty"`
 }

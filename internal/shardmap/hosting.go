@@ -76,3 +76,11 @@ func (l *hostLoad) addReplica(port int, isInLayout, isPrimary bool) {
 		}
 	}
 }
+
+// WasGroupDeleted reports whether shard is of a layout that this cluster created, and has no
+// group. It is false for the shards of a cluster whose state was lost, so that their data is kept.
+func (s *State) WasGroupDeleted(shard string) bool {
+	var layoutID, shardIndex int
+	_, err := fmt.Sscanf(shard, "shard%d_%d", &layoutID, &shardIndex)
+	return err == nil && s.Map != nil && layoutID <= s.Map.LastLayoutID && s.Groups[shard] == nil
+}

@@ -1,0 +1,70 @@
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+const (
+	readyPollInterval = 25 * time.Millisecond
+	// readyCheckTimeout ends the wait for a primary that has gone silent, so that its successor is tried.
+	readyCheckTimeout = 5 * time.Second
+)
+
+// WaitUntilReady returns when each of shards has a primary from which all its standbys stream.
+func WaitUntilReady(ctx context.Context, view *shardmap.View, connector *postgres.Connector, shards []string) error {
+	var group errgroup.Group
+	for _, shard := range shards {
+		group.Go(func() error {
+			for {
+				err := waitForStandbys(ctx, view.GetState(), connector, shard)
+				if err == nil {
+					return nil
+				}
+				select {
+				case <-ctx.Done():
+					return fmt.Errorf("shard %s is not ready (%v): %w", shard, err, context.Cause(ctx)) //nolint:errorlint // The cause is the context's.
+				case <-time.After(readyPollInterval):
+				}
+			}
+		})
+	}
+	return group.Wait()
+}
+
+func waitForStandbys(ctx context.Context, state *shardmap.State, connector *postgres.Connector, shard string) error {
+	group, err := state.FindGroup(shard)
+	if err != nil {
+		return err
+	}
+	if !group.HasPrimary() {
+		return errors.New("it has no primary")
+	}
+	ctx, cancel := context.WithTimeout(ctx, readyCheckTimeout)
+	defer cancel()
+	conn, err := connector.Connect(ctx, state.FormatReplicaAddress(group.GetPrimary()), state.Settings.Database)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	for {
+		var standbyCount int
+		err := conn.QueryRow(ctx, `SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND state = 'streaming'
+			HAVING NOT pg_is_in_recovery()`).Scan(&standbyCount)
+		if err != nil || standbyCount >= len(group.Replicas)-1 {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%d of its %d standbys stream", standbyCount, len(group.Replicas)-1)
+		case <-time.After(readyPollInterval):
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package failover
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+const (
+	// ProbeInterval is the time between two probes of one replica.
+	ProbeInterval = 250 * time.Millisecond
+	// silenceTimeout, leaseWait and a promotion add up to less than 3 s.
+	silenceTimeout = 1500 * time.Millisecond
+	// maxProbeGap is the longest time between two answers of a responsive standby.
+	maxProbeGap = time.Second
+	// replicationStallTimeout applies to a primary that answers but reaches none of its standbys.
+	replicationStallTimeout = 5 * time.Second
+	// leaseWait allows for a drift of 5% between the monotonic clocks of a router and a controller.
+	leaseWait = shardmap.ReadLeaseDuration * 105 / 100
+	// absenteeTimeout is the wait for the last replicas when the votes so far may come from an old disk.
+	absenteeTimeout = 5 * time.Second
+	// promotionTimeout is multiplied by the number of the attempt, so that a slow promotion finishes eventually.
+	promotionTimeout = 3 * time.Second
+)
+
+// Probe is one answer of a replica.
+type Probe struct {
+	IsPrimary bool
+	// FlushLSN is the end of the WAL that the replica has on disk.
+	FlushLSN uint64
+	// ReplayLSN is, on a standby, the end of the last replayed record and, on a
+	// primary, the same for the slowest standby of its fastest quorum, or 0.
+	ReplayLSN uint64
+	// Timeline is set on a primary.
+	Timeline uint32
+}
+
+// Decision is a step with its reason. With a nil Step, a Reason says why an election cannot finish.
+type Decision struct {
+	Step   Step
+	Reason string
+}
+
+// replicaHistory summarizes the probes of one replica.
+type replicaHistory struct {
+	probe      Probe
+	answerTime time.Time
+	// responsiveSince is the start of the run of answers that are at most maxProbeGap apart.
+	responsiveSince time.Time
+	// progressTime is when the replica's WAL last grew within that run, or zero.
+	progressTime time.Time
+}
+
+// Decider is the leading controller's state for one group. All times are from one monotonic clock.
+type Decider struct {
+	replicas []replicaHistory
+	// watermark is a position that a quorum has reached in the timeline's own term. Every later primary has it.
+	watermark shardmap.WALPosition
+
+	// The following are the times at which the decider first saw each condition in term. Zero means not yet.
+	term                                        int64
+	termTime, stallTime, quorumTime, winnerTime time.Time
+}
+
+// NewDecider returns a decider for a group of replicaCount replicas, with the stored watermark.
+func NewDecider(replicaCount int, watermark shardmap.WALPosition) *Decider {
+	return &Decider{replicas: make([]replicaHistory, replicaCount), watermark: watermark}
+}
+
+// GetWatermark returns the position that every future primary must have reached.
+func (d *Decider) GetWatermark() shardmap.WALPosition { return d.watermark }
+
+// RecordProbe records an answer of the replica at replicaIndex.
+func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex int, probe Probe) {
+	history := &d.replicas[replicaIndex]
+	if now.Sub(history.answerTime) > maxProbeGap || probe.IsPrimary != history.probe.IsPrimary {
+		history.responsiveSince, history.progressTime = now, time.Time{}
+	} else if probe != history.probe {
+		history.progressTime = now
+	}
+	history.probe, history.answerTime = probe, now
+
+	// A record of an earlier timeline can still be lost after a quorum has it, as in Raft.
+	position := shardmap.WALPosition{Timeline: probe.Timeline, LSN: probe.ReplayLSN}
+	if probe.IsPrimary && probe.Timeline == group.TimelineStart.Timeline && position.LSN > group.TimelineStart.LSN && position.Compare(d.watermark) > 0 {
+		d.watermark = position
+	}
+}
+
+// Decide returns the next step for group, if any.
+func (d *Decider) Decide(now time.Time, group *shardmap.Group) Decision {
+	if group.Term != d.term {
+		*d = Decider{replicas: d.replicas, watermark: d.watermark, term: group.Term, termTime: now}
+	}
+	switch {
+	case group.HasPrimary():
+		return d.checkPrimary(now, group)
+	case group.Election == nil:
+		return Decision{}
+	case group.Election.WinnerIndex == nil:
+		return d.chooseWinner(now, group)
+	case measureSince(now, &d.winnerTime) > promotionTimeout*time.Duration(group.Election.RestartCount+1):
+		return Decision{Step: StartElection(group.Term, false), Reason: fmt.Sprintf("replica %d was not promoted in time", *group.Election.WinnerIndex)}
+	default:
+		return Decision{}
+	}
+}
+
+// checkPrimary starts an election only if a quorum of standbys answered throughout the
+// silence and received no WAL. So an overloaded or partitioned controller starts none.
+func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
+	primary := d.replicas[group.PrimaryIndex]
+	witnessCount, laggingCount := 0, 0
+	for index, standby := range d.replicas {
+		if index == group.PrimaryIndex || now.Sub(standby.answerTime) > maxProbeGap {
+			continue
+		}
+		// A probe can report WAL that arrived one interval earlier.
+		if now.Sub(standby.progressTime) < silenceTimeout-2*ProbeInterval {
+			d.stallTime = time.Time{}
+			return Decision{}
+		}
+		if now.Sub(standby.responsiveSince) >= silenceTimeout {
+			witnessCount++
+		}
+		if standby.progressTime.After(d.termTime) && standby.probe.FlushLSN < primary.probe.FlushLSN {
+			laggingCount++
+		}
+	}
+	isSilent := now.Sub(d.termTime) > silenceTimeout && (now.Sub(primary.answerTime) > silenceTimeout || !primary.probe.IsPrimary)
+	switch quorum := countQuorum(group); {
+	case isSilent && witnessCount >= quorum:
+		return Decision{Step: StartElection(group.Term, false), Reason: "the primary is silent"}
+	case laggingCount < quorum:
+		d.stallTime = time.Time{}
+	case measureSince(now, &d.stallTime) > replicationStallTimeout:
+		return Decision{Step: StartElection(group.Term, false), Reason: "the primary's WAL does not reach its standbys"}
+	}
+	return Decision{}
+}
+
+func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
+	election := group.Election
+	if voteCount := countVotes(group); voteCount < countQuorum(group) {
+		return Decision{Reason: fmt.Sprintf("%d of %d replicas have voted; start another one", voteCount, len(group.Replicas))}
+	}
+	// No heartbeat that was sent after the votes can commit, so every read lease ends within leaseWait of them.
+	// After a restart, the previous primary is not the only replica that was promoted.
+	sinceQuorum := measureSince(now, &d.quorumTime)
+	if sinceQuorum < leaseWait && (!election.IsPrimaryStopped || election.RestartCount > 0) {
+		return Decision{}
+	}
+	winner, isFound := findWinner(group, sinceQuorum > absenteeTimeout)
+	if !isFound {
+		return Decision{Reason: "too few voters are known to have every acknowledged commit; start the other replicas"}
+	}
+	position := election.Votes[winner].Position
+	if position.Compare(d.watermark) < 0 {
+		return Decision{Reason: fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old; start the other replicas", position, d.watermark)}
+	}
+	return Decision{Step: nameWinner(group.Term, winner), Reason: fmt.Sprintf("replica %d has the longest WAL, which ends at %s", winner, position)}
+}
+
+// measureSince returns the time since *start, which it first sets to now if it is zero.
+func measureSince(now time.Time, start *time.Time) time.Duration {
+	if start.IsZero() {
+		*start = now
+	}
+	return now.Sub(*start)
+}

@@ -1,0 +1,152 @@
+// Package replica keeps the PostgreSQL instances of one host in the state that their replica groups describe.
+//
+// One goroutine controls each instance, and it sees the terms of the group in
+// ascending order. So an instance never attaches to a primary after voting to replace it.
+package replica
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pgrekey/pgrekey/internal/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// ShardsDirectoryName is the directory of a host that has one postgres.Instance.Directory for each shard.
+const ShardsDirectoryName = "shards"
+
+const cleanupInterval = time.Second
+
+// Options are the dependencies of a Manager. Node names the host.
+type Options struct {
+	Node         *config.Node
+	Store        *etcdstore.Store
+	View         *shardmap.View
+	Installation *postgres.Installation
+	Connector    *postgres.Connector
+	Logger       *slog.Logger
+}
+
+// Manager runs the replicas of one host.
+type Manager struct {
+	Options
+	// copySlots limits the concurrent copies of data directories.
+	copySlots     *semaphore.Weighted
+	templateMutex sync.Mutex
+	hasTemplate   bool
+
+	mutex    sync.Mutex
+	replicas map[string]*replica
+}
+
+// NewManager returns a manager that does nothing until Run is called.
+func NewManager(options Options) *Manager {
+	return &Manager{Options: options, copySlots: semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/4))), replicas: map[string]*replica{}}
+}
+
+// Run manages the instances until ctx ends, and leaves them running.
+func (m *Manager) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { m.runCleanup(ctx) })
+	_, err := m.View.WaitUntil(ctx, func(state *shardmap.State) bool {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		for name, group := range state.Groups {
+			index := slices.IndexFunc(group.Replicas, func(candidate shardmap.Replica) bool { return candidate.Host == m.Node.Name })
+			if index >= 0 && m.replicas[name] == nil {
+				created := newReplica(m, state, group, index)
+				m.replicas[name] = created
+				tasks.Go(func() { m.runReplica(ctx, created) })
+			}
+		}
+		for name, running := range m.replicas {
+			running.setGroup(state.Groups[name])
+		}
+		return false
+	})
+	return err
+}
+
+func (m *Manager) runReplica(ctx context.Context, running *replica) {
+	running.run(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.replicas, running.shard)
+}
+
+// BuildReports returns the report of each replica, by shard.
+func (m *Manager) BuildReports() map[string]clusterstatus.ReplicaReport {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	reports := map[string]clusterstatus.ReplicaReport{}
+	for name, running := range m.replicas {
+		reports[name] = running.buildReport()
+	}
+	return reports
+}
+
+func (m *Manager) getShardsDirectory() string {
+	return filepath.Join(m.Node.GetDirectory(), ShardsDirectoryName)
+}
+
+func (m *Manager) newInstance(directory, address string) *postgres.Instance {
+	return &postgres.Instance{Installation: m.Installation, Credentials: m.Node.Credentials, Directory: directory, Address: address}
+}
+
+func (m *Manager) runCleanup(ctx context.Context) {
+	for sleep(ctx, cleanupInterval) == nil {
+		if err := m.deleteUnusedInstances(); err != nil {
+			m.Logger.Error("cannot delete the instance of a deleted shard", "error", err)
+		}
+	}
+}
+
+// deleteUnusedInstances deletes the instances whose groups have been deleted.
+func (m *Manager) deleteUnusedInstances() error {
+	entries, err := os.ReadDir(m.getShardsDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	// The state is read after the directory, so it has the group of every instance that was created there.
+	state := m.View.GetState()
+	for _, entry := range entries {
+		m.mutex.Lock()
+		isManaged := m.replicas[entry.Name()] != nil
+		m.mutex.Unlock()
+		if isManaged || !state.WasGroupDeleted(entry.Name()) {
+			continue
+		}
+		instance := m.newInstance(filepath.Join(m.getShardsDirectory(), entry.Name()), "")
+		if err := instance.Kill(); err != nil {
+			return err
+		}
+		if err := os.RemoveAll(instance.Directory); err != nil {
+			return err
+		}
+		m.Logger.Info("deleted the instance", "shard", entry.Name())
+	}
+	return err
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/fileutil"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// The markers are empty files beside the data directory.
+const (
+	// unpublishedMarker means that the data is a copy of the template that no client has used.
+	unpublishedMarker = "unpublished"
+	// incompleteMarker means that a base backup or a rewind has not reached consistency, so the data is unusable.
+	incompleteMarker = "incomplete"
+	// promotedMarker means that the data may have the replication slots of a primary.
+	promotedMarker = "promoted"
+)
+
+const (
+	// recoveryTimeout ends the wait for a standby that needs WAL that it does not have.
+	recoveryTimeout = 10 * time.Minute
+	shutdownTimeout = time.Minute
+)
+
+func (r *replica) hasMarker(name string) bool {
+	return fileutil.IsPresent(filepath.Join(r.instance.Directory, name))
+}
+
+func (r *replica) setMarker(name string, isPresent bool) error {
+	path := filepath.Join(r.instance.Directory, name)
+	switch {
+	case isPresent == r.hasMarker(name):
+		return nil
+	case isPresent:
+		return fileutil.WriteDurably(path, nil)
+	default:
+		return errors.Join(os.Remove(path), fileutil.Sync(r.instance.Directory))
+	}
+}
+
+func (r *replica) hasUsableData() bool {
+	return r.instance.HasData() && !r.hasMarker(incompleteMarker) && r.failureCount < maxFailureCount
+}
+
+// discardFailedServer kills what is left of a postmaster that has exited, or whose data directory was replaced.
+func (r *replica) discardFailedServer() error {
+	postmaster := r.server.postmaster
+	if postmaster == nil || !postmaster.HasExited() && (!r.server.isAccepting || r.instance.IsLockedBy(postmaster)) {
+		return nil
+	}
+	r.logger.Warn("PostgreSQL has exited or has lost its data directory", "pid", postmaster.PID)
+	return r.killServer()
+}
+
+// killServer returns when no process of the instance is left.
+func (r *replica) killServer() error {
+	r.closeConnection()
+	r.server = server{}
+	return r.instance.Kill()
+}
+
+// stopServer shuts the instance down cleanly, if it can.
+func (r *replica) stopServer(ctx context.Context) error {
+	r.closeConnection()
+	r.server = server{}
+	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	defer cancel()
+	return r.instance.Stop(ctx)
+}
+
+// startServer starts the instance, which must not be running. A non-empty primaryAddress attaches it to that primary.
+func (r *replica) startServer(group *shardmap.Group, primaryAddress string) (err error) {
+	if err := r.instance.WriteConfiguration(r.buildSettings(group, primaryAddress)); err != nil {
+		return err
+	}
+	r.server = server{isConfigured: true}
+	r.server.postmaster, err = r.instance.Start()
+	return err
+}
+
+// startStandby is startServer for a standby.
+func (r *replica) startStandby(group *shardmap.Group, primaryAddress string) error {
+	if err := errors.Join(r.instance.WriteDataFile(postgres.StandbySignalName, ""), removeIfPresent(r.instance.GetDataPath("promote"))); err != nil {
+		return err
+	}
+	if err := r.removeTrailingPlaceholders(); err != nil {
+		return err
+	}
+	return r.startServer(group, primaryAddress)
+}
+
+// waitUntilAccepting returns when the postmaster accepts connections.
+func (r *replica) waitUntilAccepting(ctx context.Context) error {
+	if r.server.isAccepting {
+		return nil
+	}
+	err := r.instance.WaitUntilReady(ctx, r.server.postmaster)
+	r.server.isAccepting = err == nil
+	return err
+}
+
+// ensureStandby leaves a standby that accepts connections. One that it has to start is detached.
+// The instance never starts as a primary, because its disk may be old and its last commits unreplicated.
+func (r *replica) ensureStandby(ctx context.Context, group *shardmap.Group) error {
+	if r.server.postmaster == nil || !r.instance.IsStandby() {
+		if err := r.killServer(); err != nil {
+			return err
+		}
+		if err := r.startStandby(group, ""); err != nil {
+			return err
+		}
+	}
+	recoveryCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	err := r.waitUntilAccepting(recoveryCtx)
+	if err != nil && ctx.Err() == nil {
+		r.failureCount++
+		return errors.Join(fmt.Errorf("start the standby: %w", err), r.killServer())
+	}
+	return err
+}
+
+// reloadConfiguration applies the settings to the running instance. A non-empty primaryAddress attaches it to that primary.
+func (r *replica) reloadConfiguration(group *shardmap.Group, primaryAddress string) error {
+	if err := r.instance.WriteConfiguration(r.buildSettings(group, primaryAddress)); err != nil {
+		return err
+	}
+	r.server.postmaster.Signal(syscall.SIGHUP)
+	r.server.isConfigured = true
+	return nil
+}
+
+// getConnection returns the cached connection to the instance.
+func (r *replica) getConnection(ctx context.Context) (conn *pgx.Conn, err error) {
+	if r.server.conn == nil || r.server.conn.IsClosed() {
+		r.server.conn, err = r.manager.Connector.Connect(ctx, r.instance.Address, r.database)
+	}
+	return r.server.conn, err
+}
+
+func (r *replica) closeConnection() {
+	if r.server.conn != nil {
+		_ = r.server.conn.Close(context.Background()) // It does not wait for a reply.
+		r.server.conn = nil
+	}
+}
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/fileutil"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+func formatHistoryPath(timeline uint32) string { return fmt.Sprintf("pg_wal/%08X.history", timeline) }
+
+// writePlaceholders makes the next promotion create newTimeline. PostgreSQL takes the first
+// number after its own that has no history file, so the numbers between get an empty one.
+func (r *replica) writePlaceholders(currentTimeline, newTimeline uint32) error {
+	for timeline := currentTimeline + 1; timeline < newTimeline; timeline++ {
+		if err := r.instance.WriteDataFile(formatHistoryPath(timeline), ""); err != nil {
+			return err
+		}
+	}
+	return fileutil.Sync(r.instance.GetDataPath("pg_wal"))
+}
+
+// listLaterHistoryFiles returns the paths of the history files after timeline, in ascending order.
+func (r *replica) listLaterHistoryFiles(timeline uint32) ([]string, error) {
+	entries, err := os.ReadDir(r.instance.GetDataPath("pg_wal"))
+	var paths []string
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), ".history") && entry.Name() > filepath.Base(formatHistoryPath(timeline)) {
+			paths = append(paths, r.instance.GetDataPath("pg_wal", entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// removeTrailingPlaceholders removes the placeholders of an interrupted promotion, which would stop the startup.
+func (r *replica) removeTrailingPlaceholders() error {
+	paths, err := r.listLaterHistoryFiles(0)
+	if err != nil {
+		return err
+	}
+	for _, path := range slices.Backward(paths) {
+		if information, err := os.Stat(path); err != nil || information.Size() > 0 {
+			return err
+		}
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readPrimaryLSN returns the flushed LSN. It fails unless the server is a primary on expectedTimeline.
+func readPrimaryLSN(ctx context.Context, conn *pgx.Conn, expectedTimeline uint32) (uint64, error) {
+	var lsn uint64
+	var fileName string
+	if err := conn.QueryRow(ctx, "SELECT (lsn - '0/0')::bigint, pg_walfile_name(lsn) FROM pg_current_wal_flush_lsn() AS lsn").Scan(&lsn, &fileName); err != nil {
+		return 0, err
+	}
+	if !strings.HasPrefix(fileName, fmt.Sprintf("%08X", expectedTimeline)) {
+		return 0, fmt.Errorf("the primary writes WAL file %s, which is not on timeline %d", fileName, expectedTimeline)
+	}
+	return lsn, nil
+}
+
+// isInPrimaryHistory reports whether the WAL up to position is a prefix of the primary's, which is on primaryTimeline.
+func isInPrimaryHistory(ctx context.Context, primary *pgx.Conn, primaryTimeline uint32, position shardmap.WALPosition) (bool, error) {
+	if position.Timeline >= primaryTimeline {
+		return position.Timeline == primaryTimeline, nil
+	}
+	var history string
+	if err := primary.QueryRow(ctx, "SELECT pg_read_file($1)", formatHistoryPath(primaryTimeline)).Scan(&history); err != nil {
+		return false, err
+	}
+	// Each line has an ancestor timeline and the LSN at which it ends.
+	for line := range strings.Lines(history) {
+		if fields := strings.Fields(line); len(fields) >= 2 && fields[0] == strconv.FormatUint(uint64(position.Timeline), 10) {
+			endLSN, err := pglogrepl.ParseLSN(fields[1])
+			return position.LSN <= uint64(endLSN), err
+		}
+	}
+	return false, nil
+}
