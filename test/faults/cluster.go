@@ -1,0 +1,215 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/rpc"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/test/experiment"
+	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/test/workload"
+)
+
+// The size of every move.
+const (
+	OldShardCount = 2
+	NewShardCount = 3
+)
+
+// maxInstanceCount is the number of ports from a host's first PostgreSQL port that belong to the host.
+const maxInstanceCount = 32
+
+// ClusterOptions describes a cluster of OldShardCount shards with 3 replicas each, and 2 routers.
+type ClusterOptions struct {
+	// Binary is a pgrekey that was built with FailpointTag.
+	Binary      string
+	ExtraSchema string
+	// DatasetBytes is the logical size of the seeded rows.
+	DatasetBytes int64
+	// IsInMemory puts the cluster's files on a tmpfs.
+	IsInMemory bool
+	// HasHostDisks gives each host a tmpfs of its own, which FillDisk needs.
+	HasHostDisks bool
+}
+
+// Cluster is the local cluster of a sandbox, with the means to inject faults into it.
+type Cluster struct {
+	*harness.Testbed
+	// Config has the cluster's nodes and credentials.
+	Config *config.Node
+	// View follows the cluster's state. No network fault affects it.
+	View *shardmap.View
+	// RouterDSNs is indexed like Config.Routers.
+	RouterDSNs []string
+
+	directory, failpointDirectory string
+	nodes                         map[string]*node
+	classifier                    *classifier
+	dialer                        *rpc.Dialer
+	lastRuleID                    atomic.Int32
+	// instanceDirectories has the data directories that the last successful CheckHealth found.
+	instanceDirectories atomic.Pointer[map[Instance]string]
+}
+
+// node is a controller, host or router as the network sees it.
+type node struct {
+	class   int
+	address string
+	// ports is the elements of an nftables set.
+	ports string
+	// selector accepts all of the node's processes.
+	selector Selector
+}
+
+// StartCluster starts and seeds the cluster of this sandbox. It needs no shutdown, but Close
+// releases what the sandbox's exit would not. If the result is not nil, SaveLogs works despite an error.
+func StartCluster(ctx context.Context, options ClusterOptions) (*Cluster, error) {
+	directory, err := getSandboxDirectory()
+	if err != nil {
+		return nil, err
+	}
+	if options.IsInMemory {
+		if err := mountMemoryDisk(directory); err != nil {
+			return nil, err
+		}
+	}
+	c := &Cluster{directory: directory, failpointDirectory: filepath.Join(directory, "failpoints")}
+	err = errors.Join(os.Mkdir(c.failpointDirectory, 0o700), os.Setenv(failpointVariable, c.failpointDirectory),
+		configureRouting(), runProgram(markRules, "nft", "-f", "-"))
+	if err != nil {
+		return nil, err
+	}
+	c.Testbed, err = harness.CreateTestbed(harness.ClusterOptions{
+		Binary: options.Binary, ShardCount: OldShardCount, ParentDirectory: directory, ExtraSchema: probeSchema + options.ExtraSchema,
+	}, workload.ShapeText, options.DatasetBytes)
+	if err != nil {
+		return nil, err
+	}
+	return c, c.startNodes(ctx, options)
+}
+
+func (c *Cluster) startNodes(ctx context.Context, options ClusterOptions) (err error) {
+	if err := c.Start(ctx); err != nil {
+		return err
+	}
+	if c.Config, err = config.LoadNode(filepath.Join(c.DataDirectory, config.ClusterFileName), ""); err != nil {
+		return err
+	}
+	if options.HasHostDisks {
+		if err := c.moveToHostDisks(ctx); err != nil {
+			return err
+		}
+	}
+	c.indexNodes()
+	if c.classifier, err = newClassifier(filepath.Join(c.directory, "cgroups"), c.findClass); err != nil {
+		return err
+	}
+	if err := c.classifier.classifyProcesses(); err != nil {
+		return fmt.Errorf("move the nodes to their cgroups: %w", err)
+	}
+	go c.classifier.run(ctx)
+	if err := c.connectToNodes(ctx); err != nil {
+		return err
+	}
+	if err := c.SeedDataset(ctx); err != nil {
+		return err
+	}
+	return c.WaitUntilHealthy(ctx)
+}
+
+func (c *Cluster) connectToNodes(ctx context.Context) error {
+	c.dialer = rpc.NewDialer(c.Config.Credentials)
+	store, err := etcdstore.Open(c.Config, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	if c.View, err = store.Watch(ctx); err != nil {
+		return err
+	}
+	status, err := c.GetClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, router := range status.Routers {
+		c.RouterDSNs = append(c.RouterDSNs, router.DSN)
+	}
+	return nil
+}
+
+func (c *Cluster) indexNodes() {
+	c.nodes = map[string]*node{}
+	addNode := func(name, address, ports string, selector Selector) {
+		c.nodes[name] = &node{class: len(c.nodes) + 1, address: address, ports: ports, selector: selector}
+	}
+	for _, entry := range c.Config.Controllers {
+		addNode(entry.Name, entry.Address, fmt.Sprintf("%d, %d, %d", entry.APIPort, entry.EtcdClientPort, entry.EtcdPeerPort), SelectNode(entry.Name))
+	}
+	for _, entry := range c.Config.Hosts {
+		ports := fmt.Sprintf("%d, %d-%d", entry.AgentPort, entry.FirstPostgresPort, entry.FirstPostgresPort+maxInstanceCount-1)
+		addNode(entry.Name, entry.Address, ports, c.SelectHost(entry.Name))
+	}
+	for _, entry := range c.Config.Routers {
+		addNode(entry.Name, entry.Address, fmt.Sprint(entry.Port), SelectNode(entry.Name))
+	}
+}
+
+func (c *Cluster) findClass(process procfs.Proc) int {
+	for _, candidate := range c.nodes {
+		if candidate.selector(process) {
+			return candidate.class
+		}
+	}
+	return 0
+}
+
+// RunScript runs the steps of an experiment.ParseScript script until one fails.
+func (c *Cluster) RunScript(ctx context.Context, script string) error {
+	steps, err := experiment.ParseScript(script, NewShardCount)
+	for index := 0; err == nil && index < len(steps); index++ {
+		if step := steps[index]; len(step.Arguments) == 0 {
+			err = harness.Sleep(ctx, step.Delay)
+		} else {
+			_, err = c.RunCommand(ctx, step.Arguments...)
+		}
+	}
+	return err
+}
+
+// SaveLogs ends every node with a dump of its goroutines, and copies all log files to outputDirectory.
+func (c *Cluster) SaveLogs(outputDirectory string) error {
+	nodes, err := ListProcesses(func(process procfs.Proc) bool { return getNodeName(process) != "" })
+	signalProcesses(nodes, syscall.SIGCONT)
+	signalProcesses(nodes, syscall.SIGQUIT)
+	time.Sleep(200 * time.Millisecond)
+	return errors.Join(err, os.MkdirAll(outputDirectory, 0o700), filepath.WalkDir(c.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Ext(path) != ".log" {
+			return nil
+		}
+		name := strings.ReplaceAll(strings.TrimPrefix(path, c.DataDirectory+"/"), "/", "_")
+		return runProgram("", "cp", path, filepath.Join(outputDirectory, name))
+	}))
+}
+
+// Close kills every other process of the sandbox, so that their cgroups can be removed.
+func (c *Cluster) Close() {
+	if c.classifier == nil {
+		return
+	}
+	_, _ = Kill(func(process procfs.Proc) bool { return process.PID != 1 }) // The sandbox's exit kills what this misses.
+	time.Sleep(200 * time.Millisecond)
+	c.classifier.removeCgroups()
+}
