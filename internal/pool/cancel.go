@@ -25,7 +25,7 @@ const CommitGuard = "SELECT pg_catalog.pg_advisory_xact_lock_shared(" + commitLo
 // another batch before this call returns. If a signal may still arrive after
 // that, the connection is closed.
 func (c *Connection) CancelStatement(isFinished <-chan struct{}) error {
-	control, err := c.owner.dial(c.owner.server.ctx)
+	control, err := c.owner.dial()
 	if err != nil {
 		return err
 	}

@@ -18,10 +18,9 @@ import (
 )
 
 // dial opens an authenticated connection without a lease. It is closed when its server is.
-func (r *rolePool) dial(ctx context.Context) (*Connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, internalQueryTimeout)
+func (r *rolePool) dial() (*Connection, error) {
+	ctx, cancel := context.WithTimeout(r.server.ctx, internalQueryTimeout)
 	defer cancel()
-	defer context.AfterFunc(r.server.ctx, cancel)()
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", r.server.address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)

@@ -140,7 +140,7 @@ func (s *server) runHeartbeats() {
 // renewLease sends a heartbeat on connection, or on a new one if it is nil, and returns the connection if it is still usable.
 func (s *server) renewLease(connection *Connection) (*Connection, error) {
 	if connection == nil {
-		return s.lastDialedPool.Load().openConnection(s.ctx)
+		return s.lastDialedPool.Load().openConnection()
 	}
 	if err := connection.sendHeartbeat(); err != nil {
 		connection.close()

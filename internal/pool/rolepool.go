@@ -28,6 +28,16 @@ type rolePool struct {
 	mutex sync.Mutex
 	// idle is ordered by release time.
 	idle []*Connection
+	// waiters hold a slot and receive the next connection that is released or opened, so
+	// that no request waits for a handshake while another connection is free.
+	// They are empty unless idle is, and never more than dialCount.
+	waiters   []chan delivery
+	dialCount int
+}
+
+type delivery struct {
+	connection *Connection
+	err        error
 }
 
 func newRolePool(server *server, user string) *rolePool {
@@ -83,16 +93,13 @@ func (r *rolePool) takeSlot(ctx context.Context, slots chan struct{}) error {
 func (r *rolePool) getConnection(ctx context.Context, settingsSQL string) (*Connection, error) {
 	now := readClock()
 	r.server.recordUse(now)
-	connection := r.popIdle(settingsSQL)
-	for connection != nil && !connection.isReusable(now) {
+	connection, err := r.takeConnection(ctx, settingsSQL)
+	for err == nil && !connection.isReusable(now) {
 		connection.close()
-		connection = r.popIdle(settingsSQL)
+		connection, err = r.takeConnection(ctx, settingsSQL)
 	}
-	if connection == nil {
-		var err error
-		if connection, err = r.openConnection(ctx); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
 	if connection.settingsSQL != settingsSQL {
 		// The statements form one transaction, so a failure changes nothing.
@@ -110,12 +117,11 @@ func (c *Connection) isReusable(now time.Duration) bool {
 }
 
 // openConnection dials and sends the first heartbeat.
-func (r *rolePool) openConnection(ctx context.Context) (*Connection, error) {
-	connection, err := r.dial(ctx)
+func (r *rolePool) openConnection() (*Connection, error) {
+	connection, err := r.dial()
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(ctx, connection.Interrupt)()
 	if err := connection.sendHeartbeat(); err != nil {
 		connection.close()
 		return nil, err
@@ -125,13 +131,58 @@ func (r *rolePool) openConnection(ctx context.Context) (*Connection, error) {
 	return connection, nil
 }
 
-// popIdle returns the most recently used connection, preferably one that has settingsSQL, or nil.
-func (r *rolePool) popIdle(settingsSQL string) *Connection {
+// takeConnection returns an idle connection, or else the first that is released or opened.
+func (r *rolePool) takeConnection(ctx context.Context, settingsSQL string) (*Connection, error) {
+	r.mutex.Lock()
+	if len(r.idle) > 0 {
+		defer r.mutex.Unlock()
+		return r.popIdle(settingsSQL), nil
+	}
+	waiter := make(chan delivery, 1)
+	if r.waiters = append(r.waiters, waiter); len(r.waiters) > r.dialCount {
+		r.dialCount++
+		go r.openForWaiter()
+	}
+	r.mutex.Unlock()
+	select {
+	case received := <-waiter:
+		return received.connection, received.err
+	case <-ctx.Done():
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.idle) == 0 {
-		return nil
+	if index := slices.Index(r.waiters, waiter); index >= 0 {
+		r.waiters = slices.Delete(r.waiters, index, index+1)
+		return nil, context.Cause(ctx)
 	}
+	received := <-waiter
+	return received.connection, received.err
+}
+
+func (r *rolePool) openForWaiter() {
+	connection, err := r.openConnection()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.dialCount--; err == nil || len(r.waiters) > r.dialCount {
+		r.deliver(delivery{connection: connection, err: err})
+	}
+}
+
+// deliver passes result to the first waiter, or makes its connection idle. It requires mutex.
+func (r *rolePool) deliver(result delivery) {
+	if result.err == nil {
+		result.connection.releaseTime = readClock()
+	}
+	if len(r.waiters) == 0 {
+		r.idle = append(r.idle, result.connection)
+		return
+	}
+	r.waiters[0] <- result
+	r.waiters = r.waiters[1:]
+}
+
+// popIdle returns the most recently used connection, preferably one that has settingsSQL. It requires mutex.
+func (r *rolePool) popIdle(settingsSQL string) *Connection {
 	selectedIndex := len(r.idle) - 1
 	for index, connection := range slices.Backward(r.idle) {
 		if connection.settingsSQL == settingsSQL {
@@ -149,10 +200,9 @@ func (r *rolePool) pushIdle(connection *Connection) {
 		connection.close()
 		return
 	}
-	connection.releaseTime = readClock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.idle = append(r.idle, connection)
+	r.deliver(delivery{connection: connection})
 }
 
 // Release returns the connection to its pool. An open transaction is rolled back
@@ -210,7 +260,7 @@ func (r *rolePool) warm(minCount int) {
 	defer r.isWarming.Store(false)
 	for r.countConnections() < min(minCount, cap(r.slots)) && r.takeSlot(r.server.ctx, r.slots) == nil {
 		r.server.recordUse(readClock())
-		connection, err := r.openConnection(r.server.ctx)
+		connection, err := r.openConnection()
 		if err != nil {
 			<-r.slots
 			return

@@ -25,8 +25,10 @@ func (c *cluster) runProgram(t *testing.T, program string, environment []string,
 	host, port, err := net.SplitHostPort(c.address)
 	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), server.Installation.GetProgramPath(program), arguments...)
-	command.Env = append(environment, "PGHOST="+host, "PGPORT="+port, "PGDATABASE="+postgrestest.Database,
-		"PGUSER="+server.Credentials.ApplicationUser, "PGPASSWORD="+server.Credentials.ApplicationPassword)
+	command.Env = append([]string{
+		"PGHOST=" + host, "PGPORT=" + port, "PGDATABASE=" + postgrestest.Database,
+		"PGUSER=" + server.Credentials.ApplicationUser, "PGPASSWORD=" + server.Credentials.ApplicationPassword,
+	}, environment...)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
 	return string(output)

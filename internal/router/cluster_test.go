@@ -50,7 +50,7 @@ const (
 
 // cluster has shards by customer_id, spare servers for a move to tenant_id, and a view that the test drives.
 type cluster struct {
-	t       *testing.T
+	t       testing.TB
 	servers []*postgrestest.Server
 	// admins has an administrator connection for each shard of either layout.
 	admins map[string]*pgx.Conn
@@ -61,7 +61,7 @@ type cluster struct {
 }
 
 // startCluster starts shardCount old shards, spareCount more servers with the schema, and a router.
-func startCluster(t *testing.T, shardCount, spareCount int, options router.Options) *cluster {
+func startCluster(t testing.TB, shardCount, spareCount int, options router.Options) *cluster {
 	t.Helper()
 	c := &cluster{t: t, servers: postgrestest.StartServers(t, shardCount+spareCount), admins: map[string]*pgx.Conn{}}
 	state := &shardmap.State{Groups: map[string]*shardmap.Group{}, Hosts: map[string]*shardmap.Host{}}
@@ -95,7 +95,7 @@ func startCluster(t *testing.T, shardCount, spareCount int, options router.Optio
 }
 
 // setPrimary makes address the primary of shard in a new term.
-func setPrimary(t *testing.T, state *shardmap.State, shard, address string) {
+func setPrimary(t testing.TB, state *shardmap.State, shard, address string) {
 	host, portText, err := net.SplitHostPort(address)
 	require.NoError(t, err)
 	port, err := strconv.Atoi(portText)
@@ -112,7 +112,8 @@ func (c *cluster) startRouter(view *shardmap.View, options router.Options) strin
 	require.NoError(c.t, err)
 	options.Listener, options.View, options.Logger = listener, view, slog.New(slog.NewTextHandler(c.t.Output(), nil))
 	options.Credentials, options.Connector = c.servers[0].Credentials, c.servers[0].Connector
-	result := startAsync(func() error { return router.Run(c.t.Context(), options) })
+	ctx := c.t.Context()
+	result := startAsync(func() error { return router.Run(ctx, options) })
 	c.t.Cleanup(func() { require.NoError(c.t, <-result) })
 	return listener.Addr().String()
 }
@@ -280,19 +281,19 @@ func (c *cluster) waitForBackend(shard, condition string) (processID int32) {
 	return processID
 }
 
-func execute(t *testing.T, conn *pgx.Conn, sql string, arguments ...any) {
+func execute(t testing.TB, conn *pgx.Conn, sql string, arguments ...any) {
 	t.Helper()
 	require.NoError(t, tryExecute(t, conn, sql, arguments...), sql)
 }
 
-func tryExecute(t *testing.T, conn *pgx.Conn, sql string, arguments ...any) error {
+func tryExecute(t testing.TB, conn *pgx.Conn, sql string, arguments ...any) error {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	_, err := conn.Exec(ctx, sql, arguments...)
 	return err
 }
 
-func queryColumn[Value any](t *testing.T, conn *pgx.Conn, sql string, arguments ...any) []Value {
+func queryColumn[Value any](t testing.TB, conn *pgx.Conn, sql string, arguments ...any) []Value {
 	t.Helper()
 	rows, _ := conn.Query(t.Context(), sql, arguments...)
 	values, err := pgx.CollectRows(rows, pgx.RowTo[Value])
@@ -300,7 +301,7 @@ func queryColumn[Value any](t *testing.T, conn *pgx.Conn, sql string, arguments 
 	return values
 }
 
-func requireCode(t *testing.T, expectedCode string, err error) {
+func requireCode(t testing.TB, expectedCode string, err error) {
 	t.Helper()
 	require.Equal(t, expectedCode, postgres.GetSQLState(err), fmt.Sprint(err))
 }
@@ -311,11 +312,11 @@ func startAsync(run func() error) <-chan error {
 	return result
 }
 
-func executeAsync(t *testing.T, conn *pgx.Conn, sql string, arguments ...any) <-chan error {
+func executeAsync(t testing.TB, conn *pgx.Conn, sql string, arguments ...any) <-chan error {
 	return startAsync(func() error { return tryExecute(t, conn, sql, arguments...) })
 }
 
-func requireHeld(t *testing.T, result <-chan error) {
+func requireHeld(t testing.TB, result <-chan error) {
 	t.Helper()
 	select {
 	case err := <-result:

@@ -216,3 +216,15 @@ func TestRun_CutsUnderLoad(t *testing.T) {
 	isStopped.Store(true)
 	require.NoError(t, group.Wait())
 }
+
+func TestRun_WarmsTargets(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 2, router.Options{})
+	user := c.connect().Config().User
+	countBackends := "(SELECT count(*) FROM pg_stat_activity WHERE usename = '" + user + "' AND query NOT LIKE 'CREATE%')"
+	require.Equal(t, []int{0}, queryColumn[int](t, c.admins[c.target.Shards[0]], "SELECT "+countBackends))
+	c.startMove()
+	for _, shard := range c.target.Shards {
+		c.waitForBackend(shard, countBackends+" >= 3")
+	}
+}

@@ -28,6 +28,8 @@ func (s *session) handleParse(body []byte) error {
 		delete(s.statements, name)
 	} else if s.statements[name] != nil {
 		return pgwire.NewError(codeDuplicateStatement, "prepared statement %q already exists", name)
+	} else if len(s.statements) >= maxNamedObjectCount {
+		return pgwire.NewError(codeLimitExceeded, "the session has %d prepared statements, which is the limit", len(s.statements)).AddHint("Close unused statements.")
 	}
 	parsed, err := s.createStatement(string(sql), declaredTypes)
 	if err != nil {
@@ -83,6 +85,9 @@ func (s *session) handleBind(body []byte) error {
 	if len(portalName) > 0 {
 		if s.namedPortals[string(portalName)] != nil {
 			return pgwire.NewError(codeDuplicatePortal, "cursor %q already exists", portalName)
+		}
+		if len(s.namedPortals) >= maxNamedObjectCount {
+			return pgwire.NewError(codeLimitExceeded, "the transaction has %d portals, which is the limit", len(s.namedPortals)).AddHint("Close unused portals.")
 		}
 		s.namedPortals[string(portalName)] = bound
 	}

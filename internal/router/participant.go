@@ -2,11 +2,9 @@ package router
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
 )
@@ -25,7 +23,6 @@ const (
 	modeJoin
 )
 
-// noStep is the step index of something that a batch does not contain.
 const noStep = -1
 
 const (
@@ -61,8 +58,9 @@ type participant struct {
 
 // batch is one round trip: a list of statements, called steps, of which the client sees at most one.
 type batch struct {
-	stepCount, completedCount   int
-	statementStep, assertedStep int
+	stepCount, completedCount int
+	// statementStep is the index of the step that the client sees, or noStep.
+	statementStep int
 	// commitsWrite is true if the batch can make a write durable.
 	commitsWrite bool
 	// hasOwnLockTimeout is true if a lock timeout is the router's, not the client's.
@@ -126,7 +124,7 @@ func (p *participant) releaseUnlessPinned() {
 
 // beginBatch must be followed by sendBatch.
 func (p *participant) beginBatch() {
-	p.batch = batch{statementStep: noStep, assertedStep: noStep}
+	p.batch = batch{statementStep: noStep}
 	if p.hasRetrySavepoint && p.connection.GetStatus() == pool.StatusInTransaction {
 		p.queueCommand(releaseSavepointSQL)
 	}
@@ -254,66 +252,4 @@ func (p *participant) commit() error {
 		return refuseRetry(p.confirmResult())
 	}
 	return nil
-}
-
-// confirmResult is getResult, but only accepts an answer from within the read lease.
-func (p *participant) confirmResult() error {
-	result := p.getResult()
-	code := pgwire.GetCode(result)
-	if isTransient(result) || p.connectionError != nil || code == codeQueryCanceled || code == codeOutcomeUnknown {
-		return result
-	}
-	if err := p.connection.ConfirmLease(p.session.ctx); err != nil {
-		if p.commitsWrite && result == nil {
-			return newOutcomeUnknownError(err)
-		}
-		return &transientError{cause: err}
-	}
-	return result
-}
-
-// getResult classifies the outcome of the batch.
-func (p *participant) getResult() error {
-	switch {
-	case p.connection.IsCommitNotReplicated():
-		return newOutcomeUnknownError(pool.ErrCommitNotReplicated)
-	case p.serverError != nil && !p.serverError.IsFatal():
-		return p.classifyServerError()
-	case p.serverError == nil && p.connectionError == nil:
-		return nil
-	}
-	cause := p.connectionError
-	if p.serverError != nil {
-		cause = errors.Join(p.serverError, cause)
-	}
-	// A FATAL message follows all earlier output, so it shows how far the batch ran.
-	endedBeforeCommit := p.serverError != nil && p.mode == modeAutocommit && p.completedCount <= p.statementStep
-	switch {
-	case p.commitsWrite && !endedBeforeCommit:
-		return newOutcomeUnknownError(cause)
-	case p.wasAborted():
-		return errBlockedCut
-	}
-	return &transientError{cause: cause}
-}
-
-func (p *participant) classifyServerError() error {
-	err := p.serverError
-	switch code := err.Code; {
-	case code == fence.CodeNotOwner, code == fence.CodeFrozen,
-		code == codeSerializationFailure && p.completedCount == p.assertedStep,
-		code == codeLockNotAvailable && p.hasOwnLockTimeout && err.Routine == "ProcessInterrupts":
-		return &transientError{cause: err}
-	case code == codeQueryCanceled && p.wasAborted():
-		return errBlockedCut
-	case code == fence.CodeMisplacedRow:
-		return pgwire.NewError(codeNotSupported, "the write would leave a row on the wrong shard: %s", err.Message).
-			AddHint("To change the shard key of a row, delete it and insert it in separate transactions.")
-	case code == fence.CodeRefusedStatement:
-		return pgwire.NewError(codeNotSupported, "%s", err.Message)
-	case err.Routine == "RevalidateCachedQuery":
-		// The schema has changed. The client prepares its statement again, and so must the connection.
-		p.connection.ClearStatementCache()
-	}
-	return err
 }

@@ -43,6 +43,8 @@ const (
 	maxStartupMessageBytes = 10000
 	// maxBufferedResultBytes limits a result that cannot be streamed to the client.
 	maxBufferedResultBytes = 64 << 20
+	// maxNamedObjectCount limits the named statements of a session, and also its named portals.
+	maxNamedObjectCount = 10000
 	// maxReplayedCommandCount limits the savepoints and settings before a transaction's first write.
 	maxReplayedCommandCount = 1000
 	startupTimeout          = 30 * time.Second

@@ -100,7 +100,6 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 		p.queueSingleUseCommand(fmt.Sprintf("SET LOCAL lock_timeout = %d", timeout))
 	}
 	p.recordLockRequest(target.Range)
-	p.assertedStep = p.stepCount
 	p.queueStep(pool.Statement{SQL: fence.WriteAssertion}, &s.fenceArguments.Arguments)
 }
 
