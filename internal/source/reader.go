@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/failpoint"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
@@ -138,6 +139,7 @@ func (r *Reader) beginGeneration(ctx context.Context, conn *pgx.Conn) ([]*shuffl
 	if err != nil {
 		return nil, nil, err
 	}
+	failpoint.Reach("snapshot-taken")
 	var states []*shufflepb.StreamState
 	ownedRanges, err := fence.ReadOwnedRanges(ctx, copySnapshot.conns[0], r.Schema.RangeLayout.ID)
 	if err == nil {
@@ -149,6 +151,7 @@ func (r *Reader) beginGeneration(ctx context.Context, conn *pgx.Conn) ([]*shuffl
 		copySnapshot.close(ctx)
 		return nil, nil, err
 	}
+	failpoint.Reach("generation-begun")
 	return states, copySnapshot, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/failpoint"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
@@ -45,6 +46,7 @@ func (a *Applier) runLoader(ctx context.Context) error {
 			if err := a.commitPieces(ctx, calls); err != nil {
 				return fmt.Errorf("load rows: %w", err)
 			}
+			failpoint.Reach("chunk-committed")
 			completeCalls(calls)
 		case <-wake:
 		case <-ctx.Done():
