@@ -38,10 +38,10 @@ type ClusterOptions struct {
 	// Binary is a pgrekey that was built with FailpointTag.
 	Binary      string
 	ExtraSchema string
+	// ExtraArguments are passed to `cluster up`.
+	ExtraArguments []string
 	// DatasetBytes is the logical size of the seeded rows.
 	DatasetBytes int64
-	// IsInMemory puts the cluster's files on a tmpfs.
-	IsInMemory bool
 	// HasHostDisks gives each host a tmpfs of its own, which FillDisk needs.
 	HasHostDisks bool
 }
@@ -82,10 +82,9 @@ func StartCluster(ctx context.Context, options ClusterOptions) (*Cluster, error)
 	if err != nil {
 		return nil, err
 	}
-	if options.IsInMemory {
-		if err := mountMemoryDisk(directory); err != nil {
-			return nil, err
-		}
+	// No fault stops the kernel, so a tmpfs loses nothing, and parallel clusters do not share a disk queue.
+	if err := mountMemoryDisk(directory); err != nil {
+		return nil, err
 	}
 	c := &Cluster{directory: directory, failpointDirectory: filepath.Join(directory, "failpoints")}
 	err = errors.Join(os.Mkdir(c.failpointDirectory, 0o700), os.Setenv(failpointVariable, c.failpointDirectory),
@@ -95,6 +94,7 @@ func StartCluster(ctx context.Context, options ClusterOptions) (*Cluster, error)
 	}
 	c.Testbed, err = harness.CreateTestbed(harness.ClusterOptions{
 		Binary: options.Binary, ShardCount: OldShardCount, ParentDirectory: directory, ExtraSchema: probeSchema + options.ExtraSchema,
+		ExtraArguments: options.ExtraArguments,
 	}, workload.ShapeText, options.DatasetBytes)
 	if err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ func RunMove(ctx context.Context, options MoveOptions) *MoveResult {
 	startTime, steps := time.Now(), planMove(options.Seed, options.Kinds)
 	result := &MoveResult{Seed: options.Seed}
 	cluster, err := StartCluster(ctx, ClusterOptions{
-		Binary: options.Binary, DatasetBytes: moveDatasetBytes, IsInMemory: true, HasHostDisks: needsHostDisks(steps),
+		Binary: options.Binary, DatasetBytes: moveDatasetBytes, HasHostDisks: needsHostDisks(steps),
 	})
 	if err == nil {
 		err = (&moveRunner{cluster: cluster, result: result}).runMove(ctx, steps)

@@ -3,6 +3,8 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -18,10 +20,21 @@ const markRules = `table ip clients {
 `
 
 // Link is the packets from each node of From to each node of To, by name. A host is its agent and its instances.
-type Link struct{ From, To []string }
+type Link struct {
+	From, To []string
+	// Port, unless 0, restricts the link to the connections to that port.
+	Port int
+}
 
 // Reverse returns the link in the other direction.
-func (l Link) Reverse() Link { return Link{From: l.To, To: l.From} }
+func (l Link) Reverse() Link { return Link{From: l.To, To: l.From, Port: l.Port} }
+
+// GetReplicationLink returns the link from the primary of shard to the hosts of its standbys. It excludes the agents' ports.
+func (c *Cluster) GetReplicationLink(shard string) Link {
+	primary := c.View.GetState().Groups[shard].GetPrimary()
+	standbyHosts := slices.DeleteFunc(c.ListHosts(), func(host string) bool { return host == primary.Host })
+	return Link{From: []string{primary.Host}, To: standbyHosts, Port: primary.Port}
+}
 
 // Partition drops the packets between the nodes of link, in both directions.
 func (c *Cluster) Partition(link Link) (Heal, error) { return c.DropPackets(link, link.Reverse()) }
@@ -51,14 +64,20 @@ func (c *Cluster) allocateRuleID() int { return int(c.lastRuleID.Add(1)) }
 func (c *Cluster) addRules(id int, hook, action string, links []Link) (Heal, error) {
 	var rules strings.Builder
 	for _, link := range links {
+		formatPorts := func(server *node) string {
+			if link.Port != 0 {
+				return strconv.Itoa(link.Port)
+			}
+			return server.ports
+		}
 		for _, senderName := range link.From {
 			for _, receiverName := range link.To {
 				sender, receiver := c.nodes[senderName], c.nodes[receiverName]
 				if sender == nil || receiver == nil {
 					return nil, fmt.Errorf("the link from %q to %q names a node that the cluster does not have", senderName, receiverName)
 				}
-				fmt.Fprintf(&rules, "ct direction original ct mark %d ip daddr %s tcp dport { %s } %s\n", sender.class, receiver.address, receiver.ports, action)
-				fmt.Fprintf(&rules, "ct direction reply ct mark %d ip saddr %s tcp sport { %s } %s\n", receiver.class, sender.address, sender.ports, action)
+				fmt.Fprintf(&rules, "ct direction original ct mark %d ip daddr %s tcp dport { %s } %s\n", sender.class, receiver.address, formatPorts(receiver), action)
+				fmt.Fprintf(&rules, "ct direction reply ct mark %d ip saddr %s tcp sport { %s } %s\n", receiver.class, sender.address, formatPorts(sender), action)
 			}
 		}
 	}

@@ -30,6 +30,12 @@ func SelectNode(name string) Selector {
 	return func(process procfs.Proc) bool { return getNodeName(process) == name }
 }
 
+// SelectSupervisor accepts the process that restarts the nodes.
+func SelectSupervisor(process procfs.Proc) bool {
+	arguments, _ := process.CmdLine() // An exited process has no arguments.
+	return slices.Contains(arguments, "supervise")
+}
+
 // getNodeName returns the value of --name, or "".
 func getNodeName(process procfs.Proc) string {
 	arguments, _ := process.CmdLine() // An exited process has no name.
@@ -39,12 +45,13 @@ func getNodeName(process procfs.Proc) string {
 	return ""
 }
 
-// selectDirectory accepts the processes whose working directory is in directory. Every
-// process of a PostgreSQL instance has the data directory as its working directory.
+// selectDirectory accepts the processes whose working directory or one of whose arguments is in directory.
+// Every process of a PostgreSQL instance has the data directory as its working directory.
 func selectDirectory(directory string) Selector {
 	return func(process procfs.Proc) bool {
 		workingDirectory, _ := process.Cwd() // An exited process has none.
-		return strings.HasPrefix(workingDirectory+"/", directory+"/")
+		arguments, _ := process.CmdLine()
+		return slices.ContainsFunc(append(arguments, workingDirectory), func(path string) bool { return strings.HasPrefix(path+"/", directory+"/") })
 	}
 }
 

@@ -103,11 +103,6 @@ func (c *Cluster) SelectPostmaster(instance Instance) Selector {
 	return selectTitle(c.SelectInstance(instance), "bin/postgres")
 }
 
-// SelectWALReceiver accepts the process that receives the WAL of the standby instance.
-func (c *Cluster) SelectWALReceiver(instance Instance) Selector {
-	return selectTitle(c.SelectInstance(instance), ": walreceiver")
-}
-
 // WaitUntilHealthy returns when CheckHealth succeeds, and fails after recoveryTimeout.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 	for deadline := time.Now().Add(recoveryTimeout); ; {

@@ -1,0 +1,104 @@
+package faults_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/test/faults"
+	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/test/history"
+)
+
+// TestMove_SeededFaults is the short set. bench/faults runs the same moves for any seed.
+func TestMove_SeededFaults(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runInSandbox(t, func() {
+				result := faults.RunMove(interruptContext, faults.MoveOptions{
+					Binary: os.Getenv(binaryVariable), Seed: seed, Kinds: faults.Kinds, OutputDirectory: createOutputDirectory(t),
+				})
+				t.Log(result.FormatDetails())
+				require.True(t, result.HasPassed())
+				require.GreaterOrEqual(t, len(result.Events), 10)
+			})
+		})
+	}
+}
+
+// The second router has no map throughout, so the checker finds anything that it serves or applies from a stale one.
+func TestCut_ControllerFailsAfterEachStepWhileARouterIsStale(t *testing.T) {
+	t.Parallel()
+	for _, action := range []faults.Action{faults.ActionKill, faults.ActionStop} {
+		t.Run(string(action), func(t *testing.T) {
+			runLoadedScenario(t, func(f *fixture) {
+				f.runScript("start --wait; verify; cutover --percent 10")
+				healthyRouter, staleRouter := f.ListRouters()[0], f.ListRouters()[1]
+				reconnectRouter := f.requireFault(f.Partition(faults.Link{From: []string{staleRouter}, To: f.ListControllers()}))
+				prober := f.StartProber(f.ctx)
+				intervals := map[string][2]history.Time{}
+				for _, failpoint := range faults.CutFailpoints {
+					for _, script := range []string{"cutover --percent 30", "rollback"} {
+						startTime := history.GetTime()
+						f.failControllerDuring(script, failpoint, action)
+						intervals[script+" at "+failpoint] = [2]history.Time{startTime, history.GetTime()}
+					}
+				}
+				f.runScript("cutover; sleep 1s")
+				reconnectRouter()
+				probes := prober.Stop()
+				for name, interval := range intervals {
+					wait, isFound := faults.FindLongestWait(probes, interval[0], interval[1], func(probe faults.Probe) bool { return probe.Router == healthyRouter })
+					t.Logf("%s: writes waited %s", name, wait)
+					require.True(t, isFound, name)
+					require.LessOrEqual(t, wait, harness.WriteWaitLimit, name)
+				}
+				f.requireMatch(probes...)
+				f.startLoad()
+				f.requireMatchAfterCutoverAndAbort()
+			})
+		})
+	}
+}
+
+func (f *fixture) failControllerDuring(script, failpoint string, action faults.Action) {
+	waitUntilReached := f.armFailpoint(failpoint, action)
+	waitForScript := f.startScript(script)
+	resume := waitUntilReached()
+	if action == faults.ActionStop {
+		f.sleep(harness.WriteWaitLimit + 500*time.Millisecond)
+	}
+	resume()
+	waitForScript()
+	f.waitUntilHealthy()
+}
+
+func TestCluster_ApplicationsRunWhileAllControllersAreDown(t *testing.T) {
+	runLoadedScenario(t, func(f *fixture) {
+		f.runScript("start --wait; cutover --percent 50")
+		restartControllers := f.requireFault(faults.Pause(faults.SelectSupervisor))
+		for _, controller := range f.ListControllers() {
+			f.requireFault(faults.Kill(faults.SelectNode(controller)))
+		}
+		f.sleep(5 * time.Second)
+		f.StopLoad()
+		f.startLoad() // New connections work too.
+		f.sleep(5 * time.Second)
+		_, err := f.FindLeader(f.ctx)
+		require.Error(t, err)
+
+		restartControllers()
+		f.runScript("cutover")
+		dsns, err := f.ListOwnerDSNs(f.ctx)
+		require.NoError(t, err)
+		report, err := f.CheckHistory(f.ctx, dsns) // It allows no client error.
+		require.NoError(t, err)
+		require.True(t, report.HasPassed(), report.String())
+		f.startLoad()
+		f.requireMatchAfterCutoverAndAbort()
+	})
+}
