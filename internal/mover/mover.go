@@ -33,6 +33,7 @@ type Options struct {
 type Mover struct {
 	Options
 	copyBudget *semaphore.Weighted
+	pacer      *pacer
 
 	mutex sync.Mutex
 	// shards is by shard name.
@@ -43,7 +44,7 @@ type Mover struct {
 
 // New returns a Mover whose services are registered with server.
 func New(options Options, server grpc.ServiceRegistrar) *Mover {
-	m := &Mover{Options: options, copyBudget: semaphore.NewWeighted(source.CopyBudgetBytes), shards: map[string]*shardWorkers{}}
+	m := &Mover{Options: options, copyBudget: semaphore.NewWeighted(source.CopyBudgetBytes), pacer: newPacer(), shards: map[string]*shardWorkers{}}
 	shufflepb.RegisterShuffleServer(server, &shuffleServer{mover: m})
 	moverpb.RegisterMoverServer(server, &moverServer{mover: m})
 	return m

@@ -60,6 +60,8 @@ type shardWorkers struct {
 	verification atomic.Pointer[verify.Session]
 	// readerSeenTime is when the outgoing stream was last known to be open, or was first required.
 	readerSeenTime atomic.Pointer[time.Time]
+	// paceTime is when the backfill last asked the pacer for bytes.
+	paceTime atomic.Pointer[time.Time]
 }
 
 func newShardWorkers(m *Mover, state *shardmap.State, shard string, primary primaryKey) *shardWorkers {
@@ -106,6 +108,7 @@ func (w *shardWorkers) runReader(ctx context.Context, minGeneration, tailBudgetB
 	reader := source.NewReader(source.Options{
 		Schema: schema, Config: w.config, Term: w.primary.term, SynchronousStandbyCount: w.synchronousStandbyCount, MinGeneration: minGeneration,
 		Shuffle: w.mover.Shuffle, CopyBudget: w.mover.copyBudget, TailBudgetBytes: tailBudgetBytes, Logger: w.logger,
+		WaitForBytes: func(ctx context.Context, byteCount int) error { return w.mover.pacer.waitForBytes(ctx, w, byteCount) },
 		WaitUntilResumed: func(ctx context.Context) error {
 			// A reverse copy is never paused: a rollback waits for it.
 			_, err := w.mover.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {

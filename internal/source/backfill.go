@@ -110,7 +110,7 @@ func (c *tableCopy) copyChunks(ctx context.Context, conn *pgx.Conn, deliveries *
 	}
 }
 
-// copyChunk reads a chunk and starts its deliveries, each of which returns its share of the budget.
+// copyChunk reads a chunk and starts its deliveries.
 func (c *tableCopy) copyChunk(ctx context.Context, conn *pgx.Conn, deliveries *errgroup.Group, next chunk) error {
 	budget := c.reader.CopyBudget
 	if err := budget.Acquire(ctx, chunkBytes); err != nil {
@@ -134,16 +134,26 @@ func (c *tableCopy) copyChunk(ctx context.Context, conn *pgx.Conn, deliveries *e
 		}
 		return nil
 	}
-	unusedBytes := int64(chunkBytes)
+	return c.deliverPieces(ctx, deliveries, splitter)
+}
+
+// deliverPieces starts the deliveries of a chunk at the permitted rate. It takes
+// over the chunk's budget, of which each delivery returns its share.
+func (c *tableCopy) deliverPieces(ctx context.Context, deliveries *errgroup.Group, splitter *rowSplitter) error {
+	budget, read, unusedBytes := c.reader.CopyBudget, splitter.chunk, int64(chunkBytes)
+	defer func() { budget.Release(unusedBytes) }()
 	for peerIndex, rows := range splitter.pieces {
-		if !next.isNeeded[peerIndex] {
+		if !read.isNeeded[peerIndex] {
 			continue
+		}
+		if err := c.reader.WaitForBytes(ctx, len(rows)); err != nil {
+			return err
 		}
 		share := int64(len(rows)) * chunkBytes / max(splitter.byteCount, chunkBytes)
 		unusedBytes -= share
 		request := &shufflepb.LoadRowsRequest{
 			Stream: c.reader.createStream(peerIndex), TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
-			Blocks: &shufflepb.BlockInterval{First: next.firstBlock, End: next.endBlock}, Rows: rows,
+			Blocks: &shufflepb.BlockInterval{First: read.firstBlock, End: read.endBlock}, Rows: rows,
 		}
 		deliveries.Go(func() error {
 			defer budget.Release(share)
@@ -151,7 +161,6 @@ func (c *tableCopy) copyChunk(ctx context.Context, conn *pgx.Conn, deliveries *e
 			return err
 		})
 	}
-	budget.Release(unusedBytes)
 	return nil
 }
 

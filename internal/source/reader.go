@@ -40,6 +40,8 @@ type Options struct {
 	CopyBudget *semaphore.Weighted
 	// TailBudgetBytes bounds the decoded changes that are not yet acknowledged.
 	TailBudgetBytes int64
+	// WaitForBytes blocks until the backfill may send byteCount more bytes.
+	WaitForBytes func(ctx context.Context, byteCount int) error
 	// WaitUntilResumed blocks while the backfill is paused.
 	WaitUntilResumed func(context.Context) error
 	Logger           *slog.Logger

@@ -159,9 +159,9 @@ func submitCall[Request any](ctx context.Context, a *Applier, calls chan<- *call
 	}
 }
 
-// collectCalls returns first and the calls that are waiting, up to maxCount.
-func collectCalls[Request any](first *call[Request], calls <-chan *call[Request], maxCount int) []*call[Request] {
-	collected := []*call[Request]{first}
+// appendWaitingCalls appends the calls that are waiting. The readers' budgets bound their size.
+func appendWaitingCalls[Request any](collected []*call[Request], calls <-chan *call[Request]) []*call[Request] {
+	const maxCount = 64
 	for len(collected) < maxCount {
 		select {
 		case next := <-calls:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -16,8 +17,11 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
 
-// maxPieceCount bounds the requests of one transaction. The readers' budgets bound their size.
-const maxPieceCount = 256
+// Every commit flushes three disks, so the loader waits up to maxLoadDelay for loadBytes of rows.
+const (
+	loadBytes    = 4 << 20
+	maxLoadDelay = 200 * time.Millisecond
+)
 
 // LoadRows implements shufflepb.ShuffleServer.
 func (a *Applier) LoadRows(ctx context.Context, request *shufflepb.LoadRowsRequest) (*shufflepb.LoadRowsResponse, error) {
@@ -42,7 +46,7 @@ func (a *Applier) runLoader(ctx context.Context) error {
 		}
 		select {
 		case first := <-a.pieces:
-			calls := collectCalls(first, a.pieces, maxPieceCount)
+			calls := a.collectPieces(first)
 			if err := a.commitPieces(ctx, calls); err != nil {
 				return fmt.Errorf("load rows: %w", err)
 			}
@@ -53,6 +57,19 @@ func (a *Applier) runLoader(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+func (a *Applier) collectPieces(first *call[*shufflepb.LoadRowsRequest]) []*call[*shufflepb.LoadRowsRequest] {
+	calls, timeout := []*call[*shufflepb.LoadRowsRequest]{first}, time.After(maxLoadDelay)
+	for byteCount := len(first.request.GetRows()); byteCount < loadBytes; {
+		select {
+		case next := <-a.pieces:
+			calls, byteCount = append(calls, next), byteCount+len(next.request.GetRows())
+		case <-timeout:
+			return calls
+		}
+	}
+	return appendWaitingCalls(calls, a.pieces)
 }
 
 func (a *Applier) commitPieces(ctx context.Context, calls []*call[*shufflepb.LoadRowsRequest]) error {

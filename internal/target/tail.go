@@ -12,12 +12,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
 
-const (
-	// idleCommitInterval is how often idle watermarks are recorded and parked rows retried without other work.
-	idleCommitInterval = 500 * time.Millisecond
-	// maxBatchCount bounds the requests of one transaction.
-	maxBatchCount = 64
-)
+// idleCommitInterval is how often idle watermarks are recorded and parked rows retried without other work.
+const idleCommitInterval = 500 * time.Millisecond
 
 // ApplyChanges implements shufflepb.ShuffleServer. A request without changes
 // returns at once, and a later reply has its watermark.
@@ -67,7 +63,7 @@ func (a *Applier) runTail(ctx context.Context) error {
 		var calls []*call[*shufflepb.ApplyChangesRequest]
 		select {
 		case first := <-a.batches:
-			calls = collectCalls(first, a.batches, maxBatchCount)
+			calls = appendWaitingCalls(append(calls, first), a.batches)
 		case <-ticker.C:
 		case <-ctx.Done():
 			return context.Cause(ctx)
