@@ -1,5 +1,5 @@
 # Packages and tests that start PostgreSQL use several cores each.
-CORE_COUNT := $(shell getconf _NPROCESSORS_ONLN)
+CORE_COUNT := $(shell nproc)
 PACKAGE_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 TEST_FLAGS ?=
 SHELL_SCRIPTS := .ci/run model/check $(wildcard scripts/*)
@@ -13,6 +13,7 @@ postgres:
 	@scripts/install-postgres
 
 # The end-to-end tests run last and alone, because they check the 2 s bound on a write's wait.
+test: export TMPDIR := $(shell scripts/find-test-directory)
 test: postgres
 	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /test/e2e)
 	go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e

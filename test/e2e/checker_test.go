@@ -90,23 +90,19 @@ func TestChecker_FailsWhenTheFenceIsDisabled(t *testing.T) {
 	f := startLoadedFixture(t)
 	staleDSN := f.startStaleRouter()
 	f.runScript("run; sleep 1s")
-	checkHistory := func() *checker.Report {
-		storage := checker.Shards(f.listPrimaryDSNs(harness.LayoutTarget))
-		report, err := checker.Check(f.ctx, checker.Options{History: f.History, Seed: f.Dataset, Storage: storage, AllowErrors: true})
-		require.NoError(t, err)
-		return report
-	}
+	targetDSNs := f.listPrimaryDSNs(harness.LayoutTarget)
 
 	succeededCount, failedCount := f.runLoadThrough(staleDSN)
 	require.Zero(t, succeededCount)
 	require.Positive(t, failedCount)
-	report := checkHistory()
+	report := f.checkData(targetDSNs)
 	require.True(t, report.HasPassed(), report.String())
 
 	f.corruptShards(f.connectPrimaries(harness.LayoutCurrent), disableFenceSQL)
 	succeededCount, _ = f.runLoadThrough(staleDSN)
 	require.Positive(t, succeededCount)
-	report = checkHistory()
+	f.runLoadThrough(f.getClusterStatus().Routers[0].DSN) // Misses the writes that the old shards acknowledged.
+	report = f.checkData(targetDSNs)
 	require.Subset(t, report.ListViolationKinds(), []checker.ViolationKind{checker.NotLinearizable, checker.LostRow, checker.StaleRow}, report.String())
 }
 
@@ -123,7 +119,6 @@ func TestChecker_FailsWhenAChangeIsDropped(t *testing.T) {
 	require.EqualValues(t, 1, f.corruptShards(target, undoUpdate))
 	f.runScript("cutover")
 
-	report, err := f.CheckHistory(f.ctx, f.listPrimaryDSNs(harness.LayoutTarget))
-	require.NoError(t, err)
+	report := f.checkData(f.listPrimaryDSNs(harness.LayoutTarget))
 	require.Equal(t, []checker.ViolationKind{checker.LostRow, checker.StaleRow}, report.ListViolationKinds(), report.String())
 }

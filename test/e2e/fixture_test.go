@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/test/checker"
 	"github.com/pgrekey/pgrekey/test/experiment"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/workload"
@@ -230,15 +231,20 @@ func (f *fixture) requireMatchAfterCutoverAndAbort() {
 	f.requireMatch(harness.LayoutCurrent, oldShardCount)
 }
 
+// checkData stops the load and checks the replies and the rows at dsns, but not the errors and waits.
+func (f *fixture) checkData(dsns []string) *checker.Report {
+	f.t.Helper()
+	f.StopLoad()
+	report, err := checker.Check(f.ctx, checker.Options{History: f.History, Seed: f.Dataset, Storage: checker.Shards(dsns), AllowErrors: true})
+	require.NoError(f.t, err)
+	return report
+}
+
 // waitUntilFollowersMatch stops the load and waits until the streams have brought layout up to date.
 func (f *fixture) waitUntilFollowersMatch(layout string) {
 	f.t.Helper()
 	dsns := f.listPrimaryDSNs(layout)
-	f.waitUntil("the rows of the "+layout+" layout match the history", func() bool {
-		report, err := f.CheckHistory(f.ctx, dsns)
-		require.NoError(f.t, err)
-		return report.HasPassed()
-	})
+	f.waitUntil("the rows of the "+layout+" layout match the history", func() bool { return f.checkData(dsns).HasPassed() })
 }
 
 // waitUntilFreezeBlocks waits until a cut waits for the range lock of an open transaction on one of primaries.

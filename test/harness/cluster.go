@@ -129,7 +129,7 @@ func (c *Cluster) FormatLogTails() string {
 }
 
 func isRoutineLogLine(line string) bool {
-	return !slices.ContainsFunc([]string{"WARN", "ERROR", "FATAL", "PANIC", "panic:", "fatal error:"},
+	return strings.Contains(line, "the database system is starting up") || !slices.ContainsFunc([]string{"WARN", "ERROR", "FATAL", "PANIC", "panic:", "fatal error:"},
 		func(marker string) bool { return strings.Contains(line, marker) })
 }
 
