@@ -82,6 +82,8 @@ type Plan struct {
 	CommandTag string
 	// ParameterCount is the highest $n in SQL.
 	ParameterCount int
+	// CallsUserFunction is true if the statement calls a function that is not built in, so even a KindRead may write.
+	CallsUserFunction bool
 	// Name is the savepoint, prepared statement or setting that Kind refers to.
 	Name string
 	// IsChained is true for COMMIT AND CHAIN and ROLLBACK AND CHAIN.

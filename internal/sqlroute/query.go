@@ -67,7 +67,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	if a.err != nil {
 		return a.err
 	}
-	p.ParameterCount, p.CommandTag = a.parameterCount, getCommandTag(statement)
+	p.ParameterCount, p.CommandTag, p.CallsUserFunction = a.parameterCount, getCommandTag(statement), a.userFunction != ""
 	p.query = &query{
 		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount,
 		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause,
