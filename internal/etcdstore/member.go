@@ -15,6 +15,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/fileutil"
@@ -39,6 +41,7 @@ type Member struct {
 	// server is nil until the member has started.
 	server       atomic.Pointer[embed.Etcd]
 	hasHadLeader atomic.Bool
+	etcdLogLevel zap.AtomicLevel
 }
 
 // NewMember prepares the member of the controller node. The other controllers
@@ -48,7 +51,7 @@ func NewMember(node *config.Node, logger *slog.Logger) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	member := &Member{node: node, controller: controller, logger: logger}
+	member := &Member{node: node, controller: controller, logger: logger, etcdLogLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}
 	if err := os.MkdirAll(node.GetDirectory(), 0o700); err != nil {
 		return nil, err
 	}
@@ -91,6 +94,7 @@ func (m *Member) Close() {
 	if server == nil {
 		return
 	}
+	m.etcdLogLevel.SetLevel(zap.PanicLevel) // etcd logs each closed listener as an error.
 	server.Server.HardStop()
 	closed := make(chan struct{})
 	go func() {
@@ -137,7 +141,9 @@ func (m *Member) startServer(members []config.Controller, clusterState string) e
 	settings.QuotaBackendBytes = 8 << 30
 	// The strict check refuses changes for 5 s after any reconnection. A member replaces itself only after a quorum read.
 	settings.StrictReconfigCheck, settings.MaxLearners = false, len(m.node.Controllers)
-	settings.LogLevel, settings.EnableGRPCGateway = "error", false
+	settings.EnableGRPCGateway = false
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(
+		zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), zapcore.Lock(os.Stderr), m.etcdLogLevel)))
 	server, err := embed.StartEtcd(settings)
 	if err != nil {
 		return fmt.Errorf("start etcd member %s: %w", m.controller.Name, err)

@@ -57,7 +57,9 @@ func ChooseStartMode(self MemberStatus, others []*MemberStatus, hasTimedOut bool
 		return StartAsLearner
 	case self.LogEnd.isEmpty():
 		hasData := func(other *MemberStatus) bool { return !other.LogEnd.isEmpty() || other.HasHadLeader }
-		if hasAllAnswers && !slices.ContainsFunc(answers, hasData) {
+		// New members start in the order of their names. Two that start at once wait 1 s for each other's peer port.
+		isStartingFirst := func(other *MemberStatus) bool { return other.Name < self.Name && !other.IsVoting }
+		if hasAllAnswers && !slices.ContainsFunc(answers, hasData) && !slices.ContainsFunc(answers, isStartingFirst) {
 			return StartNewCluster
 		}
 		return StartLater

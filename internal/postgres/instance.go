@@ -29,9 +29,6 @@ const (
 // StandbySignalName is the file in a data directory that makes the server start as a standby.
 const StandbySignalName = "standby.signal"
 
-// walSegmentMegabytes trades the disk space of an idle instance against the rate of file creation under load.
-const walSegmentMegabytes = 4
-
 const hostBasedAuthentication = `hostssl all all all scram-sha-256
 hostssl replication all all scram-sha-256
 `
@@ -135,7 +132,7 @@ func (i *Instance) Initialize(ctx context.Context, database string, statements .
 	}
 	err = initdb.Execute("--pgdata", filepath.Join(initdb.Directory, DataDirectoryName), "--username", i.Credentials.AdministratorUser,
 		"--auth=reject", "--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8", "--data-checksums", "--no-sync", "--no-instructions",
-		"--wal-segsize", strconv.Itoa(walSegmentMegabytes))
+		"--wal-segsize=4")
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,22 +20,36 @@ import (
 const stagingDirectoryName = "staging"
 
 // prepareTemplate returns the data directory that new primaries are copied from.
-// It is created once in each process, because it is never synced to disk.
+// It is created anew in each process, because it is never synced to disk.
 func (m *Manager) prepareTemplate(ctx context.Context, database string) (string, error) {
 	m.templateMutex.Lock()
 	defer m.templateMutex.Unlock()
 	template := m.newInstance(filepath.Join(m.Node.GetDirectory(), "template"), "")
-	if !m.hasTemplate || !template.HasData() {
-		if err := os.RemoveAll(template.Directory); err != nil {
-			return "", err
-		}
-		// Without template0, an idle instance is a quarter smaller.
-		if err := template.Initialize(ctx, database, "ALTER DATABASE template0 IS_TEMPLATE false", "DROP DATABASE template0"); err != nil {
-			return "", err
-		}
-		m.hasTemplate = true
+	if m.hasTemplate && template.HasData() {
+		return template.GetDataPath(), nil
 	}
+	if err := os.RemoveAll(template.Directory); err != nil {
+		return "", err
+	}
+	// Without template0, the catalogs of an instance are a third smaller.
+	if err := template.Initialize(ctx, database, "ALTER DATABASE template0 IS_TEMPLATE false", "DROP DATABASE template0"); err != nil {
+		return "", err
+	}
+	// Every copy would otherwise include the 17 MB of WAL that initdb wrote.
+	if err := resetWAL(ctx, template, postgres.DataDirectoryName, 1); err != nil {
+		return "", err
+	}
+	m.hasTemplate = true
 	return template.GetDataPath(), nil
+}
+
+// resetWAL replaces the WAL of a cleanly stopped data directory in instance.Directory with one empty segment.
+func resetWAL(ctx context.Context, instance *postgres.Instance, dataDirectoryName string, segmentMegabytes int) error {
+	command, err := instance.CreateCommand(ctx, "pg_resetwal")
+	if err != nil {
+		return err
+	}
+	return command.Execute("--wal-segsize", strconv.Itoa(segmentMegabytes), filepath.Join(command.Directory, dataDirectoryName))
 }
 
 // copyTemplate creates the data directory of a first primary.
@@ -48,8 +63,13 @@ func (r *replica) copyTemplate(ctx context.Context) error {
 			return err
 		}
 		err := filepath.WalkDir(stagingPath, func(path string, _ fs.DirEntry, err error) error { return errors.Join(err, postgres.SetOwner(path)) })
-		return errors.Join(err, os.Chmod(stagingPath, 0o700), //nolint:gosec // A directory.
-			r.setMarker(unpublishedMarker, true), r.setMarker(promotedMarker, true))
+		if err := errors.Join(err, os.Chmod(stagingPath, 0o700)); err != nil { //nolint:gosec // A directory.
+			return err
+		}
+		if err := resetWAL(ctx, r.instance, stagingDirectoryName, r.manager.measureMachine().chooseWALSegmentMegabytes()); err != nil {
+			return err
+		}
+		return errors.Join(fileutil.SyncTree(stagingPath), r.setMarker(unpublishedMarker, true), r.setMarker(promotedMarker, true))
 	})
 }
 
@@ -66,7 +86,7 @@ func (r *replica) replaceData(ctx context.Context, fill func(stagingPath string)
 	if err := fill(stagingPath); err != nil {
 		return errors.Join(err, os.RemoveAll(stagingPath))
 	}
-	if err := errors.Join(fileutil.SyncTree(stagingPath), fileutil.Sync(filepath.Dir(r.instance.Directory)), os.RemoveAll(r.instance.GetDataPath())); err != nil {
+	if err := errors.Join(fileutil.Sync(filepath.Dir(r.instance.Directory)), os.RemoveAll(r.instance.GetDataPath())); err != nil {
 		return err
 	}
 	return fileutil.RenameDurably(stagingPath, r.instance.GetDataPath())
@@ -89,6 +109,7 @@ func (r *replica) replaceWithBaseBackup(ctx context.Context, group *shardmap.Gro
 			return err
 		}
 		r.manager.Connector.AddConnection(command.Cmd, primaryAddress, r.database)
+		// The first start syncs every file, before incompleteMarker is removed.
 		err = command.Execute("--pgdata", filepath.Join(command.Directory, stagingDirectoryName), "--slot", formatStandbyName(r.shard, r.index),
 			"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-sync", "--no-estimate-size", "--no-password")
 		if err != nil {

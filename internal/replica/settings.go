@@ -16,7 +16,8 @@ const (
 	// maxLocalSharedBufferBytes leaves the memory of a development machine to its other programs.
 	maxLocalSharedBufferBytes = 256 << 20
 	// memoryDivisor gives the instances an eighth of the memory, so that those of a move's target fit beside them.
-	memoryDivisor = 8
+	memoryDivisor      = 8
+	manyInstancesCount = 100
 )
 
 // formatStandbyName returns the application_name and the slot name of a replica.
@@ -27,7 +28,7 @@ func formatStandbyName(shard string, replicaIndex int) string {
 // buildSettings returns the content of postgresql.conf. A non-empty primaryAddress makes a standby stream from there.
 func (r *replica) buildSettings(group *shardmap.Group, primaryAddress string) map[string]string {
 	installation := r.manager.Installation
-	settings := installation.BuildDefaultSettings(computeSharedBufferBytes(r.manager.View.GetState(), r.manager.Node.Name))
+	settings := installation.BuildDefaultSettings(r.manager.measureMachine().computeSharedBufferBytes())
 	for name, value := range r.manager.Node.Postgres.Settings {
 		settings[strings.ToLower(name)] = value
 	}
@@ -51,22 +52,45 @@ func (r *replica) buildSettings(group *shardmap.Group, primaryAddress string) ma
 	return settings
 }
 
-// computeSharedBufferBytes divides the machine's memory among its instances. The hosts of a local cluster share one machine.
-func computeSharedBufferBytes(state *shardmap.State, hostName string) int64 {
-	isLocal := net.ParseIP(state.Hosts[hostName].Address).IsLoopback()
-	var instanceCount int64
+// machine describes the machine of a host. The hosts of a local cluster share one.
+type machine struct {
+	isLocal       bool
+	instanceCount int64
+}
+
+func (m *Manager) measureMachine() machine {
+	state := m.View.GetState()
+	measured := machine{isLocal: net.ParseIP(state.Hosts[m.Node.Name].Address).IsLoopback()}
 	for _, group := range state.Groups {
 		for _, candidate := range group.Replicas {
-			if isLocal || candidate.Host == hostName {
-				instanceCount++
+			if measured.isLocal || candidate.Host == m.Node.Name {
+				measured.instanceCount++
 			}
 		}
 	}
+	return measured
+}
+
+// computeSharedBufferBytes divides the machine's memory among its instances.
+func (m machine) computeSharedBufferBytes() int64 {
 	var information syscall.Sysinfo_t
-	_ = syscall.Sysinfo(&information)                                                                          // It fails only for an invalid pointer.
-	byteCount := int64(information.Totalram) * int64(information.Unit) / memoryDivisor / max(instanceCount, 1) //nolint:gosec // Below 2^63 bytes.
-	if isLocal {
+	_ = syscall.Sysinfo(&information)                                                                            // It fails only for an invalid pointer.
+	byteCount := int64(information.Totalram) * int64(information.Unit) / memoryDivisor / max(m.instanceCount, 1) //nolint:gosec // Below 2^63 bytes.
+	if m.isLocal {
 		byteCount = min(byteCount, maxLocalSharedBufferBytes)
 	}
 	return min(max(byteCount, minSharedBufferBytes), maxSharedBufferBytes)
+}
+
+// chooseWALSegmentMegabytes trades the rate of file creation under load against disk
+// space: the base backups of its standbys leave five segments in every new instance.
+func (m machine) chooseWALSegmentMegabytes() int {
+	switch {
+	case m.instanceCount > manyInstancesCount:
+		return 1
+	case m.isLocal:
+		return 4
+	default:
+		return 16
+	}
 }

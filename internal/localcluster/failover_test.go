@@ -1,0 +1,247 @@
+package localcluster_test
+
+import (
+	"context"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/clusterstatus"
+)
+
+func (c *testCluster) waitForNewTerm(previousTerm int64) {
+	c.t.Helper()
+	c.waitForStatus("an election has finished", func(status *clusterstatus.Status) bool {
+		return status.Shards[0].Term > previousTerm && !status.Shards[0].IsElecting
+	})
+}
+
+func TestFailover_PrimaryCrashes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	stopWriters := cluster.startWriters()
+	for range 4 {
+		primary, _ := cluster.getReplicas()
+		term := cluster.getStatus().Shards[0].Term
+		sendSignal(t, syscall.SIGKILL, primary.PID)
+		cluster.waitForNewTerm(term)
+		cluster.insertRows(3)
+	}
+	stopWriters()
+	cluster.requireConsistency()
+}
+
+func TestFailover_PrimaryHostIsSilent(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	stopWriters := cluster.startWriters()
+	primary, _ := cluster.getReplicas()
+	term := cluster.getStatus().Shards[0].Term
+	primary.signalHost(syscall.SIGSTOP)
+	cluster.waitForNewTerm(term)
+	cluster.insertRows(3)
+
+	// Without its agent, the old primary continues to run, but it can acknowledge nothing.
+	sendSignal(t, syscall.SIGCONT, primary.listPIDs()...)
+	_, err := queryValue[int64](primary.DSN, time.Second, "INSERT INTO items VALUES (-1) RETURNING id")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	requireValue[string](t, primary.DSN+"&synchronous_commit=local", "SELECT pg_logical_emit_message(true, 'diverge', '')::text")
+	sendSignal(t, syscall.SIGCONT, primary.agentPID)
+	cluster.waitForLog(primary.Host, "rewinding")
+	stopWriters()
+	cluster.requireConsistency()
+	require.Zero(t, requireValue[int](t, primary.DSN, "SELECT count(*) FROM items WHERE id = -1"))
+	require.Equal(t, 1, cluster.countLogLines(primary.Host, "rewinding")+cluster.countLogLines(primary.Host, "copying"), "the rewind suffices")
+}
+
+func TestFailover_OnlyPostmasterIsPaused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	primary, _ := cluster.getReplicas()
+	cluster.insertRows(3)
+	term := cluster.getStatus().Shards[0].Term
+	sendSignal(t, syscall.SIGSTOP, primary.PID)
+	cluster.waitForNewTerm(term)
+	cluster.requireConsistency()
+}
+
+func TestFailover_PausedAgentsCauseNoElection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	primary, standbys := cluster.getReplicas()
+	before := cluster.getStatus().Shards[0]
+	sendSignal(t, syscall.SIGSTOP, primary.agentPID, standbys[0].agentPID)
+	time.Sleep(3 * time.Second) // Twice the silence that starts an election.
+	cluster.insertRows(3)
+	sendSignal(t, syscall.SIGCONT, primary.agentPID, standbys[0].agentPID)
+	require.Equal(t, before, cluster.waitUntilHealthy().Shards[0])
+}
+
+// A commit whose wait for the standbys is canceled is visible on the primary, but a failover loses it.
+func TestFailover_CanceledCommitIsNeitherAcknowledgedNorRead(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.insertRows(3)
+	primary, standbys := cluster.getReplicas()
+	writer, reader := connect(t, cluster.routerDSN), connect(t, cluster.routerDSN)
+	_, err := writer.Exec(t.Context(), "SET synchronous_commit = off")
+	require.Error(t, err)
+	for _, statement := range []string{"BEGIN", "INSERT INTO items VALUES (-1)"} {
+		_, err = writer.Exec(t.Context(), statement)
+		require.NoError(t, err)
+	}
+	standbys[0].takeOffline()
+	standbys[1].takeOffline()
+
+	commitResult := make(chan error, 1)
+	go func() {
+		_, err := writer.Exec(t.Context(), "COMMIT")
+		commitResult <- err
+	}()
+	for range 10 {
+		time.Sleep(30 * time.Millisecond)
+		require.NoError(t, writer.PgConn().CancelRequest(t.Context()))
+	}
+	readCtx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var rowCount int
+	if reader.QueryRow(readCtx, "SELECT count(*) FROM items WHERE id = -1").Scan(&rowCount) == nil && rowCount > 0 {
+		cluster.acknowledgedIDs = append(cluster.acknowledgedIDs, -1)
+	}
+
+	primary.takeOffline()
+	require.Error(t, <-commitResult)
+	standbys[0].bringOnline()
+	standbys[1].bringOnline()
+	cluster.insertRows(3)
+	primary.bringOnline()
+	cluster.requireConsistency()
+	require.Zero(t, requireValue[int](t, cluster.routerDSN, "SELECT count(*) FROM items WHERE id = -1"))
+}
+
+func TestFailover_StaleStandbyAloneIsNotPromoted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	primary, standbys := cluster.getReplicas()
+	standbys[1].takeOffline()
+	cluster.insertRows(20)
+	primary.takeOffline()
+	standbys[0].takeOffline()
+	standbys[1].bringOnline()
+	waitUntil(t, "the stale standby runs", func() bool {
+		_, err := queryValue[int](standbys[1].DSN, time.Second, "SELECT 1")
+		return err == nil
+	})
+	require.False(t, cluster.tryInsert(4*time.Second))
+	require.True(t, requireValue[bool](t, standbys[1].DSN, "SELECT pg_is_in_recovery()"))
+
+	standbys[0].bringOnline()
+	cluster.insertRows(1)
+	require.GreaterOrEqual(t, requireValue[int](t, cluster.routerDSN, "SELECT count(*) FROM items"), 21)
+	primary.bringOnline()
+	cluster.requireConsistency()
+}
+
+func TestFailover_DiskIsWiped(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	stopWriters := cluster.startWriters()
+	for _, isPrimaryWiped := range []bool{false, true} {
+		cluster.insertRows(3)
+		wiped, standbys := cluster.getReplicas()
+		if !isPrimaryWiped {
+			wiped = standbys[0]
+		}
+		wiped.takeOffline()
+		require.NoError(t, os.RemoveAll(wiped.instance.Directory))
+		wiped.bringOnline()
+	}
+	stopWriters()
+	cluster.requireConsistency()
+}
+
+func TestFailover_OldDisksAfterFullRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	primary, _ := cluster.getReplicas()
+	cluster.stop()
+	restorePrimary := copyDirectory(t, primary.instance.Directory)
+	restoreController := copyDirectory(t, cluster.directory+"/nodes/controller0")
+	cluster.start()
+	cluster.insertRows(20)
+	term := cluster.getStatus().Shards[0].Term
+	cluster.stop()
+	restorePrimary()
+	restoreController()
+	cluster.start()
+	newPrimary, _ := cluster.getReplicas()
+	require.NotEqual(t, primary.Host, newPrimary.Host)
+	require.Greater(t, cluster.getStatus().Shards[0].Term, term)
+	cluster.requireConsistency()
+}
+
+// The primary's old disk and the stale standby are a majority, but only the absent standby has the rows.
+func TestFailover_OldDiskAndStaleStandbyAreNoQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	primary, standbys := cluster.getReplicas()
+	standbys[1].takeOffline()
+	primary.signalHost(syscall.SIGSTOP)
+	restorePrimary := copyDirectory(t, primary.instance.Directory)
+	primary.signalHost(syscall.SIGCONT)
+	cluster.insertRows(20)
+	time.Sleep(2 * time.Second) // The controller probes the primary several times.
+	primary.takeOffline()
+	standbys[0].takeOffline()
+	restorePrimary()
+	primary.bringOnline()
+	standbys[1].bringOnline()
+	cluster.waitForLog("controller*", "a disk is old")
+	require.True(t, cluster.getStatus().Shards[0].IsElecting)
+	standbys[0].bringOnline()
+	cluster.requireConsistency()
+}
+
+func TestFailover_StandbyMissesRemovedWAL(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--postgres-setting", "wal_keep_size=0", "--postgres-setting", "max_slot_wal_keep_size=8MB")
+	primary, standbys := cluster.getReplicas()
+	standbys[0].takeOffline()
+	for range 6 {
+		cluster.insertRows(1)
+		_, err := connect(t, primary.DSN).Exec(t.Context(), "SELECT pg_switch_wal(); CHECKPOINT")
+		require.NoError(t, err)
+	}
+	standbys[0].bringOnline()
+	cluster.waitForLog(standbys[0].Host, "no longer has the WAL")
+	cluster.requireConsistency()
+}
+
+func TestFailover_LogicalSlotSurvives(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	primary, standbys := cluster.getReplicas()
+	if requireValue[int](t, primary.DSN, "SELECT current_setting('server_version_num')::integer") < 170000 {
+		t.Skip("failover slots need PostgreSQL 17")
+	}
+	requireValue[string](t, primary.DSN, "SELECT slot_name FROM pg_create_logical_replication_slot('tail', 'pgoutput', failover => true)")
+	waitForSynchronizedSlot := func(source, standby testReplica) {
+		waitUntil(t, standby.Host+" has the slot", func() bool {
+			requireValue[string](t, source.DSN, "SELECT pg_replication_slot_advance('tail', pg_log_standby_snapshot())::text")
+			requireValue[bool](t, standby.DSN, "SELECT pg_reload_conf()") // It wakes the synchronization worker.
+			return requireValue[bool](t, standby.DSN, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)")
+		})
+	}
+	waitForSynchronizedSlot(primary, standbys[0])
+	waitForSynchronizedSlot(primary, standbys[1])
+	primary.takeOffline()
+	cluster.insertRows(1)
+	primary.bringOnline()
+	newPrimary, _ := cluster.getReplicas()
+	require.NotEqual(t, primary.Host, newPrimary.Host)
+	require.Zero(t, requireValue[int](t, primary.DSN, "SELECT count(*) FROM pg_replication_slots WHERE NOT synced"))
+	waitForSynchronizedSlot(newPrimary, primary)
+}
