@@ -33,6 +33,8 @@ const (
 // maxInstanceCount is the number of ports from a host's first PostgreSQL port that belong to the host.
 const maxInstanceCount = 32
 
+const closeTimeout = 10 * time.Second
+
 // ClusterOptions describes a cluster of OldShardCount shards with 3 replicas each, and 2 routers.
 type ClusterOptions struct {
 	// Binary is a pgrekey that was built with FailpointTag.
@@ -59,6 +61,7 @@ type Cluster struct {
 	directory, failpointDirectory string
 	nodes                         map[string]*node
 	classifier                    *classifier
+	stopClassifier                context.CancelFunc
 	dialer                        *rpc.Dialer
 	lastRuleID                    atomic.Int32
 	// instanceDirectories has the data directories that the last successful CheckHealth found.
@@ -121,7 +124,9 @@ func (c *Cluster) startNodes(ctx context.Context, options ClusterOptions) (err e
 	if err := c.classifier.classifyProcesses(); err != nil {
 		return fmt.Errorf("move the nodes to their cgroups: %w", err)
 	}
-	go c.classifier.run(ctx)
+	var classifierCtx context.Context
+	classifierCtx, c.stopClassifier = context.WithCancel(ctx)
+	go c.classifier.run(classifierCtx)
 	if err := c.connectToNodes(ctx); err != nil {
 		return err
 	}
@@ -178,7 +183,7 @@ func (c *Cluster) findClass(process procfs.Proc) int {
 
 // RunScript runs the steps of an experiment.ParseScript script until one fails.
 func (c *Cluster) RunScript(ctx context.Context, script string) error {
-	steps, err := experiment.ParseScript(script, NewShardCount)
+	steps, err := experiment.ParseScript(script+";", NewShardCount) // Without the semicolon, "rollback" names a whole script.
 	for index := 0; err == nil && index < len(steps); index++ {
 		if step := steps[index]; len(step.Arguments) == 0 {
 			err = harness.Sleep(ctx, step.Delay)
@@ -206,10 +211,15 @@ func (c *Cluster) SaveLogs(outputDirectory string) error {
 
 // Close kills every other process of the sandbox, so that their cgroups can be removed.
 func (c *Cluster) Close() {
-	if c.classifier == nil {
+	if c.stopClassifier == nil {
 		return
 	}
-	_, _ = Kill(func(process procfs.Proc) bool { return process.PID != 1 }) // The sandbox's exit kills what this misses.
-	time.Sleep(200 * time.Millisecond)
+	c.stopClassifier()
+	for deadline := time.Now().Add(closeTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		processes, _ := ListProcesses(func(process procfs.Proc) bool { return process.PID != 1 }) // The sandbox's exit kills what this misses.
+		if signalProcesses(processes, syscall.SIGKILL); len(processes) == 0 {
+			break
+		}
+	}
 	c.classifier.removeCgroups()
 }

@@ -22,6 +22,8 @@ const (
 type Kind struct {
 	Name  string
 	Class Class
+	// extraWeight is the number of additional chances to be drawn.
+	extraWeight int
 	// isCrash is true if the fault has no duration.
 	isCrash bool
 	// isDiskLoss is true if the fault destroys data. Only a healthy cluster gets such a fault, and only one at a time.
@@ -44,10 +46,10 @@ var Kinds = []Kind{
 	{Name: "kill-router", Class: ClassProcess, isCrash: true, inject: signalNode(Kill, (*injection).chooseRouter)},
 	{Name: "pause-router", Class: ClassProcess, inject: signalNode(Pause, (*injection).chooseRouter)},
 
-	{Name: "kill-primary", Class: ClassPrimaryCrash, isCrash: true, inject: func(i *injection) (Heal, error) {
+	{Name: "kill-primary", Class: ClassPrimaryCrash, extraWeight: 3, isCrash: true, inject: func(i *injection) (Heal, error) {
 		return Kill(i.cluster.SelectPostmaster(i.chooseInstance(0)))
 	}},
-	{Name: "pause-primary", Class: ClassPrimarySilence, inject: func(i *injection) (Heal, error) {
+	{Name: "pause-primary", Class: ClassPrimarySilence, extraWeight: 1, inject: func(i *injection) (Heal, error) {
 		return Pause(i.cluster.SelectInstance(i.chooseInstance(0)))
 	}},
 	{Name: "kill-standby", isCrash: true, inject: func(i *injection) (Heal, error) {

@@ -59,7 +59,10 @@ type planner struct {
 }
 
 func planMove(seed uint64, kinds []Kind) []*step {
-	p := &planner{random: rand.New(rand.NewPCG(seed, 0)), kinds: kinds}
+	p := &planner{random: rand.New(rand.NewPCG(seed, 0))}
+	for _, kind := range kinds {
+		p.kinds = append(p.kinds, slices.Repeat([]Kind{kind}, 1+kind.extraWeight)...)
+	}
 	const millisecond = time.Millisecond
 	// The pause keeps the short copy from ending during the first fault.
 	p.addStep("start; pause", hasBegun, 1500*millisecond)
