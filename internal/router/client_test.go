@@ -175,6 +175,13 @@ func TestRun_Refusals(t *testing.T) {
 		}
 	})
 
+	t.Run("write by a function outside the transaction's shard", func(t *testing.T) {
+		requireCode(t, "25006", tryExecute(t, conn, fmt.Sprintf("BEGIN; SELECT increment_total(id) FROM items WHERE customer_id = %d", first)))
+		execute(t, conn, "COMMIT")
+		requireCode(t, "25006", tryExecute(t, conn, "SELECT id FROM items WHERE increment_total(id) > 0"))
+		require.Equal(t, []int{0, 0}, queryColumn[int](t, conn, "SELECT total FROM items"))
+	})
+
 	t.Run("parameter in a simple query", func(t *testing.T) {
 		requireCode(t, "42P02", conn.PgConn().Exec(t.Context(), "SELECT $1").Close())
 	})

@@ -42,10 +42,13 @@ const (
 			id bigint NOT NULL, customer_id bigint NOT NULL, tenant_id bigint NOT NULL,
 			total bigint NOT NULL DEFAULT 0 CHECK (total >= 0), body text, slot integer,
 			PRIMARY KEY (id, customer_id, tenant_id),
-			UNIQUE (customer_id, tenant_id, slot) DEFERRABLE INITIALLY DEFERRED)`
-	insertSQL    = "INSERT INTO items (id, customer_id, tenant_id) VALUES ($1, $2, $3)"
-	incrementSQL = "UPDATE items SET total = total + 1 WHERE id = $1 AND customer_id = $2 AND tenant_id = $3"
-	readSQL      = "SELECT total FROM items WHERE id = $1 AND customer_id = $2 AND tenant_id = $3"
+			UNIQUE (customer_id, tenant_id, slot) DEFERRABLE INITIALLY DEFERRED);
+		CREATE FUNCTION increment_total(bigint) RETURNS bigint LANGUAGE sql AS 'UPDATE items SET total = total + 1 WHERE id = $1 RETURNING total'`
+	// writingReadSQL increments row 1 through a function.
+	writingReadSQL = "SELECT increment_total(id) FROM items WHERE id = 1 AND customer_id = 1 AND tenant_id = 1"
+	insertSQL      = "INSERT INTO items (id, customer_id, tenant_id) VALUES ($1, $2, $3)"
+	incrementSQL   = "UPDATE items SET total = total + 1 WHERE id = $1 AND customer_id = $2 AND tenant_id = $3"
+	readSQL        = "SELECT total FROM items WHERE id = $1 AND customer_id = $2 AND tenant_id = $3"
 )
 
 // cluster has shards by customer_id, spare servers for a move to tenant_id, and a view that the test drives.

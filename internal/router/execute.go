@@ -45,6 +45,9 @@ type execution struct {
 	participantArray [1]*participant
 }
 
+// mayWrite reports whether the statement is unsafe to run twice.
+func (e *execution) mayWrite() bool { return e.takesLock || e.portal.statement.plan.CallsUserFunction }
+
 func (e *execution) getKind() sqlroute.Kind { return e.portal.statement.plan.Kind }
 
 // executeOnShards runs a statement until a shard accepts it.
@@ -82,7 +85,7 @@ func (s *session) explainReadOnlyError(e *execution, err error) error {
 		e.usesSequence = true
 		return &transientError{cause: err}
 	}
-	return serverError.AddHint("Inside a transaction, a SELECT can write only on the shard that the transaction has already written to.")
+	return serverError.AddHint("A SELECT can write only if it runs on one shard, either outside a transaction or after the transaction has written there.")
 }
 
 // correctPosition replaces an error whose position refers to the rewritten text.
@@ -147,7 +150,7 @@ func (s *session) selectMode(e *execution) error {
 	e.takesLock, e.isBuffered = e.getKind().NeedsWriteAssertion(), false
 	needsSnapshot := !isAlone && tx.keepsSnapshot() && (e.takesLock || e.getKind() == sqlroute.KindRead)
 	switch {
-	case isAlone && (isSingleShard || !e.takesLock):
+	case isAlone && (isSingleShard || !e.mayWrite()):
 		e.mode = modeAutocommit
 	case needsSnapshot && !isSingleShard:
 		return pgwire.NewError(codeNotSupported, "a %s transaction must stay on one shard, but the statement addresses %d shards",

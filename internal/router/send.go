@@ -49,7 +49,7 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 	if err != nil {
 		return err
 	}
-	commitsWrite := e.takesLock && e.mode == modeAutocommit
+	commitsWrite := e.mayWrite() && e.mode == modeAutocommit
 	if commitsWrite {
 		// A write that is held here can be retried. One that a failing primary has received cannot.
 		err = classifyPoolError(p.connection.ConfirmLease(s.requestCtx))
