@@ -7,7 +7,9 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 // The default ports. They are below the ephemeral range of every operating system.
@@ -25,6 +27,12 @@ var (
 	addressPattern     = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9.:_-]*$`)
 	settingNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
 )
+
+// managedSettings are those that agents set for each instance, or that replication and failover depend on.
+var managedSettings = []string{
+	"listen_addresses", "port", "ssl", "cluster_name", "data_directory", "wal_level", "hot_standby", "restart_after_crash",
+	"synchronous_commit", "synchronous_standby_names", "primary_conninfo", "primary_slot_name", "wal_retrieve_retry_interval",
+}
 
 // Cluster is the configuration file. Every machine of a cluster has the same one.
 type Cluster struct {
@@ -135,6 +143,8 @@ func (c *Cluster) validate() error {
 	for name := range c.Postgres.Settings {
 		if !settingNamePattern.MatchString(name) {
 			errs = append(errs, fmt.Errorf("%q is not the name of a PostgreSQL setting", name))
+		} else if slices.Contains(managedSettings, strings.ToLower(name)) {
+			errs = append(errs, fmt.Errorf("the PostgreSQL setting %s is managed by pgrekey; remove it", name))
 		}
 	}
 	return errors.Join(errs...)

@@ -82,5 +82,5 @@ func (l *hostLoad) addReplica(port int, isInLayout, isPrimary bool) {
 func (s *State) WasGroupDeleted(shard string) bool {
 	var layoutID, shardIndex int
 	_, err := fmt.Sscanf(shard, "shard%d_%d", &layoutID, &shardIndex)
-	return err == nil && s.Map != nil && layoutID <= s.Map.LastLayoutID && s.Groups[shard] == nil
+	return err == nil && shard == FormatShardName(layoutID, shardIndex) && s.Map != nil && layoutID <= s.Map.LastLayoutID && s.Groups[shard] == nil
 }

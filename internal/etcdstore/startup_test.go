@@ -1,0 +1,48 @@
+package etcdstore_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/etcdstore"
+)
+
+func TestChooseStartMode(t *testing.T) {
+	t.Parallel()
+	type status = etcdstore.MemberStatus
+	withLog := func(index uint64) *status { return &status{LogEnd: etcdstore.LogPosition{Term: 2, Index: index}} }
+	empty := func() *status { return &status{} }
+	leading := func() *status { return &status{IsVoting: true, HasLeader: true, HasHadLeader: true} }
+	leaderless := func() *status { return &status{IsVoting: true, HasHadLeader: true} }
+	for name, test := range map[string]struct {
+		members     [3]*status // The second one starts.
+		hasTimedOut bool
+		expected    etcdstore.StartMode
+	}{
+		"new cluster":                        {[3]*status{{IsVoting: true}, empty(), empty()}, false, etcdstore.StartNewCluster},
+		"new cluster, first member starting": {[3]*status{empty(), empty(), empty()}, false, etcdstore.StartLater},
+		"empty, one member absent":           {[3]*status{{IsVoting: true}, empty(), nil}, true, etcdstore.StartLater},
+		"wiped during an election":           {[3]*status{leaderless(), empty(), leaderless()}, true, etcdstore.StartLater},
+		"wiped before a full restart":        {[3]*status{withLog(9), empty(), withLog(9)}, true, etcdstore.StartLater},
+		"wiped beside a quorum":              {[3]*status{leading(), empty(), nil}, false, etcdstore.StartAsLearner},
+		"restarted beside a quorum":          {[3]*status{leading(), withLog(9), leading()}, false, etcdstore.StartAsLearner},
+		"restarted during an election":       {[3]*status{leaderless(), withLog(9), leaderless()}, false, etcdstore.StartLater},
+		"full restart, equal logs":           {[3]*status{withLog(9), withLog(9), withLog(9)}, false, etcdstore.StartFromDisk},
+		"full restart, second longest log":   {[3]*status{withLog(9), withLog(8), withLog(7)}, false, etcdstore.StartFromDisk},
+		"full restart, shortest log":         {[3]*status{withLog(9), withLog(7), withLog(8)}, false, etcdstore.StartLater},
+		"full restart, two short logs":       {[3]*status{withLog(7), withLog(7), withLog(9)}, false, etcdstore.StartLater},
+		"two restarted, longer log":          {[3]*status{leaderless(), withLog(9), withLog(8)}, false, etcdstore.StartFromDisk},
+		"two restarted, shorter log":         {[3]*status{leaderless(), withLog(8), withLog(9)}, false, etcdstore.StartLater},
+		"one member absent":                  {[3]*status{leaderless(), withLog(9), nil}, false, etcdstore.StartLater},
+		"one member absent for long":         {[3]*status{leaderless(), withLog(9), nil}, true, etcdstore.StartFromDisk},
+	} {
+		for index, member := range test.members {
+			if member != nil {
+				member.Name = fmt.Sprint("controller", index)
+			}
+		}
+		require.Equal(t, test.expected, etcdstore.ChooseStartMode(*test.members[1], []*status{test.members[0], test.members[2]}, test.hasTimedOut), name)
+	}
+}

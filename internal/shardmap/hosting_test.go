@@ -1,0 +1,64 @@
+package shardmap_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+func TestState_PlanGroups(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		domainCount := rapid.IntRange(1, 5).Draw(t, "domainCount")
+		state := &shardmap.State{
+			Settings: &shardmap.Settings{ReplicaCount: rapid.IntRange(1, domainCount).Draw(t, "replicaCount")},
+			Groups:   map[string]*shardmap.Group{}, Hosts: map[string]*shardmap.Host{},
+		}
+		for index := range rapid.IntRange(domainCount, 12).Draw(t, "hostCount") {
+			name := fmt.Sprint("host", index)
+			state.Hosts[name] = &shardmap.Host{Name: name, Domain: fmt.Sprint(index % domainCount), FirstPostgresPort: 7500}
+		}
+		isEndpointUsed := map[shardmap.Replica]bool{}
+		for layoutID := 1; layoutID <= 2; layoutID++ {
+			layout := &shardmap.Layout{ID: layoutID}
+			for shardIndex := range rapid.IntRange(1, 40).Draw(t, "shardCount") {
+				layout.Shards = append(layout.Shards, shardmap.FormatShardName(layoutID, shardIndex))
+			}
+			groups, err := state.PlanGroups(layout)
+			require.NoError(t, err)
+			require.Len(t, groups, len(layout.Shards))
+			primaryCounts := map[string]int{}
+			for _, group := range groups {
+				state.Groups[group.Name] = group
+				primaryCounts[group.GetPrimary().Host]++
+				domains := map[string]bool{}
+				for _, replica := range group.Replicas {
+					require.False(t, isEndpointUsed[replica])
+					isEndpointUsed[replica], domains[state.Hosts[replica.Host].Domain] = true, true
+				}
+				require.Len(t, domains, state.Settings.ReplicaCount)
+			}
+			for name := range state.Hosts {
+				require.InDelta(t, float64(len(groups))/float64(len(state.Hosts)), primaryCounts[name], 0.999)
+			}
+			groups, err = state.PlanGroups(layout)
+			require.NoError(t, err)
+			require.Empty(t, groups)
+		}
+	})
+}
+
+func TestState_WasGroupDeleted(t *testing.T) {
+	t.Parallel()
+	state := &shardmap.State{Groups: map[string]*shardmap.Group{"shard2_000": {}}}
+	require.False(t, state.WasGroupDeleted("shard1_000"), "the state may have been lost")
+	state.Map = &shardmap.Map{LastLayoutID: 2}
+	require.True(t, state.WasGroupDeleted("shard1_000"))
+	for _, name := range []string{"shard2_000", "shard3_000", "shard1_000.backup", "lost+found"} {
+		require.False(t, state.WasGroupDeleted(name), name)
+	}
+}
