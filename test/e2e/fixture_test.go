@@ -22,8 +22,9 @@ const (
 	newShardCount = 3
 	datasetBytes  = 20e6
 
-	testTimeout = 6 * time.Minute
-	waitTimeout = 90 * time.Second
+	testTimeout  = 6 * time.Minute
+	waitTimeout  = 90 * time.Second
+	pollInterval = 100 * time.Millisecond
 	// soakDuration is the time under load between two steps, so that each state receives requests.
 	soakDuration = time.Second
 )
@@ -134,7 +135,7 @@ func (f *fixture) getClusterStatus() *harness.ClusterStatus {
 // waitUntil polls condition on the test's goroutine.
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); f.sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); !condition(); f.sleep(pollInterval) {
 		if time.Now().After(deadline) {
 			f.t.Fatalf("timed out after %s waiting until %s; the move's status is %+v", waitTimeout, description, f.getMoveStatus())
 		}

@@ -11,7 +11,7 @@ import (
 
 // The resources of one small test cluster under load.
 const (
-	coresPerCluster = 5
+	coresPerCluster = 8
 	bytesPerCluster = 4 << 30
 )
 
