@@ -24,11 +24,12 @@ func (s *session) handleParse(body []byte) error {
 		return err
 	}
 	name := string(nameBytes)
-	if name == "" {
+	switch {
+	case name == "":
 		delete(s.statements, name)
-	} else if s.statements[name] != nil {
+	case s.statements[name] != nil:
 		return pgwire.NewError(codeDuplicateStatement, "prepared statement %q already exists", name)
-	} else if len(s.statements) >= maxNamedObjectCount {
+	case len(s.statements) >= maxNamedObjectCount:
 		return pgwire.NewError(codeLimitExceeded, "the session has %d prepared statements, which is the limit", len(s.statements)).AddHint("Close unused statements.")
 	}
 	parsed, err := s.createStatement(string(sql), declaredTypes)
