@@ -26,6 +26,8 @@ const (
 	replyMargin = 50 * time.Millisecond
 	// applyTimeout bounds one attempt to apply a decision. The shard's watchdog tries too.
 	applyTimeout = 2 * time.Second
+	// failedCutDelayFactor is the delay after a failed cut, as a multiple of its write pause.
+	failedCutDelayFactor = 3
 )
 
 func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
@@ -84,7 +86,20 @@ func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutov
 		d.blockedCount = 0
 	}
 	d.Logger.Info("cut", "range_count", len(batch.Ranges), "is_rollback", batch.IsRollback, "write_pause", writePause, "error", err)
+	waitAfterCut(ctx, writePause, err != nil)
 	return err
+}
+
+// waitAfterCut bounds the share of time for which cuts hold writes. Held writes occupy the
+// application's connections, so without a delay its queue grows from one cut to the next.
+func waitAfterCut(ctx context.Context, writePause time.Duration, hasFailed bool) {
+	if hasFailed {
+		writePause *= failedCutDelayFactor
+	}
+	select {
+	case <-time.After(writePause):
+	case <-ctx.Done():
+	}
 }
 
 // probeStreams sends a barrier through the streams of sources. The error names a source that lags.
