@@ -32,3 +32,12 @@ Connections are acquired in shard order, and an eighth of each pool is reserved 
 - Treating every `SELECT` as safe to repeat. One that calls a user-defined function may have committed a write, so it now counts as a write.
 - Letting a request that finds no idle connection wait for its own handshake. It now takes whichever comes first, a released or a new connection.
   This follows from the handshake being far longer than a statement; its gain was not measured separately.
+
+## Measured
+
+On a 32-core machine with a load average near 85 from other work, so only indicative:
+
+- A move from 4 to 8 shards (1 replica, about 1,000 rows, tmpfs) under 250 reads/s and 250 writes/s from pgbench: no error in 19,960 requests, slowest 109 ms.
+- With `GOMAXPROCS=1` and 64 clients, a prepared point read costs the router 49 µs of user and 85 µs of system time, and three allocations
+  (`BenchmarkRun`, router minus direct). The goal of 100,000 reads/s per core allows 10 µs. A profile is dominated by the kernel's wake-ups and
+  socket calls: each request takes two writes and at least two reads, so that goal needs system calls batched across clients.
