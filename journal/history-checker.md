@@ -33,3 +33,11 @@ the checker is weaker than an exhaustive search: after such a gap it accepts the
 - **Lists cover a window of 64 ids.** A missing row counts as a read. For "the newest 10 rows of an account" every later insert would be a missing row of every earlier list, which is quadratic on a whale.
 - **The fence test runs a router in the test process on a frozen map.** A router resumed by SIGCONT races its own watch, so a violation would be a matter of luck.
 - **The load retries nothing,** not even 40001. "No client sees an error" is then a property of the history.
+
+## What went wrong with the load
+
+- **Too few connections.** The first default sustained the rate only up to a mean latency of 20 ms (18 connections for 900 writes/s). On a shared machine where a
+  write took 50 to 90 ms, the generator itself saturated and reported a wait of 34 s, although no range paused for over 254 ms. The default now covers 200 ms.
+- **A finite pool also exposed a real defect.** Behind one slow statement, freezes held writes for 600 of every 850 ms. Each pause was under the limit, but the queue grew
+  from one to the next: 1,410 writes waited over 2 s. The workflow now waits after each cut (`waitAfterCut`); with the same 8 connections the longest wait was 0.66 s.
+- **Six test clusters on one disk** raised every commit to 200 to 300 ms during provisioning. `make test` now uses `/dev/shm` and one cluster for each 8 cores. The demo and the benchmark stay on disk.

@@ -19,7 +19,7 @@ import (
 // The demo's size and load on a machine with at least demoCoreCount cores. A smaller machine gets a proportional share.
 const (
 	demoCoreCount = 16
-	demoBytes     = 1e9
+	demoBytes     = 300e6
 	demoWriteRate = 900
 	demoReadRate  = 4500
 )

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -128,9 +129,14 @@ func (c *Cluster) FormatLogTails() string {
 	return tails.String()
 }
 
+var (
+	problemPattern = regexp.MustCompile(`WARN|ERROR|FATAL|PANIC|panic:|fatal error:`)
+	// routinePattern matches the fence's refusals, which routers retry, and the probes of a starting server.
+	routinePattern = regexp.MustCompile(`(ERROR|FATAL):  (this shard does not|.*range .*frozen|the database system is (starting|not yet))`)
+)
+
 func isRoutineLogLine(line string) bool {
-	return strings.Contains(line, "the database system is starting up") || !slices.ContainsFunc([]string{"WARN", "ERROR", "FATAL", "PANIC", "panic:", "fatal error:"},
-		func(marker string) bool { return strings.Contains(line, marker) })
+	return !problemPattern.MatchString(line) || routinePattern.MatchString(line)
 }
 
 // BuildBinary compiles pgrekey into directory and returns its path. The working directory must be inside the module.

@@ -18,8 +18,9 @@ import (
 
 const (
 	defaultRequestTimeout = 30 * time.Second
-	// The default connection count sustains the rate at a mean latency of this many seconds.
-	sustainedLatencySeconds = 0.02
+	// The default connection count sustains the rate at a mean latency of this many
+	// seconds. Beyond it the generator, not the cluster, limits the throughput.
+	sustainedLatencySeconds = 0.2
 	minConnectionCount      = 8
 	maxConnectionCount      = 256
 	// chunkLength is the number of operations per allocation, which keeps large copies out of the measured latency.
