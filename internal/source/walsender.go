@@ -20,9 +20,16 @@ import (
 // statusInterval is how often the slot is told what the destinations have.
 const statusInterval = 250 * time.Millisecond
 
+// unreadDataTimeout is how long the server keeps a walsender whose data nobody reads. A checkpoint that
+// invalidates the slot waits for the walsender's exit, which blocks on sending its last error to a full
+// socket. Without the timeout, a stalled reader would stop all checkpoints until the source's disk is full.
+const unreadDataTimeout = "30s"
+
 // decodeLog streams the slot into the queues.
 func (t *tail) decodeLog(ctx context.Context) error {
-	conn, err := connectReplication(ctx, t.reader.Config)
+	config := t.reader.Config.Copy()
+	config.RuntimeParams["tcp_user_timeout"] = unreadDataTimeout
+	conn, err := connectReplication(ctx, config)
 	if err != nil {
 		return err
 	}

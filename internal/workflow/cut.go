@@ -20,6 +20,8 @@ import (
 const (
 	// probeTimeout is how quickly a barrier must pass for a cut to start.
 	probeTimeout = cutover.Deadline / 2
+	// verificationProbeTimeout is longer, because a verification holds streams but no writes.
+	verificationProbeTimeout = 10 * time.Second
 	// freezeTimeout is how long a freeze waits for open transactions.
 	freezeTimeout = cutover.Deadline * 6 / 10
 	// replyMargin lets an agent's reason for a timeout arrive before the caller's own timeout.
@@ -72,7 +74,7 @@ func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutov
 		owners = append(followers, owners...)
 	}
 	if err == nil {
-		err = d.probeStreams(ctx, owners, batch.Ranges)
+		err = d.probeStreams(ctx, owners, batch.Ranges, probeTimeout)
 	}
 	if err != nil {
 		return err
@@ -103,8 +105,8 @@ func waitAfterCut(ctx context.Context, writePause time.Duration, hasFailed bool)
 }
 
 // probeStreams sends a barrier through the streams of sources. The error names a source that lags.
-func (d *driver) probeStreams(ctx context.Context, sources []string, ranges []int) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func (d *driver) probeStreams(ctx context.Context, sources []string, ranges []int, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := d.runOnPrimaries(ctx, sources, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		barrier, err := fence.EmitBarrier(ctx, conn)

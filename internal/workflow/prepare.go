@@ -121,7 +121,7 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 		time.Sleep(progressInterval)
 		return waitingError{errors.New("the streams are loading")}
 	}
-	if err := d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges()); err != nil {
+	if err := d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), probeTimeout); err != nil {
 		return err
 	}
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {

@@ -23,7 +23,7 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 		ranges = shardmap.NewRangeSet(layout.CountRanges(), layout.ListAllRanges()...)
 	}
 	// Holding a stream that lags would hold all others for as long.
-	if err := d.probeStreams(ctx, slices.Concat(shardMap.Current.Shards, layout.Shards), ranges.ListRanges()); err != nil {
+	if err := d.probeStreams(ctx, slices.Concat(shardMap.Current.Shards, layout.Shards), ranges.ListRanges(), verificationProbeTimeout); err != nil {
 		return err
 	}
 	d.setBlockedReason(ctx, shardMap, "")

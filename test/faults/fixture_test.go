@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	testTimeout = 8 * time.Minute
+	testTimeout = 6 * time.Minute
 	waitTimeout = 90 * time.Second
 	// soakDuration is the time under load between two steps, so that each state receives requests.
 	soakDuration = time.Second
