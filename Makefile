@@ -4,7 +4,7 @@ PACKAGE_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 TEST_FLAGS ?=
 SHELL_SCRIPTS := .ci/run model/check $(wildcard scripts/*)
 
-.PHONY: build test demo lint model generate postgres
+.PHONY: build test faults demo lint model generate postgres
 
 build:
 	go build -o bin/pgrekey ./cmd/pgrekey
@@ -12,11 +12,17 @@ build:
 postgres:
 	@scripts/install-postgres
 
-# The end-to-end tests run last and alone, because they check the 2 s bound on a write's wait.
+# The end-to-end and fault tests run last and alone, because they check the 2 s bound on a write's wait.
 test: export TMPDIR := $(shell scripts/find-test-directory)
 test: postgres
-	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v /test/e2e)
+	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults)
 	go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
+	go test -count 1 -timeout 60m $(TEST_FLAGS) ./test/faults
+
+# The long set of fault tests.
+faults: postgres
+	go run ./bench/faults
+	PGREKEY_TEST_FULL_SIZE=1 go test -count 1 -timeout 60m -v -run LargeTransactions ./test/faults
 
 demo: build postgres
 	bin/pgrekey demo
