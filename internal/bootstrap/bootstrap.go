@@ -194,7 +194,9 @@ func (s *Session) applySchema(ctx context.Context, conn *pgx.Conn, address strin
 		"--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", `--command=SET search_path = "$user", public`, "--file=-")
 	var standardError bytes.Buffer
 	command.Stdin, command.Stderr = strings.NewReader(script.SQL), &standardError
-	if err := command.Run(); err != nil {
+	if err := command.Run(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
 		message := strings.ReplaceAll(strings.TrimSpace(standardError.String()), "psql:<stdin>:", "line ")
 		return fmt.Errorf("the schema failed (%w); correct it and run the command again: %s", err, message)
 	}

@@ -65,11 +65,11 @@ func (r Replica) formatState(isElecting bool) string {
 	}
 }
 
-// FindReplicaError returns the first error that an agent reports, or nil.
+// FindReplicaError returns the first error that an agent reports and that waiting will not resolve, or nil.
 func (s *Status) FindReplicaError() error {
 	for _, shard := range s.Shards {
 		for _, replica := range shard.Replicas {
-			if replica.Error != "" {
+			if replica.Error != "" && !replica.IsWaitingForPeer {
 				return fmt.Errorf("the replica of %s on %s fails: %s", shard.Name, replica.Host, replica.Error)
 			}
 		}

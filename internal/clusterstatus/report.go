@@ -45,6 +45,8 @@ type ReplicaReport struct {
 	DataDirectory string `json:"data_directory"`
 	// Error is the reason that the agent's last attempt to manage the instance failed, or empty.
 	Error string `json:"error,omitempty"`
+	// IsWaitingForPeer is true if Error is a failed connection, which ends when another replica is back.
+	IsWaitingForPeer bool `json:"is_waiting_for_peer,omitempty"`
 }
 
 // Topology is the part of a shardmap.State that a status shows.

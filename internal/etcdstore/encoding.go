@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 
@@ -21,11 +22,13 @@ const (
 // envelope is the stored form of every value.
 type envelope[T any] struct {
 	FormatVersion int `json:"format_version"`
-	Value         *T  `json:"value"`
+	// WriteID distinguishes a write whose reply was lost from another process's write of an equal value.
+	WriteID string `json:"write_id"`
+	Value   *T     `json:"value"`
 }
 
 func encodeValue[T any](key string, value *T) (string, error) {
-	encoded, err := json.Marshal(envelope[T]{FormatVersion: shardmap.FormatVersion, Value: value})
+	encoded, err := json.Marshal(envelope[T]{FormatVersion: shardmap.FormatVersion, WriteID: rand.Text(), Value: value})
 	if err != nil {
 		return "", fmt.Errorf("encode etcd key %s: %w", key, err)
 	}

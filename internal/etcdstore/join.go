@@ -34,9 +34,14 @@ func (m *Member) GetStatus() MemberStatus {
 	status := MemberStatus{Name: m.controller.Name, LogEnd: m.logEnd}
 	if server := m.server.Load(); server != nil {
 		self := server.Server.Cluster().Member(server.Server.MemberID())
-		status.IsVoting, status.HasLeader = self != nil && !self.IsLearner, server.Server.Leader() != 0
+		status.IsVoting = self != nil && !self.IsLearner && !m.isJoining.Load()
+		// A learner never campaigns, so it does not notice the loss of its leader.
+		status.HasLeader = status.IsVoting && server.Server.Leader() != 0
 	}
-	status.HasHadLeader = status.HasLeader || m.hasHadLeader.Load()
+	if m.isJoining.Load() {
+		status.LogEnd = LogPosition{}
+	}
+	status.HasHadLeader = status.HasLeader || m.hasHadLeader.Load() || m.isJoining.Load()
 	return status
 }
 
@@ -45,32 +50,48 @@ func (m *Member) Start(ctx context.Context) error {
 	if err := m.startInChosenMode(ctx); err != nil {
 		return err
 	}
+	// etcd's own readiness is not awaited: a learner's first proposal is often dropped, and then repeated only after 5 s.
 	server := m.server.Load().Server
-	select {
-	case <-server.ReadyNotify():
-	case <-server.StopNotify():
-		return errors.New("the etcd member stopped during startup; restart the controller")
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	for !m.tryBecomeVoter(ctx, uint64(server.MemberID())) {
+		select {
+		case <-server.StopNotify():
+			return errors.New("the etcd member stopped during startup; restart the controller")
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(retryDelay):
+		}
 	}
 	m.hasHadLeader.Store(true)
-	_, err := callWithRetry(ctx, m.store, func(ctx context.Context, client *clientv3.Client) (*clientv3.MemberPromoteResponse, error) {
-		if m.GetStatus().IsVoting {
-			return nil, nil //nolint:nilnil // The response is unused.
+	m.isJoining.Store(false)
+	return nil
+}
+
+// tryBecomeVoter reports whether the cluster lists the member as a voter. The leader
+// refuses to promote a learner until it has caught up.
+func (m *Member) tryBecomeVoter(ctx context.Context, memberID uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumReadTimeout)
+	defer cancel()
+	isVoter, _ := callWithRetry(ctx, m.store, func(ctx context.Context, client *clientv3.Client) (bool, error) { // The caller tries again.
+		list, err := client.MemberList(ctx)
+		if err != nil {
+			return false, err
 		}
-		return client.MemberPromote(ctx, uint64(server.MemberID())) // It fails until the learner has caught up.
+		if slices.ContainsFunc(list.Members, func(member *etcdserverpb.Member) bool { return member.ID == memberID && !member.IsLearner }) {
+			return true, nil
+		}
+		_, err = client.MemberPromote(ctx, memberID)
+		return err == nil, err
 	})
-	return err
+	return isVoter
 }
 
 func (m *Member) startInChosenMode(ctx context.Context) error {
 	client := rpc.NewHTTPClient(m.node.Credentials)
 	defer client.CloseIdleConnections()
 	startTime, hasLoggedWait := time.Now(), false
-	// logEnd is what is on disk now. A failed attempt to join may have discarded the log.
-	for self := m.GetStatus(); ; {
+	for {
 		hasTimedOut := time.Since(startTime) > startOrderTimeout
-		switch ChooseStartMode(self, m.fetchOtherStatuses(ctx, client), hasTimedOut) {
+		switch ChooseStartMode(m.GetStatus(), m.fetchOtherStatuses(ctx, client), hasTimedOut) {
 		case StartFromDisk:
 			m.logger.Info("starting etcd from its disk", "log_term", m.logEnd.Term, "log_index", m.logEnd.Index)
 			return m.startServer(m.node.Controllers, embed.ClusterStateFlagExisting)
@@ -87,7 +108,6 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 				return nil
 			}
 			m.logger.Warn("cannot join etcd yet", "error", err)
-			self.LogEnd, _ = readLogEnd(m.getDataDirectory()) // An unreadable log counts as empty.
 		case StartLater:
 			if hasTimedOut && !hasLoggedWait {
 				m.logger.Warn("this etcd member has no data; it waits for a majority of the other controllers or, in a new cluster, for all of them")
@@ -135,6 +155,7 @@ func (m *Member) joinAsLearner(ctx context.Context) error {
 			return fmt.Errorf("remove the previous member: %w", err)
 		}
 	}
+	m.isJoining.Store(true)
 	if err := os.RemoveAll(m.getDataDirectory()); err != nil {
 		return err
 	}

@@ -41,6 +41,9 @@ type Member struct {
 	// server is nil until the member has started.
 	server       atomic.Pointer[embed.Etcd]
 	hasHadLeader atomic.Bool
+	// isJoining is true from the removal of the log until the promotion of the learner.
+	// The server itself knows that it is a learner only after it has replayed the log.
+	isJoining    atomic.Bool
 	etcdLogLevel zap.AtomicLevel
 }
 

@@ -27,6 +27,7 @@ func TestChooseStartMode(t *testing.T) {
 		"wiped during an election":           {[3]*status{leaderless(), empty(), leaderless()}, true, etcdstore.StartLater},
 		"wiped before a full restart":        {[3]*status{withLog(9), empty(), withLog(9)}, true, etcdstore.StartLater},
 		"wiped beside a quorum":              {[3]*status{leading(), empty(), nil}, false, etcdstore.StartAsLearner},
+		"restarted beside a learner":         {[3]*status{leaderless(), withLog(9), {HasHadLeader: true}}, false, etcdstore.StartFromDisk},
 		"restarted beside a quorum":          {[3]*status{leading(), withLog(9), leading()}, false, etcdstore.StartAsLearner},
 		"restarted during an election":       {[3]*status{leaderless(), withLog(9), leaderless()}, false, etcdstore.StartLater},
 		"full restart, equal logs":           {[3]*status{withLog(9), withLog(9), withLog(9)}, false, etcdstore.StartFromDisk},

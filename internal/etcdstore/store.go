@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,11 @@ const (
 	maxAttemptTimeout = 3 * time.Second
 	retryDelay        = 20 * time.Millisecond
 )
+
+// permanentErrors would be the answer of every member.
+var permanentErrors = []error{
+	rpctypes.ErrCompacted, rpctypes.ErrRequestTooLarge, rpctypes.ErrTooManyOps, rpctypes.ErrNoSpace, rpctypes.ErrMemberNotLearner,
+}
 
 // Store reads and writes the shared state. Its methods retry until their context ends.
 type Store struct {
@@ -77,7 +83,7 @@ func callWithRetry[T any](ctx context.Context, store *Store, request func(contex
 			timeout = min(timeout*5/4, maxAttemptTimeout)
 		}
 		cancel()
-		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrNoSpace) {
+		if err == nil || slices.ContainsFunc(permanentErrors, func(permanent error) bool { return errors.Is(err, permanent) }) {
 			return response, err
 		}
 		store.preferredIndex.Store(int32((index + 1) % len(store.clients))) //nolint:gosec // An index of a short slice.

@@ -55,10 +55,11 @@ func ConfirmPrimaryStopped(term int64) Step {
 	return newStep(term, func(group *shardmap.Group) { group.Election.IsPrimaryStopped = true })
 }
 
-// CastVote records the vote of the replica at replicaIndex, unless it has already voted.
+// CastVote records the vote of the replica at replicaIndex. Until there is a winner, it replaces a vote with less WAL.
 func CastVote(term int64, replicaIndex int, vote shardmap.Vote) Step {
 	return newStep(term, func(group *shardmap.Group) {
-		if group.Election.Votes[replicaIndex] == nil {
+		previous := group.Election.Votes[replicaIndex]
+		if previous == nil || group.Election.WinnerIndex == nil && vote.Position.Compare(previous.Position) > 0 {
 			group.Election.Votes[replicaIndex] = &vote
 		}
 	})

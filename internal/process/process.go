@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -91,13 +92,46 @@ func ReadCommandLine(pid int) string {
 	return string(commandLine)
 }
 
-// Visit calls visit for each running process.
-func Visit(visit func(pid int, commandLine string)) error {
+// processTable is the result of one scan of /proc.
+type processTable struct {
+	startTime    time.Time
+	pids         []int
+	commandLines []string
+}
+
+var (
+	scanMutex sync.Mutex
+	lastScan  processTable
+)
+
+// scanProcesses returns a scan that started after the call. Concurrent callers
+// share one, because it takes tens of milliseconds on a host with many instances.
+func scanProcesses() (processTable, error) {
+	callTime := time.Now()
+	scanMutex.Lock()
+	defer scanMutex.Unlock()
+	if lastScan.startTime.After(callTime) {
+		return lastScan, nil
+	}
+	table := processTable{startTime: time.Now()}
 	entries, err := os.ReadDir("/proc")
+	if err != nil {
+		return table, err
+	}
 	for _, entry := range entries {
 		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			visit(pid, ReadCommandLine(pid))
+			table.pids, table.commandLines = append(table.pids, pid), append(table.commandLines, ReadCommandLine(pid))
 		}
+	}
+	lastScan = table
+	return table, nil
+}
+
+// Visit calls visit for each running process.
+func Visit(visit func(pid int, commandLine string)) error {
+	table, err := scanProcesses()
+	for index, pid := range table.pids {
+		visit(pid, table.commandLines[index])
 	}
 	return err
 }

@@ -83,26 +83,26 @@ func (r *replica) takePartInElection(ctx context.Context, group *shardmap.Group)
 	if winner := election.WinnerIndex; winner != nil && *winner == r.index {
 		return r.becomePrimary(ctx, group)
 	}
-	if election.Votes[r.index] != nil {
-		return nil
-	}
-	if r.index == group.PrimaryIndex && !election.IsPrimaryStopped && election.RestartCount == 0 {
+	previousVote := election.Votes[r.index]
+	if previousVote == nil && r.index == group.PrimaryIndex && !election.IsPrimaryStopped && election.RestartCount == 0 {
 		if err := r.killServer(); err != nil {
 			return err
 		}
 		return r.updateGroup(ctx, failover.ConfirmPrimaryStopped(group.Term))
 	}
-	if !r.hasUsableData() && r.failureCount < maxFailureCount {
-		if err := r.killServer(); err != nil {
-			return err
-		}
-		return r.updateGroup(ctx, failover.CastVote(group.Term, r.index, shardmap.Vote{}))
+	var vote shardmap.Vote
+	var err error
+	if r.hasCompleteData() {
+		vote.Position, err = r.detachStandby(ctx, group)
+		vote.IsCaughtUp = r.server.isCaughtUp
+	} else if previousVote == nil {
+		err = r.killServer()
 	}
-	position, err := r.detachStandby(ctx, group)
-	if err != nil {
+	// A replica votes again if its proper disk has returned.
+	if err != nil || previousVote != nil && (election.WinnerIndex != nil || vote.Position.Compare(previousVote.Position) <= 0) {
 		return err
 	}
-	return r.updateGroup(ctx, failover.CastVote(group.Term, r.index, shardmap.Vote{Position: position, IsCaughtUp: r.server.isCaughtUp}))
+	return r.updateGroup(ctx, failover.CastVote(group.Term, r.index, vote))
 }
 
 // becomePrimary promotes the winner and publishes it. If it no longer has the WAL that it voted with, the election restarts.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/bits"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/failover"
@@ -45,12 +47,15 @@ type replica struct {
 	cancelTerm   context.CancelFunc
 	groupChanged chan struct{}
 	isReady      bool
-	lastError    error
-	errorSince   time.Time
+	// persistentError is the last error, once errors have repeated for errorReportDelay.
+	persistentError error
 
 	// The remaining fields belong to the goroutine of run.
 	server       server
 	failureCount int
+	// errorCount is the number of consecutive failed reconciliations, which began at errorSince.
+	errorCount int
+	errorSince time.Time
 }
 
 // server is the knowledge about one postmaster. It is reset when the postmaster exits.
@@ -177,11 +182,20 @@ func (r *replica) updateGroup(ctx context.Context, step failover.Step) error {
 func (r *replica) recordResult(isReady bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err != nil && r.lastError == nil {
-		r.errorSince = time.Now()
-		r.logger.Warn("cannot reconcile the instance; retrying", "error", err)
+	r.isReady = isReady
+	if err == nil {
+		r.errorCount, r.persistentError = 0, nil
+		return
 	}
-	r.isReady, r.lastError = isReady, err
+	if r.errorCount++; r.errorCount == 1 {
+		r.errorSince = time.Now()
+	}
+	if bits.OnesCount(uint(r.errorCount)) == 1 { //nolint:gosec // It is positive.
+		r.logger.Warn("cannot reconcile the instance; retrying", "attempt", r.errorCount, "error", err)
+	}
+	if r.errorCount > 2*maxFailureCount && time.Since(r.errorSince) > errorReportDelay {
+		r.persistentError = err
+	}
 }
 
 func (r *replica) buildReport() clusterstatus.ReplicaReport {
@@ -189,8 +203,9 @@ func (r *replica) buildReport() clusterstatus.ReplicaReport {
 	defer r.mutex.Unlock()
 	report := clusterstatus.ReplicaReport{PID: r.instance.FindPostmasterPID(), DataDirectory: r.instance.GetDataPath()}
 	report.IsReady = r.isReady && report.PID != 0
-	if r.lastError != nil && time.Since(r.errorSince) > errorReportDelay {
-		report.Error = r.lastError.Error()
+	if r.persistentError != nil {
+		report.Error = r.persistentError.Error()
+		_, report.IsWaitingForPeer = errors.AsType[*pgconn.ConnectError](r.persistentError)
 	}
 	return report
 }

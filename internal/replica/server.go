@@ -49,8 +49,12 @@ func (r *replica) setMarker(name string, isPresent bool) error {
 	}
 }
 
+func (r *replica) hasCompleteData() bool {
+	return r.instance.HasData() && !r.hasMarker(incompleteMarker)
+}
+
 func (r *replica) hasUsableData() bool {
-	return r.instance.HasData() && !r.hasMarker(incompleteMarker) && r.failureCount < maxFailureCount
+	return r.hasCompleteData() && r.failureCount < maxFailureCount
 }
 
 // discardFailedServer kills what is left of a postmaster that has exited, or whose data directory was replaced.
