@@ -24,12 +24,21 @@ const (
 	demoReadRate  = 4500
 )
 
+// chooseDemoShardCounts returns fewer shards on a machine that cannot run 60 PostgreSQL instances under load.
+func chooseDemoShardCounts(coreCount int) (oldCount, newCount int) {
+	if coreCount < demoCoreCount/2 {
+		return 2, 4
+	}
+	return 4, 16
+}
+
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
 		Short: "Re-key a temporary local cluster under load, and check that nothing was lost",
 		Long: "Starts 4 shards of 3 replicas in the temporary directory, sends traffic through two routers, moves the data to 16 shards\n" +
-			"on another key, and checks every request and every stored row. It takes about a minute and removes the cluster afterwards.",
+			"on another key, and checks every request and every stored row. It takes about a minute and removes the cluster afterwards.\n" +
+			"With fewer than 16 cores it uses less data and load, and with fewer than 8 it moves 2 shards to 4.",
 		Args: cobra.NoArgs,
 		RunE: runDemo,
 	}
@@ -44,10 +53,11 @@ func runDemo(command *cobra.Command, _ []string) error {
 		return err
 	}
 	scale := min(float64(runtime.GOMAXPROCS(0))/demoCoreCount, 1)
+	oldShardCount, newShardCount := chooseDemoShardCounts(runtime.GOMAXPROCS(0))
 	output := command.OutOrStdout()
 	result, err := experiment.Run(ctx, experiment.Config{
-		Cluster:          harness.ClusterOptions{Binary: binary, ShardCount: 4},
-		TargetShardCount: 16,
+		Cluster:          harness.ClusterOptions{Binary: binary, ShardCount: oldShardCount},
+		TargetShardCount: newShardCount,
 		Shape:            workload.ShapeText,
 		ByteCount:        int64(demoBytes * scale),
 		Load: workload.Config{
