@@ -3,6 +3,7 @@ package faults
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -26,6 +27,8 @@ type Kind struct {
 	extraWeight int
 	// isCrash is true if the fault has no duration.
 	isCrash bool
+	// isSilence is true if the fault must outlast a failover, like those of ClassPrimarySilence.
+	isSilence bool
 	// isDiskLoss is true if the fault destroys data. Only a healthy cluster gets such a fault, and only one at a time.
 	isDiskLoss bool
 	// chooseDisk, if set, returns the disk whose snapshot the fault restores.
@@ -68,6 +71,12 @@ var Kinds = []Kind{
 
 	{Name: "isolate-host", Class: ClassPrimarySilence, inject: func(i *injection) (Heal, error) {
 		return i.cluster.Partition(i.linkToOthers(i.chooseWholeHost()))
+	}},
+	// The router still reaches the deposed primaries, and only its read lease keeps it from serving their stale rows.
+	{Name: "isolate-host-with-router", isSilence: true, inject: func(i *injection) (Heal, error) {
+		names := []string{i.chooseHost(), i.chooseRouter()}
+		i.event.Target = strings.Join(names, " and ")
+		return i.cluster.Partition(Link{From: names, To: i.cluster.ListOtherNodes(names...)})
 	}},
 	{Name: "isolate-leader", Class: ClassProcess, inject: func(i *injection) (Heal, error) {
 		return i.cluster.Partition(i.linkToOthers(i.chooseLeader()))

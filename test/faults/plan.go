@@ -101,7 +101,7 @@ func (p *planner) addStep(script string, isTriggered func(*shardmap.Move) bool, 
 		next.injections = append(next.injections, p.drawInjection(secondKinds))
 	case first.isCrash:
 		next.duration = crashDuration
-	case first.Class == ClassPrimarySilence:
+	case first.Class == ClassPrimarySilence || first.isSilence:
 		next.duration = silenceDuration
 	}
 	p.steps = append(p.steps, next)
