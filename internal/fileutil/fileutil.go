@@ -7,11 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
-
-// syncConcurrency lets the file system commit many fsync calls with one journal write.
-const syncConcurrency = 16
 
 // WriteDurably atomically replaces the file at path. The file has mode 0600.
 func WriteDurably(path string, content []byte) error {
@@ -43,17 +40,14 @@ func Sync(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// SyncTree flushes directory and everything below it.
-func SyncTree(directory string) error {
-	var group errgroup.Group
-	group.SetLimit(syncConcurrency)
-	err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-		if err == nil {
-			group.Go(func() error { return Sync(path) })
-		}
+// SyncFileSystem flushes the file system that contains path. For a tree of a thousand files it
+// takes one cache flush of the disk, where a flush per file delays every commit on that disk.
+func SyncFileSystem(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
 		return err
-	})
-	return errors.Join(err, group.Wait())
+	}
+	return errors.Join(unix.Syncfs(int(file.Fd())), file.Close()) //nolint:gosec // A descriptor is small.
 }
 
 // IsPresent returns false only if path is known not to exist.

@@ -41,6 +41,11 @@ func (i *Installation) BuildDefaultSettings(sharedBufferBytes int64) map[string]
 		"tcp_keepalives_interval":      "2",
 		"tcp_keepalives_count":         "5",
 
+		// Commits share the disk with bulk writes, so those must be few and must not arrive in bursts.
+		"backend_flush_after":       "256kB",
+		"wal_init_zero":             "off",
+		"recovery_init_sync_method": "syncfs",
+
 		"jit":             "off",
 		"timezone":        "UTC",
 		"log_timezone":    "UTC",

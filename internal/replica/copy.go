@@ -69,7 +69,7 @@ func (r *replica) copyTemplate(ctx context.Context) error {
 		if err := resetWAL(ctx, r.instance, stagingDirectoryName, r.manager.measureMachine().chooseWALSegmentMegabytes()); err != nil {
 			return err
 		}
-		return errors.Join(fileutil.SyncTree(stagingPath), r.setMarker(unpublishedMarker, true), r.setMarker(promotedMarker, true))
+		return errors.Join(fileutil.SyncFileSystem(stagingPath), r.setMarker(unpublishedMarker, true), r.setMarker(promotedMarker, true))
 	})
 }
 
