@@ -1,11 +1,23 @@
 package main
 
 import (
+	"os"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/pgrekey/pgrekey/internal/agent"
 )
 
+// agentMemoryLimit is the default GOMEMLIMIT. Without one, the heap grows to twice the buffered rows.
+const agentMemoryLimit = 400 << 20
+
 func newAgentCommand() *cobra.Command {
-	return newRoleCommand("agent", "Run the agent of a host: its PostgreSQL instances and their part of a move", agent.Run)
+	command := newRoleCommand("agent", "Run the agent of a host: its PostgreSQL instances and their part of a move", agent.Run)
+	command.PreRun = func(*cobra.Command, []string) {
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(agentMemoryLimit)
+		}
+	}
+	return command
 }

@@ -22,6 +22,8 @@ import (
 const (
 	// provisionTimeout is how long shards may take to start before the reason is reported. The step is then repeated.
 	provisionTimeout = time.Minute
+	// caughtUpLag is the lag below which a stream counts as caught up.
+	caughtUpLag = 2 * time.Second
 	// progressInterval is how often the agents are asked whether the streams have caught up.
 	progressInterval = 25 * time.Millisecond
 )
@@ -121,7 +123,7 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 		time.Sleep(progressInterval)
 		return waitingError{errors.New("the streams are loading")}
 	}
-	if err := d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), probeTimeout); err != nil {
+	if err := d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag); err != nil {
 		return err
 	}
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
