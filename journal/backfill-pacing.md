@@ -16,7 +16,7 @@ The host wait differs fiftyfold between runs, so only large differences mean any
 
 1. **The load generator was not open-loop.** With 18 write connections it saturated at a latency of 20 ms, and its own queue made the tens of seconds.
    That was the wrong guess that cost the most: pacing was written to fix it, and did not.
-2. **Starting 192 instances flushed the disk once per file**, about 200,000 times, while the old shards' commits waited in the same queue.
+2. **Starting 192 instances flushed the disk once per file**, over 100,000 times, while the old shards' commits waited in the same queue.
    `syncfs` flushes once per instance. Provisioning fell from 43 s to 16 s, on a busier machine.
 3. **The copy itself.** At full speed, 250 MB/s became 2.6 GB/s of page cache writes and the write p99 rose from 7 ms to 293 ms. Pacing holds it to 20 ms at a fifth of the speed.
 
