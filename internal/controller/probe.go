@@ -18,10 +18,11 @@ const probeQuery = `
 SELECT true, (pg_current_wal_flush_lsn() - '0/0')::bigint,
        coalesce((SELECT (replay_lsn - '0/0')::bigint FROM pg_stat_get_wal_senders() WHERE sync_priority > 0
                  ORDER BY replay_lsn DESC NULLS LAST OFFSET $1 - 1 LIMIT 1), 0),
-       ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint
+       ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint, false
 WHERE NOT pg_is_in_recovery()
 UNION ALL
-SELECT false, (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint, 0
+SELECT false, (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint, 0,
+       EXISTS (SELECT FROM pg_stat_get_wal_receiver() AS receiver, pg_stat_get_activity(receiver.pid) WHERE wait_event_type = 'IO' AND receiver.pid IS NOT NULL)
 WHERE pg_is_in_recovery()`
 
 type replicaProbe struct {
@@ -52,7 +53,8 @@ func repeatProbe(ctx context.Context, conn *pgx.Conn, synchronousStandbyCount, r
 	for {
 		var probe failover.Probe
 		queryCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		err := conn.QueryRow(queryCtx, probeQuery, synchronousStandbyCount).Scan(&probe.IsPrimary, &probe.FlushLSN, &probe.ReplayLSN, &probe.Timeline)
+		err := conn.QueryRow(queryCtx, probeQuery, synchronousStandbyCount).
+			Scan(&probe.IsPrimary, &probe.FlushLSN, &probe.ReplayLSN, &probe.Timeline, &probe.IsWaitingForDisk)
 		cancel()
 		if err != nil {
 			return

@@ -34,6 +34,8 @@ type Probe struct {
 	ReplayLSN uint64
 	// Timeline is set on a primary.
 	Timeline uint32
+	// IsWaitingForDisk is true for a standby that is writing received WAL. Its lag is then not the primary's fault.
+	IsWaitingForDisk bool
 }
 
 // Decision is a step with its reason. With a nil Step, a Reason says why an election cannot finish.
@@ -76,7 +78,7 @@ func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex
 	history := &d.replicas[replicaIndex]
 	if now.Sub(history.answerTime) > maxProbeGap || probe.IsPrimary != history.probe.IsPrimary {
 		history.responsiveSince, history.progressTime = now, time.Time{}
-	} else if probe != history.probe {
+	} else if probe != history.probe || probe.IsWaitingForDisk {
 		history.progressTime = now
 	}
 	history.probe, history.answerTime = probe, now

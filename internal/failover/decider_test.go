@@ -19,7 +19,8 @@ const tickInterval = 50 * time.Millisecond
 
 // scenario runs a script against a group of three whose primary is replica 0. The commands are:
 //
-//	answer I [primary|standby] LSN [growing]   replica I answers each probe from now on
+//	answer I [primary|standby] LSN [growing|writing]
+//	                                           replica I answers each probe from now on
 //	silence I                                  replica I stops answering
 //	run DURATION                               time passes, with probes and decisions
 //	suspend DURATION                           time passes without the controller running
@@ -59,7 +60,7 @@ func (s *scenario) execute(line string) {
 	var index int
 	switch command {
 	case "answer":
-		probe := &failover.Probe{IsPrimary: hasWord("primary")}
+		probe := &failover.Probe{IsPrimary: hasWord("primary"), IsWaitingForDisk: hasWord("writing")}
 		s.scan(arguments, "%d %s %d", &index, new(string), &probe.FlushLSN)
 		s.answers[index], s.isGrowing[index] = probe, hasWord("growing")
 	case "silence":

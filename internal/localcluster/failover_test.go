@@ -2,7 +2,9 @@ package localcluster_test
 
 import (
 	"context"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 func (c *testCluster) waitForNewTerm(previousTerm int64) {
@@ -244,4 +249,32 @@ func TestFailover_LogicalSlotSurvives(t *testing.T) {
 	require.NotEqual(t, primary.Host, newPrimary.Host)
 	require.Zero(t, requireValue[int](t, primary.DSN, "SELECT count(*) FROM pg_replication_slots WHERE NOT synced"))
 	waitForSynchronizedSlot(newPrimary, primary)
+}
+
+// An abandoned promotion uses up a timeline that no other replica has heard of.
+func TestFailover_SkipsAllocatedTimelines(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	node, err := config.LoadNode(filepath.Join(cluster.directory, config.ClusterFileName), "")
+	require.NoError(t, err)
+	store, err := etcdstore.Open(node, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer store.Close()
+	for _, lastTimeline := range []uint32{4, 9} {
+		primary, _ := cluster.getReplicas()
+		_, err = store.UpdateGroup(t.Context(), "shard1_000", func(group *shardmap.Group) error {
+			group.LastTimeline = lastTimeline
+			return nil
+		})
+		require.NoError(t, err)
+		cluster.requireFailover(primary)
+		cluster.requireConsistency()
+		primary, _ = cluster.getReplicas()
+		timeline := requireValue[uint32](t, primary.DSN, "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::integer")
+		require.Greater(t, timeline, lastTimeline)
+	}
+	cluster.stop()
+	cluster.start()
+	cluster.requireConsistency()
+	require.Equal(t, 2, cluster.countLogLines("host*", "copying the primary"), "only the first standbys need a base backup")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/fileutil"
 	"github.com/pgrekey/pgrekey/internal/process"
 )
 
@@ -123,4 +124,37 @@ func TestSupervise_RestartsKilledProcesses(t *testing.T) {
 	primary, _ := cluster.getReplicas()
 	sendSignal(t, syscall.SIGKILL, primary.PID)
 	cluster.requireConsistency()
+}
+
+func TestUp_RestartsDuringMove(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.insertRows(20)
+	runReshard := func(arguments ...string) {
+		_, err := runCommand(slices.Concat([]string{"reshard"}, arguments, []string{"--data-dir", cluster.directory})...)
+		require.NoError(t, err)
+	}
+	listLayouts := func() (layouts []string) {
+		for _, shard := range cluster.getStatus().Shards {
+			layouts = append(layouts, shard.Layout)
+		}
+		return layouts
+	}
+	runReshard("start", "--shards", "2", "--key", "id", "--wait")
+	runReshard("cutover", "--percent", "50")
+	cluster.insertRows(20)
+	cluster.stop()
+	cluster.start()
+	require.Equal(t, []string{"current", "target", "target"}, listLayouts())
+	cluster.insertRows(20)
+	runReshard("cutover")
+	runReshard("retire", "--yes")
+	require.Equal(t, []string{"retired", "current", "current"}, listLayouts())
+	require.GreaterOrEqual(t, requireValue[int](t, cluster.routerDSN, "SELECT count(*) FROM items"), 60)
+
+	retired, _ := cluster.getReplicas()
+	runReshard("cleanup", "--yes")
+	waitUntil(t, "the retired primary is deleted", func() bool { return !fileutil.IsPresent(retired.instance.Directory) })
+	require.Empty(t, retired.listPIDs())
+	cluster.start("--shards", "2")
 }

@@ -1,0 +1,26 @@
+# etcd members, clients and leadership
+
+## A member with an old disk
+
+Raft assumes that a disk forgets nothing, and a member cannot tell that its disk is an old copy. etcd notices only when the leader remembers a higher index, and then panics.
+So a restarted controller uses its disk only if the others have no quorum without it. Otherwise it removes its member and rejoins as a learner, which takes about 1 s.
+After a full restart the members exchange their log positions, and the majority with the longest logs starts first. Starting all three at once would let an old disk and a lagging member outvote the third.
+
+The removal follows a linearizable read: a leader that has just lost its quorum would log the removal and commit it when the member returns.
+
+## Wrong guesses
+
+- Starting three new members at once took 2.2 s. Each asks the others whether it is already a member, and waits 1 s on a port that is open but not yet served. In name order it takes 0.4 to 0.6 s.
+- Waiting for etcd's `ReadyNotify` made 3 of 5 rejoins take 7 s, because a learner's first proposal was dropped and is repeated only after 5.8 s. The promotion does not need it.
+- Without that wait, asking the local server whether it is a learner was wrong: it says no until it has replayed the log. The member stayed a learner, and the next disk loss stopped the cluster. The member list of the cluster decides now.
+- A write whose reply is lost is recognized in the key's history. Comparing values mistook another process's equal increment for our own, so each write has a random id.
+
+## Clients
+
+etcd's balancer keeps sending to a paused member until the gRPC keepalive fails, which takes at least 10 s. Each process therefore has one client for each member.
+Requests move on after 250 ms. The watch runs on all members at once and merges by revision, which triples its traffic and removes the failover delay.
+
+## Leadership
+
+A lease-based election replaces a dead leader in 2 s or more, because leases have whole seconds and a new etcd leader extends them.
+The leading controller is instead the etcd leader: 410 to 570 ms after SIGKILL in 5 runs, with a 400 ms election timeout. Leaders can overlap, so all their writes are compare-and-set.

@@ -1,0 +1,48 @@
+# Failover
+
+## Problem
+
+A new primary must have every acknowledged commit, also when a replica returns with an old or empty disk. Writes must resume within 1 s of a crash
+and 3 s of silence, and an overloaded machine must cause no failover.
+
+## Who acts
+
+| Option | Verdict |
+|---|---|
+| The controller runs `ALTER SYSTEM` and `pg_promote` on the replicas | Needs no agent, but a deposed controller's late "attach" undoes a detach, and SQL offers no fencing token |
+| The controller calls agents over RPC with the term | Safe, but needs a service, retries and a persisted term for each replica |
+| **Votes in the group's etcd value; agents act on their view** | One goroutine for each instance sees terms in order, and every step is a compare-and-set. Four etcd writes on the critical path |
+
+Detection is separate: the controller probes PostgreSQL directly, so a dead agent does not look like a dead primary. Silence counts only while a quorum of
+standbys has answered without a gap and received no WAL. Without the "no gap" rule, a controller that resumes from a pause would see the standbys answer first and start an election.
+No election started while 80 shards were created on a machine with a load average above 100. Probing 240 instances costs the leader 30% of a core there.
+
+## Timelines as terms
+
+Votes compare (timeline, LSN), as Raft compares (term, index). That needs unique timelines, but PostgreSQL takes the first number without a local history file:
+two successive winners that never heard of each other both create timeline 2, and `pg_rewind` cannot tell them apart if they forked at one LSN.
+Stamping a term on each disk would order the votes but not help `pg_rewind`. So the controller allocates the number, and the winner writes empty history files for the numbers that it skips.
+They must stay, because a standby fetches every history file in between.
+
+A vote is the replay position after all local WAL is replayed. The receive position is available sooner, but it can end within a record and is reset by a restart.
+The cost is that a voter with a replay backlog delays the election.
+
+## Old disks
+
+| Option | Verdict |
+|---|---|
+| A token for each start, on disk and in etcd | Detects a cold copy, but not a snapshot of a running instance |
+| Always wait for all three votes | Safe with one old disk, but no failover when a machine is down |
+| A restarted replica never counts | Two restarted replicas with good disks could never elect |
+| **A quorum that has caught up since its start, or all replicas, or any quorum after 5 s; always at or above a watermark** | Exact with one fault. With two, the uncertainty is the age of the watermark |
+
+The watermark is the standbys' replay position as the primary reports it. The flush position would be fresher, but it can lie within a record that no vote ever reaches.
+It is stored under one key outside the watched prefix; in the group's value it would wake every router 80 times a second.
+
+## Measured
+
+One shard on tmpfs, load average near 100, from the signal to the next acknowledged insert through a router:
+crash 219 to 320 ms (10 runs), of which 70 ms is the scan of `/proc` that confirms the death, 50 to 90 ms the votes, and 12 to 36 ms the promotion;
+silence 2.59 to 2.81 s (5 runs), of which 1.5 s is detection and 1.05 s the lease.
+
+Restarting 240 instances first failed: each one scanned `/proc` by itself, and elections started seconds late. Concurrent callers now share a scan, and the restart takes 5 s.
