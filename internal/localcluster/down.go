@@ -18,6 +18,7 @@ const (
 	// Every process is safe to kill. The timeouts only bound the wait for an orderly exit.
 	childExitTimeout    = 2 * time.Second
 	instanceStopTimeout = 20 * time.Second
+	reapTimeout         = 3 * time.Second
 	exitPollInterval    = 10 * time.Millisecond
 )
 
@@ -32,7 +33,36 @@ func Down(path string) error {
 		return err
 	}
 	defer lockFile.Close()
-	return directory.stopProcesses()
+	pids := directory.listProcesses()
+	if err := directory.stopProcesses(); err != nil {
+		return err
+	}
+	// The processes are orphans, which remain visible until the init process has reaped them.
+	for startTime := time.Now(); len(pids) > 0 && time.Since(startTime) < reapTimeout; time.Sleep(exitPollInterval) {
+		pids = slices.DeleteFunc(pids, func(pid int) bool { return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) })
+	}
+	return nil
+}
+
+// listProcesses returns the pids of the supervisor, its children and the postmasters.
+func (d dataDirectory) listProcesses() []int {
+	children := []child{d.getSupervisor()}
+	if node, err := d.loadNode(); err == nil {
+		children = append(children, d.listChildren(node.Cluster)...)
+	}
+	pids, _ := process.List(buildChildFilter(children)) // stopProcesses reports the same error.
+	for _, instance := range d.listInstances() {
+		if pid := instance.FindPostmasterPID(); pid != 0 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+func buildChildFilter(children []child) func(commandLine string) bool {
+	return func(commandLine string) bool {
+		return slices.ContainsFunc(children, func(c child) bool { return c.hasCommandLine(commandLine) })
+	}
 }
 
 func (d dataDirectory) stopProcesses() error {
@@ -50,9 +80,7 @@ func (d dataDirectory) stopProcesses() error {
 
 // stopChildren returns when none of children is running.
 func stopChildren(children ...child) error {
-	isChild := func(commandLine string) bool {
-		return slices.ContainsFunc(children, func(c child) bool { return c.hasCommandLine(commandLine) })
-	}
+	isChild := buildChildFilter(children)
 	signals := []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT}
 	for startTime := time.Now(); ; signals = nil {
 		if time.Since(startTime) > childExitTimeout {
