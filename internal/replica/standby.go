@@ -24,6 +24,8 @@ type attachment struct {
 	startTime  time.Time
 	// progressTime is when the standby last was ready or replayed a record.
 	progressTime time.Time
+	// slotMissingSince is when the standby was first found without the slot of a move, or zero.
+	slotMissingSince time.Time
 }
 
 // followPrimary keeps the standby streaming from the primary, and reports whether it has caught up.
@@ -51,6 +53,9 @@ func (r *replica) followPrimary(ctx context.Context, group *shardmap.Group) (boo
 	attached.replayLSN = replayLSN
 	if time.Since(attached.progressTime) > stallTimeout {
 		return false, r.attachStandby(ctx, group)
+	}
+	if isReady {
+		r.accelerateSlotSync(ctx, group, conn)
 	}
 	return isReady, nil
 }
