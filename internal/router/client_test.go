@@ -164,7 +164,8 @@ func TestRun_Refusals(t *testing.T) {
 			increment(first) + "UPDATE items SET total = 1 WHERE customer_id + 0 = " + fmt.Sprint(second),
 			fmt.Sprintf("UPDATE items SET total = 1, customer_id = %d WHERE customer_id = %d", second, first),
 			"BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM items",
-			"COPY items TO STDOUT",
+			"COPY items TO '/file'",
+			"SELECT increment_total(id) FROM items",
 			"SET synchronous_commit = off",
 			"SET client_min_messages = error",
 			"SELECT set_config('synchronous_commit', 'off', false)",
@@ -175,11 +176,8 @@ func TestRun_Refusals(t *testing.T) {
 		}
 	})
 
-	t.Run("write by a function outside the transaction's shard", func(t *testing.T) {
-		requireCode(t, "25006", tryExecute(t, conn, fmt.Sprintf("BEGIN; SELECT increment_total(id) FROM items WHERE customer_id = %d", first)))
-		execute(t, conn, "COMMIT")
-		requireCode(t, "25006", tryExecute(t, conn, "SELECT id FROM items WHERE increment_total(id) > 0"))
-		require.Equal(t, []int{0, 0}, queryColumn[int](t, conn, "SELECT total FROM items"))
+	t.Run("invalid value in set_config", func(t *testing.T) {
+		requireCode(t, "22023", tryExecute(t, conn, "SELECT set_config('work_mem', $1, false)", "many"))
 	})
 
 	t.Run("parameter in a simple query", func(t *testing.T) {

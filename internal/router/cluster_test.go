@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,12 +44,15 @@ const (
 			total bigint NOT NULL DEFAULT 0 CHECK (total >= 0), body text, slot integer,
 			PRIMARY KEY (id, customer_id, tenant_id),
 			UNIQUE (customer_id, tenant_id, slot) DEFERRABLE INITIALLY DEFERRED);
+		CREATE TYPE mood AS ENUM ('sad', 'happy');
+		CREATE DOMAIN score AS integer;
+		CREATE TYPE rating AS (moods mood[], points score);
+		CREATE TABLE reviews (customer_id score, tenant_id bigint, mood mood, moods mood[], rating rating);
+		CREATE VIEW item_totals AS SELECT id, total FROM items;
 		CREATE FUNCTION increment_total(bigint) RETURNS bigint LANGUAGE sql AS 'UPDATE items SET total = total + 1 WHERE id = $1 RETURNING total'`
-	// writingReadSQL increments row 1 through a function.
-	writingReadSQL = "SELECT increment_total(id) FROM items WHERE id = 1 AND customer_id = 1 AND tenant_id = 1"
-	insertSQL      = "INSERT INTO items (id, customer_id, tenant_id) VALUES ($1, $2, $3)"
-	incrementSQL   = "UPDATE items SET total = total + 1 WHERE id = $1 AND customer_id = $2 AND tenant_id = $3"
-	readSQL        = "SELECT total FROM items WHERE id = $1 AND customer_id = $2 AND tenant_id = $3"
+	insertSQL    = "INSERT INTO items (id, customer_id, tenant_id) VALUES ($1, $2, $3)"
+	incrementSQL = "UPDATE items SET total = total + 1 WHERE id = $1 AND customer_id = $2 AND tenant_id = $3"
+	readSQL      = "SELECT total FROM items WHERE id = $1 AND customer_id = $2 AND tenant_id = $3"
 )
 
 // cluster has shards by customer_id, spare servers for a move to tenant_id, and a view that the test drives.
@@ -75,6 +79,8 @@ func startCluster(t testing.TB, shardCount, spareCount int, options router.Optio
 		}
 		c.admins[shard] = server.Connect(t)
 		execute(t, c.admins[shard], "GRANT CREATE ON SCHEMA public TO PUBLIC")
+		// The types have other OIDs on each server.
+		execute(t, c.admins[shard], strings.Repeat("CREATE TYPE public.unused AS ENUM (); DROP TYPE public.unused;", index))
 		execute(t, c.connectTo(server.Address), schemaSQL)
 		setPrimary(t, state, shard, server.Address)
 	}

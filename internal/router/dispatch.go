@@ -14,24 +14,28 @@ func (s *session) executeStatement(e *execution) error {
 		return err
 	}
 	switch {
+	case plan.ChangesSettings():
+		return s.executeSetConfig(e)
 	case e.portal.statement.runsOnShards():
 		return s.executeOnShards(e)
 	case plan.Kind == sqlroute.KindEmpty:
 		s.sendEmpty(pgwire.TypeEmptyQueryResponse)
 		return nil
 	}
-	tag, err := s.executeInRouter(plan)
+	tag, err := s.executeInRouter(plan, e.isLast)
 	if err == nil {
 		s.sendCommandTag(tag)
 	}
 	return err
 }
 
-// executeInRouter runs a statement that changes the state of the session, and returns its command tag.
-func (s *session) executeInRouter(plan *sqlroute.Plan) (tag string, err error) {
+// executeInRouter runs a statement that no shard receives as it is, and returns its command tag.
+func (s *session) executeInRouter(plan *sqlroute.Plan, isLast bool) (tag string, err error) {
 	switch plan.Kind {
 	case sqlroute.KindCommit, sqlroute.KindRollback:
 		return s.endTransaction(plan)
+	case sqlroute.KindCopyIn, sqlroute.KindCopyOut:
+		return s.executeCopy(plan, isLast)
 	case sqlroute.KindBegin:
 		err = s.beginTransaction(plan)
 	case sqlroute.KindSetTransaction:

@@ -152,6 +152,18 @@ func (s *session) changeSettings(changes []sqlroute.Setting) error {
 	return nil
 }
 
+// executeSetConfig runs a SELECT of set_config calls.
+func (s *session) executeSetConfig(e *execution) error {
+	changes, err := e.portal.statement.plan.ListSettings(new(e.portal.buildRequest()))
+	if err == nil {
+		err = s.changeSettings(changes)
+	}
+	if err != nil {
+		return err
+	}
+	return s.executeOnShards(e)
+}
+
 // resetSettings runs RESET ALL, which keeps the role unless includesRole.
 func (s *session) resetSettings(includesRole bool) error {
 	var changes []sqlroute.Setting

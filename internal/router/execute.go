@@ -23,6 +23,8 @@ type execution struct {
 	needsDescription, isSimpleQuery bool
 	// isLast is true if ReadyForQuery follows the statement.
 	isLast bool
+	// copy is nil unless the statement stands for a COPY.
+	copy *copyOperation
 
 	// wasHeld is true if an earlier attempt failed.
 	wasHeld bool
@@ -44,9 +46,6 @@ type execution struct {
 	participants     []*participant
 	participantArray [1]*participant
 }
-
-// mayWrite reports whether the statement is unsafe to run twice.
-func (e *execution) mayWrite() bool { return e.takesLock || e.portal.statement.plan.CallsUserFunction }
 
 func (e *execution) getKind() sqlroute.Kind { return e.portal.statement.plan.Kind }
 
@@ -74,24 +73,22 @@ func (s *session) executeOnShards(e *execution) error {
 	return err
 }
 
-// explainReadOnlyError handles a SELECT that wrote in modeRead, where the write would not be part of the transaction.
+// explainReadOnlyError repeats a SELECT that called nextval in modeRead.
 func (s *session) explainReadOnlyError(e *execution, err error) error {
 	serverError, isFound := errors.AsType[*pgwire.Error](err)
-	if !isFound || serverError.Code != codeReadOnlyTransaction || e.mode != modeRead && e.mode != modeCursor || s.transaction.isReadOnly || e.usesSequence {
+	if !isFound || serverError.Code != codeReadOnlyTransaction || !strings.Contains(serverError.Message, "nextval()") ||
+		e.mode != modeRead && e.mode != modeCursor || s.transaction.isReadOnly || e.usesSequence {
 		return err
 	}
-	if strings.Contains(serverError.Message, "nextval()") {
-		// A sequence ignores rollbacks, so any transaction can advance it.
-		e.usesSequence = true
-		return &transientError{cause: err}
-	}
-	return serverError.AddHint("A SELECT can write only if it runs on one shard, either outside a transaction or after the transaction has written there.")
+	// A sequence ignores rollbacks, so any transaction can advance it.
+	e.usesSequence = true
+	return &transientError{cause: err}
 }
 
 // correctPosition replaces an error whose position refers to the rewritten text.
 func (s *session) correctPosition(failed *statement, serverError *pgwire.Error) error {
 	if s.transaction.pinned == nil {
-		original := statement{plan: failed.plan, parameterCount: failed.parameterCount, shardParameterTypes: failed.shardParameterTypes}
+		original := statement{plan: failed.plan, parameterCount: failed.parameterCount, parameterTypes: failed.parameterTypes, shardParameterTypes: failed.shardParameterTypes}
 		if err := s.readDescription(&original, s.selectAnyShard(s.router.View.GetState().Map)); pgwire.GetCode(err) == serverError.Code {
 			return err
 		}
@@ -131,7 +128,7 @@ func (s *session) routeExecution(e *execution) error {
 	if err := s.refreshPlan(st, e.shardMap); err != nil {
 		return err
 	}
-	request := sqlroute.Request{Values: e.portal.arguments.Values, Formats: e.portal.arguments.Formats, TypeOIDs: st.parameterTypes}
+	request := e.portal.buildRequest()
 	switch st.plan.Kind {
 	case sqlroute.KindShow:
 		destination := shardmap.Destination{Shard: s.selectAnyShard(e.shardMap), Range: shardmap.NoRange}
@@ -150,7 +147,7 @@ func (s *session) selectMode(e *execution) error {
 	e.takesLock, e.isBuffered = e.getKind().NeedsWriteAssertion(), false
 	needsSnapshot := !isAlone && tx.keepsSnapshot() && (e.takesLock || e.getKind() == sqlroute.KindRead)
 	switch {
-	case isAlone && (isSingleShard || !e.mayWrite()):
+	case isAlone && (isSingleShard || !e.takesLock):
 		e.mode = modeAutocommit
 	case needsSnapshot && !isSingleShard:
 		return pgwire.NewError(codeNotSupported, "a %s transaction must stay on one shard, but the statement addresses %d shards",
@@ -193,7 +190,7 @@ func (s *session) runOnSingleShard(e *execution) (*participant, error) {
 
 // relayReply copies the reply of one shard to the output.
 func (s *session) relayReply(e *execution, p *participant) error {
-	for message := p.readMessage(); message != nil; message = p.readMessage() {
+	for message := p.readReply(e.portal); message != nil; message = p.readReply(e.portal) {
 		if e.isSimpleQuery && message.GetType() == pgwire.TypeNoData {
 			continue
 		}
@@ -230,6 +227,11 @@ func (s *session) limitOutput(e *execution) error {
 			}
 		}
 	}
+	if e.copy != nil {
+		if err := s.convertCopyReply(e); err != nil {
+			return err
+		}
+	}
 	e.isStreamed, e.outputStart = true, 0
 	return s.flush()
 }
@@ -247,7 +249,7 @@ func (s *session) finishAttempt(e *execution, holder *participant) {
 			p.lockedRanges = append(p.lockedRanges, target.Range)
 		}
 		if p.isSuspended() && e.mode != modeAutocommit {
-			e.portal.cursor = p
+			e.portal.cursor, e.portal.cursorColumns = p, p.columns
 		} else {
 			p.releaseUnlessPinned()
 		}

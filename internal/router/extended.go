@@ -39,6 +39,9 @@ func (s *session) handleParse(body []byte) error {
 	if err := s.transaction.checkAllowed(parsed.plan); err != nil {
 		return err
 	}
+	if parsed.plan.Copy != nil {
+		return pgwire.NewError(codeNotSupported, "COPY is not supported in the extended protocol").AddHint("Send it as a simple query.")
+	}
 	parsed.isSingleUse = name == "" && parsed.parameterCount == 0 || hasRelativeTime(parsed.plan.SQL)
 	// If Bind follows, the execution reports any error without another round trip.
 	if !s.isNextMessage(pgwire.TypeBind) {

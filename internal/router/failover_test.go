@@ -161,12 +161,11 @@ func TestRun_Failover(t *testing.T) {
 		locker := server.Connect(t)
 		execute(t, locker, "BEGIN; SELECT FROM public.items FOR UPDATE")
 		write := executeAsync(t, writer, incrementSQL, 1, 1, 1)
-		writingRead := executeAsync(t, c.connect(), writingReadSQL)
-		c.waitForBackend(onlyShard, "(SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock') = 2")
+		c.waitForBackend(onlyShard, "wait_event_type = 'Lock'")
 		isMuted.Store(true)
 		execute(t, locker, "ROLLBACK")
 		read := executeAsync(t, reader, readSQL, 1, 1, 1)
-		c.waitForBackend(onlyShard, "(SELECT total FROM public.items WHERE id = 1) = 2")
+		c.waitForBackend(onlyShard, "(SELECT total FROM public.items WHERE id = 1) = 1")
 		requireHeld(t, read)
 
 		c.updateState(func(state *shardmap.State) {
@@ -174,7 +173,6 @@ func TestRun_Failover(t *testing.T) {
 			state.Groups[onlyShard].Election = &shardmap.Election{}
 		})
 		requireCode(t, "08007", <-write)
-		requireCode(t, "08007", <-writingRead)
 		requireCode(t, "40001", tryExecute(t, idle, "COMMIT"))
 		write = executeAsync(t, writer, incrementSQL, 1, 1, 1)
 		requireHeld(t, write)
@@ -183,7 +181,7 @@ func TestRun_Failover(t *testing.T) {
 		c.updateState(func(state *shardmap.State) { setPrimary(t, state, onlyShard, server.Address) })
 		require.NoError(t, <-read)
 		require.NoError(t, <-write)
-		require.Equal(t, []int{3}, queryColumn[int](t, reader, "SELECT total FROM items"))
+		require.Equal(t, []int{2}, queryColumn[int](t, reader, "SELECT total FROM items"))
 	})
 
 	t.Run("a primary restarts in the same term", func(t *testing.T) {
@@ -194,6 +192,6 @@ func TestRun_Failover(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, <-read)
 		require.NoError(t, <-write)
-		require.Equal(t, []int{4}, queryColumn[int](t, reader, "SELECT total FROM items"))
+		require.Equal(t, []int{3}, queryColumn[int](t, reader, "SELECT total FROM items"))
 	})
 }

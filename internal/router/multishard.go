@@ -115,7 +115,7 @@ type rowSource struct {
 // ReadRow implements sqlroute.RowSource.
 func (r *rowSource) ReadRow() ([][]byte, error) {
 	p, s := r.participant, r.participant.session
-	for message := p.readMessage(); message != nil; message = p.readMessage() {
+	for message := p.readReply(r.execution.portal); message != nil; message = p.readReply(r.execution.portal) {
 		switch message.GetType() {
 		case pgwire.TypeDataRow:
 			err := r.row.Decode(message.GetBody())

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/oidmap"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
 )
@@ -38,6 +39,7 @@ type participant struct {
 	connection *pool.Connection
 	shard      string
 	mode       participantMode
+	oids       *oidmap.Map
 	batch
 	// hasRetrySavepoint is true until the next batch releases the savepoint, which saves a round trip.
 	hasRetrySavepoint bool
@@ -66,6 +68,10 @@ type batch struct {
 	// hasOwnLockTimeout is true if a lock timeout is the router's, not the client's.
 	hasOwnLockTimeout bool
 	isReading         bool
+	// hidesDescription is true if the client does not get this participant's RowDescription or NoData.
+	hidesDescription bool
+	// columns is nil unless the rows can contain OIDs.
+	columns []resultColumn
 	// completion is the message that ended the client's statement.
 	completion      pgwire.Message
 	completionArray [32]byte
@@ -73,8 +79,8 @@ type batch struct {
 	connectionError error
 }
 
-// getParticipant returns the pinned participant if it is on shard, or else acquires one in mode.
-func (s *session) getParticipant(shard string, mode participantMode, mayHoldLocks bool) (*participant, error) {
+// getParticipant returns the pinned participant if it is on shard, or else acquires one for st in mode.
+func (s *session) getParticipant(shard string, st *statement, mode participantMode, mayHoldLocks bool) (*participant, error) {
 	tx := &s.transaction
 	if tx.pinned != nil && tx.pinned.shard == shard {
 		return tx.pinned, nil
@@ -90,6 +96,10 @@ func (s *session) getParticipant(shard string, mode participantMode, mayHoldLock
 		return nil, classifyPoolError(err)
 	}
 	p := &participant{session: s, connection: connection, shard: shard, mode: mode}
+	if err := p.loadOIDMap(st.plan.UsesCatalog); err != nil {
+		connection.Release()
+		return nil, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.participants = append(s.participants, p)

@@ -2,6 +2,7 @@ package router
 
 import (
 	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
 // portal is a statement with its arguments. It lasts until the end of the transaction.
@@ -14,10 +15,15 @@ type portal struct {
 	isStarted bool
 
 	// A suspended single-shard portal is the portal cursorName on the connection of cursor.
-	cursor     *participant
-	cursorName string
+	cursor        *participant
+	cursorName    string
+	cursorColumns []resultColumn
 	// A suspended multi-shard portal has the rest of its reply in bufferedReply.
 	bufferedReply []byte
+}
+
+func (p *portal) buildRequest() sqlroute.Request {
+	return sqlroute.Request{Values: p.arguments.Values, Formats: p.arguments.Formats, TypeOIDs: p.statement.parameterTypes}
 }
 
 func (s *session) findPortal(name []byte) (*portal, error) {
@@ -67,6 +73,7 @@ func (s *session) fetchFromCursor(e *execution) error {
 	}
 	p.connection.QueueExecute(e.portal.cursorName, e.rowLimit)
 	p.markStatement()
+	p.columns = e.portal.cursorColumns
 	p.sendBatch()
 	e.participants, e.outputStart = append(e.participantArray[:0], p), len(s.output)
 	if err := s.relayReply(e, p); err != nil {

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,14 @@ func buildQueries(texts ...string) (messages script) {
 		messages = append(messages, &pgproto3.Query{String: sql})
 	}
 	return messages
+}
+
+func buildCopy(options string, chunks ...string) script {
+	messages := buildQueries("COPY items (id, customer_id, tenant_id) FROM STDIN " + options)
+	for _, chunk := range chunks {
+		messages = append(messages, &pgproto3.CopyData{Data: []byte(chunk)})
+	}
+	return append(messages, &pgproto3.CopyDone{})
 }
 
 // buildPipeline returns Parse, Bind, Describe and Execute for each of texts, without a Sync.
@@ -108,6 +117,13 @@ func buildScripts() map[string]script {
 		"savepoints":   buildQueries("SAVEPOINT a", "BEGIN", "SAVEPOINT a", insert(100), "ROLLBACK TO a", insert(101), "SAVEPOINT b", violation, "RELEASE b", "ROLLBACK TO b", insert(102), "RELEASE a", "COMMIT", "BEGIN", "ROLLBACK TO a"),
 		"settings":     buildQueries("SET TIME ZONE 'Asia/Tokyo'", showZone, "BEGIN", "SET LOCAL timezone = 'EST5EDT'", showZone, insert(100), showZone, "COMMIT", showZone, "SET timezone = 'nowhere'", "RESET ALL", showZone),
 		"undo setting": buildQueries("BEGIN", insert(100), `SET application_name = 'it''s \'`, "SAVEPOINT a", "SET timezone = 'Asia/Tokyo'", "ROLLBACK TO a", showZone, "COMMIT", "SET work_mem = '9MB'; SELECT 1 / 0", "SHOW work_mem", "DISCARD ALL"),
+		"set_config": buildQueries("SELECT set_config('timezone', 'Asia/Tokyo', false), set_config('work_mem', '7168', true)", showZone, "SHOW work_mem", "BEGIN", insert(100),
+			"SELECT set_config('timezone', 'EST5EDT', true)", showZone, "COMMIT", showZone, "SELECT set_config('timezone', NULL, false)", showZone),
+		"view": buildQueries("SELECT * FROM item_totals ORDER BY id", "SELECT count(*) FROM item_totals"),
+		"copy out": buildQueries("COPY ("+readAll+") TO STDOUT", "COPY ("+readOne+") TO STDOUT BINARY; SELECT 1", "COPY currencies TO STDOUT CSV HEADER FORCE QUOTE *",
+			"COPY (SELECT id FROM items WHERE false) TO STDOUT BINARY", "COPY items (missing) TO STDOUT", "COPY (SELECT id, repeat('x', 20000) FROM items ORDER BY id) TO STDOUT"),
+		"copy in": slices.Concat(buildCopy("", "100\t1\t1\n101\t1", "\t1\n"), buildCopy("CSV HEADER", "a,b,c\r\n102,1,1"), buildCopy(""), buildCopy("", "103\t1\n"),
+			buildCopy("", "104\t1\t1\n100\t1\t1\n"), buildCopy("", "105\t1\t1\n")[:2], script{&pgproto3.CopyFail{Message: "canceled"}}),
 		"search path":  buildQueries("SET search_path = pg_catalog", "SELECT id FROM public.items WHERE id = 1", "SET search_path = missing, public", readOne, "SHOW search_path"),
 		"pipeline":     append(buildPipeline(insert(100), readAll, insert(101), "SHOW work_mem"), sync),
 		"failed batch": append(buildPipeline(insert(100), violation, insert(101)), flush, sync),

@@ -81,6 +81,10 @@ type router struct {
 	verifiers    *verifierCache
 	environments *lru.Cache[environmentKey, *environment]
 	tlsConfig    *tls.Config
+	// hasDefinitions is closed once the planner knows the views and functions.
+	hasDefinitions chan struct{}
+	// oidMaps has a *cachedOIDMap for each shard.
+	oidMaps sync.Map
 
 	clientCount, heldRequestCount atomic.Int64
 
@@ -100,6 +104,7 @@ func Run(ctx context.Context, options Options) error {
 
 	r := newRouter(ctx, options)
 	goroutines.Go(func() { r.runBlockerRollback(ctx) })
+	goroutines.Go(func() { r.runDefinitionsRefresh(ctx) })
 	for {
 		client, err := options.Listener.Accept()
 		switch {
@@ -123,11 +128,12 @@ func newRouter(ctx context.Context, options Options) *router {
 	options.MaxHeldRequestCount = cmp.Or(options.MaxHeldRequestCount, defaultMaxHeldRequestCount)
 	options.HoldTimeout = cmp.Or(options.HoldTimeout, defaultHoldTimeout)
 	r := &router{
-		Options:   options,
-		planner:   sqlroute.NewPlanner(),
-		verifiers: newVerifierCache(options),
-		tlsConfig: options.Credentials.BuildServerTLSConfig(),
-		sessions:  map[uint32]*session{},
+		Options:        options,
+		planner:        sqlroute.NewPlanner(),
+		verifiers:      newVerifierCache(options),
+		tlsConfig:      options.Credentials.BuildServerTLSConfig(),
+		hasDefinitions: make(chan struct{}),
+		sessions:       map[uint32]*session{},
 		pool: pool.New(ctx, pool.Options{
 			View: options.View, Logger: options.Logger, WarmUpSQL: warmUpSQL,
 			BuildTLSConfig:     func(address string) *tls.Config { return options.Connector.BuildConfig(address, "").TLSConfig },

@@ -45,11 +45,11 @@ func (f *fenceArguments) encode(epoch int64, destination *shardmap.Destination) 
 
 // sendToTarget sends the batch of the statement to one shard, and appends its participant to e.participants.
 func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
-	p, err := s.getParticipant(target.Shard, e.mode, e.takesLock || e.mode == modeJoin || e.mode == modeCursor)
+	p, err := s.getParticipant(target.Shard, e.portal.statement, e.mode, e.takesLock || e.mode == modeJoin || e.mode == modeCursor)
 	if err != nil {
 		return err
 	}
-	commitsWrite := e.mayWrite() && e.mode == modeAutocommit
+	commitsWrite := e.takesLock && e.mode == modeAutocommit
 	if commitsWrite {
 		// A write that is held here can be retried. One that a failing primary has received cannot.
 		err = classifyPoolError(p.connection.ConfirmLease(s.requestCtx))
@@ -124,9 +124,11 @@ func (s *session) queueStatement(e *execution, p *participant, target *sqlroute.
 	if len(s.route.Targets) > 1 {
 		portalName, rowLimit = "", 0
 	}
-	p.connection.QueueBind(portalName, s.buildShardStatement(e.portal.statement, target), arguments)
+	st := e.portal.statement
+	p.translateArguments(st, arguments)
+	p.connection.QueueBind(portalName, p.translateStatement(st, s.buildShardStatement(st, target)), arguments)
 	arguments.Reset()
-	if e.needsDescription && len(e.participants) == 1 {
+	if p.hidesDescription = !e.needsDescription || len(e.participants) > 1; !p.hidesDescription || e.portal.canReturnOIDs() {
 		p.connection.QueueDescribe(pgwire.ObjectPortal, portalName)
 	}
 	p.connection.QueueExecute(portalName, rowLimit)

@@ -98,6 +98,9 @@ func (s *session) start(isOverLimit bool) error {
 	if s.environment, err = s.resolveEnvironment(s.startupSettings); err != nil {
 		return err
 	}
+	if err := s.router.waitForDefinitions(); err != nil {
+		return err
+	}
 	s.resetTransaction()
 	s.reader.MaxMessageBytes = maxMessageBytes
 	_, _ = rand.Read(s.cancelKey[:]) // It never fails.

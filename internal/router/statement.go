@@ -4,19 +4,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgrekey/pgrekey/internal/oidmap"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
-
-// firstUserOID is the lowest OID that can differ between shards.
-const firstUserOID = 16384
 
 // fenceParameterTypes follow the client's parameter types.
 var fenceParameterTypes = [...]uint32{pgtype.Int8OID, pgtype.Int4OID, pgtype.VarbitOID}
@@ -32,12 +31,16 @@ type statement struct {
 	parameterCount int
 	// parameterTypes has parameterCount elements. Zero lets the shard infer the type.
 	parameterTypes []uint32
+	// valueTypes is parameterTypes with the user-defined types that a shard has inferred.
+	valueTypes []uint32
 	// shardParameterTypes is the wire form of parameterTypes and fenceParameterTypes.
 	shardParameterTypes string
 	// isSingleUse keeps the statement out of the connections' caches.
 	isSingleUse bool
 	// parameterDescription and rowDescription are complete messages, or nil until describeStatement.
 	parameterDescription, rowDescription pgwire.Message
+	// canReturnEmbeddedOIDs is true if a binary value of a column of rowDescription can contain an OID.
+	canReturnEmbeddedOIDs bool
 }
 
 // createStatement plans sql. declaredTypes has four bytes for each OID.
@@ -55,6 +58,7 @@ func (s *session) createStatement(sql string, declaredTypes []byte) (*statement,
 	for index := range len(declaredTypes) / 4 {
 		created.parameterTypes[index] = binary.BigEndian.Uint32(declaredTypes[4*index:])
 	}
+	created.valueTypes = slices.Clone(created.parameterTypes)
 	created.encodeShardParameterTypes()
 	return created, nil
 }
@@ -113,7 +117,7 @@ func (s *session) describeStatement(st *statement) error {
 		return err
 	}
 	for index, oid := range description.ParameterOIDs[:min(st.parameterCount, len(description.ParameterOIDs))] {
-		if oid < firstUserOID {
+		if st.valueTypes[index] = oid; oid < oidmap.FirstUserOID {
 			st.parameterTypes[index] = oid
 		}
 	}
@@ -122,7 +126,7 @@ func (s *session) describeStatement(st *statement) error {
 }
 
 func (s *session) readDescription(st *statement, shard string) error {
-	p, err := s.getParticipant(shard, modeAutocommit, false)
+	p, err := s.getParticipant(shard, st, modeAutocommit, false)
 	if err != nil {
 		return err
 	}
@@ -130,15 +134,19 @@ func (s *session) readDescription(st *statement, shard string) error {
 	if err := p.beginCancelableBatch(); err != nil {
 		return err
 	}
-	name := p.connection.QueueParse(pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.shardParameterTypes[:4*st.parameterCount], IsSingleUse: true})
+	name := p.connection.QueueParse(p.translateStatement(st, pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.shardParameterTypes[:4*st.parameterCount], IsSingleUse: true}))
 	p.connection.QueueDescribe(pgwire.ObjectStatement, name)
 	p.markStatement()
 	p.sendBatch()
 	for message := p.readMessage(); message != nil; message = p.readMessage() {
 		switch message.GetType() {
 		case pgwire.TypeParameterDescription:
+			p.oids.ToClient.TranslateOIDList(message.GetBody()[2:])
 			st.parameterDescription = bytes.Clone(message)
-		case pgwire.TypeRowDescription, pgwire.TypeNoData:
+		case pgwire.TypeRowDescription:
+			st.canReturnEmbeddedOIDs = p.translateDescription(message, false) != nil
+			st.rowDescription = bytes.Clone(message)
+		case pgwire.TypeNoData:
 			st.rowDescription = bytes.Clone(message)
 		}
 	}

@@ -74,6 +74,17 @@ func (c *verifierCache) getVerifier(ctx context.Context, user string) (*scram.Ve
 	return verifier.(*scram.Verifier), nil
 }
 
+// connectToAnyShard opens an administrator connection to a random serving shard.
+func (o *Options) connectToAnyShard(ctx context.Context) (*pgx.Conn, error) {
+	state := o.View.GetState()
+	shards := state.Map.GetServingLayout().Shards
+	address, err := state.FindPrimaryAddress(shards[rand.IntN(len(shards))])
+	if err != nil {
+		return nil, err
+	}
+	return o.Connector.Connect(ctx, address, state.Map.Database)
+}
+
 // readVerifier asks one random shard.
 func (c *verifierCache) readVerifier(ctx context.Context, user string) (*scram.Verifier, error) {
 	ctx, cancel := context.WithTimeout(ctx, verifierReadTimeout)
@@ -82,13 +93,7 @@ func (c *verifierCache) readVerifier(ctx context.Context, user string) (*scram.V
 		return nil, err
 	}
 	defer c.readSlots.Release(1)
-	state := c.options.View.GetState()
-	shards := state.Map.GetServingLayout().Shards
-	address, err := state.FindPrimaryAddress(shards[rand.IntN(len(shards))])
-	if err != nil {
-		return nil, err
-	}
-	conn, err := c.options.Connector.Connect(ctx, address, state.Map.Database)
+	conn, err := c.options.connectToAnyShard(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -27,8 +27,15 @@ type analyzer struct {
 	writeCount          int
 	readsReferenceTable bool
 	hasLockingClause    bool
-	// userFunction is the name of a user-defined function that the statement calls, or empty.
-	userFunction string
+	usesCatalog         bool
+	// settingCalls is nil unless the statement consists of set_config calls.
+	settingCalls []*pg.FuncCall
+
+	expandedViews []expandedView
+	// viewDepth is the number of views around the current node, and viewBytes the length of all their queries.
+	viewDepth, viewBytes int
+	// viewHasRowSecurity is true if a view reads a table that has policies.
+	viewHasRowSecurity bool
 }
 
 // queryLevel is the result of analyzing one SELECT, INSERT, UPDATE or DELETE.
@@ -66,7 +73,7 @@ func stripExplain(statement *pg.Node) *pg.Node {
 
 // runAnalyzer analyzes a statement for which isQuery is true.
 func runAnalyzer(statement *pg.Node, tables *schema, searchPath SearchPath) (*analyzer, queryLevel) {
-	a := &analyzer{schema: tables, searchPath: searchPath, parameters: make(map[int32]*parameter)}
+	a := &analyzer{schema: tables, searchPath: searchPath, parameters: make(map[int32]*parameter), settingCalls: listSettingCalls(statement)}
 	walkNodes(a.inspectNode, statement)
 	return a, a.analyzeStatement(stripExplain(statement), nil)
 }
@@ -91,10 +98,13 @@ func (a *analyzer) inspectNode(node *pg.Node) bool {
 		a.parameters[number].referenceCount++
 		a.parameterCount = max(a.parameterCount, int(number))
 	case *pg.Node_FuncCall:
-		a.refuse(checkFunction(typed.FuncCall))
-		if classifyFunction(typed.FuncCall) == classUserDefined {
-			a.userFunction = deriveColumnName(node)
-		}
+		a.inspectCall(typed.FuncCall)
+	case *pg.Node_ColumnRef:
+		a.inspectField(typed.ColumnRef.Fields[1:])
+	case *pg.Node_AIndirection:
+		a.inspectField(typed.AIndirection.Indirection)
+	case *pg.Node_TypeCast:
+		a.usesCatalog = a.usesCatalog || slices.Contains([]string{"oid", "regtype", "regclass"}, getBuiltinName(typed.TypeCast.TypeName.Names))
 	case *pg.Node_LockingClause:
 		a.hasLockingClause = true
 	case *pg.Node_CurrentOfExpr:
@@ -169,7 +179,7 @@ func (a *analyzer) analyzeSelect(statement *pg.SelectStmt, outer *scope) queryLe
 		output: level.listOutput(statement.TargetList),
 		scope:  level,
 		isRowWise: len(grouping)+len(statement.SortClause) == 0 && statement.HavingClause == nil &&
-			statement.LimitCount == nil && statement.LimitOffset == nil && !containsAggregate(statement.TargetList...),
+			statement.LimitCount == nil && statement.LimitOffset == nil && !a.schema.containsAggregate(statement.TargetList...),
 	}
 }
 
@@ -187,7 +197,7 @@ func (a *analyzer) analyzeExpressions(level *scope, nodes ...*pg.Node) {
 			a.analyzeSelect(statement, level)
 			return false
 		}
-		if call := node.GetFuncCall(); call != nil && call.Over == nil && isAggregateCall(call) && hasOnlyOuterColumns(level, node) {
+		if call := node.GetFuncCall(); call != nil && call.Over == nil && a.schema.isAggregateCall(call) && hasOnlyOuterColumns(level, node) {
 			a.refuse(newRefusal("Move the aggregate to the query whose columns it uses.",
 				"aggregate %s of an enclosing query's columns is not supported in a subquery", deriveColumnName(node)))
 		}

@@ -16,12 +16,12 @@ var builtinText string
 type nameClass string
 
 const (
-	classUserDefined nameClass = ""
-	classRelation    nameClass = "relation"
-	classAggregate   nameClass = "aggregate"
-	classSet         nameClass = "set"
-	classVolatile    nameClass = "volatile"
-	classScalar      nameClass = "scalar"
+	classUnknown   nameClass = ""
+	classRelation  nameClass = "relation"
+	classAggregate nameClass = "aggregate"
+	classSet       nameClass = "set"
+	classVolatile  nameClass = "volatile"
+	classScalar    nameClass = "scalar"
 )
 
 type builtinName struct {
@@ -58,26 +58,17 @@ func getBuiltinName(parts []*pg.Node) string {
 	return ""
 }
 
-func classifyFunction(call *pg.FuncCall) nameClass {
-	if len(call.Funcname) == 2 && getString(call.Funcname[0]) == "information_schema" {
-		return classScalar
-	}
-	return getBuiltinClasses()[builtinName{name: getBuiltinName(call.Funcname)}]
-}
-
-// isAggregateCall reports whether call is certainly an aggregate or window function.
-func isAggregateCall(call *pg.FuncCall) bool {
-	return classifyFunction(call) == classAggregate || call.Over != nil || call.AggStar || call.AggDistinct ||
-		call.AggFilter != nil || len(call.AggOrder) > 0
-}
-
 // refusedFunctions act on state of one shard or of one pooled connection.
 var refusedFunctions = []struct {
 	pattern      *regexp.Regexp
 	reason, hint string
 }{
 	{regexp.MustCompile(`^pg_(try_)?advisory_`), "an advisory lock exists on only one shard", "Lock a row with SELECT ... FOR UPDATE."},
-	{regexp.MustCompile(`^(set_config|setseed)$`), "it changes a setting of one pooled connection", "Use SET or SET LOCAL."},
+	{
+		regexp.MustCompile(`^set_config$`), "here it would change a setting of one pooled connection",
+		"Call it with constants or parameters in a SELECT that has only set_config calls, or use SET.",
+	},
+	{regexp.MustCompile(`^setseed$`), "it changes the state of one pooled connection", "Generate the numbers in the application."},
 	{regexp.MustCompile(`^(currval|lastval)$`), "it reads the state of one pooled connection", "Use INSERT ... RETURNING."},
 	{regexp.MustCompile(`^setval$`), "each shard issues its own interval of a sequence", "Use nextval."},
 	{regexp.MustCompile(`^pg_notify$`), "a notification reaches only one shard", "Use a queue table."},
@@ -92,13 +83,9 @@ var refusedFunctions = []struct {
 	},
 }
 
-// checkFunction refuses a call that cannot be exact on any route.
-func checkFunction(call *pg.FuncCall) *Error {
-	if count := len(call.Funcname); count > 1 && getString(call.Funcname[count-2]) == "pgrekey" {
-		return newRefusal("Remove the call.", "the functions of schema pgrekey are reserved for the router")
-	}
-	name := getString(call.Funcname[len(call.Funcname)-1])
-	if getBuiltinClasses()[builtinName{name: name}] == classUserDefined {
+// checkBuiltinFunction refuses a built-in function that cannot be exact on any route.
+func checkBuiltinFunction(name string) *Error {
+	if getBuiltinClasses()[builtinName{name: name}] == classUnknown {
 		return nil
 	}
 	for _, refused := range refusedFunctions {

@@ -53,6 +53,9 @@ func startCluster(t *testing.T) *testCluster {
 	var err error
 	cluster.tables, err = catalog.ReadTables(t.Context(), cluster.unsharded, []string{"currencies"})
 	require.NoError(t, err)
+	definitions, err := catalog.ReadDefinitions(t.Context(), cluster.unsharded)
+	require.NoError(t, err)
+	cluster.planner.SetDefinitions(definitions)
 	cluster.shardMap = createMap(t, cluster.tables, stateHalfMoved)
 	for _, shard := range slices.Concat(cluster.shardMap.Current.Shards, cluster.shardMap.Move.Target.Shards) {
 		cluster.shards[shard] = createDatabase(shard)

@@ -65,7 +65,11 @@ func (a *analyzer) analyzeTableReference(item *pg.Node, outer *scope) namespace 
 		return newNamespace(commonTable.applyAlias(reference.Alias))
 	}
 	if isCatalogRelation(reference) {
+		a.usesCatalog = true
 		return newNamespace((&source{name: reference.Relname, isIncomplete: true}).applyAlias(reference.Alias))
+	}
+	if view := a.schema.findRelation(reference, a.searchPath).view; view != nil {
+		return a.analyzeView(item, view)
 	}
 	table := a.findTable(reference)
 	if table == nil {
@@ -78,19 +82,24 @@ func (a *analyzer) analyzeTableReference(item *pg.Node, outer *scope) namespace 
 
 // findTable returns the application table that reference names, or refuses the statement and returns nil.
 func (a *analyzer) findTable(reference *pg.RangeVar) *catalog.Table {
-	table := a.schema.findTable(reference, a.searchPath)
-	if table == nil {
-		name := reference.Relname
-		if reference.Schemaname != "" {
-			name = reference.Schemaname + "." + name
-		}
+	found, name := a.schema.findRelation(reference, a.searchPath), reference.Relname
+	if reference.Schemaname != "" {
+		name = reference.Schemaname + "." + name
+	}
+	switch {
+	case found.view != nil:
+		a.refuse(newRefusal("Write to its table, or use COPY (SELECT ...).", "view %s is read-only through the router, and only in a query", name))
+	case found.table == nil:
 		a.refuse(&Error{
 			Code:    codeUndefinedTable,
 			Message: fmt.Sprintf("relation %q does not exist in the shard map", name),
-			Hint:    "Check the name and search_path. The router serves tables only: replace a view with its query.",
+			Hint:    "Check the name and search_path. The router serves tables and views, but no partition, materialized view or foreign table.",
 		})
+	case found.policies != nil:
+		a.addHiddenSQL(found.policies, "a policy of table "+name)
+		a.viewHasRowSecurity = a.viewHasRowSecurity || a.viewDepth > 0
 	}
-	return table
+	return found.table
 }
 
 func newRelation(table *catalog.Table) *relation {

@@ -97,12 +97,10 @@ func (a *analyzer) planMerge(statement *pg.SelectStmt, top queryLevel) (*mergePl
 func (a *analyzer) runMergePlanner(statement *pg.SelectStmt, top queryLevel) *mergePlanner {
 	p := &mergePlanner{analyzer: a, top: top, plan: &mergePlan{defaultCollationField: noField}}
 	results := slices.Concat(statement.TargetList, statement.SortClause)
-	isDistinct, isAggregated := len(statement.DistinctClause) > 0, len(statement.GroupClause) > 0 || containsAggregate(results...)
+	isDistinct, isAggregated := len(statement.DistinctClause) > 0, len(statement.GroupClause) > 0 || p.schema.containsAggregate(results...)
 	switch {
 	case len(statement.WindowClause) > 0, containsCall(func(call *pg.FuncCall) bool { return call.Over != nil }, results...):
 		p.refuseFeature("a window function")
-	case containsCall(func(call *pg.FuncCall) bool { return classifyFunction(call) == classUserDefined }, results...):
-		p.refuseFeature("a user-defined function in the select list or ORDER BY, which could be an aggregate,")
 	case statement.HavingClause != nil:
 		p.refuseFeature("HAVING")
 	case statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES:
@@ -147,13 +145,13 @@ func (p *mergePlanner) planDistinct() {
 		p.refuseFeature("DISTINCT of columns that the router does not know")
 	}
 	for _, column := range p.top.output.columns {
-		p.plan.groupKeys = append(p.plan.groupKeys, p.addProbe(column.expression))
+		p.addGroupKey(column.expression)
 	}
 }
 
 func (p *mergePlanner) planAggregation(statement *pg.SelectStmt) {
 	p.plan.isGrouped = true
-	if p.top.output.isIncomplete || containsCall(func(call *pg.FuncCall) bool { return classifyFunction(call) == classSet }, statement.TargetList...) {
+	if p.top.output.isIncomplete || p.schema.containsClass(statement.TargetList, classSet) {
 		p.refuseFeature("an aggregation with a set-returning function or with columns that the router does not know")
 	}
 	for _, item := range statement.GroupClause {
@@ -161,14 +159,21 @@ func (p *mergePlanner) planAggregation(statement *pg.SelectStmt) {
 			p.refuseFeature("a grouping set")
 			return
 		}
-		p.plan.groupKeys = append(p.plan.groupKeys, p.addProbe(p.resolveGroupItem(item)))
+		p.addGroupKey(p.resolveGroupItem(item))
 	}
 	// Every other column is a function of the group's key, so any shard's value is right.
 	for index, column := range p.top.output.columns {
-		if containsAggregate(column.expression) {
+		if p.schema.containsAggregate(column.expression) {
 			p.addAggregate(column.expression, index)
 		}
 	}
+}
+
+func (p *mergePlanner) addGroupKey(expression *pg.Node) {
+	if containsNode(isClockRead, expression) {
+		p.refuseFeature("grouping by the current time, which differs between shards,")
+	}
+	p.plan.groupKeys = append(p.plan.groupKeys, p.addProbe(expression))
 }
 
 // resolveGroupItem returns the expression of a GROUP BY item, where a name is first an input column. It can return nil.
@@ -229,7 +234,7 @@ func (p *mergePlanner) planSortKey(item *pg.SortBy) {
 		key.isDescending && item.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST
 	expression := p.resolveSortItem(item.Node)
 	key.probe = p.addProbe(expression)
-	if containsAggregate(expression) {
+	if p.schema.containsAggregate(expression) {
 		key.aggregateIndex = len(p.plan.aggregates)
 		p.addAggregate(expression, noField)
 	}
@@ -242,13 +247,13 @@ func (p *mergePlanner) addAggregate(expression *pg.Node, outputIndex int) {
 	name := getBuiltinName(call.GetFuncname())
 	added := aggregate{function: aggregateFunctions[name], outputIndex: outputIndex, countField: noField}
 	switch {
-	case call == nil || !isAggregateCall(call):
+	case call == nil || !p.schema.isAggregateCall(call):
 		p.refuseFeature("an expression of aggregates")
 	case added.function == 0:
 		p.refuseFeature("aggregate " + getString(call.Funcname[len(call.Funcname)-1]))
 	case added.function == functionMinimum, added.function == functionMaximum:
 		// The shard with the extreme value has already applied the wrappers to it.
-		added.partial = p.addProbe(makeCallNode(call, name))
+		added.partial = p.addProbe(stripWrappers(expression))
 	case call.AggDistinct:
 		p.refuseFeature(name + "(DISTINCT)")
 	case added.function == functionAverage && expression.GetFuncCall() != nil:
@@ -308,9 +313,7 @@ func (p *mergePlanner) addProbe(expression *pg.Node) probe {
 		p.refuseFeature("an ORDER BY, GROUP BY or DISTINCT item that the router cannot resolve")
 	}
 	// The hidden record evaluates the expression a second time.
-	if containsCall(func(call *pg.FuncCall) bool {
-		return classifyFunction(call) == classVolatile || classifyFunction(call) == classSet
-	}, expression) {
+	if p.schema.containsClass([]*pg.Node{expression}, classVolatile, classSet) {
 		p.refuseFeature("sorting or grouping by a volatile or set-returning function")
 	}
 	added := probe{value: p.addField(fieldValue, expression), collation: noField, enumRank: noField}

@@ -59,6 +59,9 @@ const (
 	KindDiscardAll
 	// KindDeallocate is DEALLOCATE Plan.Name, or DEALLOCATE ALL if the name is empty.
 	KindDeallocate
+	// KindCopyOut is COPY TO STDOUT, and KindCopyIn is COPY FROM STDIN. See Plan.Copy.
+	KindCopyOut
+	KindCopyIn
 	// KindNoOperation concerns state that no session can have, as do UNLISTEN,
 	// CLOSE ALL and DISCARD TEMP. The reply is Plan.CommandTag.
 	KindNoOperation
@@ -82,8 +85,8 @@ type Plan struct {
 	CommandTag string
 	// ParameterCount is the highest $n in SQL.
 	ParameterCount int
-	// CallsUserFunction is true if the statement calls a function that is not built in, so even a KindRead may write.
-	CallsUserFunction bool
+	// UsesCatalog is true for a KindAnyShard that reads a system catalog or handles OIDs.
+	UsesCatalog bool
 	// Name is the savepoint, prepared statement or setting that Kind refers to.
 	Name string
 	// IsChained is true for COMMIT AND CHAIN and ROLLBACK AND CHAIN.
@@ -95,6 +98,8 @@ type Plan struct {
 	IsolationLevel string
 	// Settings has the changes of a KindSet: one, except for SET SESSION CHARACTERISTICS.
 	Settings []Setting
+	// Copy is nil unless the statement is a COPY.
+	Copy *Copy
 
 	planner *Planner
 	schema  *schema

@@ -17,15 +17,24 @@ type Planner struct {
 // schemaVersion remembers which slice was last compared with schema, because
 // every epoch has its own copy of the same tables.
 type schemaVersion struct {
-	tables []catalog.Table
-	schema *schema
+	tables      []catalog.Table
+	definitions *catalog.Definitions
+	schema      *schema
 }
 
 // NewPlanner returns a Planner with an empty cache.
 func NewPlanner() *Planner {
 	planner := &Planner{}
-	planner.latest.Store(&schemaVersion{schema: newSchema(nil)})
+	definitions := &catalog.Definitions{}
+	planner.latest.Store(&schemaVersion{definitions: definitions, schema: newSchema(nil, definitions)})
 	return planner
+}
+
+// SetDefinitions replaces the views and functions. If they differ from the previous ones, no plan is current any more.
+func (p *Planner) SetDefinitions(definitions *catalog.Definitions) {
+	for latest := p.latest.Load(); !reflect.DeepEqual(definitions, latest.definitions); latest = p.latest.Load() {
+		p.latest.CompareAndSwap(latest, &schemaVersion{tables: latest.tables, definitions: definitions, schema: newSchema(latest.tables, definitions)})
+	}
 }
 
 func (p *Planner) getSchema(tables []catalog.Table) *schema {
@@ -33,9 +42,9 @@ func (p *Planner) getSchema(tables []catalog.Table) *schema {
 	if len(tables) == len(latest.tables) && (len(tables) == 0 || &tables[0] == &latest.tables[0]) {
 		return latest.schema
 	}
-	next := &schemaVersion{tables: tables, schema: latest.schema}
+	next := &schemaVersion{tables: tables, definitions: latest.definitions, schema: latest.schema}
 	if !reflect.DeepEqual(tables, latest.tables) {
-		next.schema = newSchema(tables)
+		next.schema = newSchema(tables, latest.definitions)
 	}
 	if !p.latest.CompareAndSwap(latest, next) {
 		return p.getSchema(tables)
@@ -43,7 +52,7 @@ func (p *Planner) getSchema(tables []catalog.Table) *schema {
 	return next.schema
 }
 
-// IsCurrent reports whether shardMap has the tables that the plan was made for.
+// IsCurrent reports whether the plan was made for the tables of shardMap and the latest definitions.
 // It is cheap. If it is false, or the search path has changed, call GetPlan again.
 func (p *Plan) IsCurrent(shardMap *shardmap.Map) bool {
 	return p.planner.getSchema(shardMap.Tables) == p.schema
@@ -101,9 +110,12 @@ func (p *Planner) createPlan(tables *schema, searchPath SearchPath, sql string) 
 		return nil, err
 	}
 	plan := &Plan{SQL: sql, planner: p, schema: tables}
-	if isQuery(statement) {
+	switch {
+	case isQuery(statement):
 		err = plan.analyzeQuery(statement, searchPath)
-	} else {
+	case statement.GetCopyStmt() != nil:
+		err = plan.analyzeCopy(statement.GetCopyStmt(), searchPath)
+	default:
 		err = plan.classifyUtility(statement)
 	}
 	if err != nil {

@@ -20,6 +20,8 @@ type query struct {
 	drivers       []driver
 	// merge is nil if the shards' rows are concatenated.
 	merge *mergePlan
+	// settingCalls has the arguments of each set_config call.
+	settingCalls [][3]settingArgument
 	// texts caches the rewritten statements. It is copied on write.
 	texts atomic.Pointer[[]rewrittenText]
 }
@@ -67,7 +69,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	if a.err != nil {
 		return a.err
 	}
-	p.ParameterCount, p.CommandTag, p.CallsUserFunction = a.parameterCount, getCommandTag(statement), a.userFunction != ""
+	p.ParameterCount, p.CommandTag = a.parameterCount, getCommandTag(statement)
 	p.query = &query{
 		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount,
 		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause,
@@ -80,8 +82,18 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	case len(a.relations) > 0:
 		p.Kind = KindRead
 	default:
-		p.Kind = KindAnyShard
-		return a.checkAnyShard()
+		p.Kind, p.UsesCatalog = KindAnyShard, a.usesCatalog && !a.readsReferenceTable
+		for _, call := range a.settingCalls {
+			var arguments [3]settingArgument
+			for index, node := range call.Args {
+				arguments[index], _ = parseSettingArgument(node)
+			}
+			p.query.settingCalls = append(p.query.settingCalls, arguments)
+		}
+		if a.hasLockingClause && a.readsReferenceTable {
+			return newRefusal("Remove the locking clause.", "a row lock on a reference table would exist on only one shard")
+		}
+		return nil
 	}
 	p.query.addReferences(a.relations, false)
 	p.query.addReferences(a.insertedRows, true)
@@ -106,17 +118,6 @@ func getCommandTag(statement *pg.Node) string {
 	return "SELECT"
 }
 
-func (a *analyzer) checkAnyShard() *Error {
-	switch {
-	case a.userFunction != "":
-		return newRefusal("Call it in a statement that selects one shard by a table's key.",
-			"function %s is not built in, so the router cannot tell which shard has its rows", a.userFunction)
-	case a.hasLockingClause && a.readsReferenceTable:
-		return newRefusal("Remove the locking clause.", "a row lock on a reference table would exist on only one shard")
-	}
-	return nil
-}
-
 const singleShardHint = "Restrict the statement to one shard, with equalities on the columns of the shard key (during a move, of both keys)."
 
 // refuseFanOut returns the error for a feature that works on one shard only.
@@ -126,7 +127,7 @@ func refuseFanOut(feature string) *Error {
 
 // planFanOut returns how the results of several shards are combined, or why they cannot be.
 func (a *analyzer) planFanOut(statement *pg.Node, top queryLevel) (*mergePlan, *Error) {
-	selection := statement.GetSelectStmt()
+	selection, dependence := statement.GetSelectStmt(), a.findShardDependence(statement)
 	switch {
 	case statement.GetExplainStmt() != nil:
 		return nil, refuseFanOut("EXPLAIN")
@@ -135,6 +136,8 @@ func (a *analyzer) planFanOut(statement *pg.Node, top queryLevel) (*mergePlan, *
 			"the INSERT uses rows of several shards")
 	case a.writeCount > 1, a.writeCount == 1 && selection != nil:
 		return nil, refuseFanOut("a data-modifying WITH query")
+	case dependence != "":
+		return nil, refuseFanOut(dependence)
 	case selection == nil:
 		return nil, nil
 	case top.scope == nil:

@@ -20,6 +20,8 @@ type variant struct {
 	filterLayoutID int
 	// isMerged makes the statement return the partial result that a Merger needs.
 	isMerged bool
+	// hasLocalSettings makes the set_config calls local.
+	hasLocalSettings bool
 }
 
 type rewrittenText struct {
@@ -36,9 +38,10 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 	isSet := destination.Ranges != nil
 	readsRows := p.Kind != KindAnyShard && !p.query.references[0].isInserted
 	selected := variant{
-		hasAssertion: p.Kind == KindRead || p.Kind == KindAnyShard && p.query.readsReferenceTable || isSet && readsRows,
-		hasFilter:    readsRows && (destination.NeedsFilter || isSet && p.query.hasLockingClause),
-		isMerged:     isMerged,
+		hasAssertion:     p.Kind == KindRead || p.Kind == KindAnyShard && p.query.readsReferenceTable || isSet && readsRows,
+		hasFilter:        readsRows && (destination.NeedsFilter || isSet && p.query.hasLockingClause),
+		isMerged:         isMerged,
+		hasLocalSettings: p.ChangesSettings(),
 	}
 	if selected.hasFilter {
 		selected.filterLayoutID = shardMap.Move.Target.ID
@@ -100,6 +103,8 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 			addConjunct(clause, assertion)
 		}
 	}
+	a.makeSettingCallsLocal()
+	a.finishViews(selected.hasFilter || selected.hasAssertion && p.Kind == KindWrite)
 	if selected.isMerged {
 		a.rewriteForMerge(statement.GetSelectStmt(), top)
 	}

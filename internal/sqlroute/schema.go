@@ -40,29 +40,61 @@ func ParseSearchPath(value, user string) SearchPath {
 
 type tableName struct{ schema, name string }
 
-// schema is one value of shardmap.Map.Tables, with the plans that were made for it.
+// namedRelation is what a relation's name stands for. With neither a table nor a view, the router does not serve it.
+type namedRelation struct {
+	table *catalog.Table
+	view  *catalog.Relation
+	// policies is nil without row-level security.
+	policies *hiddenSQL
+}
+
+// schema is one value of shardmap.Map.Tables and catalog.Definitions, with the plans that were made for it.
 type schema struct {
-	tables map[tableName]*catalog.Table
-	plans  planCache
+	relations map[tableName]namedRelation
+	// relationNames maps a name to whether it is that of reference tables only, in all schemas.
+	relationNames map[string]bool
+	functions     map[string]*userFunction
+	plans         planCache
 }
 
-func newSchema(tables []catalog.Table) *schema {
-	byName := make(map[tableName]*catalog.Table, len(tables))
+func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema {
+	s := &schema{relations: map[tableName]namedRelation{}, relationNames: map[string]bool{}, functions: map[string]*userFunction{}}
 	for index := range tables {
-		byName[tableName{tables[index].Schema, tables[index].Name}] = &tables[index]
+		s.relations[tableName{tables[index].Schema, tables[index].Name}] = namedRelation{table: &tables[index]}
 	}
-	return &schema{tables: byName}
-}
-
-// findTable returns the application table that reference names, or nil.
-func (s *schema) findTable(reference *pg.RangeVar, searchPath SearchPath) *catalog.Table {
-	if reference.Schemaname != "" {
-		return s.tables[tableName{reference.Schemaname, reference.Relname}]
+	for _, relation := range definitions.Relations {
+		named := s.relations[tableName{relation.Schema, relation.Name}]
+		if relation.ViewQuery != "" {
+			named = namedRelation{view: &relation}
+		}
+		if relation.HasRowSecurity {
+			named.policies = &hiddenSQL{}
+		}
+		s.relations[tableName{relation.Schema, relation.Name}] = named
 	}
-	for schemaName := range strings.SplitSeq(string(searchPath), searchPathSeparator) {
-		if table := s.tables[tableName{schemaName, reference.Relname}]; table != nil {
-			return table
+	for name, named := range s.relations {
+		isReference, isListed := s.relationNames[name.name]
+		s.relationNames[name.name] = (isReference || !isListed) && named.table != nil && named.table.IsReference
+	}
+	s.addFunctions(definitions.Functions)
+	for _, relation := range definitions.Relations {
+		if policies := s.relations[tableName{relation.Schema, relation.Name}].policies; policies != nil {
+			s.scanHiddenSQL(policies, relation.PolicySQL)
+			policies.addEffectsOfCalls()
 		}
 	}
-	return nil
+	return s
+}
+
+// findRelation returns what reference names, or the zero value.
+func (s *schema) findRelation(reference *pg.RangeVar, searchPath SearchPath) namedRelation {
+	if reference.Schemaname != "" {
+		return s.relations[tableName{reference.Schemaname, reference.Relname}]
+	}
+	for schemaName := range strings.SplitSeq(string(searchPath), searchPathSeparator) {
+		if named, isFound := s.relations[tableName{schemaName, reference.Relname}]; isFound {
+			return named
+		}
+	}
+	return namedRelation{}
 }

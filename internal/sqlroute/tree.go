@@ -52,29 +52,19 @@ func visitChildren(message protoreflect.Message, visit func(protoreflect.Message
 	})
 }
 
-// containsCall reports whether nodes call a function that isMatch accepts, outside of subqueries.
-func containsCall(isMatch func(*pg.FuncCall) bool, nodes ...*pg.Node) bool {
+// containsNode reports whether isMatch accepts one of nodes or of their descendants outside of subqueries.
+func containsNode(isMatch func(*pg.Node) bool, nodes ...*pg.Node) bool {
 	isFound := false
 	walkNodes(func(node *pg.Node) bool {
-		if call := node.GetFuncCall(); call != nil && isMatch(call) {
-			isFound = true
-		}
+		isFound = isFound || isMatch(node)
 		return !isFound && node.GetSelectStmt() == nil
 	}, nodes...)
 	return isFound
 }
 
-// containsAggregate reports whether nodes can aggregate the rows of their query
-// level. The text of a call does not show whether a user-defined function does.
-func containsAggregate(nodes ...*pg.Node) bool {
-	isFound := false
-	walkNodes(func(node *pg.Node) bool {
-		call := node.GetFuncCall()
-		isFound = isFound || node.GetJsonArrayAgg() != nil || node.GetJsonObjectAgg() != nil ||
-			call != nil && (isAggregateCall(call) || classifyFunction(call) == classUserDefined)
-		return !isFound && node.GetSelectStmt() == nil
-	}, nodes...)
-	return isFound
+// containsCall is containsNode for function calls.
+func containsCall(isMatch func(*pg.FuncCall) bool, nodes ...*pg.Node) bool {
+	return containsNode(func(node *pg.Node) bool { return node.GetFuncCall() != nil && isMatch(node.GetFuncCall()) }, nodes...)
 }
 
 func getString(node *pg.Node) string { return node.GetString_().GetSval() }

@@ -51,8 +51,6 @@ func refuseUtility(statement *pg.Node, sql string) *Error {
 		return newRefusal("Paginate with ORDER BY and LIMIT.", "cursors are not supported: they would outlive the ownership of their rows")
 	case *pg.Node_PrepareStmt, *pg.Node_ExecuteStmt:
 		return newRefusal("Use the driver's prepared statements.", "PREPARE and EXECUTE are not supported in SQL")
-	case *pg.Node_CopyStmt:
-		return newRefusal("Use INSERT or SELECT.", "COPY is not supported by the router")
 	case *pg.Node_MergeStmt:
 		return newRefusal("Use INSERT ... ON CONFLICT.", "MERGE is not supported by the router")
 	case *pg.Node_DoStmt, *pg.Node_CallStmt:
