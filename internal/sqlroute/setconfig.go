@@ -105,5 +105,5 @@ func (a settingArgument) evaluate(in inputs, isBoolean bool) ([]byte, *Error) {
 // isTrueText reports whether PostgreSQL's boolean input function returns true for text.
 func isTrueText(text []byte) bool {
 	word := strings.ToLower(strings.TrimSpace(string(text)))
-	return word == "on" || word == "1" || word != "" && (strings.HasPrefix("true", word) || strings.HasPrefix("yes", word))
+	return slices.Contains([]string{"t", "tr", "tru", "y", "ye"}, word) || slices.Contains(trueValues, word)
 }

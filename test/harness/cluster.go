@@ -38,6 +38,8 @@ type ClusterOptions struct {
 	ReplicaCount, RouterCount int
 	// ParentDirectory defaults to the system's temporary directory.
 	ParentDirectory string
+	// Schema replaces the example schema. It must have the same reference tables.
+	Schema string
 	// ExtraSchema is SQL that follows the example schema.
 	ExtraSchema string
 	// ExtraArguments are passed to `cluster up`.
@@ -61,7 +63,7 @@ func CreateCluster(options ClusterOptions) (*Cluster, error) {
 	c := &Cluster{DataDirectory: filepath.Join(directory, "data"), options: options, directory: directory}
 	err = errors.Join(
 		os.Chmod(directory, 0o711), //nolint:gosec // As root, PostgreSQL runs as another user, which must traverse it.
-		os.WriteFile(c.getSchemaPath(), []byte(example.Schema+"\n"+options.ExtraSchema), 0o600))
+		os.WriteFile(c.getSchemaPath(), []byte(cmp.Or(options.Schema, example.Schema)+"\n"+options.ExtraSchema), 0o600))
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}

@@ -1,0 +1,225 @@
+// Package differential_test runs generated statements on one plain PostgreSQL and
+// through a router of a real cluster, in every phase of a move, and compares the answers.
+package differential_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
+	"github.com/pgrekey/pgrekey/test/experiment"
+	"github.com/pgrekey/pgrekey/test/harness"
+)
+
+var (
+	firstSeed      = flag.Uint64("differential.seed", 1, "seed of the first schema and its statements")
+	schemaCount    = flag.Uint64("differential.schemas", 1, "number of schemas, each with its own cluster")
+	statementCount = flag.Int("differential.statements", 4000, "minimum number of statements for each schema")
+)
+
+const (
+	oldShardCount, newShardCount = 3, 4
+	initialRowCount              = 500
+	// recentStatementCount statements are printed with a difference.
+	recentStatementCount = 12
+	startCommand         = "start --assume-unique all"
+)
+
+// step is a script of commands. Statements run while it does, and then in the state that it leaves.
+type step struct {
+	script, expectedPhase string
+	// ownerLayout is empty if both layouts own rows.
+	ownerLayout string
+}
+
+var abortSteps = []step{
+	{"sleep 0s", harness.PhaseNone, harness.LayoutCurrent},
+	{startCommand + "; pause", "copying", harness.LayoutCurrent},
+	{"resume;" + startCommand + " --wait", harness.PhaseStreaming, harness.LayoutCurrent},
+	{"cutover --percent 40", harness.PhaseStreaming, ""},
+	{"cutover", harness.PhaseStreaming, harness.LayoutTarget},
+	{"rollback; cutover --percent 70", harness.PhaseStreaming, ""},
+	{"abort", harness.PhaseAborted, harness.LayoutCurrent},
+}
+
+// retireStep follows for every second seed.
+var retireStep = step{"cleanup --yes;" + startCommand + " --wait; cutover; retire --yes", harness.PhaseRetired, harness.LayoutCurrent}
+
+// refusalPattern matches a row of the table of refusals in docs/sql.md.
+var refusalPattern = regexp.MustCompile("(?m)^\\| `(\\w{5})` \\| `([^`]+)` \\|")
+
+type comparison struct {
+	t                 *testing.T
+	cluster           *harness.Cluster
+	generator         *generator
+	reference, router *client
+	// documentedRefusals has the matches of refusalPattern.
+	documentedRefusals [][]string
+	recentStatements   []string
+	// outcomeCounts is by "equal result", an equal SQLSTATE or a refusal.
+	outcomeCounts map[string]int
+	totalCount    int
+}
+
+func TestRouter_MatchesPostgreSQLThroughAMove(t *testing.T) {
+	binary, err := harness.BuildBinary(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	for seed := *firstSeed; seed < *firstSeed+*schemaCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c, steps := startComparison(t, binary, seed), abortSteps
+			if seed%2 == 0 {
+				steps = append(slices.Clone(steps), retireStep)
+			}
+			for range initialRowCount {
+				c.compareStatement(c.generator.generateInitialInsert())
+			}
+			for _, current := range steps {
+				c.runStep(current, *statementCount/len(steps))
+			}
+			t.Logf("key types %v; %d statements: %v", c.generator.keyTypes, c.totalCount, c.outcomeCounts)
+			require.Greater(t, c.outcomeCounts["equal result"], c.totalCount*6/10)
+		})
+	}
+}
+
+func startComparison(t *testing.T, binary string, seed uint64) *comparison {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := &comparison{t: t, generator: &generator{Rand: random, schema: generateSchema(random)}, outcomeCounts: map[string]int{}}
+	contract, err := os.ReadFile("../../docs/sql.md")
+	require.NoError(t, err)
+	c.documentedRefusals = refusalPattern.FindAllStringSubmatch(string(contract), -1)
+
+	c.cluster, err = harness.CreateCluster(harness.ClusterOptions{Binary: binary, ShardCount: oldShardCount, ReplicaCount: 1, RouterCount: 1, Schema: c.generator.sql})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(c.generator.sql, c.cluster.FormatLogTails())
+		}
+		require.NoError(t, c.cluster.Destroy())
+	})
+	require.NoError(t, c.cluster.Start(t.Context()))
+	status, err := c.cluster.GetClusterStatus(t.Context())
+	require.NoError(t, err)
+	c.router = c.connect(status.Routers[0].DSN)
+
+	server := postgrestest.StartServer(t)
+	config := server.Connector.BuildConfig(server.Address, postgrestest.Database)
+	config.RuntimeParams = map[string]string{}
+	conn, err := pgconn.ConnectConfig(t.Context(), &config.Config)
+	require.NoError(t, err)
+	require.NoError(t, conn.Exec(t.Context(), c.generator.sql).Close())
+	c.reference = newClient(conn)
+	return c
+}
+
+func (c *comparison) connect(dsn string) *client {
+	conn, err := pgconn.Connect(c.t.Context(), dsn)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return newClient(conn)
+}
+
+// runScript runs the commands of current, and waits for its phase.
+func (c *comparison) runScript(current step) error {
+	commands, err := experiment.ParseScript(current.script, newShardCount)
+	for _, command := range commands {
+		if err == nil && command.Arguments != nil {
+			_, err = c.cluster.RunCommand(c.t.Context(), command.Arguments...)
+		}
+	}
+	if err == nil {
+		_, err = c.cluster.WaitForMoveStatus(c.t.Context(), func(status *harness.MoveStatus) bool { return status.Phase == current.expectedPhase })
+	}
+	return err
+}
+
+func (c *comparison) runStep(current step, minStatementCount int) {
+	result := make(chan error, 1)
+	go func() { result <- c.runScript(current) }()
+	for len(result) == 0 {
+		c.compareUnit()
+	}
+	require.NoError(c.t, <-result, current.script)
+	for lastCount := c.totalCount + minStatementCount; c.totalCount < lastCount; {
+		c.compareUnit()
+	}
+	c.compareStatement(&statement{sql: "RESET ALL"})
+	for _, compared := range c.generator.tables {
+		read := &statement{sql: "SELECT * FROM " + compared.name, mustBeRouted: true}
+		if expected := c.compareStatement(read); current.ownerLayout != "" {
+			require.Equal(c.t, expected.Rows, c.readShards(current.ownerLayout, read), "the stored rows of %s after %s", compared.name, current.script)
+		}
+	}
+	c.t.Logf("%d statements after %q", c.totalCount, current.script)
+}
+
+// readShards runs read on the primaries of layout, without a router.
+func (c *comparison) readShards(layout string, read *statement) (rows []string) {
+	dsns, err := c.cluster.ListPrimaryDSNs(c.t.Context(), layout)
+	require.NoError(c.t, err)
+	for _, dsn := range dsns {
+		shard := c.connect(dsn)
+		stored, err := shard.execute(c.t.Context(), read)
+		require.NoError(c.t, errors.Join(err, shard.Close(c.t.Context())))
+		rows = append(rows, stored.Rows...)
+	}
+	slices.Sort(rows)
+	return rows
+}
+
+func (c *comparison) compareUnit() {
+	for _, s := range c.generator.generateUnit() {
+		c.compareStatement(s)
+	}
+}
+
+// findRefusal returns the documented message of err, or "".
+func (c *comparison) findRefusal(err error) string {
+	if refusal, isFound := errors.AsType[*pgconn.PgError](err); isFound {
+		for _, match := range c.documentedRefusals {
+			if refusal.Code == match[1] && strings.Contains(refusal.Message, match[2]) {
+				return match[2]
+			}
+		}
+	}
+	return ""
+}
+
+// compareStatement returns the router's answer. A refused statement has only the effect of an error on the reference.
+func (c *comparison) compareStatement(s *statement) answer {
+	ctx, isAlone := c.t.Context(), c.router.TxStatus() == 'I'
+	actual, routerErr := c.router.execute(ctx, s)
+	c.totalCount++
+	c.recentStatements = append(c.recentStatements[max(0, len(c.recentStatements)-recentStatementCount):],
+		fmt.Sprintf("mode %d: %.900s %.40q %.200q: %v", s.mode, s.sql, s.values, s.copyInput, routerErr))
+	if refusal := c.findRefusal(routerErr); refusal != "" && (!s.mustBeRouted || !isAlone) {
+		c.outcomeCounts[refusal]++
+		substitute := "SELECT 1 / 0"
+		if s.sql == "COMMIT" {
+			substitute = "ROLLBACK"
+		}
+		expected, _ := c.reference.execute(ctx, &statement{sql: substitute})
+		require.Equal(c.t, expected.TransactionStatus, actual.TransactionStatus, strings.Join(c.recentStatements, "\n"))
+		return actual
+	}
+	expected, referenceErr := c.reference.execute(ctx, s)
+	if outcome := "equal error " + expected.SQLState; referenceErr == nil {
+		c.outcomeCounts["equal result"]++
+	} else {
+		c.outcomeCounts[outcome]++
+		require.NotEmpty(c.t, expected.SQLState, referenceErr)
+	}
+	require.Equal(c.t, expected, actual, "%v\n%s", referenceErr, strings.Join(c.recentStatements, "\n"))
+	return actual
+}
