@@ -2,9 +2,10 @@
 CORE_COUNT := $(shell nproc)
 PACKAGE_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 TEST_FLAGS ?=
+FUZZ_DURATION ?= 10m
 SHELL_SCRIPTS := .ci/run model/check $(wildcard scripts/*)
 
-.PHONY: build test faults demo lint model generate postgres
+.PHONY: build test fuzz faults demo lint model generate postgres
 
 build:
 	go build -o bin/pgrekey ./cmd/pgrekey
@@ -18,6 +19,10 @@ test: postgres
 	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults)
 	go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
 	go test -count 1 -timeout 60m $(TEST_FLAGS) ./test/faults
+
+fuzz: export TMPDIR := $(shell scripts/find-test-directory)
+fuzz: postgres
+	scripts/fuzz $(FUZZ_DURATION) $(CORE_COUNT)
 
 # The long set of fault tests.
 faults: postgres

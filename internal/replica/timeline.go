@@ -6,13 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/fileutil"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -80,12 +79,6 @@ func isInPrimaryHistory(ctx context.Context, primary *pgx.Conn, primaryTimeline 
 	if err := primary.QueryRow(ctx, "SELECT pg_read_file($1)", formatHistoryPath(primaryTimeline)).Scan(&history); err != nil {
 		return false, err
 	}
-	// Each line has an ancestor timeline and the LSN at which it ends.
-	for line := range strings.Lines(history) {
-		if fields := strings.Fields(line); len(fields) >= 2 && fields[0] == strconv.FormatUint(uint64(position.Timeline), 10) {
-			endLSN, err := pglogrepl.ParseLSN(fields[1])
-			return position.LSN <= uint64(endLSN), err
-		}
-	}
-	return false, nil
+	endLSN, isAncestor := postgres.ParseTimelineHistory(history)[position.Timeline]
+	return isAncestor && position.LSN <= uint64(endLSN), nil
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
 
@@ -42,13 +42,8 @@ func readLogHistory(ctx context.Context, config *pgx.ConnConfig) (*logHistory, e
 	if err != nil {
 		return nil, err
 	}
-	// Each entry of a history file is "timeline, switch position, reason".
-	for line := range strings.Lines(string(file.Content)) {
-		var timeline int32
-		var high, low uint32
-		if _, err := fmt.Sscanf(line, "%d %X/%X", &timeline, &high, &low); err == nil {
-			history.timelineEnds[timeline] = pglogrepl.LSN(high)<<32 | pglogrepl.LSN(low)
-		}
+	for timeline, end := range postgres.ParseTimelineHistory(string(file.Content)) {
+		history.timelineEnds[int32(timeline)] = end //nolint:gosec // The replication protocol's representation.
 	}
 	return history, nil
 }

@@ -3,11 +3,15 @@ package sqlroute_test
 import (
 	"encoding/hex"
 	"io"
+	"strings"
 	"testing"
+	"unicode/utf8"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
@@ -26,7 +30,13 @@ func FuzzPlan_Route(f *testing.F) {
 	f.Add("SELECT id FROM invoices WHERE customer_id = ANY ($1) AND tenant_id = $2::uuid::text LIMIT $3", []byte(`{1,"2"}`), false, uint32(0))
 	f.Add("DELETE FROM lines WHERE customer_id = ANY ($1)", encodeBinary(f, 1016, []int64{1, 2}), true, uint32(1016))
 	f.Add("BEGIN; SET search_path = a; INSERT INTO lines (customer_id) VALUES ($1)", encodeBinary(f, 1700, 7), true, uint32(1700))
+	f.Add("COPY lines (id) FROM STDIN (FORMAT csv, HEADER 1, QUOTE '|'); COPY (TABLE v) TO STDOUT CSV FORCE QUOTE *", []byte("7"), false, uint32(0))
+	f.Add("SELECT set_config($1, 'b'::text, $2); SELECT f(a), x.f FROM v AS x (a) WHERE customer_id = 1 ORDER BY 1", []byte("t"), false, uint32(0))
 	shardMap, planner := createMap(f, listTestTables(), stateHalfMoved), sqlroute.NewPlanner()
+	planner.SetDefinitions(&catalog.Definitions{
+		Relations: []catalog.Relation{{Schema: "public", Name: "v", ViewQuery: "SELECT id, customer_id FROM public.lines", ViewColumns: []string{"id", "customer_id"}}},
+		Functions: []catalog.Function{{Name: "f", Language: "sql", Body: "SELECT 1", TakesRow: true}},
+	})
 	f.Fuzz(func(t *testing.T, sql string, value []byte, isBinary bool, typeOID uint32) {
 		statements, err := sqlroute.SplitStatements(sql)
 		if err != nil {
@@ -42,6 +52,9 @@ func FuzzPlan_Route(f *testing.F) {
 			if err == nil && plan.Kind.IsRouted() {
 				err = plan.Route(shardMap, &request, &route)
 				require.Equal(t, err == nil, len(route.Targets) > 0)
+			}
+			if err == nil && plan.ChangesSettings() {
+				_, err = plan.ListSettings(&request)
 			}
 			if err != nil {
 				requireDeliberateError(t, err)
@@ -75,6 +88,17 @@ func FuzzMerger_ReadRow(f *testing.F) {
 				require.NotErrorIs(t, err, io.EOF)
 				require.ErrorAs(t, err, new(*sqlroute.Error))
 			}
+		}
+	})
+}
+
+// Any text is a search path, and any quoted name in it selects that schema.
+func FuzzParseSearchPath(f *testing.F) {
+	f.Add(`"$user", "a,""b", Public`)
+	f.Fuzz(func(t *testing.T, text string) {
+		require.NotPanics(t, func() { sqlroute.ParseSearchPath(text, "user") })
+		if text != "" && text != "$user" && utf8.ValidString(text) && !strings.Contains(text, "\x00") {
+			require.EqualValues(t, text, sqlroute.ParseSearchPath(pgx.Identifier{text}.Sanitize(), "user"))
 		}
 	})
 }
