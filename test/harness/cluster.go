@@ -44,6 +44,8 @@ type ClusterOptions struct {
 	ExtraSchema string
 	// ExtraArguments are passed to `cluster up`.
 	ExtraArguments []string
+	// Environment has NAME=VALUE entries that are added to the environment of every command.
+	Environment []string
 }
 
 // Cluster is a local cluster in a temporary directory.
@@ -89,6 +91,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 // output. The error of a failed command contains both of its output streams.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.options.Binary, slices.Concat(arguments, []string{"--data-dir", c.DataDirectory})...)
+	command.Env = append(os.Environ(), c.options.Environment...)
 	var standardOutput, standardError bytes.Buffer
 	command.Stdout, command.Stderr = &standardOutput, &standardError
 	// In its own process group, `cluster down` survives a repeated Ctrl-C.
