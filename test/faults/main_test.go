@@ -25,8 +25,8 @@ var (
 	clusterSlots = make(chan struct{}, harness.CountConcurrentClusters())
 	// interruptContext ends at Ctrl-C, which ends the sandboxes and removes their directories.
 	interruptContext context.Context
-	// supportError is why this machine cannot run a sandbox, or nil.
-	supportError error
+	// errUnsupported is why this machine cannot run a sandbox, or nil.
+	errUnsupported error
 )
 
 func TestMain(m *testing.M) {
@@ -41,10 +41,10 @@ func runTests(m *testing.M) error {
 	interruptContext, stop = signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if !faults.IsInSandbox() {
-		supportError = faults.CheckSandboxSupport(interruptContext)
+		errUnsupported = faults.CheckSandboxSupport(interruptContext)
 	}
-	if supportError != nil {
-		fmt.Fprintln(os.Stderr, "skipping the fault tests:", supportError)
+	if errUnsupported != nil {
+		fmt.Fprintln(os.Stderr, "skipping the fault tests:", errUnsupported)
 	} else if os.Getenv(binaryVariable) == "" {
 		directory, err := os.MkdirTemp("", "pgrekey-binary-")
 		if err != nil {
@@ -70,8 +70,8 @@ func runInSandbox(t *testing.T, test func()) {
 		test()
 		return
 	}
-	if supportError != nil {
-		t.Skip(supportError)
+	if errUnsupported != nil {
+		t.Skip(errUnsupported)
 	}
 	t.Parallel()
 	clusterSlots <- struct{}{}
@@ -83,6 +83,9 @@ func runInSandbox(t *testing.T, test func()) {
 	err = faults.RunSandbox(interruptContext, &output, &output, program, "-test.v", "-test.run", pattern)
 	t.Log(output.String())
 	require.NoError(t, err)
+	if strings.Contains(output.String(), "--- SKIP: "+t.Name()+" ") {
+		t.SkipNow()
+	}
 	require.True(t, strings.Contains(output.String(), "--- PASS: "+t.Name()+" "), "the sandbox did not run the test")
 }
 

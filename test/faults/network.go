@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -87,3 +88,16 @@ func (c *Cluster) addRules(id int, hook, action string, links []Link) (Heal, err
 }
 
 func (l Link) String() string { return fmt.Sprintf("from %v to %v", l.From, l.To) }
+
+// checkRetransmissions fails while a connection waits to retransmit. TCP backs
+// off exponentially, so a partition stalls connections for seconds after its end.
+func checkRetransmissions() error {
+	const localAddressField, retransmissionCountField = 1, 6
+	table, err := os.ReadFile("/proc/net/tcp")
+	for index, line := range slices.Collect(strings.Lines(string(table))) {
+		if fields := strings.Fields(line); index > 0 && strings.Trim(fields[retransmissionCountField], "0") != "" {
+			return fmt.Errorf("the TCP connection from %s (hexadecimal) is retransmitting", fields[localAddressField])
+		}
+	}
+	return err
+}

@@ -116,10 +116,13 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 	}
 }
 
-// CheckHealth returns nil if every node answers, a controller leads, and every replica has caught up.
+// CheckHealth returns nil if no connection is stalled, every node answers, a controller leads, and every replica has caught up.
 func (c *Cluster) CheckHealth(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
+	if err := checkRetransmissions(); err != nil {
+		return err
+	}
 	directories, err := c.checkReplicas(ctx)
 	if err != nil {
 		return err
