@@ -41,3 +41,5 @@ the checker is weaker than an exhaustive search: after such a gap it accepts the
 - **A finite pool also exposed a real defect.** Behind one slow statement, freezes held writes for 600 of every 850 ms. Each pause was under the limit, but the queue grew
   from one to the next: 1,410 writes waited over 2 s. The workflow now waits after each cut (`waitAfterCut`); with the same 8 connections the longest wait was 0.66 s.
 - **Six test clusters on one disk** raised every commit to 200 to 300 ms during provisioning. `make test` now uses `/dev/shm` and one cluster for each 8 cores. The demo and the benchmark stay on disk.
+- **SIGSTOP is asynchronous.** Once, the paused-router test found one increment too many, on the first request sent after `kill` had returned. A threaded test process on the same
+  busy machine answered 1 of 200 such requests, so the router most likely ran that one before it stopped. `PauseProcess` now waits until every thread is stopped; the assertions are unchanged.

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -14,6 +17,8 @@ const (
 	coresPerCluster = 8
 	bytesPerCluster = 4 << 30
 )
+
+const pauseTimeout = 30 * time.Second
 
 // CountConcurrentClusters returns how many small clusters this machine can run at once.
 func CountConcurrentClusters() int {
@@ -37,13 +42,30 @@ func signalProcess(pid int, signal syscall.Signal) (*os.Process, error) {
 	return process, process.Signal(signal)
 }
 
-// PauseProcess sends SIGSTOP to pid. resume is idempotent, and never signals a process that reuses the pid.
+// PauseProcess sends SIGSTOP to pid and waits until it has stopped. resume is idempotent, and never signals a process that reuses the pid.
 func PauseProcess(pid int) (resume func(), err error) {
 	process, err := signalProcess(pid, syscall.SIGSTOP)
 	if err != nil {
 		return nil, err
 	}
-	return func() { _ = process.Signal(syscall.SIGCONT) }, nil
+	// Threads keep running until the one that receives the signal is scheduled.
+	resume = func() { _ = process.Signal(syscall.SIGCONT) }
+	for deadline := time.Now().Add(pauseTimeout); hasRunningThread(pid); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			resume()
+			return nil, fmt.Errorf("pid %d did not stop within %s of SIGSTOP", pid, pauseTimeout)
+		}
+	}
+	return resume, nil
+}
+
+// hasRunningThread reports whether a thread of pid has neither stopped nor exited.
+func hasRunningThread(pid int) bool {
+	threads, _ := procfs.AllThreads(pid) // An exited process has none.
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && !strings.Contains("TZX", stat.State)
+	})
 }
 
 // KillProcess sends SIGKILL to pid.
