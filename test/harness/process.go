@@ -64,7 +64,7 @@ func hasRunningThread(pid int) bool {
 	threads, _ := procfs.AllThreads(pid) // An exited process has none.
 	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
 		stat, err := thread.Stat()
-		return err == nil && !strings.Contains("TZX", stat.State)
+		return err == nil && !strings.ContainsAny(stat.State, "TZX")
 	})
 }
 
