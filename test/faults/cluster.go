@@ -64,7 +64,8 @@ type Cluster struct {
 	stopClassifier                context.CancelFunc
 	dialer                        *rpc.Dialer
 	lastRuleID                    atomic.Int32
-	// instanceDirectories has the data directories that the last successful CheckHealth found.
+	// leader and instanceDirectories are what the last successful CheckHealth found.
+	leader              atomic.Pointer[string]
 	instanceDirectories atomic.Pointer[map[Instance]string]
 }
 

@@ -20,11 +20,15 @@ import (
 )
 
 const (
-	testTimeout = 6 * time.Minute
-	waitTimeout = 90 * time.Second
+	testTimeout     = 6 * time.Minute
+	fullSizeTimeout = 30 * time.Minute
+	waitTimeout     = 90 * time.Second
 	// soakDuration is the time under load between two steps, so that each state receives requests.
 	soakDuration = time.Second
 )
+
+// isFullSize selects the sizes of the long set.
+var isFullSize = os.Getenv("PGREKEY_TEST_FULL_SIZE") != ""
 
 // recordSchema has the table that scenarios write by hand. Its bodies are not compressed, so their size is that of their WAL.
 const recordSchema = `
@@ -59,7 +63,11 @@ type fixture struct {
 func runScenario(t *testing.T, options faults.ClusterOptions, scenario func(*fixture)) {
 	t.Helper()
 	runInSandbox(t, func() {
-		ctx, cancel := context.WithTimeout(interruptContext, testTimeout)
+		timeout := testTimeout
+		if isFullSize {
+			timeout = fullSizeTimeout
+		}
+		ctx, cancel := context.WithTimeout(interruptContext, timeout)
 		defer cancel()
 		options.Binary, options.ExtraSchema, options.DatasetBytes = os.Getenv(binaryVariable), recordSchema, cmp.Or(options.DatasetBytes, 20e6)
 		outputDirectory := createOutputDirectory(t)

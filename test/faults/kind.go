@@ -105,8 +105,6 @@ type injection struct {
 	cluster *Cluster
 	random  *rand.Rand
 	event   Event
-	// leader is the leading controller before the fault.
-	leader string
 	// disk has the snapshot of a Kind with chooseDisk.
 	disk Disk
 }
@@ -129,7 +127,7 @@ func (i *injection) chooseName(names []string) string {
 }
 
 func (i *injection) chooseController() string { return i.chooseName(i.cluster.ListControllers()) }
-func (i *injection) chooseLeader() string     { return i.chooseName([]string{i.leader}) }
+func (i *injection) chooseLeader() string     { return i.chooseName([]string{*i.cluster.leader.Load()}) }
 func (i *injection) chooseHost() string       { return i.chooseName(i.cluster.ListHosts()) }
 func (i *injection) chooseRouter() string     { return i.chooseName(i.cluster.ListRouters()) }
 
@@ -181,13 +179,4 @@ func (i *injection) chooseLink() Link {
 	slices.Sort(link.To)
 	i.event.Target = link.String()
 	return link
-}
-
-// prepare takes the snapshot that the fault will restore.
-func (i *injection) prepare() error {
-	if i.chooseDisk == nil {
-		return nil
-	}
-	i.disk = i.chooseDisk(i)
-	return i.disk.TakeSnapshot()
 }

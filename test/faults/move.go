@@ -108,23 +108,8 @@ func (r *moveRunner) runMove(ctx context.Context, steps []*step) (err error) {
 		return err
 	}
 	prober := c.StartProber(ctx)
-	for index, next := range steps {
-		// A snapshot is one step old when it is restored, so it lacks acknowledged writes.
-		if index == 0 {
-			err = r.prepareStep(next)
-		}
-		if err == nil && index+1 < len(steps) && !next.hasDiskLoss() {
-			err = r.prepareStep(steps[index+1])
-		}
-		if err == nil {
-			err = r.runStep(ctx, next)
-		}
-		if err == nil && index+1 < len(steps) && next.hasDiskLoss() {
-			err = r.prepareStep(steps[index+1])
-		}
-		if err != nil {
-			return fmt.Errorf("step %d (%s): %w", index+1, next.script, err)
-		}
+	if err := r.runSteps(ctx, steps); err != nil {
+		return err
 	}
 	probes := prober.Stop()
 	if ctx.Err() != nil {
@@ -137,14 +122,41 @@ func (r *moveRunner) runMove(ctx context.Context, steps []*step) (err error) {
 	return r.checkRemoval(ctx)
 }
 
+// runSteps takes each snapshot before the step that precedes its restoration, so that it lacks acknowledged writes.
+func (r *moveRunner) runSteps(ctx context.Context, steps []*step) error {
+	for index, next := range steps {
+		preparedSteps := steps[index:min(index+2, len(steps))]
+		if next.hasDiskLoss() {
+			preparedSteps = preparedSteps[:1] // A disk has room for one snapshot.
+		}
+		err := r.prepareSteps(ctx, preparedSteps)
+		if err == nil {
+			err = r.runStep(ctx, next)
+		}
+		if err != nil {
+			return fmt.Errorf("step %d (%s): %w", index+1, next.script, err)
+		}
+	}
+	return nil
+}
+
 func (s *step) hasDiskLoss() bool { return len(s.injections) > 0 && s.injections[0].isDiskLoss }
 
-func (r *moveRunner) prepareStep(next *step) (err error) {
-	for _, fault := range next.injections {
-		fault.cluster = r.cluster
-		err = errors.Join(err, fault.prepare())
+// prepareSteps takes the snapshots that steps will restore, unless it has already.
+func (r *moveRunner) prepareSteps(ctx context.Context, steps []*step) error {
+	for _, next := range steps {
+		for _, fault := range next.injections {
+			if fault.cluster = r.cluster; fault.chooseDisk == nil || fault.disk.Name != "" {
+				continue
+			}
+			fault.disk = fault.chooseDisk(fault)
+			// The snapshot pauses the disk's user, which can cause an election.
+			if err := errors.Join(fault.disk.TakeSnapshot(), r.cluster.WaitUntilHealthy(ctx)); err != nil {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }
 
 // runStep starts on a healthy cluster, and returns when the script has ended and the cluster is healthy again.
@@ -152,7 +164,7 @@ func (r *moveRunner) runStep(ctx context.Context, next *step) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	firstEventIndex := len(r.result.Events)
-	injectFaults, err := r.armStep(ctx, next)
+	injectFaults, err := r.armStep(next)
 	if err != nil {
 		return err
 	}
@@ -190,7 +202,7 @@ func (r *moveRunner) runStep(ctx context.Context, next *step) error {
 }
 
 // armStep returns a function that waits for the trigger of next and injects its faults.
-func (r *moveRunner) armStep(ctx context.Context, next *step) (func(context.Context) ([]Heal, error), error) {
+func (r *moveRunner) armStep(next *step) (func(context.Context) ([]Heal, error), error) {
 	if next.failpoint != "" {
 		failpoint, err := r.cluster.ArmFailpoint(next.failpoint, next.failpointAction)
 		return func(ctx context.Context) ([]Heal, error) {
@@ -202,16 +214,13 @@ func (r *moveRunner) armStep(ctx context.Context, next *step) (func(context.Cont
 			return []Heal{heal}, nil
 		}, err
 	}
-	leader, err := r.cluster.FindLeader(ctx)
-	for ; err != nil && harness.Sleep(ctx, healthInterval) == nil; leader, err = r.cluster.FindLeader(ctx) { //nolint:revive // A snapshot can cause an election.
-	}
 	startMap := r.cluster.View.GetState().Map
 	return func(ctx context.Context) ([]Heal, error) {
 		if err := r.waitForTrigger(ctx, next, startMap); err != nil {
 			return nil, err
 		}
-		return r.injectFaults(next, leader)
-	}, err
+		return r.injectFaults(next)
+	}, nil
 }
 
 // waitForTrigger also returns if the view has skipped the triggering state, and the step's request is done.
@@ -226,9 +235,9 @@ func (r *moveRunner) waitForTrigger(ctx context.Context, next *step, startMap *s
 	return errors.Join(err, harness.Sleep(ctx, next.delay))
 }
 
-func (r *moveRunner) injectFaults(next *step, leader string) (heals []Heal, err error) {
+func (r *moveRunner) injectFaults(next *step) (heals []Heal, err error) {
 	for index, fault := range next.injections {
-		fault.leader, fault.event.Kind, fault.event.Class = leader, fault.Name, fault.Class
+		fault.event.Kind, fault.event.Class = fault.Name, fault.Class
 		startTime, phase := history.GetTime(), r.getPhase()
 		heal, err := fault.inject(fault)
 		if errors.Is(err, ErrNoTarget) && index > 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"testing"
 	"time"
 
@@ -102,7 +101,7 @@ func TestStream_SnapshotAndVerificationWithDelayedStandbys(t *testing.T) {
 func TestStream_LargeTransactionsNeedBoundedMemoryAndHoldNoWrites(t *testing.T) {
 	const maxAgentBytes = 512 << 20
 	rowCount := 300_000
-	if os.Getenv("PGREKEY_TEST_FULL_SIZE") != "" {
+	if isFullSize {
 		rowCount = 5_000_000
 	}
 	runScenario(t, faults.ClusterOptions{}, func(f *fixture) {

@@ -127,7 +127,8 @@ func (c *Cluster) CheckHealth(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.FindLeader(ctx); err != nil {
+	leader, err := c.FindLeader(ctx)
+	if err != nil {
 		return err
 	}
 	for index, dsn := range c.RouterDSNs {
@@ -137,6 +138,7 @@ func (c *Cluster) CheckHealth(ctx context.Context) error {
 		}
 		_ = conn.Close(ctx) // The connection has served its purpose.
 	}
+	c.leader.Store(&leader)
 	c.instanceDirectories.Store(&directories)
 	return nil
 }
