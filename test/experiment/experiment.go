@@ -202,14 +202,12 @@ func (r *runner) runScript(ctx context.Context, steps []Step) error {
 	return nil
 }
 
-func (r *runner) runStep(ctx context.Context, step Step) (err error) {
+func (r *runner) runStep(ctx context.Context, step Step) error {
 	stepStart := time.Now()
-	if len(step.Arguments) == 0 {
-		err = harness.Sleep(ctx, step.Delay)
-	} else {
+	if len(step.Arguments) > 0 {
 		r.reportStage("pgrekey %s", strings.Join(step.Arguments, " "))
-		_, err = r.testbed.RunCommand(ctx, step.Arguments...)
 	}
+	err := step.Run(ctx, r.testbed.Cluster)
 	r.result.Steps = append(r.result.Steps, StepResult{Text: step.Text, Seconds: time.Since(stepStart).Seconds()})
 	return err
 }

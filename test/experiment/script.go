@@ -1,12 +1,14 @@
 package experiment
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/workload"
 )
 
@@ -29,6 +31,15 @@ type Step struct {
 	Text      string
 	Arguments []string
 	Delay     time.Duration
+}
+
+// Run runs the command on cluster, or waits for the delay.
+func (s Step) Run(ctx context.Context, cluster *harness.Cluster) error {
+	if len(s.Arguments) == 0 {
+		return harness.Sleep(ctx, s.Delay)
+	}
+	_, err := cluster.RunCommand(ctx, s.Arguments...)
+	return err
 }
 
 // ParseScript parses a name in NamedScripts, or steps separated by semicolons. A step

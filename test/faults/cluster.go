@@ -97,7 +97,7 @@ func StartCluster(ctx context.Context, options ClusterOptions) (*Cluster, error)
 		return nil, err
 	}
 	c.Testbed, err = harness.CreateTestbed(harness.ClusterOptions{
-		Binary: options.Binary, ShardCount: OldShardCount, ParentDirectory: directory, ExtraSchema: probeSchema + options.ExtraSchema,
+		Binary: options.Binary, ShardCount: OldShardCount, ParentDirectory: directory, ExtraSchema: ProbeSchema + options.ExtraSchema,
 		ExtraArguments: options.ExtraArguments,
 	}, workload.ShapeText, options.DatasetBytes)
 	if err != nil {
@@ -186,11 +186,7 @@ func (c *Cluster) findClass(process procfs.Proc) int {
 func (c *Cluster) RunScript(ctx context.Context, script string) error {
 	steps, err := experiment.ParseScript(script+";", NewShardCount) // Without the semicolon, "rollback" names a whole script.
 	for index := 0; err == nil && index < len(steps); index++ {
-		if step := steps[index]; len(step.Arguments) == 0 {
-			err = harness.Sleep(ctx, step.Delay)
-		} else {
-			_, err = c.RunCommand(ctx, step.Arguments...)
-		}
+		err = steps[index].Run(ctx, c.Cluster)
 	}
 	return err
 }

@@ -91,14 +91,19 @@ func (c *Cluster) StartLoads(ctx context.Context) error {
 	return nil
 }
 
-// CheckRows stops the load, and checks its history and probes against the layout that owns every range. Client errors are allowed.
+// CheckRows is the function CheckRows for the cluster's testbed.
 func (c *Cluster) CheckRows(ctx context.Context, probes []Probe) (*checker.Report, error) {
-	c.StopLoad()
-	dsns, err := c.ListOwnerDSNs(ctx)
+	return CheckRows(ctx, c.Testbed, probes)
+}
+
+// CheckRows stops the load, and checks its history and probes against the layout that owns every range. Client errors are allowed.
+func CheckRows(ctx context.Context, testbed *harness.Testbed, probes []Probe) (*checker.Report, error) {
+	testbed.StopLoad()
+	dsns, err := testbed.ListOwnerDSNs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	report, err := checker.Check(ctx, checker.Options{History: c.History, Seed: c.Dataset, Storage: checker.Shards(dsns), AllowErrors: true})
+	report, err := checker.Check(ctx, checker.Options{History: testbed.History, Seed: testbed.Dataset, Storage: checker.Shards(dsns), AllowErrors: true})
 	return report, errors.Join(err, CheckProbes(ctx, probes, dsns))
 }
 
@@ -256,9 +261,11 @@ func (r *moveRunner) recordEvent(event Event, startTime history.Time, phase stri
 	r.result.Events = append(r.result.Events, event)
 }
 
-// getPhase returns the phase of the move or, while it is streaming, the running command.
-func (r *moveRunner) getPhase() string {
-	switch move := r.cluster.View.GetState().Map.Move; {
+func (r *moveRunner) getPhase() string { return DescribePhase(r.cluster.View.GetState().Map.Move) }
+
+// DescribePhase returns the phase of move or, while it is streaming, the running command.
+func DescribePhase(move *shardmap.Move) string {
+	switch {
 	case move == nil:
 		return "ended"
 	case move.Phase == shardmap.PhaseStreaming && hasOpenRequest(move):

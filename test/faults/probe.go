@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,9 +17,11 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/history"
+	"github.com/pgrekey/pgrekey/test/workload"
 )
 
-const probeSchema = `
+// ProbeSchema creates the table that a Prober writes to.
+const ProbeSchema = `
 CREATE TABLE probes (
     customer_id bigint NOT NULL,
     tenant_id bigint NOT NULL,
@@ -32,6 +35,8 @@ const (
 	probeInterval      = 25 * time.Millisecond
 	probeRetryInterval = 10 * time.Millisecond
 	probeTimeout       = 30 * time.Second
+	// maxSampledRowCount bounds the work of assigning keys to shards, which every change of the map repeats.
+	maxSampledRowCount = 4096
 )
 
 // Probe is one insert, repeated until it was acknowledged.
@@ -48,33 +53,60 @@ type Probe struct {
 // that another shard blocks, and for the row locks of a paused router. So each router has one connection
 // for each shard and one for the ranges of the running cut, and every probe inserts a row of its own.
 type Prober struct {
-	cluster     *Cluster
+	view        *shardmap.View
+	keys        []history.Key
 	lastAttempt atomic.Int64
 	cancel      context.CancelFunc
 	running     sync.WaitGroup
 
 	mutex  sync.Mutex
 	probes []Probe
-	// rangeKeys has a key for each range of the target layout that has a seeded row.
-	rangeKeys map[int]history.Key
+	// shardKeys has the keys that each shard owns in indexedMap. Those of the running cut are under the empty name.
+	shardKeys  map[string][]history.Key
+	indexedMap *shardmap.Map
 }
 
-// StartProber starts to probe the first move of the cluster. The caller must call Stop.
+// StartProber probes the cluster through all of its routers.
 func (c *Cluster) StartProber(ctx context.Context) *Prober {
-	p := &Prober{cluster: c}
+	routerDSNs := map[string]string{}
+	for index, router := range c.ListRouters() {
+		routerDSNs[router] = c.RouterDSNs[index]
+	}
+	return StartProber(ctx, c.View, c.Dataset, routerDSNs)
+}
+
+// StartProber probes every present and future shard in view with keys of dataset.
+// routerDSNs is indexed by Probe.Router. The caller must call Stop.
+func StartProber(ctx context.Context, view *shardmap.View, dataset *workload.Dataset, routerDSNs map[string]string) *Prober {
+	p := &Prober{view: view, keys: sampleKeys(dataset)}
 	var scheduleCtx context.Context
 	scheduleCtx, p.cancel = context.WithCancel(ctx)
-	current := c.View.GetState().Map.Current
-	shards := append([]string{""}, current.Shards...)
-	for shardIndex := range NewShardCount {
-		shards = append(shards, shardmap.FormatShardName(current.ID+1, shardIndex))
-	}
-	for routerIndex, router := range c.ListRouters() {
-		for _, shard := range shards {
-			p.running.Go(func() { p.sendProbes(ctx, scheduleCtx, c.RouterDSNs[routerIndex], Probe{Router: router, Shard: shard}) })
-		}
-	}
+	isProbed := map[string]bool{}
+	p.running.Go(func() {
+		_, _ = view.WaitUntil(scheduleCtx, func(state *shardmap.State) bool { // It returns when scheduleCtx ends.
+			for _, shard := range append(slices.Collect(maps.Keys(state.Groups)), "") {
+				for router, dsn := range routerDSNs {
+					if !isProbed[shard] {
+						p.running.Go(func() { p.sendProbes(ctx, scheduleCtx, dsn, Probe{Router: router, Shard: shard}) })
+					}
+				}
+				isProbed[shard] = true
+			}
+			return false
+		})
+	})
 	return p
+}
+
+// sampleKeys returns distinct combinations of both shard keys.
+func sampleKeys(dataset *workload.Dataset) []history.Key {
+	isSampled := map[history.Key]bool{}
+	// An odd stride reaches every combination of a block's interleaved accounts and customers.
+	for id, stride := -dataset.CountRows(), dataset.CountRows()/maxSampledRowCount|1; id < 0; id += stride {
+		key := dataset.GetKey(id)
+		isSampled[history.Key{CustomerID: key.CustomerID, TenantID: key.TenantID, AccountID: key.AccountID}] = true
+	}
+	return slices.Collect(maps.Keys(isSampled))
 }
 
 // Stop waits for the probes in flight, and returns all probes.
@@ -86,7 +118,12 @@ func (p *Prober) Stop() []Probe {
 
 func (p *Prober) sendProbes(ctx, scheduleCtx context.Context, dsn string, probe Probe) {
 	var conn *pgx.Conn
-	for harness.Sleep(scheduleCtx, probeInterval/2+rand.N(probeInterval)) == nil {
+	defer func() {
+		if conn != nil {
+			_ = conn.PgConn().Conn().Close() // Does not block on a paused router.
+		}
+	}()
+	for harness.Sleep(scheduleCtx, probeInterval/2+rand.N(probeInterval)) == nil && !p.view.GetState().WasGroupDeleted(probe.Shard) {
 		if conn == nil || conn.IsClosed() {
 			conn, _ = pgx.Connect(ctx, dsn) // insertRow connects again.
 		}
@@ -122,59 +159,43 @@ func insertRow(ctx context.Context, dsn string, conn **pgx.Conn, key history.Key
 
 // chooseKey returns a key that shard owns outside the running cut or, if shard is empty, a key in that cut.
 func (p *Prober) chooseKey(shard string) (key history.Key, isFound bool) {
-	shardMap := p.cluster.View.GetState().Map
-	move := shardMap.Move
-	if move == nil {
-		move = shardMap.LastMove
-	}
-	if move != nil {
-		candidates := p.listKeys(move, shard)
-		if len(candidates) == 0 {
-			return key, false
-		}
-		key = candidates[rand.IntN(len(candidates))]
-	}
-	oldIndex := slices.Index(shardMap.Current.Shards, shard)
-	if move == nil && oldIndex < 0 {
-		return key, false
-	}
-	if oldIndex < 0 || move != nil && move.Target.HasShard(shard) {
-		oldIndex = rand.IntN(OldShardCount)
-	}
-	key.CustomerID = p.cluster.Dataset.FindCustomer(oldIndex, 1)
-	return key, true
-}
-
-func (p *Prober) listKeys(move *shardmap.Move, shard string) (keys []history.Key) {
-	target := move.Target
-	for rangeIndex, key := range p.getRangeKeys(target) {
-		isSelected := move.Cut != nil && slices.Contains(move.Cut.Ranges, rangeIndex)
-		switch {
-		case shard == "":
-		case move.Moved.Contains(rangeIndex):
-			isSelected = !isSelected && target.Shards[target.RangeShards[rangeIndex]] == shard
-		default:
-			isSelected = !isSelected && !target.HasShard(shard)
-		}
-		if isSelected {
-			keys = append(keys, key)
-		}
-	}
-	return keys
-}
-
-func (p *Prober) getRangeKeys(target *shardmap.Layout) map[int]history.Key {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.rangeKeys == nil {
-		p.rangeKeys = map[int]history.Key{}
-		dataset, shardKey := p.cluster.Dataset, keyspace.Key{Length: len(target.KeyColumns)}
-		for id := -dataset.CountRows(); id < 0; id++ {
-			key := dataset.GetKey(id)
-			p.rangeKeys[target.FindRange(shardKey.ComputeID([]uint64{keyspace.HashInteger(key.TenantID), keyspace.HashInteger(key.AccountID)}))] = key
+	if shardMap := p.view.GetState().Map; shardMap != p.indexedMap {
+		p.indexedMap, p.shardKeys = shardMap, map[string][]history.Key{}
+		for _, key := range p.keys {
+			owner := findOwner(shardMap, key)
+			p.shardKeys[owner] = append(p.shardKeys[owner], key)
 		}
 	}
-	return p.rangeKeys
+	candidates := p.shardKeys[shard]
+	if len(candidates) == 0 {
+		return key, false
+	}
+	return candidates[rand.IntN(len(candidates))], true
+}
+
+// findOwner returns the shard that owns key, or the empty name if key is in the running cut.
+func findOwner(shardMap *shardmap.Map, key history.Key) string {
+	layout := shardMap.Current
+	if move := shardMap.Move; move != nil {
+		rangeIndex := move.Target.FindRange(computeID(move.Target, key))
+		if move.Cut != nil && slices.Contains(move.Cut.Ranges, rangeIndex) {
+			return ""
+		} else if move.Moved.Contains(rangeIndex) {
+			layout = move.Target
+		}
+	}
+	return layout.Shards[layout.FindShardIndex(computeID(layout, key))]
+}
+
+// computeID requires that the key of layout is workload.OldKey or workload.NewKey.
+func computeID(layout *shardmap.Layout, key history.Key) keyspace.ID {
+	hashes := []uint64{keyspace.HashInteger(key.CustomerID)}
+	if len(layout.KeyColumns) > 1 {
+		hashes = []uint64{keyspace.HashInteger(key.TenantID), keyspace.HashInteger(key.AccountID)}
+	}
+	return keyspace.Key{Length: len(hashes)}.ComputeID(hashes)
 }
 
 // CheckProbes returns an error unless the primaries at dsns together have each acknowledged row of probes exactly once.

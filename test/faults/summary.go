@@ -14,9 +14,9 @@ import (
 
 // The limits that the summary compares with, besides harness.WriteWaitLimit.
 const (
-	crashLimit        = time.Second
-	silenceLimit      = 3 * time.Second
-	otherLatencyLimit = 10 * time.Millisecond
+	CrashLimit        = time.Second
+	SilenceLimit      = 3 * time.Second
+	OtherLatencyLimit = 10 * time.Millisecond
 )
 
 // WriteSummary writes the counts and the distributions of results.
@@ -45,12 +45,12 @@ func WriteSummary(writer io.Writer, results []*MoveResult) error {
 	fmt.Fprintf(writer, "%d moves (%d aborts), %d faults\nBy kind: %s\nBy phase: %s\n\n",
 		len(results), abortCount, faultCount, formatCounts(kindCounts), formatCounts(phaseCounts))
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "Wait of a write\tCount\tp50\tp90\tp99\tMax\tLimit\tOver the limit")
-	writeDistribution(table, "Longest per controller, agent or router fault", waits[ClassProcess], harness.WriteWaitLimit)
-	writeDistribution(table, "Longest on the shard, per primary crash", waits[ClassPrimaryCrash], crashLimit)
-	writeDistribution(table, "Longest on the shard, per silent primary", waits[ClassPrimarySilence], silenceLimit)
-	writeDistribution(table, "Each on other shards meanwhile, without cuts", otherLatencies[false], otherLatencyLimit)
-	writeDistribution(table, "Each on other shards meanwhile, during cuts", otherLatencies[true], otherLatencyLimit)
+	fmt.Fprintln(table, DistributionHeader)
+	WriteDistribution(table, "Longest per controller, agent or router fault", waits[ClassProcess], harness.WriteWaitLimit)
+	WriteDistribution(table, "Longest on the shard, per primary crash", waits[ClassPrimaryCrash], CrashLimit)
+	WriteDistribution(table, "Longest on the shard, per silent primary", waits[ClassPrimarySilence], SilenceLimit)
+	WriteDistribution(table, "Each on other shards meanwhile, without cuts", otherLatencies[false], OtherLatencyLimit)
+	WriteDistribution(table, "Each on other shards meanwhile, during cuts", otherLatencies[true], OtherLatencyLimit)
 	fmt.Fprintf(table, "\n%d passed, %d failed\n", passedCount, len(results)-passedCount)
 	return table.Flush()
 }
@@ -63,8 +63,11 @@ func formatCounts(counts map[string]int) string {
 	return strings.Join(items, ", ")
 }
 
-// writeDistribution sorts samples and uses the nearest-rank method.
-func writeDistribution(table io.Writer, name string, samples []time.Duration, limit time.Duration) {
+// DistributionHeader names the columns of WriteDistribution.
+const DistributionHeader = "Wait of a write\tCount\tp50\tp90\tp99\tMax\tLimit\tOver the limit"
+
+// WriteDistribution sorts samples and uses the nearest-rank method.
+func WriteDistribution(table io.Writer, name string, samples []time.Duration, limit time.Duration) {
 	slices.Sort(samples)
 	fmt.Fprintf(table, "%s\t%d", name, len(samples))
 	for _, percent := range []int{50, 90, 99, 100} {

@@ -46,6 +46,9 @@ type ClusterOptions struct {
 	ExtraArguments []string
 	// Environment has NAME=VALUE entries that are added to the environment of every command.
 	Environment []string
+	// ConfigPath, unless empty, selects the deployed cluster with this configuration file instead of a local one.
+	// Start then initializes it, and Destroy leaves it running.
+	ConfigPath string
 }
 
 // Cluster is a local cluster in a temporary directory.
@@ -74,12 +77,14 @@ func CreateCluster(options ClusterOptions) (*Cluster, error) {
 
 func (c *Cluster) getSchemaPath() string { return filepath.Join(c.directory, "schema.sql") }
 
-// Start runs `cluster up`, which also restarts a stopped cluster.
+// Start runs `cluster up`, which also restarts a stopped cluster, or `cluster init` on a deployed cluster.
 func (c *Cluster) Start(ctx context.Context) error {
-	arguments := []string{
-		"cluster", "up", "--shards", strconv.Itoa(c.options.ShardCount), "--key", workload.OldKey, "--schema", c.getSchemaPath(),
-		"--replicas", strconv.Itoa(cmp.Or(c.options.ReplicaCount, 3)), "--routers", strconv.Itoa(cmp.Or(c.options.RouterCount, 2)),
+	arguments := []string{"cluster", "up", "--routers", strconv.Itoa(cmp.Or(c.options.RouterCount, 2))}
+	if c.options.ConfigPath != "" {
+		arguments = []string{"cluster", "init"}
 	}
+	arguments = append(arguments, "--shards", strconv.Itoa(c.options.ShardCount), "--key", workload.OldKey, "--schema", c.getSchemaPath(),
+		"--replicas", strconv.Itoa(cmp.Or(c.options.ReplicaCount, 3)))
 	for _, table := range example.ReferenceTables {
 		arguments = append(arguments, "--reference-table", table)
 	}
@@ -87,10 +92,14 @@ func (c *Cluster) Start(ctx context.Context) error {
 	return err
 }
 
-// RunCommand runs pgrekey with arguments and --data-dir, and returns its standard
+// RunCommand runs pgrekey with arguments on the cluster, and returns its standard
 // output. The error of a failed command contains both of its output streams.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, c.options.Binary, slices.Concat(arguments, []string{"--data-dir", c.DataDirectory})...)
+	location := []string{"--data-dir", c.DataDirectory}
+	if c.options.ConfigPath != "" {
+		location = []string{"--config", c.options.ConfigPath}
+	}
+	command := exec.CommandContext(ctx, c.options.Binary, slices.Concat(arguments, location)...)
 	command.Env = append(os.Environ(), c.options.Environment...)
 	var standardOutput, standardError bytes.Buffer
 	command.Stdout, command.Stderr = &standardOutput, &standardError

@@ -1,0 +1,81 @@
+package deployment
+
+import (
+	"context"
+	"io"
+	"sort"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/test/faults"
+	"github.com/pgrekey/pgrekey/test/history"
+)
+
+// PhaseNone is PhaseChange.Phase while no move is running.
+const PhaseNone = "none"
+
+// PhaseChange is the start of a result of faults.DescribePhase, or of PhaseNone.
+type PhaseChange struct {
+	Time  history.Time `json:"time"`
+	Phase string       `json:"phase"`
+}
+
+// Election is the start of one term of a shard.
+type Election struct {
+	Time  history.Time `json:"time"`
+	Shard string       `json:"shard"`
+	// IsCrash is true if the primary's own agent reported it dead. Otherwise it was silent.
+	IsCrash bool `json:"is_crash"`
+}
+
+// Timeline is what this machine's view showed, in order of time. The view lags while no controller is reachable.
+type Timeline struct {
+	Phases    []PhaseChange `json:"phases"`
+	Elections []Election    `json:"elections"`
+}
+
+// FindPhase returns the phase at time.
+func (t *Timeline) FindPhase(time history.Time) string {
+	index := sort.Search(len(t.Phases), func(index int) bool { return t.Phases[index].Time > time })
+	if index == 0 {
+		return PhaseNone
+	}
+	return t.Phases[index-1].Phase
+}
+
+// recordTimeline follows view until getTimeline is called, which may happen once.
+func recordTimeline(ctx context.Context, view *shardmap.View, progress io.Writer) (getTimeline func() Timeline) {
+	ctx, cancel := context.WithCancel(ctx)
+	recorded := make(chan Timeline, 1)
+	go func() {
+		var timeline Timeline
+		previous := view.GetState()
+		_, _ = view.WaitUntil(ctx, func(state *shardmap.State) bool { // It returns when ctx ends.
+			timeline.recordState(previous, state, progress)
+			previous = state
+			return false
+		})
+		recorded <- timeline
+	}()
+	return func() Timeline {
+		cancel()
+		return <-recorded
+	}
+}
+
+func (t *Timeline) recordState(previous, state *shardmap.State, progress io.Writer) {
+	now, phase := history.GetTime(), PhaseNone
+	if state.Map.Move != nil {
+		phase = faults.DescribePhase(state.Map.Move)
+	}
+	if phase != t.FindPhase(now) {
+		t.Phases = append(t.Phases, PhaseChange{Time: now, Phase: phase})
+		reportProgress(progress, "phase %s", phase)
+	}
+	for shard, group := range state.Groups {
+		if previousGroup := previous.Groups[shard]; previousGroup != nil && previousGroup.HasPrimary() && group.Term > previousGroup.Term {
+			isCrash := group.Election != nil && group.Election.IsPrimaryStopped
+			t.Elections = append(t.Elections, Election{Time: now, Shard: shard, IsCrash: isCrash})
+			reportProgress(progress, "election of %s, whose primary was on %s (reported dead: %t)", shard, previousGroup.GetPrimary().Host, isCrash)
+		}
+	}
+}
