@@ -16,8 +16,9 @@ asked for, with bounded memory. The planner does not know the types of expressio
 Groups are combined in a hash table of at most 64 MiB. `avg` divides as `select_div_scale` does, so its digits are PostgreSQL's.
 
 - `COALESCE(x, NULL)` reduces a domain to its base type.
-- The shard reports `pg_collation_for(x)` and whether the database's default is bytewise. Other collations are refused: Go has no implementation that matches a given glibc or ICU version.
-  This is the cost of not choosing option 2, which could be added for just that case.
+- The shard reports `pg_collation_for(x)` and whether the database's default is bytewise. Other collations were refused at first: Go has no implementation that matches a given glibc or ICU version.
+  But most existing databases are `en_US.UTF-8`, and a move turns their one-shard `ORDER BY name` into a fan-out. So that case now takes a narrow form of option 2:
+  the router buffers up to 64 MiB of rows and sends only their distinct text values to one shard, whose `dense_rank` also gives the equality of a nondeterministic collation.
 - An enum is compared by the count of labels up to its own. `enumsortorder` is not comparable: `ADD VALUE BEFORE` gives fractions and `pg_dump` renumbers them.
 - A key is evaluated twice, so volatile and set-returning functions are refused there.
 
@@ -25,3 +26,4 @@ Groups are combined in a hash table of at most 64 MiB. `avg` divides as `select_
 
 - I expected a numeric infinity to be sent with scale 0. PostgreSQL sends 32. The sum now keeps the scale that it received.
 - I computed `avg(real)` from `sum(real)`. PostgreSQL accumulates the first in double precision and the second in single precision, so both are refused.
+- I expected `(x COLLATE c)::text` to match `GROUP BY x COLLATE c`. PostgreSQL moves the cast inside the `COLLATE`, and the statement failed with 42803.

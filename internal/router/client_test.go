@@ -115,7 +115,9 @@ func TestRun_Authentication(t *testing.T) {
 	c := startCluster(t, 1, 0, router.Options{})
 	admin := c.servers[0].Connect(t)
 	execute(t, admin, `CREATE ROLE "read er" LOGIN PASSWORD 'first'; GRANT SELECT ON public.items TO "read er";
+		CREATE SCHEMA hidden; CREATE TABLE hidden.items ();
 		CREATE ROLE expired LOGIN PASSWORD 'first' VALID UNTIL '2000-01-01'`)
+	c.address = c.startRouter(c.view, router.Options{}) // It knows of the table that the role may not use.
 	tryConnect := func(user, password string, change func(*pgx.ConnConfig)) error {
 		config := c.buildConfig(c.address)
 		config.User, config.Password = user, password
@@ -128,6 +130,7 @@ func TestRun_Authentication(t *testing.T) {
 		}
 		defer conn.Close(context.Background())
 		require.Equal(t, []string{user}, queryColumn[string](t, conn, "SELECT current_user::text"))
+		execute(t, conn, "SET search_path = hidden, public")
 		execute(t, conn, readSQL, 1, 1, 1)
 		requireCode(t, "42501", tryExecute(t, conn, insertSQL, 1, 1, 1))
 		return nil

@@ -19,7 +19,9 @@ const (
 	// environmentLifetime bounds how long new sessions miss a changed default of the role or the server.
 	environmentLifetime = 10 * time.Second
 
-	environmentSQL = `SELECT pg_catalog.current_setting('search_path'), pg_catalog.current_setting('default_transaction_isolation'),
+	// current_schemas omits the schemas that the role may not use, as the resolution of names does.
+	environmentSQL = `SELECT (SELECT pg_catalog.string_agg(pg_catalog.quote_ident(name), ',') FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) AS name),
+		pg_catalog.current_setting('default_transaction_isolation'),
 		pg_catalog.current_setting('default_transaction_read_only'), pg_catalog.current_setting('lock_timeout'), current_user`
 )
 

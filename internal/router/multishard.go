@@ -25,7 +25,7 @@ func (s *session) runOnMultipleShards(e *execution) (*participant, error) {
 	}
 	// Whether a write may stand is unknown until every shard has replied.
 	e.isBuffered = e.takesLock || e.rowLimit > 0
-	rowCount, err := s.mergeRows(e, s.route.NewMerger(sources, e.portal.arguments.ResultFormats))
+	rowCount, err := s.mergeRows(e, s.route.NewMerger(sources, e.portal.arguments.ResultFormats, e.participants[0].rankText))
 	if err != nil {
 		return nil, err
 	}

@@ -88,11 +88,12 @@ func buildScripts() map[string]script {
 		return fmt.Sprintf("INSERT INTO items (id, customer_id, tenant_id) VALUES (%d, 1, 1)", id)
 	}
 	const (
-		readOne   = "SELECT id, total FROM items WHERE customer_id = 1 AND tenant_id = 1 ORDER BY id"
-		readAll   = "SELECT total, body FROM items ORDER BY id DESC"
-		violation = "UPDATE items SET total = -1 WHERE customer_id = 1 AND tenant_id = 1"
-		duplicate = "UPDATE items SET slot = 1 WHERE customer_id = 1 AND tenant_id = 1"
-		showZone  = "SELECT current_setting('timezone'), '2020-01-01 00:00+00'::timestamptz FROM items WHERE id = 1"
+		readOne        = "SELECT id, total FROM items WHERE customer_id = 1 AND tenant_id = 1 ORDER BY id"
+		readAll        = "SELECT total, body FROM items ORDER BY id DESC"
+		violation      = "UPDATE items SET total = -1 WHERE customer_id = 1 AND tenant_id = 1"
+		duplicate      = "UPDATE items SET slot = 1 WHERE customer_id = 1 AND tenant_id = 1"
+		linguisticSort = `SELECT id FROM items ORDER BY chr(60 + id::integer % 20 * 5) COLLATE "und-x-icu", id`
+		showZone       = "SELECT current_setting('timezone'), '2020-01-01 00:00+00'::timestamptz FROM items WHERE id = 1"
 	)
 	fetch := func(sql string) script {
 		return script{
@@ -119,7 +120,8 @@ func buildScripts() map[string]script {
 		"undo setting": buildQueries("BEGIN", insert(100), `SET application_name = 'it''s \'`, "SAVEPOINT a", "SET timezone = 'Asia/Tokyo'", "ROLLBACK TO a", showZone, "COMMIT", "SET work_mem = '9MB'; SELECT 1 / 0", "SHOW work_mem", "DISCARD ALL"),
 		"set_config": buildQueries("SELECT set_config('timezone', 'Asia/Tokyo', false), set_config('work_mem', '7168', true)", showZone, "SHOW work_mem", "BEGIN", insert(100),
 			"SELECT set_config('timezone', 'EST5EDT', true)", showZone, "COMMIT", showZone, "SELECT set_config('timezone', NULL, false)", showZone),
-		"view": buildQueries("SELECT * FROM item_totals ORDER BY id", "SELECT count(*) FROM item_totals"),
+		"collation": buildQueries(linguisticSort, "BEGIN", insert(100), linguisticSort, insert(101), "COMMIT"),
+		"view":      buildQueries("SELECT * FROM item_totals ORDER BY id", "SELECT count(*) FROM item_totals"),
 		"copy out": buildQueries("COPY ("+readAll+") TO STDOUT", "COPY ("+readOne+") TO STDOUT BINARY; SELECT 1", "COPY currencies TO STDOUT CSV HEADER FORCE QUOTE *",
 			"COPY (SELECT id FROM items WHERE false) TO STDOUT BINARY", "COPY items (missing) TO STDOUT", "COPY (SELECT id, repeat('x', 20000) FROM items ORDER BY id) TO STDOUT"),
 		"copy in": slices.Concat(buildCopy("", "100\t1\t1\n101\t1", "\t1\n"), buildCopy("CSV HEADER", "a,b,c\r\n102,1,1"), buildCopy(""), buildCopy("", "103\t1\n"),

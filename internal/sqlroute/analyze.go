@@ -197,6 +197,9 @@ func (a *analyzer) analyzeExpressions(level *scope, nodes ...*pg.Node) {
 			a.analyzeSelect(statement, level)
 			return false
 		}
+		if name := level.findFieldCall(node); name != "" && a.schema.classifyFunction(&pg.FuncCall{Funcname: []*pg.Node{pg.MakeStrNode(name)}}) == classAggregate {
+			a.refuse(newRefusal("Write it as a call.", "aggregate %s is not supported in the notation of a column", name))
+		}
 		if call := node.GetFuncCall(); call != nil && call.Over == nil && a.schema.isAggregateCall(call) && hasOnlyOuterColumns(level, node) {
 			a.refuse(newRefusal("Move the aggregate to the query whose columns it uses.",
 				"aggregate %s of an enclosing query's columns is not supported in a subquery", deriveColumnName(node)))

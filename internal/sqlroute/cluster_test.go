@@ -35,6 +35,14 @@ type testCluster struct {
 	shardMap  *shardmap.Map
 	unsharded *pgx.Conn
 	shards    map[string]*pgx.Conn
+	// rankingCount counts the calls of rankText.
+	rankingCount int
+}
+
+func (c *testCluster) rankText(sql string, values []string) ([]int64, error) {
+	c.rankingCount++
+	rows, _ := c.unsharded.Query(c.t.Context(), sql, values)
+	return pgx.CollectRows(rows, pgx.RowTo[int64])
 }
 
 // startCluster creates the databases. Call installState next.
@@ -182,7 +190,7 @@ func (c *testCluster) executeSharded(shardMap *shardmap.Map, e execution) (actua
 	}
 	rows := sources[0]
 	if len(sources) > 1 {
-		rows = route.NewMerger(sources, e.resultFormats)
+		rows = route.NewMerger(sources, e.resultFormats, c.rankText)
 	}
 	for {
 		row, err := rows.ReadRow()

@@ -77,6 +77,10 @@ var supportedStatements = []string{
 	"SELECT count(*) FROM invoices GROUP BY price",
 	"SELECT DISTINCT note, is_paid FROM invoices ORDER BY note DESC, 2 LIMIT 20",
 	"SELECT DISTINCT tenant_id FROM invoices",
+	`SELECT id, note FROM invoices ORDER BY note COLLATE "und-x-icu" DESC, code COLLATE "und-x-icu", id LIMIT 70 OFFSET 5`,
+	`SELECT currency, max(note COLLATE "und-x-icu"), min(code COLLATE "und-x-icu") FROM invoices WHERE id % 5 = 0 GROUP BY 1 ORDER BY 2, 1`,
+	`SELECT id FROM invoices WHERE id < 0 OR note IS NULL ORDER BY note COLLATE "und-x-icu", id`,
+	"SELECT count(*) FROM invoices GROUP BY note COLLATE ignore_case",
 
 	"INSERT INTO lines VALUES (9001, 1, 1, 't1', 1, 5), (9002, 1, 1, 't1', 1, DEFAULT) RETURNING *",
 	"INSERT INTO lines (account_id, id, tenant_id) VALUES (' 2 ', 9001, 't' ) RETURNING *",
@@ -167,16 +171,11 @@ func TestMerger_ReadRow_RefusesInexactComparison(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	cluster.installState(stateNoMove)
-	for _, conn := range cluster.shards {
-		executeSQL(t, conn, `CREATE COLLATION custom FROM "C"`)
-	}
 	for sql, reason := range map[string]string{
-		"SELECT id FROM invoices ORDER BY note COLLATE custom": "under collation custom",
-		"SELECT max(note COLLATE custom) FROM invoices":        "under collation custom",
-		"SELECT id FROM invoices ORDER BY details":             "type with OID 3802",
-		"SELECT DISTINCT ARRAY[id] FROM invoices":              "type with OID 1016",
-		"SELECT avg(weight) FROM invoices":                     "type with OID 700",
-		"SELECT sum(term) FROM invoices":                       "type with OID 1186",
+		"SELECT id FROM invoices ORDER BY details": "type with OID 3802",
+		"SELECT DISTINCT ARRAY[id] FROM invoices":  "type with OID 1016",
+		"SELECT avg(weight) FROM invoices":         "type with OID 700",
+		"SELECT sum(term) FROM invoices":           "type with OID 1186",
 	} {
 		_, err := cluster.executeSharded(cluster.shardMap, execution{sql: sql})
 		requireRefusal(t, err, "0A000", reason)
@@ -186,8 +185,15 @@ func TestMerger_ReadRow_RefusesInexactComparison(t *testing.T) {
 	for _, conn := range cluster.shards {
 		executeSQL(t, conn, "UPDATE pg_database SET datcollate = 'en_US.UTF-8' WHERE datname = current_database()")
 	}
-	_, err := cluster.executeSharded(cluster.shardMap, execution{sql: "SELECT id FROM invoices ORDER BY note"})
-	requireRefusal(t, err, "0A000", `under collation "default"`)
-	require.Nil(t, cluster.requireSameResult(t, execution{sql: "SELECT note, count(*) FROM invoices GROUP BY note"}))
-	require.Nil(t, cluster.requireSameResult(t, execution{sql: "SELECT id FROM invoices ORDER BY title"}))
+	for sql, expectedCount := range map[string]int{
+		"SELECT id FROM invoices ORDER BY note, id":         1,
+		"SELECT note, count(*) FROM invoices GROUP BY note": 0,
+		"SELECT id FROM invoices ORDER BY title":            0,
+	} {
+		cluster.rankingCount = 0
+		require.Nil(t, cluster.requireSameResult(t, execution{sql: sql}))
+		require.Equal(t, expectedCount, cluster.rankingCount, sql)
+	}
+	_, err := cluster.executeSharded(cluster.shardMap, execution{sql: "SELECT repeat('x', 300000) FROM invoices ORDER BY note"})
+	requireRefusal(t, err, "54000", "linguistic collation")
 }

@@ -8,7 +8,8 @@ import (
 	"slices"
 )
 
-// MaxGroupBytes bounds the estimated memory of the groups of one multi-shard aggregation or DISTINCT.
+// MaxGroupBytes bounds the estimated memory of the groups of one multi-shard aggregation or DISTINCT,
+// and also that of the rows whose text is ranked.
 const MaxGroupBytes = 64 << 20
 
 // groupOverheadBytes is the estimated size of a group's structures, for each column and field.
@@ -79,12 +80,8 @@ func (r *groupReader) buildGroups() error {
 }
 
 func (r *groupReader) addRow(values [][]byte) error {
-	row, rowBytes := &partialRow{}, groupOverheadBytes*(len(values)+r.plan.fieldCount)
-	copied := make([][]byte, len(values))
-	for index, value := range values {
-		copied[index] = bytes.Clone(value)
-		rowBytes += 2 * len(value)
-	}
+	copied, rowBytes := cloneRow(values)
+	row := &partialRow{}
 	if err := row.decode(copied, r.plan.fieldCount); err != nil {
 		return err
 	}
@@ -94,7 +91,7 @@ func (r *groupReader) addRow(values [][]byte) error {
 	}
 	target := r.groupsByKey[string(key)]
 	if target == nil {
-		if r.byteCount += rowBytes; r.byteCount > MaxGroupBytes {
+		if r.byteCount += rowBytes + groupOverheadBytes*r.plan.fieldCount; r.byteCount > MaxGroupBytes {
 			return &Error{
 				Code:    codeLimitExceeded,
 				Message: fmt.Sprintf("the groups of a multi-shard statement need more than %d bytes in the router", MaxGroupBytes),

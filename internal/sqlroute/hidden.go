@@ -12,8 +12,9 @@ import (
 // The SQL of the fields of the hidden record. %[1]s is the expression.
 const (
 	// fieldValue converts a domain to its base type, as COALESCE does with an untyped NULL.
-	fieldValue     = "COALESCE(%[1]s, NULL)"
-	fieldCollation = "pg_catalog.pg_collation_for(%[1]s::pg_catalog.text)"
+	fieldValue = "COALESCE(%[1]s, NULL)"
+	// In fieldCollation, COALESCE keeps PostgreSQL from moving the cast inside a COLLATE, where it would no longer match GROUP BY.
+	fieldCollation = "pg_catalog.pg_collation_for(COALESCE(%[1]s, NULL)::pg_catalog.text)"
 	// fieldEnumRank counts labels because enumsortorder differs between shards.
 	// The column aliases keep pg_enum's names from capturing those in the expression.
 	fieldEnumRank = `(SELECT pg_catalog.count(*)

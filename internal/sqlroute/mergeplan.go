@@ -27,6 +27,8 @@ type mergePlan struct {
 	sortKeys   []sortKey
 	// limit and offset are nil if absent.
 	limit, offset *operand
+	// textRanks has the rank of each value of a field. It is nil except in one execution's copy of the plan.
+	textRanks map[int]map[string]int64
 }
 
 // noField is the index of a field that the hidden record does not have.

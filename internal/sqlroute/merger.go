@@ -37,8 +37,13 @@ func evaluateRowCount(rowCount *operand, in inputs, clause, negativeCode string)
 }
 
 // Merger yields the client's rows from those of several Targets. It holds one
-// row for each source or, for an aggregation or DISTINCT, at most MaxGroupBytes.
+// row for each source or, for an aggregation, DISTINCT or a linguistic collation, at most MaxGroupBytes.
 type Merger struct {
+	plan          *mergePlan
+	sources       []RowSource
+	resultFormats []int16
+	ranker        TextRanker
+	// rows is nil before the first call of ReadRow.
 	rows RowSource
 	// remainingLimit is negative if there is no limit.
 	remainingLimit, remainingOffset int64
@@ -50,15 +55,24 @@ type Merger struct {
 // NewMerger returns the Merger of sources, one for each Target, for a read or a
 // write with RETURNING. resultFormats are the client's result format codes. The
 // Merger does not refer to r afterwards.
-func (r *Route) NewMerger(sources []RowSource, resultFormats []int16) *Merger {
-	merger := &Merger{remainingLimit: r.limit, remainingOffset: r.offset}
-	plan := cmp.Or(r.merge, &mergePlan{})
-	if plan.isGrouped {
-		merger.rows = &groupReader{plan: plan, sources: sources, resultFormats: slices.Clone(resultFormats)}
-	} else {
-		merger.rows = &sortedReader{plan: plan, unreadSources: sources}
+func (r *Route) NewMerger(sources []RowSource, resultFormats []int16, ranker TextRanker) *Merger {
+	return &Merger{
+		plan: cmp.Or(r.merge, &mergePlan{}), sources: slices.Clone(sources), resultFormats: slices.Clone(resultFormats), ranker: ranker,
+		remainingLimit: r.limit, remainingOffset: r.offset,
 	}
-	return merger
+}
+
+func (m *Merger) openRows() (rows RowSource, err error) {
+	plan := m.plan
+	if plan.fieldCount > 0 && plan.defaultCollationField != noField {
+		if plan, err = plan.rankText(m.sources, m.ranker); err != nil {
+			return nil, err
+		}
+	}
+	if plan.isGrouped {
+		return &groupReader{plan: plan, sources: m.sources, resultFormats: m.resultFormats}, nil
+	}
+	return &sortedReader{plan: plan, unreadSources: m.sources}, nil
 }
 
 // ReadRow returns the client's next row, valid until the next call, or io.EOF.
@@ -66,6 +80,9 @@ func (r *Route) NewMerger(sources []RowSource, resultFormats []int16) *Merger {
 // fence precedes any row. io.EOF can come before the sources end (LIMIT): the
 // caller drains them, and counts the rows for the command tag.
 func (m *Merger) ReadRow() ([][]byte, error) {
+	if m.rows == nil && m.err == nil {
+		m.rows, m.err = m.openRows()
+	}
 	for m.err == nil {
 		if m.remainingLimit == 0 && m.isStarted {
 			return nil, io.EOF

@@ -87,6 +87,7 @@ func TestPlanner_GetPlan_Refusals(t *testing.T) {
 		{"DO $$ BEGIN END $$", "0A000", "DO and CALL"},
 		{"PREPARE TRANSACTION 'a'", "0A000", "prepared transactions"},
 		{"SELECT * FROM lines TABLESAMPLE system (1)", "0A000", "TABLESAMPLE"},
+		{"SELECT lines.count FROM lines", "0A000", "notation of a column"},
 		{"SELECT (SELECT sum(total)) FROM lines", "0A000", "enclosing query"},
 		{"SELECT pg_try_advisory_lock(1)", "0A000", "advisory lock"},
 		{"SELECT count(*) OVER (ORDER BY lastval()) FROM lines", "0A000", "lastval"},

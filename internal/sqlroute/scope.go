@@ -148,6 +148,18 @@ func (s *scope) isQualifierExact(fields []*pg.Node, column *term) bool {
 		column.relation.isUnaliased && column.relation.scopeName == getString(fields[len(fields)-2])
 }
 
+// findFieldCall returns name if node is row.name and row has no such column, so that PostgreSQL reads it as name(row).
+func (s *scope) findFieldCall(node *pg.Node) string {
+	fields := node.GetColumnRef().GetFields()
+	if _, owner := s.resolveColumn(node); owner != nil && len(fields) > 1 {
+		name, item := getString(fields[len(fields)-1]), owner.findSource(getString(fields[len(fields)-2]))
+		if _, matchCount := item.findColumn(name); matchCount == 0 && !item.canHaveOtherNames() {
+			return name
+		}
+	}
+	return ""
+}
+
 func (s *scope) resolveTerm(node *pg.Node) *term {
 	column, _ := s.resolveColumn(node)
 	return column

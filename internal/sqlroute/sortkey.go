@@ -1,11 +1,9 @@
 package sqlroute
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
@@ -14,9 +12,6 @@ import (
 // equality. No encoding is a prefix of another, so keys can be concatenated.
 
 const moneyOID = 790
-
-// bytewiseCollations are the results of pg_collation_for whose order is that of UTF-8 bytes.
-var bytewiseCollations = []string{`"C"`, `"POSIX"`, `"C.utf8"`, `"C.UTF-8"`, "ucs_basic", "pg_c_utf8", "pg_unicode_fast"}
 
 // appendKey appends the key of a value, in the direction and with the position of NULL that k asks for.
 func (m *mergePlan) appendKey(key []byte, k sortKey, value field, row *partialRow) ([]byte, error) {
@@ -51,10 +46,8 @@ func (m *mergePlan) appendValueKey(key []byte, source probe, value field, row *p
 		return appendIntervalKey(key, value.value)
 	case pgtype.ByteaOID:
 		return appendBytesKey(key, value.value), nil
-	case pgtype.BPCharOID:
-		return appendBytesKey(key, bytes.TrimRight(value.value, " ")), m.checkCollation(source, row, needsOrder)
-	case pgtype.TextOID, pgtype.VarcharOID, pgtype.NameOID:
-		return appendBytesKey(key, value.value), m.checkCollation(source, row, needsOrder)
+	case pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.NameOID:
+		return m.appendTextKey(key, source, value, row, needsOrder)
 	}
 	if source.enumRank != noField {
 		if rank, _ := decodeInteger(row.fields[source.enumRank].value); rank > 0 {
@@ -62,21 +55,6 @@ func (m *mergePlan) appendValueKey(key []byte, source probe, value field, row *p
 		}
 	}
 	return key, refuseFanOut(fmt.Sprintf("comparing values of the type with OID %d", value.typeOID))
-}
-
-// checkCollation returns nil if the bytes of a text value decide its order or, unless needsOrder, its equality.
-func (m *mergePlan) checkCollation(source probe, row *partialRow, needsOrder bool) error {
-	if source.collation == noField { // A column's type was altered after the tables were read.
-		return errMalformedRow
-	}
-	collation := row.fields[source.collation].value
-	// A database's default collation is always deterministic.
-	if string(collation) == `"default"` && (!needsOrder || bytes.Equal(row.fields[m.defaultCollationField].value, []byte{1})) ||
-		slices.ContainsFunc(bytewiseCollations, func(name string) bool { return name == string(collation) }) {
-		return nil
-	}
-	return newRefusal(`Add COLLATE "C" to the expression, or restrict the statement to one shard.`,
-		"comparing text under collation %s is not supported in a statement that uses several shards", collation)
 }
 
 func invertBytes(data []byte) {

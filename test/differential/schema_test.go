@@ -31,6 +31,7 @@ var valueColumns = []column{
 	{"created", "timestamptz", []string{"2000-01-01 00:00Z", "1969-07-20 20:17:40.5-05", "-infinity", "2030-06-01 12:00"}},
 	{"term", "interval", []string{"1 day", "-3 hours", "2 months", "45 days 1 second"}},
 	{"note", "text", []string{"", "a", "A", "a ", "é", "😀", "it's", `back\slash`, "tab\tand\nline", "a,\"b\"", strings.Repeat("long ", 900)}},
+	{"title", `text COLLATE "und-x-icu"`, []string{"", "a", "A", "b", "B", "é", "z", "a b", "ab", "_c"}},
 	{"code", "char(4)", []string{"a", "a b", "zz"}},
 	{"digest", "bytea", []string{`\x`, `\x00`, `\x00ff`, `\xff`}},
 	{"priority", "priority", []string{"urgent", "high", "low"}},

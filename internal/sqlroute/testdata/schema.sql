@@ -1,6 +1,7 @@
 CREATE TYPE priority AS ENUM ('urgent', 'high', 'low');
 ALTER TYPE priority ADD VALUE 'normal' BEFORE 'low';
 CREATE DOMAIN quantity AS integer;
+CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 
 CREATE TABLE currencies (code text PRIMARY KEY, rate integer NOT NULL);
 -- Has no column of the old key and a prefix of the new key.
