@@ -17,6 +17,10 @@ const FormatVersion = 1
 //go:embed schema.sql
 var schemaSQL string
 
+// lockWholeShard precedes a change of the shard's epoch. A transaction that holds
+// this lock relies on that epoch until it ends, and cannot repeat a refused statement.
+const lockWholeShard = "SELECT pg_catalog.pg_advisory_xact_lock(1380339267, -1)"
+
 type installer struct {
 	conn     *pgx.Conn
 	shardMap *shardmap.Map
@@ -54,19 +58,19 @@ func (i *installer) install(ctx context.Context) error {
 		return err
 	}
 	if i.rangeLayout != nil {
-		if err := i.runAtEpoch(ctx, func(tx pgx.Tx) error { return i.createRanges(ctx, tx) }); err != nil {
+		if err := i.runAtEpoch(ctx, lockWholeShard, func(tx pgx.Tx) error { return i.createRanges(ctx, tx) }); err != nil {
 			return err
 		}
 	}
 	for tableIndex := range i.shardMap.Tables {
-		if err := i.executeAtEpoch(ctx, i.formatTriggers(&i.shardMap.Tables[tableIndex])); err != nil {
+		if err := i.replaceTriggers(ctx, &i.shardMap.Tables[tableIndex]); err != nil {
 			return err
 		}
 	}
 	if i.rangeLayout != nil {
 		return nil
 	}
-	return i.executeAtEpoch(ctx, fmt.Sprintf(`DELETE FROM pgrekey.range_state;
+	return i.executeAtEpoch(ctx, lockWholeShard, fmt.Sprintf(`DELETE FROM pgrekey.range_state;
 		UPDATE pgrekey.shard_state SET epoch = %d, range_layout_id = NULL, assigned = NULL, readable = NULL; %s`,
 		i.shardMap.Epoch, formatFindRange(nil)))
 }
@@ -81,8 +85,12 @@ func createSchema(ctx context.Context, tx pgx.Tx) error {
 }
 
 // runAtEpoch runs change in a transaction, unless the shard has seen a later epoch than the map's.
-func (i *installer) runAtEpoch(ctx context.Context, change func(pgx.Tx) error) error {
+// lockSQL waits for the application's transactions. It comes first, because they can wait for the row of shard_state.
+func (i *installer) runAtEpoch(ctx context.Context, lockSQL string, change func(pgx.Tx) error) error {
 	return postgres.RunLiveDDL(ctx, i.conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, lockSQL); err != nil {
+			return err
+		}
 		var formatVersion int
 		var epoch int64
 		err := tx.QueryRow(ctx, "SELECT format_version, epoch FROM pgrekey.shard_state FOR NO KEY UPDATE").Scan(&formatVersion, &epoch)
@@ -98,8 +106,8 @@ func (i *installer) runAtEpoch(ctx context.Context, change func(pgx.Tx) error) e
 	})
 }
 
-func (i *installer) executeAtEpoch(ctx context.Context, statements string) error {
-	return i.runAtEpoch(ctx, func(tx pgx.Tx) error {
+func (i *installer) executeAtEpoch(ctx context.Context, lockSQL, statements string) error {
+	return i.runAtEpoch(ctx, lockSQL, func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, statements)
 		return err
 	})

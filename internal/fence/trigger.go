@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -19,11 +20,15 @@ const (
 	inlineTriggerName    = `"~pgrekey_inline_toasted_values"`
 )
 
+func (i *installer) replaceTriggers(ctx context.Context, table *catalog.Table) error {
+	// The lock also waits for locking reads, which hold no range lock under the previous triggers.
+	return i.executeAtEpoch(ctx, "LOCK TABLE ONLY "+table.FormatName()+" IN EXCLUSIVE MODE", i.formatTriggers(table))
+}
+
 // formatTriggers returns the statements that replace the fence triggers of table.
 func (i *installer) formatTriggers(table *catalog.Table) string {
 	name := table.FormatName()
-	// The lock also waits for locking reads, which hold no range lock under the previous triggers.
-	statements := []string{"LOCK TABLE " + name + " IN EXCLUSIVE MODE"}
+	var statements []string
 	setTrigger := func(trigger string, isNeeded bool, events, action string) {
 		if isNeeded {
 			statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER %s %s ON %s %s", trigger, events, name, action))

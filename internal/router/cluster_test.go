@@ -172,11 +172,13 @@ func (c *cluster) publishMap(next *shardmap.Map) {
 // startMove fences every range and enters PhaseStreaming. The rows of a range are copied during its cut.
 func (c *cluster) startMove() {
 	next := c.buildNextMap()
-	next.Move = &shardmap.Move{Target: c.target, Phase: shardmap.PhaseStreaming, Moved: shardmap.NewRangeSet(c.target.CountRanges())}
+	next.Move = &shardmap.Move{Target: c.target, Phase: shardmap.PhasePreparing, Moved: shardmap.NewRangeSet(c.target.CountRanges())}
+	c.publishMap(next)
 	for _, shard := range slices.Concat(next.Current.Shards, c.target.Shards) {
 		require.NoError(c.t, fence.Install(c.t.Context(), c.admins[shard], next, shard))
 	}
-	next.Epoch++
+	next = c.buildNextMap()
+	next.Move.Phase = shardmap.PhaseStreaming
 	c.publishMap(next)
 }
 

@@ -217,6 +217,24 @@ func TestRun_CutsUnderLoad(t *testing.T) {
 	require.NoError(t, group.Wait())
 }
 
+// A move begins after the open transactions, also those of a router that does not know of it yet.
+func TestRun_MoveStartsDuringATransaction(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, targetShardCount, router.Options{})
+	conn, shard := c.connect(), c.view.GetState().Map.Current.Shards[0]
+	execute(t, conn, insertSQL, 1, 1, 1)
+	execute(t, conn, "BEGIN")
+	execute(t, conn, incrementSQL, 1, 1, 1)
+	next, admin := c.buildNextMap(), c.servers[0].Connect(t)
+	next.Move = &shardmap.Move{Target: c.target, Phase: shardmap.PhasePreparing, Moved: shardmap.NewRangeSet(c.target.CountRanges())}
+	installation := startAsync(func() error { return fence.Install(t.Context(), admin, next, shard) })
+	c.waitForBackend(shard, "wait_event_type = 'Lock'")
+	execute(t, conn, incrementSQL, 1, 1, 1)
+	require.Equal(t, []int{2}, queryColumn[int](t, conn, readSQL, 1, 1, 1))
+	execute(t, conn, "COMMIT")
+	require.NoError(t, <-installation)
+}
+
 func TestRun_WarmsTargets(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 2, router.Options{})
