@@ -93,7 +93,7 @@ func (k *boundKey) computeID(values []Value) (keyspace.ID, error) {
 		if !values[columnIndex].IsPresent {
 			return 0, fmt.Errorf("the log omits key column %q; the table's REPLICA IDENTITY was changed during the move", k.Columns[keyIndex].Name)
 		}
-		hash, err := k.Columns[keyIndex].Type.HashBinary(values[columnIndex].Data)
+		hash, err := k.Columns[keyIndex].HashBinary(values[columnIndex].Data)
 		if err != nil {
 			return 0, err
 		}

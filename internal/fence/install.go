@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -80,7 +81,8 @@ func createSchema(ctx context.Context, tx pgx.Tx) error {
 	if err := tx.QueryRow(ctx, "SELECT to_regnamespace('pgrekey') IS NOT NULL").Scan(&exists); err != nil || exists {
 		return err
 	}
-	_, err := tx.Exec(ctx, fmt.Sprintf("%s; INSERT INTO pgrekey.shard_state (format_version, epoch) VALUES (%d, 0)", schemaSQL, FormatVersion))
+	_, err := tx.Exec(ctx, fmt.Sprintf("%s; %s; INSERT INTO pgrekey.shard_state (format_version, epoch) VALUES (%d, 0)",
+		schemaSQL, keyspace.FunctionsSQL, FormatVersion))
 	return err
 }
 

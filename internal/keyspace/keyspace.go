@@ -29,6 +29,8 @@ var FullInterval = Interval{First: math.MinInt64, Last: math.MaxInt64}
 type Column struct {
 	Name string `json:"name"`
 	Type Type   `json:"type"`
+	// Function replaces the hash of Type in an attached layout, whose key has one column. It is otherwise nil.
+	Function *Function `json:"function,omitempty"`
 }
 
 // Key is the shard key of one table in one layout.
@@ -81,7 +83,7 @@ func (k Key) FormatIDExpression(qualifier string) string {
 	terms := make([]string, len(k.Columns))
 	usedBits := 0
 	for columnIndex, column := range k.Columns {
-		term := column.Type.formatHashExpression(qualifier + pgx.Identifier{column.Name}.Sanitize())
+		term := column.formatHashExpression(qualifier + pgx.Identifier{column.Name}.Sanitize())
 		width := bitWidths[k.Length][columnIndex]
 		if width < 64 {
 			mask := uint64(math.MaxUint64) >> (64 - width) << (64 - usedBits - width)

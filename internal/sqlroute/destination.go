@@ -18,12 +18,25 @@ func (c constraint) evaluateSingle(in inputs) (datum, bool) {
 	return c[0].evaluate(in)
 }
 
+// computeKeyHash is computeHash for a key column with function, which may be nil.
+func (d datum) computeKeyHash(function *keyspace.Function) uint64 {
+	switch {
+	case function == nil, d.isNull:
+		return d.computeHash()
+	case d.valueType == keyspace.TypeInteger:
+		return function.HashInteger(d.integer)
+	case d.valueType == keyspace.TypeUUID:
+		return function.HashUUID(d.uuid)
+	}
+	return function.HashText(d.text)
+}
+
 // listHashes returns the distinct hashes of the constraint's values, or nil if one is unknown.
-func (c constraint) listHashes(in inputs) []uint64 {
+func (c constraint) listHashes(in inputs, function *keyspace.Function) []uint64 {
 	var hashes []uint64
 	for index := range c {
 		var isExact bool
-		if hashes, isExact = c[index].appendHashes(hashes, in); !isExact {
+		if hashes, isExact = c[index].appendHashes(hashes, in, function); !isExact {
 			return nil
 		}
 	}
@@ -52,7 +65,7 @@ func (r *tableReference) appendIntervals(intervals []keyspace.Interval, layout *
 		if !isExact {
 			break
 		}
-		prefix[length] = value.computeHash()
+		prefix[length] = value.computeKeyHash(key.Columns[length].Function)
 	}
 	return append(intervals, key.ComputeInterval(prefix[:length]))
 }
@@ -62,7 +75,7 @@ func (r *tableReference) listIntervals(layout *shardmap.Layout, in inputs) []key
 	key := layout.TableKeys[r.tableName]
 	prefixes := [][]uint64{nil}
 	for _, column := range key.Columns {
-		hashes := r.findConstraint(column.Name).listHashes(in)
+		hashes := r.findConstraint(column.Name).listHashes(in, column.Function)
 		if hashes == nil || len(prefixes) > 1 && len(prefixes)*len(hashes) > maxKeyCombinations {
 			break
 		}

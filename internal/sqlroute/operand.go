@@ -151,10 +151,10 @@ func (o *operand) hasCertainType() bool {
 }
 
 // appendHashes appends the hash of the operand's value, or of each of its elements.
-func (o *operand) appendHashes(hashes []uint64, in inputs) ([]uint64, bool) {
+func (o *operand) appendHashes(hashes []uint64, in inputs, function *keyspace.Function) ([]uint64, bool) {
 	if !o.isArray {
 		value, isExact := o.evaluate(in)
-		return append(hashes, value.computeHash()), isExact
+		return append(hashes, value.computeKeyHash(function)), isExact
 	}
 	elements, elementType, isBinary, isExact := o.readArray(in)
 	for index := 0; isExact && index < len(elements); index++ {
@@ -162,7 +162,7 @@ func (o *operand) appendHashes(hashes []uint64, in inputs) ([]uint64, bool) {
 		if value, isExact = decodeDatum(elements[index], elementType, isBinary); isExact {
 			value, isExact = o.applyCasts(value)
 		}
-		hashes = append(hashes, value.computeHash())
+		hashes = append(hashes, value.computeKeyHash(function))
 	}
 	return hashes, isExact
 }
