@@ -17,7 +17,7 @@ func newClusterCommand() *cobra.Command {
 	command := newCommandGroup("cluster", "Create, inspect and stop a cluster")
 	command.AddCommand(
 		newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand(), newClusterSuperviseCommand(),
-		newClusterCredentialsCommand(), newClusterInitCommand(),
+		newClusterCredentialsCommand(), newClusterInitCommand(), newClusterAttachCommand(), newClusterDetachCommand(),
 	)
 	return command
 }

@@ -9,12 +9,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/internal/bootstrap"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/fileutil"
 )
+
+// sessionTimeout limits the wait for a majority of the controllers.
+const sessionTimeout = 30 * time.Second
 
 // clientFlags name a cluster in one of three ways.
 type clientFlags struct {
@@ -67,6 +72,27 @@ func (f *clientFlags) loadClient() (*config.Client, error) {
 		return nil, err
 	}
 	return node.BuildClient(), nil
+}
+
+// runInSession calls run with a session of the cluster. Such a session needs the configuration file, which --endpoints does not give.
+func (f *clientFlags) runInSession(ctx context.Context, run func(context.Context, *bootstrap.Session) error) error {
+	if _, err := f.loadClient(); err != nil {
+		return err
+	} else if f.endpoints != "" {
+		return errors.New("this command connects to etcd and to the shards; name the cluster with --config or --data-dir")
+	}
+	node, err := config.LoadNode(cmp.Or(f.configPath, filepath.Join(f.dataDirectory, config.ClusterFileName)), "")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(sessionTimeout, func() { cancel(errors.New("check that the controllers are running")) })
+	session, err := bootstrap.OpenSession(ctx, node)
+	if timer.Stop(); err != nil {
+		return err
+	}
+	return run(ctx, session)
 }
 
 // addConfigFlag adds --config, and returns a function that loads the configuration of the node called name.

@@ -17,18 +17,25 @@ import (
 func newPlanningCommand(newCommand reshardFactory, name, description string, run func(context.Context, *reshardInvocation, preflight.Request) error) *cobra.Command {
 	var request preflight.Request
 	var key string
+	var readTargets func() (*shardmap.ServerSet, error)
 	command := newCommand(name, description, func(ctx context.Context, r *reshardInvocation) (err error) {
 		if request.KeyColumns, err = catalog.ParseKey(key); err != nil {
 			return fmt.Errorf("--key: %w", err)
 		}
+		if request.Targets, err = readTargets(); err != nil {
+			return err
+		} else if request.Targets != nil && request.ShardCount == 0 {
+			request.ShardCount = len(request.Targets.Attachments)
+		}
 		return run(ctx, r, request)
 	})
+	readTargets = addTargetFlags(command)
 	flags := command.Flags()
 	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the new layout")
 	flags.StringVar(&key, "key", "", "comma-separated columns of the new shard key")
 	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil, "a unique constraint without the new key that the application enforces, or all")
 	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key whose rows always have equal values of the new key, or all")
-	cobra.CheckErr(command.MarkFlagRequired("shards"))
+	command.MarkFlagsOneRequired("shards", "targets", "target")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	return command
 }

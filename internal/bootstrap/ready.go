@@ -49,7 +49,7 @@ func waitForStandbys(ctx context.Context, state *shardmap.State, connector *post
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyCheckTimeout)
 	defer cancel()
-	conn, err := connector.Connect(ctx, state.FormatReplicaAddress(group.GetPrimary()), state.Settings.Database)
+	conn, err := connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Settings.Database)
 	if err != nil {
 		return err
 	}

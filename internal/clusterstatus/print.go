@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -28,7 +29,7 @@ func (s *Status) Print(output io.Writer) error {
 	for _, shard := range s.Shards {
 		for _, replica := range shard.Replicas {
 			fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-				shard.Name, shard.Layout, replica.Role, replica.Host, replica.Address, formatPID(replica.PID), replica.formatState(shard.IsElecting))
+				shard.Name, shard.Layout, replica.Role, cmp.Or(replica.Host, shard.AgentHost), replica.Address, formatPID(replica.PID), replica.formatState(shard.IsElecting))
 		}
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -54,6 +55,8 @@ func (n Node) formatState() string {
 
 func (r Replica) formatState(isElecting bool) string {
 	switch {
+	case r.Host == "":
+		return "attached"
 	case r.Error != "":
 		return strings.Join(strings.Fields(r.Error), " ")
 	case isElecting:

@@ -59,6 +59,8 @@ type Topology struct {
 	TargetLayoutID  int                        `json:"target_layout_id"`
 	Groups          map[string]*shardmap.Group `json:"groups"`
 	Hosts           map[string]*shardmap.Host  `json:"hosts"`
+	// Roles is shardmap.Map.Roles.
+	Roles []config.Role `json:"roles,omitempty"`
 }
 
 // ExtractTopology returns the topology of state.
@@ -69,6 +71,7 @@ func ExtractTopology(state *shardmap.State) Topology {
 	}
 	if shardMap := state.Map; shardMap != nil {
 		topology.Epoch, topology.KeyColumns, topology.CurrentLayoutID = shardMap.Epoch, shardMap.Current.KeyColumns, shardMap.Current.ID
+		topology.Roles = shardMap.Roles
 		if shardMap.Move != nil {
 			topology.TargetLayoutID = shardMap.Move.Target.ID
 		}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -57,6 +58,8 @@ type Shard struct {
 	Name   string `json:"name"`
 	Layout string `json:"layout"`
 	Term   int64  `json:"term"`
+	// AgentHost is set for an attached shard, whose replicas have no host, pid or readiness. That agent runs its streams.
+	AgentHost string `json:"agent_host,omitempty"`
 	// IsElecting is true while the replica with RolePrimary is being replaced.
 	IsElecting bool      `json:"is_electing"`
 	Replicas   []Replica `json:"replicas"`
@@ -71,8 +74,11 @@ type Replica struct {
 	ReplicaReport
 }
 
-// FormatRouterDSN returns the URL with which the application connects to the router at address.
-func FormatRouterDSN(credentials *config.Credentials, address, database string) string {
+// FormatRouterDSN returns the URL with which the application connects to the router at address. It uses the first of roles, if any.
+func FormatRouterDSN(credentials *config.Credentials, roles []config.Role, address, database string) string {
+	if len(roles) > 0 {
+		return formatDSN(roles[0].Name, roles[0].Password, address, database, "")
+	}
 	return formatDSN(credentials.ApplicationUser, credentials.ApplicationPassword, address, database, "")
 }
 
@@ -95,7 +101,7 @@ func buildStatus(cluster *config.Cluster, credentials *config.Credentials, repor
 	status := &Status{Epoch: topology.Epoch, KeyColumns: topology.KeyColumns, Routers: []Router{}, Agents: []Node{}, Shards: []Shard{}}
 	for _, router := range cluster.Routers {
 		address := router.FormatAddress()
-		status.Routers = append(status.Routers, Router{Name: router.Name, Address: address, DSN: FormatRouterDSN(credentials, address, topology.Database)})
+		status.Routers = append(status.Routers, Router{Name: router.Name, Address: address, DSN: FormatRouterDSN(credentials, topology.Roles, address, topology.Database)})
 	}
 	for _, controller := range cluster.Controllers {
 		status.Controllers = append(status.Controllers,
@@ -106,7 +112,7 @@ func buildStatus(cluster *config.Cluster, credentials *config.Credentials, repor
 	}
 	for _, name := range slices.Sorted(maps.Keys(topology.Groups)) {
 		shard := buildShard(topology, topology.Groups[name], credentials)
-		for index := range shard.Replicas {
+		for index := range topology.Groups[name].Replicas {
 			shard.Replicas[index].ReplicaReport = findReport(shard.Replicas[index].Host).Replicas[name]
 		}
 		status.Shards = append(status.Shards, shard)
@@ -121,6 +127,19 @@ func buildShard(topology Topology, group *shardmap.Group, credentials *config.Cr
 		shard.Layout = LayoutCurrent
 	case group.LayoutID == topology.TargetLayoutID:
 		shard.Layout = LayoutTarget
+	}
+	if attachment := group.Attachment; attachment != nil {
+		shard.AgentHost = attachment.AgentHost
+		for index, address := range attachment.Addresses {
+			replica := Replica{Role: RoleStandby, Address: address}
+			if index == group.PrimaryIndex {
+				replica.Role = RolePrimary
+			}
+			// The certificates are not in a file that a URL could name.
+			sslMode := strings.NewReplacer(config.SSLModeVerifyCA, config.SSLModeRequire, config.SSLModeVerifyFull, config.SSLModeRequire).Replace(attachment.Login.SSLMode)
+			replica.DSN = formatDSN(attachment.Login.Name, attachment.Login.Password, address, topology.Database, "sslmode="+sslMode)
+			shard.Replicas = append(shard.Replicas, replica)
+		}
 	}
 	state := shardmap.State{Hosts: topology.Hosts}
 	for index, member := range group.Replicas {

@@ -93,6 +93,7 @@ func (c *controller) runLeaderTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.createWorkflow().Run(ctx) })
 	tasks.Go(func() { c.runFailover(ctx) })
+	tasks.Go(func() { c.createMonitor().Run(ctx) })
 	tasks.Wait()
 	c.logger.Info("stopped leading")
 }

@@ -59,6 +59,17 @@ func (s *Store) CreateGroups(ctx context.Context, layout *shardmap.Layout) error
 	}
 }
 
+// PutGroup adds or replaces an attached group. The term of a replaced group increases.
+func (s *Store) PutGroup(ctx context.Context, group *shardmap.Group) error {
+	_, err := updateValue(ctx, s, groupPrefix+group.Name, func(stored *shardmap.Group) error {
+		term := max(stored.Term+1, group.Term)
+		*stored = *group
+		stored.Term = term
+		return nil
+	})
+	return err
+}
+
 // UpdateGroup is UpdateMap for an existing group.
 func (s *Store) UpdateGroup(ctx context.Context, name string, update func(*shardmap.Group) error) (*shardmap.Group, error) {
 	return updateValue(ctx, s, groupPrefix+name, func(group *shardmap.Group) error {

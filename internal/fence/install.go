@@ -71,7 +71,7 @@ func (i *installer) install(ctx context.Context) error {
 	if i.rangeLayout != nil {
 		return nil
 	}
-	return i.executeAtEpoch(ctx, lockWholeShard, fmt.Sprintf(`DELETE FROM pgrekey.range_state;
+	return i.executeAtEpoch(ctx, lockWholeShard, fmt.Sprintf(`DELETE FROM pgrekey.range_state; DELETE FROM pgrekey.direct_write;
 		UPDATE pgrekey.shard_state SET epoch = %d, range_layout_id = NULL, assigned = NULL, readable = NULL; %s`,
 		i.shardMap.Epoch, formatFindRange(nil)))
 }

@@ -138,6 +138,34 @@ BEGIN
     RETURN true;
 END $$;
 
+-- The write transactions of the running move that bypassed the routers. Each
+-- session has its own row, so that no writer waits for another.
+CREATE TABLE pgrekey.direct_write (
+    client text,
+    process_id integer,
+    transaction_count bigint NOT NULL,
+    last_time timestamptz NOT NULL,
+    PRIMARY KEY (client, process_id)
+) WITH (fillfactor = 30);
+
+-- Counts the transaction of a client that bypasses the routers and returns true, or
+-- raises if a cut has begun: from then on the client cannot know the owner of a row.
+CREATE FUNCTION pgrekey.admit_direct_write() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pgrekey.range_state WHERE version % 4 <> 3) THEN
+        RAISE EXCEPTION 'this shard accepts writes only from a pgrekey router, because the cutover of a move has begun'
+            USING ERRCODE = 'PR004', HINT = 'Connect to a router.';
+    END IF;
+    INSERT INTO pgrekey.direct_write
+    VALUES (format('role %I with application_name %L from %s', session_user, current_setting('application_name'),
+                   coalesce(host(inet_client_addr()), 'a Unix socket')), pg_backend_pid(), 1, clock_timestamp())
+    ON CONFLICT (client, process_id) DO UPDATE SET transaction_count = direct_write.transaction_count + 1, last_time = excluded.last_time;
+    -- The range locks alone protect the transaction's other rows.
+    PERFORM set_config('pgrekey.is_routed', 'on', true);
+    RETURN true;
+END $$;
+
 -- Statement trigger for operations that logical decoding does not carry to the other layout.
 CREATE FUNCTION pgrekey.refuse_statement() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN

@@ -77,8 +77,9 @@ func (i *installer) formatRowCheck(table *catalog.Table) string {
 			isKeyUnchanged += fmt.Sprintf(" AND NEW.%s IS NOT DISTINCT FROM OLD.%[1]s", postgres.QuoteIdentifier(column.Name))
 		}
 	}
-	var lockOldRange, lockNewRange string
+	var admission, lockOldRange, lockNewRange string
 	if layout := i.rangeLayout; layout != nil {
+		admission = admitClient
 		// Assignment uses the simple-expression evaluator; PERFORM would start an executor.
 		lockOldRange = fmt.Sprintf("is_locked := pgrekey.lock_range(%s);", formatRangeCall(layout.ID, layout.TableKeys[name], "OLD."))
 		lockNewRange = fmt.Sprintf("is_locked := pgrekey.lock_range(%s, NULL, CASE TG_OP WHEN 'INSERT' THEN '%s' ELSE '%s' END);",
@@ -88,6 +89,7 @@ func (i *installer) formatRowCheck(table *catalog.Table) string {
 DECLARE
     is_locked boolean;
 BEGIN
+    %s
     IF TG_OP <> 'INSERT' THEN
         %s
         IF TG_OP = 'DELETE' OR (%s) THEN
@@ -100,5 +102,5 @@ BEGIN
     END IF;
     %s
     RETURN NULL;
-END`, lockOldRange, isKeyUnchanged, FormatPlacementCondition(i.ownLayout, i.shard, name, "NEW."), CodeMisplacedRow, lockNewRange)
+END`, admission, lockOldRange, isKeyUnchanged, FormatPlacementCondition(i.ownLayout, i.shard, name, "NEW."), CodeMisplacedRow, lockNewRange)
 }

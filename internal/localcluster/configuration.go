@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ const (
 type Options struct {
 	DataDirectory string
 	bootstrap.Request
+	// Attach is nil, or replaces the creation of shards. It is also called for an existing cluster.
+	Attach      func(context.Context, *bootstrap.Session) error
 	RouterCount int
 	// FirstRouterPort is the first of RouterCount consecutive ports. With 0, free ports are chosen.
 	FirstRouterPort  int

@@ -40,6 +40,9 @@ func GetStatus(ctx context.Context, path string) (*clusterstatus.Status, error) 
 	for _, shard := range status.Shards {
 		for index := range shard.Replicas {
 			replica := &shard.Replicas[index]
+			if shard.AgentHost != "" {
+				break
+			}
 			instance := directory.getInstance(replica.Host, shard.Name)
 			replica.PID, replica.DataDirectory = instance.FindPostmasterPID(), instance.GetDataPath()
 		}

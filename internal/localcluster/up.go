@@ -85,6 +85,9 @@ func (d dataDirectory) create(ctx context.Context, options *Options) error {
 		return err
 	}
 	err = d.start(ctx, node, options.Executable, func(ctx context.Context, session *bootstrap.Session) error {
+		if options.Attach != nil {
+			return options.Attach(ctx, session)
+		}
 		return session.Initialize(ctx, &options.Request)
 	})
 	if err != nil {
@@ -111,6 +114,11 @@ func (d dataDirectory) restart(ctx context.Context, options *Options, stored *ma
 		state := session.View.GetState()
 		if state.Map == nil {
 			return fmt.Errorf("the controllers in %s have lost the shard map; restore the directory from a backup", d)
+		}
+		if options.Attach != nil {
+			return options.Attach(ctx, session)
+		} else if state.Map.IsDetached {
+			return nil
 		}
 		current := state.Map.Current
 		if !options.isLayoutCompatible(stored.ShardCount, stored.KeyColumns) && !options.isLayoutCompatible(len(current.Shards), current.KeyColumns) {
@@ -159,7 +167,7 @@ func (d dataDirectory) start(ctx context.Context, node *config.Node, executable 
 		err = prepare(ctx, session)
 	}
 	if err == nil {
-		err = waitForRouters(ctx, node)
+		err = waitForRouters(ctx, node, session.View)
 	}
 	return err
 }
@@ -187,10 +195,9 @@ func (d dataDirectory) newFailureCheck(node *config.Node) func(context.Context) 
 	}
 }
 
-func waitForRouters(ctx context.Context, node *config.Node) error {
+func waitForRouters(ctx context.Context, node *config.Node, view *shardmap.View) error {
 	for _, router := range node.Routers {
-		dsn := clusterstatus.FormatRouterDSN(node.Credentials, router.FormatAddress(), bootstrap.Database)
-		for err := queryRouter(ctx, dsn); err != nil; err = queryRouter(ctx, dsn) {
+		for err := queryRouter(ctx, node, router, view); err != nil; err = queryRouter(ctx, node, router, view) {
 			if cause := sleep(ctx, routerPollInterval); cause != nil {
 				return fmt.Errorf("%s does not answer (%v): %w", router.Name, err, cause) //nolint:errorlint // The cause is the context's.
 			}
@@ -199,7 +206,14 @@ func waitForRouters(ctx context.Context, node *config.Node) error {
 	return nil
 }
 
-func queryRouter(ctx context.Context, dsn string) error {
+func queryRouter(ctx context.Context, node *config.Node, router config.Router, view *shardmap.View) error {
+	shardMap := view.GetState().Map
+	if shardMap == nil {
+		return errors.New("the shard map has not arrived")
+	} else if shardMap.IsDetached {
+		return nil
+	}
+	dsn := clusterstatus.FormatRouterDSN(node.Credentials, shardMap.Roles, router.FormatAddress(), shardMap.Database)
 	ctx, cancel := context.WithTimeout(ctx, routerTimeout)
 	defer cancel()
 	conn, err := pgx.Connect(ctx, dsn+"?sslmode=prefer")

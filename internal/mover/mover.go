@@ -1,5 +1,5 @@
 // Package mover is an agent's part of a move. For every shard of the move whose
-// primary is on the host, it runs the reader, the applier and a watchdog.
+// primary is on the host, or that is attached and assigned to it, it runs the reader, the applier and a watchdog.
 package mover
 
 import (
@@ -105,7 +105,7 @@ func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
 	for shard, group := range state.Groups {
 		isOld := group.LayoutID == state.Map.Current.ID
 		// During an election the term is already the successor's, so the deposed primary must not use it.
-		if !group.HasPrimary() || group.GetPrimary().Host != m.Host || !isOld && group.LayoutID != move.Target.ID {
+		if !group.HasPrimary() || group.GetAgentHost() != m.Host || !isOld && group.LayoutID != move.Target.ID {
 			continue
 		}
 		next := assignment{

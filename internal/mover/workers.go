@@ -68,7 +68,7 @@ func newShardWorkers(m *Mover, state *shardmap.State, shard string, primary prim
 	group := state.Groups[shard]
 	return &shardWorkers{
 		mover: m, shard: shard, primary: primary, shardMap: state.Map, logger: m.Logger.With("shard", shard),
-		config:                  m.Connector.BuildConfig(state.FormatReplicaAddress(group.GetPrimary()), state.Map.Database),
+		config:                  m.Connector.WithLogin(group.GetLogin()).BuildConfig(state.FormatPrimaryAddress(group), state.Map.Database),
 		synchronousStandbyCount: group.CountSynchronousStandbys(),
 	}
 }

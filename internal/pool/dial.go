@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/scram"
 )
 
@@ -50,6 +51,7 @@ func (c *Connection) startSession() error {
 	c.batch = pgwire.AppendEncoded(nil, &pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{
 		"user":                        c.owner.user,
 		"database":                    c.owner.server.database,
+		postgres.RoutedSetting:        "on",
 		"client_encoding":             "UTF8",
 		"standard_conforming_strings": "on",
 		// The defaults of the role must neither weaken commits nor hide the warning of ErrCommitNotReplicated.
@@ -73,6 +75,11 @@ func (c *Connection) startSession() error {
 }
 
 func (c *Connection) startTLS() error {
+	tlsConfig := c.owner.server.getTLSConfig()
+	if tlsConfig == nil {
+		c.stream, c.reader = c.socket, pgwire.NewReader(c.socket, math.MaxInt32)
+		return nil
+	}
 	if _, err := c.socket.Write(pgwire.AppendEncoded(nil, &pgproto3.SSLRequest{})); err != nil {
 		return err
 	}
@@ -83,16 +90,24 @@ func (c *Connection) startTLS() error {
 	if response[0] != 'S' {
 		return errors.New("the server refused TLS")
 	}
-	c.stream = tls.Client(c.socket, c.owner.server.getTLSConfig())
+	c.stream = tls.Client(c.socket, tlsConfig)
 	c.reader = pgwire.NewReader(c.stream, math.MaxInt32)
 	return nil
 }
 
 func (c *Connection) authenticate(keys scram.Keys) error {
-	if err := c.readStartupMessage(pgwire.TypeAuthentication, &pgproto3.AuthenticationSASL{}); err != nil {
+	var request authenticationRequest
+	if err := c.readStartupMessage(pgwire.TypeAuthentication, &request); err != nil {
 		return err
 	}
-	exchange, clientFirst := scram.StartClientExchange(keys)
+	var password string
+	if role := c.owner.server.pool.options.View.GetState().Map.FindRole(c.owner.user); role != nil {
+		password = role.Password
+	}
+	if request.method != pgproto3.AuthTypeSASL {
+		return c.sendPassword(request, password)
+	}
+	exchange, clientFirst := scram.StartClientExchange(keys.AddPassword(password))
 	var challenge pgproto3.AuthenticationSASLContinue
 	if err := c.exchangeSASL(&pgproto3.SASLInitialResponse{AuthMechanism: scram.Mechanism, Data: []byte(clientFirst)}, &challenge); err != nil {
 		return err

@@ -35,7 +35,7 @@ var ErrExhausted = errors.New("the connection pool is exhausted")
 // Options configures a Pool.
 type Options struct {
 	View *shardmap.View
-	// BuildTLSConfig returns the configuration that verifies the server at address.
+	// BuildTLSConfig returns the configuration that verifies the managed server at address.
 	BuildTLSConfig func(address string) *tls.Config
 	// MaxConnectionCount is the limit for each shard and role. It is at least 2.
 	MaxConnectionCount int

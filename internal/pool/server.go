@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -16,6 +18,8 @@ import (
 type primary struct {
 	shard, address string
 	term           int64
+	// login is the zero value for a managed shard.
+	login config.Login
 }
 
 func findPrimary(state *shardmap.State, shard string) (primary, error) {
@@ -26,6 +30,10 @@ func findPrimary(state *shardmap.State, shard string) (primary, error) {
 	group := state.Groups[shard]
 	if group.Election != nil {
 		return primary{}, fmt.Errorf("shard %s is electing a primary in term %d", shard, group.Term)
+	}
+	if attachment := group.Attachment; attachment != nil {
+		// The term also increases when another agent takes over, which must not end the sessions.
+		return primary{shard: shard, address: address, term: int64(attachment.Timeline), login: attachment.Login}, nil
 	}
 	return primary{shard: shard, address: address, term: group.Term}, nil
 }
@@ -57,7 +65,12 @@ type server struct {
 func newServer(pool *Pool, identity primary, database string) *server {
 	s := &server{
 		primary: identity, pool: pool, database: database,
-		getTLSConfig: sync.OnceValue(func() *tls.Config { return pool.options.BuildTLSConfig(identity.address) }),
+		getTLSConfig: sync.OnceValue(func() *tls.Config {
+			if host, _, err := net.SplitHostPort(identity.address); err == nil && identity.login != (config.Login{}) {
+				return identity.login.BuildTLSConfig(host)
+			}
+			return pool.options.BuildTLSConfig(identity.address)
+		}),
 		isUsed:       make(chan struct{}, 1),
 		leaseRenewed: make(chan struct{}),
 		connections:  map[*Connection]struct{}{},

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
 
 	"github.com/pgrekey/pgrekey/internal/config"
@@ -22,10 +24,14 @@ import (
 // MaintenanceDatabase exists on every server.
 const MaintenanceDatabase = "template1"
 
+// RoutedSetting is "on" in the sessions of routers and of the administrator. The fence counts or refuses the writes of all others.
+const RoutedSetting = "pgrekey.is_routed"
+
 const connectTimeout = 10 * time.Second
 
 // sessionSettings make administrator sessions independent of the server's, the role's and the database's settings.
 var sessionSettings = map[string]string{
+	RoutedSetting:                         "on",
 	"statement_timeout":                   "0",
 	"lock_timeout":                        "0",
 	"idle_in_transaction_session_timeout": "0",
@@ -39,12 +45,13 @@ var sessionSettings = map[string]string{
 	"default_transaction_read_only":       "off",
 }
 
-// Connector opens administrator connections over TLS, verified against the cluster's CA.
+// Connector opens administrator connections: to managed servers over TLS, verified
+// against the cluster's CA, or to attached servers as their login specifies.
 type Connector struct {
 	credentials *config.Credentials
 	template    *pgx.ConnConfig
-	// caFile is an anonymous file with the CA certificate, for libpq programs.
-	caFile *os.File
+	// login is nil for managed servers.
+	login *config.Login
 }
 
 // NewConnector returns a connector for the servers of the cluster that credentials belongs to.
@@ -64,23 +71,31 @@ func NewConnector(credentials *config.Credentials) (*Connector, error) {
 	// Keepalives end the wait for a reply from a machine that has lost power.
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
 	template.DialFunc = dialer.DialContext
-
-	descriptor, err := unix.MemfdCreate("ca.crt", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("create anonymous file for the CA certificate: %w", err)
-	}
-	caFile := os.NewFile(uintptr(descriptor), "ca.crt")
-	if _, err := caFile.WriteString(credentials.CACertificate); err != nil {
-		return nil, err
-	}
-	return &Connector{credentials: credentials, template: template, caFile: caFile}, nil
+	return &Connector{credentials: credentials, template: template}, nil
 }
+
+// WithLogin returns the connector of a group whose GetLogin returns login.
+func (c *Connector) WithLogin(login *config.Login) *Connector {
+	return &Connector{credentials: c.credentials, template: c.template, login: login}
+}
+
+// IsAttached reports whether the connector is for attached servers.
+func (c *Connector) IsAttached() bool { return c.login != nil }
+
+// GetCredentials returns the credentials of the cluster.
+func (c *Connector) GetCredentials() *config.Credentials { return c.credentials }
 
 // BuildConfig returns a new configuration for database at address (host:port). The caller may modify it.
 func (c *Connector) BuildConfig(address, database string) *pgx.ConnConfig {
 	connConfig := c.template.Copy()
 	connConfig.Host, connConfig.Port = splitAddress(address)
 	connConfig.Database = database
+	if c.login != nil {
+		connConfig.User, connConfig.Password, connConfig.TLSConfig = c.login.Name, c.login.Password, c.login.BuildTLSConfig(connConfig.Host)
+		if c.login.SSLMode == config.SSLModePrefer {
+			connConfig.Fallbacks = []*pgconn.FallbackConfig{{Host: connConfig.Host, Port: connConfig.Port}}
+		}
+	}
 	return connConfig
 }
 
@@ -114,13 +129,35 @@ func (c *Connector) AddConnection(command *exec.Cmd, address, database string) {
 	for name, value := range sessionSettings {
 		options = append(options, "-c "+name+"="+strings.ReplaceAll(value, " ", `\ `))
 	}
+	login := cmp.Or(c.login, new(c.credentials.BuildAdministratorLogin()))
+	rootPath := "/nonexistent"
+	if login.RootCertificates != "" {
+		rootPath = passContent(command, login.RootCertificates)
+	} else if login.SSLMode == config.SSLModeVerifyFull {
+		rootPath = "system"
+	}
 	host, port := splitAddress(address)
 	command.Env = append(command.Env,
 		"PGHOST="+host, "PGPORT="+strconv.Itoa(int(port)), "PGDATABASE="+database,
-		"PGUSER="+c.credentials.AdministratorUser, "PGPASSWORD="+c.credentials.AdministratorPassword,
-		"PGSSLMODE=verify-ca", "PGSSLROOTCERT="+passFile(command, c.caFile), "PGSSLCERT=/nonexistent", "PGGSSENCMODE=disable",
+		"PGUSER="+login.Name, "PGPASSWORD="+login.Password,
+		"PGSSLMODE="+login.SSLMode, "PGSSLROOTCERT="+rootPath, "PGSSLCERT=/nonexistent", "PGGSSENCMODE=disable",
 		"PGCONNECT_TIMEOUT="+strconv.Itoa(int(connectTimeout.Seconds())), "PGAPPNAME=pgrekey",
 		"PGCLIENTENCODING=UTF8", "PGOPTIONS="+strings.Join(options, " "))
+}
+
+// passContent is passFile for an anonymous file, which is closed when command is
+// garbage collected. After a failure the command does not start.
+func passContent(command *exec.Cmd, content string) string {
+	descriptor, err := unix.MemfdCreate("content", unix.MFD_CLOEXEC)
+	if err != nil {
+		command.Err = fmt.Errorf("create an anonymous file: %w", err)
+		return ""
+	}
+	file := os.NewFile(uintptr(descriptor), "content")
+	if _, err := file.WriteString(content); err != nil {
+		command.Err = err
+	}
+	return passFile(command, file)
 }
 
 // passFile makes command inherit file, and returns the path at which the command can open it.

@@ -14,10 +14,10 @@ import (
 
 const scramIterationCount = 4096
 
-// buildVerifier returns the SCRAM verifier of a role as pg_authid stores it. The
+// BuildVerifier returns the SCRAM verifier of a role as pg_authid stores it. The
 // salt depends only on the cluster and the role, so every host computes the same
 // verifier, and a router can use one client's SCRAM key on every shard.
-func buildVerifier(credentials *config.Credentials, role, password string) (string, error) {
+func BuildVerifier(credentials *config.Credentials, role, password string) (string, error) {
 	client, err := scram.SHA256.NewClient(role, password, "")
 	if err != nil {
 		// The library's error would contain the password.
@@ -35,11 +35,11 @@ func buildVerifier(credentials *config.Credentials, role, password string) (stri
 
 // formatRoleStatements returns the SQL that sets the administrator's password and creates the application role.
 func formatRoleStatements(credentials *config.Credentials) ([]string, error) {
-	administratorVerifier, err := buildVerifier(credentials, credentials.AdministratorUser, credentials.AdministratorPassword)
+	administratorVerifier, err := BuildVerifier(credentials, credentials.AdministratorUser, credentials.AdministratorPassword)
 	if err != nil {
 		return nil, err
 	}
-	applicationVerifier, err := buildVerifier(credentials, credentials.ApplicationUser, credentials.ApplicationPassword)
+	applicationVerifier, err := BuildVerifier(credentials, credentials.ApplicationUser, credentials.ApplicationPassword)
 	if err != nil {
 		return nil, err
 	}

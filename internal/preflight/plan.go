@@ -2,10 +2,12 @@
 package preflight
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -21,6 +23,8 @@ type Request struct {
 	AssumeUnique []string `json:"assume_unique,omitempty"`
 	// AssumeColocated names the foreign keys whose two rows always have equal values of the new key.
 	AssumeColocated []string `json:"assume_colocated,omitempty"`
+	// Targets has the empty databases that become the new shards. If it is nil, agents create the shards.
+	Targets *shardmap.ServerSet `json:"targets,omitempty"`
 }
 
 // Plan is a move that passed every check.
@@ -41,6 +45,9 @@ type Plan struct {
 	// SplitTenantCount is the number of values of the first key column that are in more than one range.
 	SplitTenantCount int      `json:"split_tenant_count"`
 	Warnings         []string `json:"warnings,omitempty"`
+	// AttachedGroups and Roles are set for Request.Targets. They contain passwords, so they stay in the controller.
+	AttachedGroups []*shardmap.Group `json:"-"`
+	Roles          []config.Role     `json:"-"`
 }
 
 // ShardEstimate is the estimated size and load of one shard.
@@ -61,11 +68,13 @@ type Problem struct {
 // RefusalError is the error of a move that is not safe. Retrying does not help until its Problems are fixed.
 type RefusalError struct {
 	Problems []Problem `json:"problems"`
+	// Operation names what is refused, if that is not a move.
+	Operation string `json:"-"`
 }
 
 func (e *RefusalError) Error() string {
 	var text strings.Builder
-	text.WriteString("the move is refused:")
+	text.WriteString(cmp.Or(e.Operation, "the move") + " is refused:")
 	for index, problem := range e.Problems {
 		fmt.Fprintf(&text, "\n%3d. %s\n     remedy: %s", index+1, problem.Reason, problem.Remedy)
 	}

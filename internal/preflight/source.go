@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	_ "embed" // Required by go:embed.
 	"fmt"
@@ -90,11 +91,14 @@ func (s *source) inspect(ctx context.Context, connector *postgres.Connector, sta
 	if err != nil {
 		return err
 	}
-	if s.conn, err = connector.Connect(ctx, address, state.Map.Database); err != nil {
+	if s.conn, err = connector.WithLogin(state.Groups[s.shard].GetLogin()).Connect(ctx, address, state.Map.Database); err != nil {
 		return err
 	}
 	if _, err := s.conn.Exec(ctx, sessionSettings); err != nil {
 		return err
+	}
+	if missing, err := ListMissingPrivileges(ctx, s.conn); err != nil || len(missing) > 0 {
+		return cmp.Or[error](err, &RefusalError{Problems: missing})
 	}
 	if s.firstCounter, err = readTransactionCounter(ctx, s.conn); err != nil {
 		return err
@@ -111,8 +115,8 @@ func (s *source) inspect(ctx context.Context, connector *postgres.Connector, sta
 	if s.exclusions, err = catalog.Query(ctx, s.conn, exclusionsQuery, pgx.RowToStructByPos[exclusionConstraint]); err != nil {
 		return fmt.Errorf("read the exclusion constraints: %w", err)
 	}
-	if s.unsupported, err = catalog.Query(ctx, s.conn, unsupportedQuery, pgx.RowToStructByPos[Problem]); err != nil {
-		return fmt.Errorf("read the unsupported objects and settings: %w", err)
+	if s.unsupported, err = ListUnsupported(ctx, s.conn); err != nil {
+		return err
 	}
 	if s.sequences, err = sequence.ReadStates(ctx, s.conn); err != nil {
 		return err

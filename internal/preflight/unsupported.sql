@@ -50,13 +50,19 @@ SELECT format('subscription "%s" writes to this shard without a router, and the 
 FROM pg_subscription JOIN pg_database ON pg_database.oid = subdbid WHERE datname = current_database()
 
 UNION ALL
+SELECT format('publication "%s" %s', pubname, CASE WHEN puballtables THEN 'is FOR ALL TABLES, so its consumers would receive the tables of schema pgrekey'
+                                                   ELSE 'has a column list, so updates would fail when a move extends the replica identity' END),
+    'create it FOR TABLE, without column lists'
+FROM pg_publication
+WHERE puballtables OR (pubupdate OR pubdelete) AND oid IN (SELECT prpubid FROM pg_publication_rel WHERE prattrs IS NOT NULL)
+
+UNION ALL
 SELECT reason, remedy FROM (VALUES
     (EXISTS (SELECT FROM pg_largeobject_metadata),
      'the database has large objects, which are not in the replication stream', 'store their data in bytea columns and remove them with lo_unlink'),
     (current_setting('server_version_num')::integer / 10000 NOT BETWEEN 15 AND 18,
      format('the server is PostgreSQL %s', current_setting('server_version')), 'use PostgreSQL 15 to 18'),
     (pg_is_in_recovery(), 'the server that the shard map names as the primary is a standby', 'wait until the failover has finished'),
-    (current_setting('is_superuser') <> 'on', format('role "%s" is not a superuser', current_user), 'run ALTER ROLE ... SUPERUSER'),
     (current_setting('wal_level') <> 'logical',
      format('wal_level is %s, so changes cannot be decoded', current_setting('wal_level')), 'set wal_level = logical and restart the server'),
     -- The stream, its snapshots and verification each use a slot and a sender.

@@ -82,6 +82,8 @@ func (s *session) start(isOverLimit bool) error {
 		return pgwire.NewError(codeTooManyConnections, "sorry, too many clients already: the router's limit is %d", s.router.MaxClientCount)
 	case shardMap == nil:
 		return pgwire.NewError(codeCannotConnectNow, "the cluster has not been initialized yet")
+	case shardMap.IsDetached:
+		return pgwire.NewError(codeCannotConnectNow, "the cluster's shards are detached").AddHint("Connect to the shards directly.")
 	case s.user == "" || !utf8.ValidString(s.user):
 		return pgwire.NewError(codeInvalidAuthorization, "no valid PostgreSQL user name specified in startup packet")
 	}

@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/scram"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 const (
@@ -87,6 +89,9 @@ func (o *Options) connectToAnyShard(ctx context.Context) (*pgx.Conn, error) {
 
 // readVerifier asks one random shard.
 func (c *verifierCache) readVerifier(ctx context.Context, user string) (*scram.Verifier, error) {
+	if state := c.options.View.GetState(); state.UsesAttachedShards() {
+		return c.buildVerifier(state.Map, user)
+	}
 	ctx, cancel := context.WithTimeout(ctx, verifierReadTimeout)
 	defer cancel()
 	if err := c.readSlots.Acquire(ctx, 1); err != nil {
@@ -106,4 +111,18 @@ func (c *verifierCache) readVerifier(ctx context.Context, user string) (*scram.V
 		return verifier, nil
 	}
 	return scram.NewMockVerifier(c.options.Credentials.AdministratorPassword, user), nil
+}
+
+// buildVerifier uses the passwords in the map: the verifiers of attached shards have different salts, and only a superuser can read them.
+func (c *verifierCache) buildVerifier(shardMap *shardmap.Map, user string) (*scram.Verifier, error) {
+	role := shardMap.FindRole(user)
+	if role == nil {
+		c.options.Logger.Warn("a role cannot log in; add it to `roles` and run `pgrekey cluster attach` again", "user", user)
+		return scram.NewMockVerifier(c.options.Credentials.AdministratorPassword, user), nil
+	}
+	text, err := postgres.BuildVerifier(c.options.Credentials, role.Name, role.Password)
+	if err != nil {
+		return nil, err
+	}
+	return scram.ParseVerifier(text)
 }

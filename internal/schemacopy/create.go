@@ -3,6 +3,9 @@ package schemacopy
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -10,22 +13,24 @@ import (
 	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
-// createPreamble has the settings that pg_dump's output assumes, keeps password
-// verifiers out of the server's log, and serializes concurrent callers.
+// createPreamble has the settings that pg_dump's output assumes, and serializes concurrent callers.
 const createPreamble = `
 SET LOCAL standard_conforming_strings = on;
 SET LOCAL check_function_bodies = off;
 SET LOCAL xmloption = content;
 SET LOCAL client_min_messages = warning;
-SET LOCAL log_statement = none;
-SET LOCAL log_min_duration_statement = -1;
-SET LOCAL log_min_error_statement = panic;
 SELECT pg_advisory_xact_lock(hashtextextended('pgrekey.schemacopy', 0))`
+
+// rolePreamble keeps password verifiers out of the server's log.
+const rolePreamble = "SET LOCAL log_statement = none; SET LOCAL log_min_duration_statement = -1; SET LOCAL log_min_error_statement = panic"
+
+// serverObjectPattern matches the statements about what the operator of an attached server has set up.
+var serverObjectPattern = regexp.MustCompile(`^(ALTER DATABASE (\S+|"[^"]*") OWNER TO |COMMENT ON DATABASE |(GRANT|REVOKE) [A-Z, ]+ ON (DATABASE |FUNCTION pg_catalog\.))`)
 
 // CreateTables creates the roles and every object but those of schema.PostData in
 // the empty database on the server at targetAddress, in one transaction. It does
 // nothing if the database has an application relation, which after that transaction
-// means that an earlier call committed.
+// means that an earlier call committed. On an attached server the roles must exist.
 func CreateTables(ctx context.Context, connector *postgres.Connector, targetAddress, database string, schema *Schema) error {
 	conn, err := connector.Connect(ctx, targetAddress, database)
 	if err != nil {
@@ -34,7 +39,7 @@ func CreateTables(ctx context.Context, connector *postgres.Connector, targetAddr
 	defer conn.Close(ctx)
 	err = postgres.ExecuteDurably(conn.PgConn(), func() error {
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: pgx.ReadWrite},
-			func(pgx.Tx) error { return createObjects(ctx, conn, schema) })
+			func(pgx.Tx) error { return createObjects(ctx, conn, schema, connector.IsAttached()) })
 	})
 	if err != nil {
 		return fmt.Errorf("create the schema on %s: %w", targetAddress, err)
@@ -42,7 +47,25 @@ func CreateTables(ctx context.Context, connector *postgres.Connector, targetAddr
 	return nil
 }
 
-func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema) error {
+// TryCreation creates all of schema in the empty database of conn, which is on an attached server, calls inspect, and rolls back.
+func TryCreation(ctx context.Context, conn *pgx.Conn, schema *Schema, inspect func() error) error {
+	tx, err := conn.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback(ctx) //nolint:errcheck // The server also rolls back if the connection has failed.
+	if err := createObjects(ctx, conn, schema, true); err != nil {
+		return err
+	}
+	for _, statement := range schema.PostData {
+		if err := conn.PgConn().Exec(ctx, statement.SQL).Close(); err != nil {
+			return err
+		}
+	}
+	return inspect()
+}
+
+func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema, isAttached bool) error {
 	if _, err := conn.Exec(ctx, createPreamble); err != nil {
 		return err
 	}
@@ -50,8 +73,21 @@ func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema) error {
 	if err != nil || len(relations) > 0 {
 		return err
 	}
+	lines := schema.preDataLines
+	if isAttached {
+		lines = slices.DeleteFunc(slices.Clone(lines), serverObjectPattern.MatchString)
+	} else if err := createRoles(ctx, conn, schema); err != nil {
+		return err
+	}
+	return conn.PgConn().Exec(ctx, strings.Join(lines, "\n")).Close()
+}
+
+func createRoles(ctx context.Context, conn *pgx.Conn, schema *Schema) error {
+	if _, err := conn.Exec(ctx, rolePreamble); err != nil {
+		return err
+	}
 	var roleCreation string
-	err = conn.QueryRow(ctx, `SELECT coalesce(string_agg('CREATE ROLE ' || role_name || ';', ''), '')
+	err := conn.QueryRow(ctx, `SELECT coalesce(string_agg('CREATE ROLE ' || role_name || ';', ''), '')
 		FROM unnest($1::text[]) AS role_name WHERE to_regrole(role_name) IS NULL`, schema.roleNames).Scan(&roleCreation)
 	if err != nil {
 		return err
@@ -59,5 +95,5 @@ func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema) error {
 	if err := conn.PgConn().Exec(ctx, roleCreation+schema.roleScript).Close(); err != nil {
 		return fmt.Errorf("copy the roles: %w", err)
 	}
-	return conn.PgConn().Exec(ctx, schema.preDataScript).Close()
+	return nil
 }

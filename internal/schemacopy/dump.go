@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
@@ -44,8 +45,8 @@ type Schema struct {
 	roleNames []string
 	// roleScript alters the roles and grants their memberships. It contains password verifiers.
 	roleScript string
-	// preDataScript alters the database and creates the objects that loading needs.
-	preDataScript string
+	// preDataLines alter the database and create the objects that loading needs.
+	preDataLines []string
 }
 
 // ownObjectPattern matches the SQL of an object that pgrekey created outside its own schema.
@@ -67,7 +68,11 @@ func Dump(ctx context.Context, installation *postgres.Installation, connector *p
 	}
 	schema := &Schema{}
 	tasks.Go(func() error {
-		script, err := runProgram(nil, "pg_dumpall", "--roles-only", "--encoding=UTF8", "--database="+database)
+		arguments := []string{"--roles-only", "--encoding=UTF8", "--database=" + database}
+		if connector.IsAttached() {
+			arguments = append(arguments, "--no-role-passwords") // Only a superuser can read them.
+		}
+		script, err := runProgram(nil, "pg_dumpall", arguments...)
 		if err != nil {
 			return err
 		}
@@ -119,13 +124,29 @@ func (s *Schema) setRoles(entries []Entry) {
 	s.roleScript = strings.Join(lines, "\n")
 }
 
+// SetPasswords prepares the roles of an attached source for managed targets. It gives each of
+// roles its password, keeps the attributes of the targets' administrator, and omits
+// the grantors of memberships, because the targets have another bootstrap superuser.
+func (s *Schema) SetPasswords(credentials *config.Credentials, roles []config.Role) error {
+	omitted := regexp.MustCompile(`(?m)^ALTER ROLE "?` + regexp.QuoteMeta(credentials.AdministratorUser) + `"? WITH .*$| GRANTED BY .*(;)$`)
+	s.roleScript = omitted.ReplaceAllString(s.roleScript, "$1")
+	for _, role := range roles {
+		verifier, err := postgres.BuildVerifier(credentials, role.Name, role.Password)
+		if err != nil {
+			return err
+		}
+		s.roleScript += fmt.Sprintf("\nALTER ROLE %s PASSWORD %s;", postgres.QuoteIdentifier(role.Name), postgres.QuoteLiteral(verifier))
+	}
+	return nil
+}
+
 func (s *Schema) setPreData(entries []Entry) {
 	var lines []string
 	for _, entry := range entries {
 		lines = append(lines, entry.Lines...)
 	}
 	lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasPrefix(line, "CREATE DATABASE ") })
-	s.preDataScript = strings.Join(lines, "\n")
+	s.preDataLines = lines
 }
 
 func (s *Schema) setPostData(entries []Entry) {

@@ -7,6 +7,7 @@ package scram
 
 import (
 	"crypto/hmac"
+	"crypto/pbkdf2"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -14,7 +15,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
+
+	"github.com/xdg-go/stringprep"
 )
 
 // Mechanism is the SASL name of the mechanism.
@@ -32,7 +36,7 @@ var (
 	verifierPattern    = regexp.MustCompile(`^SCRAM-SHA-256\$(\d+):([^$]+)\$([^:]+):(.+)$`)
 	clientFirstPattern = regexp.MustCompile(`^([ny],,)(n=[^,]*,r=([^,]+)(?:,.*)?)$`)
 	clientFinalPattern = regexp.MustCompile(`^(c=([^,]+),r=([^,]+)(?:,.*)?),p=([^,]+)$`)
-	serverFirstPattern = regexp.MustCompile(`^r=([^,]+),s=[^,]+,i=\d+$`)
+	serverFirstPattern = regexp.MustCompile(`^r=([^,]+),s=([^,]+),i=(\d{1,7})$`)
 )
 
 // Key is a SHA-256 value.
@@ -45,7 +49,31 @@ type Verifier struct {
 }
 
 // Keys authenticate a client to any server with the verifier that they came from. They are secret.
-type Keys struct{ clientKey, serverKey Key }
+type Keys struct {
+	clientKey, serverKey Key
+	iterationCount, salt string
+	password             string
+}
+
+// AddPassword returns keys that also authenticate to a server whose verifier of password has another salt.
+func (k Keys) AddPassword(password string) Keys {
+	k.password = password
+	return k
+}
+
+// deriveKeys returns the keys of a password for a server's iteration count and salt.
+func deriveKeys(password, iterationCount, salt string) (Keys, error) {
+	if prepared, err := stringprep.SASLprep.Prepare(password); err == nil { // PostgreSQL uses an invalid password as it is.
+		password = prepared
+	}
+	count, countErr := strconv.Atoi(iterationCount)
+	decodedSalt, saltErr := base64.StdEncoding.DecodeString(salt)
+	salted, err := pbkdf2.Key(sha256.New, password, decodedSalt, count, sha256.Size)
+	if err := errors.Join(countErr, saltErr, err); err != nil {
+		return Keys{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return Keys{clientKey: computeHMAC(Key(salted), "Client Key"), serverKey: computeHMAC(Key(salted), "Server Key")}, nil
+}
 
 // ParseVerifier parses SCRAM-SHA-256$iterations:salt$StoredKey:ServerKey.
 func ParseVerifier(text string) (*Verifier, error) {
@@ -101,7 +129,8 @@ func (e *ServerExchange) VerifyProof(clientFinal string) (Keys, string, error) {
 	if !isValid || !hmac.Equal(storedKey[:], e.verifier.storedKey[:]) {
 		return Keys{}, "", ErrWrongPassword
 	}
-	return Keys{clientKey: clientKey, serverKey: e.verifier.serverKey}, formatServerFinal(e.verifier.serverKey, transcript), nil
+	keys := Keys{clientKey: clientKey, serverKey: e.verifier.serverKey, iterationCount: e.verifier.iterationCount, salt: e.verifier.salt}
+	return keys, formatServerFinal(e.verifier.serverKey, transcript), nil
 }
 
 // ClientExchange is the client side of one authentication.
@@ -121,6 +150,12 @@ func (e *ClientExchange) ComputeProof(serverFirst string) (string, error) {
 	fields := serverFirstPattern.FindStringSubmatch(serverFirst)
 	if fields == nil || !strings.HasPrefix(fields[1], e.nonce) {
 		return "", fmt.Errorf("%w: expected a server-first-message with the nonce of this exchange", ErrMalformed)
+	}
+	if salt, iterationCount := fields[2], fields[3]; e.keys.password != "" && (salt != e.keys.salt || iterationCount != e.keys.iterationCount) {
+		var err error
+		if e.keys, err = deriveKeys(e.keys.password, iterationCount, salt); err != nil {
+			return "", err
+		}
 	}
 	withoutProof := "c=biws,r=" + fields[1]
 	transcript := "n=,r=" + e.nonce + "," + serverFirst + "," + withoutProof

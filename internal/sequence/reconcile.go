@@ -114,19 +114,30 @@ func (r *Reconciliation) skipStoredValues(sequence shardmap.Sequence, state shar
 
 // checkIntervals returns why the shards can issue the same value twice, or nil.
 func checkIntervals(states []shardState) *Error {
-	sorted := slices.SortedStableFunc(slices.Values(states), func(left, right shardState) int { return cmp.Compare(left.MinValue, right.MinValue) })
+	sorted := slices.SortedStableFunc(slices.Values(states), func(left, right shardState) int { return cmp.Compare(left.findFirstValue(), right.findFirstValue()) })
 	for index, state := range sorted {
 		if err := state.checkDefinition(); err != nil {
 			return err
 		}
-		if index > 0 && sorted[index-1].MaxValue >= state.MinValue {
+		if index > 0 && sorted[index-1].MaxValue >= state.findFirstValue() && !areInterleaved(states) {
 			previous := sorted[index-1]
 			return &Error{
 				Reason: fmt.Sprintf("sequence %s has overlapping intervals on shards %s (%d to %d) and %s (%d to %d)",
-					state.Name, previous.shard, previous.MinValue, previous.MaxValue, state.shard, state.MinValue, state.MaxValue),
+					state.Name, previous.shard, previous.findFirstValue(), previous.MaxValue, state.shard, state.findFirstValue(), state.MaxValue),
 				Remedy: "give each shard its own interval with ALTER SEQUENCE ... MINVALUE ... MAXVALUE, and leave the highest values unused",
 			}
 		}
 	}
 	return nil
+}
+
+// areInterleaved reports whether all of states have the same increment and each its own remainder.
+func areInterleaved(states []shardState) bool {
+	increment, remainders := states[0].Increment, map[int64]bool{}
+	for _, state := range states {
+		if state.Increment == increment {
+			remainders[(state.LastValue%increment+increment)%increment] = true
+		}
+	}
+	return len(remainders) == len(states)
 }

@@ -17,6 +17,7 @@ type State struct {
 	// Name is quoted and schema-qualified.
 	Name               string
 	MinValue, MaxValue int64
+	StartValue         int64
 	// TypeMaxValue is as in shardmap.Sequence.
 	TypeMaxValue int64
 	Increment    int64
@@ -34,7 +35,7 @@ const definitionsQuery = `
 WITH integer_type (type_oid, max_value) AS (
     VALUES ('int2'::regtype, 32767), ('int4'::regtype, 2147483647), ('int8'::regtype, 9223372036854775807)
 )
-SELECT formatted_name, seqmin, seqmax, seqincrement, seqcycle, least(max_value, column_max_value), coalesce(subqueries, '')
+SELECT formatted_name, seqmin, seqmax, seqstart, seqincrement, seqcycle, least(max_value, column_max_value), coalesce(subqueries, '')
 FROM pg_sequence
 JOIN application_relation ON application_relation.oid = seqrelid
 JOIN integer_type ON type_oid = seqtypid
@@ -59,7 +60,7 @@ func ReadStates(ctx context.Context, conn *pgx.Conn) ([]State, error) {
 	states, err := catalog.Query(ctx, conn, definitionsQuery, func(row pgx.CollectableRow) (State, error) {
 		var state State
 		var maximumQueries string
-		err := row.Scan(&state.Name, &state.MinValue, &state.MaxValue, &state.Increment, &state.IsCyclic, &state.TypeMaxValue, &maximumQueries)
+		err := row.Scan(&state.Name, &state.MinValue, &state.MaxValue, &state.StartValue, &state.Increment, &state.IsCyclic, &state.TypeMaxValue, &maximumQueries)
 		batch.Queue("SELECT last_value, is_called, greatest(NULL::bigint" + maximumQueries + ") FROM " + state.Name)
 		return state, err
 	})
@@ -106,6 +107,9 @@ func Read(ctx context.Context, conn *pgx.Conn) ([]shardmap.Sequence, error) {
 	}
 	return sequences, nil
 }
+
+// findFirstValue returns the lowest value that the shard has issued or will issue.
+func (s *State) findFirstValue() int64 { return max(s.MinValue, min(s.StartValue, s.LastValue)) }
 
 // checkDefinition returns why an interval cannot confine the sequence, or nil.
 func (s *State) checkDefinition() *Error {

@@ -44,4 +44,6 @@ type Vote struct {
 }
 
 // HasPrimary reports whether the replica at PrimaryIndex has been created and is not being replaced.
-func (g *Group) HasPrimary() bool { return g.TimelineStart.Timeline != 0 && g.Election == nil }
+func (g *Group) HasPrimary() bool {
+	return g.Attachment != nil || g.TimelineStart.Timeline != 0 && g.Election == nil
+}

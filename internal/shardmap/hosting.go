@@ -23,6 +23,9 @@ func (s *State) PlanGroups(layout *Layout) ([]*Group, error) {
 	if s.Settings == nil {
 		return nil, errors.New("the cluster is not initialized; run `pgrekey cluster init`")
 	}
+	if s.Map != nil && s.Map.Move != nil && s.Map.Move.Target.ID == layout.ID && s.Map.Move.AttachedGroups != nil {
+		return slices.DeleteFunc(slices.Clone(s.Map.Move.AttachedGroups), func(group *Group) bool { return s.Groups[group.Name] != nil }), nil
+	}
 	loads := map[string]*hostLoad{}
 	for name, host := range s.Hosts {
 		loads[name] = &hostLoad{host: host, nextPort: host.FirstPostgresPort}

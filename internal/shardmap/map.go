@@ -4,6 +4,7 @@ package shardmap
 
 import (
 	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/config"
 )
 
 // FormatVersion is the version of the JSON form of Map, Group and Host.
@@ -18,6 +19,10 @@ type Map struct {
 	CommandEpoch int64 `json:"command_epoch,omitempty"`
 	// Database is the name of the application's database on every shard.
 	Database string `json:"database"`
+	// Roles has the only roles that can log in to a router while State.UsesAttachedShards is true.
+	Roles []config.Role `json:"roles,omitempty"`
+	// IsDetached is true from the start of `cluster detach` of the current layout until the next `cluster attach`.
+	IsDetached bool `json:"is_detached,omitempty"`
 	// Tables is sorted by schema and name, and does not change while Move is set.
 	Tables    []catalog.Table `json:"tables"`
 	Sequences []Sequence      `json:"sequences,omitempty"`

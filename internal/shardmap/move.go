@@ -34,6 +34,8 @@ const (
 type Move struct {
 	Target *Layout `json:"target"`
 	Phase  Phase   `json:"phase"`
+	// AttachedGroups has, in PhaseProvisioning, the groups of an attached Target.
+	AttachedGroups []*Group `json:"attached_groups,omitempty"`
 	// PhaseEpoch is the epoch at which Phase began.
 	PhaseEpoch int64 `json:"phase_epoch"`
 	// Moved has the ranges that Target owns. Map.Current owns the others.

@@ -41,9 +41,11 @@ type Group struct {
 	Name     string    `json:"name"`
 	LayoutID int       `json:"layout_id"`
 	Replicas []Replica `json:"replicas"`
-	// PrimaryIndex is the index in Replicas of the primary.
+	// Attachment is nil for a managed group. An attached group has no Replicas and no elections.
+	Attachment *Attachment `json:"attachment,omitempty"`
+	// PrimaryIndex is the index in Replicas, or in Attachment.Addresses, of the primary.
 	PrimaryIndex int `json:"primary_index"`
-	// Term increases whenever PrimaryIndex may change.
+	// Term increases whenever PrimaryIndex may change, and with every change of Attachment.
 	Term int64 `json:"term"`
 	// TimelineStart is the primary's WAL position when it became the primary.
 	// It is zero until the first primary has been created.
@@ -54,11 +56,16 @@ type Group struct {
 	Election *Election `json:"election,omitempty"`
 }
 
-// GetPrimary returns the replica that is the primary.
+// GetPrimary returns the replica that is the primary of a managed group.
 func (g *Group) GetPrimary() Replica { return g.Replicas[g.PrimaryIndex] }
 
 // CountSynchronousStandbys returns how many standbys must flush a commit before it is acknowledged.
-func (g *Group) CountSynchronousStandbys() int { return len(g.Replicas) / 2 }
+func (g *Group) CountSynchronousStandbys() int {
+	if g.Attachment != nil {
+		return g.Attachment.SynchronousStandbyCount
+	}
+	return len(g.Replicas) / 2
+}
 
 // FormatAgentAddress returns the host:port of the agent.
 func (h *Host) FormatAgentAddress() string {
@@ -85,5 +92,5 @@ func (s *State) FindPrimaryAddress(shard string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return s.FormatReplicaAddress(group.GetPrimary()), nil
+	return s.FormatPrimaryAddress(group), nil
 }

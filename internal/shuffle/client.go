@@ -50,7 +50,7 @@ func (c *Client) GetAgentConnection(shard string) (*grpc.ClientConn, *shardmap.G
 	if err != nil {
 		return nil, nil, err
 	}
-	connection, err := c.Dialer.GetConnection(state.Hosts[group.GetPrimary().Host].FormatAgentAddress())
+	connection, err := c.Dialer.GetConnection(state.Hosts[group.GetAgentHost()].FormatAgentAddress())
 	return connection, group, err
 }
 

@@ -48,6 +48,16 @@ func openSession(ctx context.Context, config *pgx.ConnConfig, origin string) (*s
 	return &session{conn: conn, statementNames: map[rowStatement]string{}}, nil
 }
 
+// RunWithOrigin calls write with a session like an Applier's, for a shard whose Applier has not started.
+func RunWithOrigin(ctx context.Context, config *pgx.ConnConfig, write func(*pgx.Conn) error) error {
+	s, err := openSession(ctx, config, loadOrigin)
+	if err != nil {
+		return err
+	}
+	defer s.conn.Close(ctx)
+	return write(s.conn)
+}
+
 // terminateSessions ends the sessions of an earlier Applier, which may still be running a statement.
 func terminateSessions(ctx context.Context, conn *pgx.Conn, origin string) error {
 	_, err := conn.Exec(ctx, `SELECT pg_terminate_backend(pid, $2) FROM pg_stat_activity

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/attach"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/sequence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -23,7 +24,10 @@ func refuse(format string, arguments ...any) error {
 	return RefusedError{fmt.Errorf(format, arguments...)}
 }
 
-var errNoMove = refuse("no move is running; begin one with `pgrekey reshard start`")
+var (
+	errNoMove   = refuse("no move is running; begin one with `pgrekey reshard start`")
+	errDetached = refuse("the cluster's shards are detached; run `pgrekey cluster attach`")
+)
 
 func (w *Workflow) loadState(ctx context.Context) (*shardmap.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
@@ -31,6 +35,9 @@ func (w *Workflow) loadState(ctx context.Context) (*shardmap.State, error) {
 	state, err := w.Store.LoadState(ctx)
 	if err == nil && state.Map == nil {
 		return nil, refuse("the cluster is not initialized")
+	}
+	if err == nil && state.Map.IsDetached {
+		return nil, errDetached
 	}
 	return state, err
 }
@@ -69,6 +76,9 @@ func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*
 		return nil, refuseSecondMove(state.Map.Move)
 	}
 	plan, err := preflight.CreatePlan(ctx, w.Connector, state, request)
+	if err == nil {
+		err = attach.CheckMove(ctx, w.Installation, w.Connector, state, request.Targets, plan)
+	}
 	if _, isRefusal := errors.AsType[*preflight.RefusalError](err); isRefusal {
 		return nil, RefusedError{err}
 	}
@@ -97,10 +107,16 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 		if shardMap.LastLayoutID+1 != plan.Target.ID {
 			return errors.New("another move was started during the planning")
 		}
+		if shardMap.IsDetached {
+			return errDetached
+		}
+		if request.Targets != nil {
+			shardMap.Roles = plan.Roles
+		}
 		rangeCount := plan.Target.CountRanges()
 		shardMap.LastLayoutID, shardMap.Tables, shardMap.Sequences = plan.Target.ID, plan.Tables, sequences
 		shardMap.Move = &shardmap.Move{
-			Target: plan.Target, Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
+			Target: plan.Target, AttachedGroups: plan.AttachedGroups, Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
 			SequenceGrants: grants, EstimatedBytes: plan.EstimatedBytes, PhaseStartTimes: map[shardmap.Phase]time.Time{},
 		}
 		setPhase(shardMap, shardmap.PhaseProvisioning)
@@ -212,7 +228,8 @@ func (w *Workflow) Resynchronize(ctx context.Context, seenEpoch int64, sources [
 }
 
 // DeleteRetiredShards deletes the servers and data of every shard that no layout
-// in use has, and returns their names. If isDryRun is true it only returns the names.
+// in use has, and returns their names. The servers of an attached shard stay as they are.
+// If isDryRun is true it only returns the names.
 func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]string, error) {
 	state, err := w.loadState(ctx)
 	if err != nil {

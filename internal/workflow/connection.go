@@ -7,34 +7,39 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 )
+
+type connectionKey struct {
+	shard, address string
+	term           int64
+}
 
 // connectionCache keeps one idle connection to each server, so that a cut pays for no handshake.
 type connectionCache struct {
 	mutex sync.Mutex
-	// idle is by address.
-	idle map[string]*pgx.Conn
+	idle  map[connectionKey]*pgx.Conn
 }
 
-func (c *connectionCache) takeConnection(address string) *pgx.Conn {
+func (c *connectionCache) takeConnection(key connectionKey) *pgx.Conn {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	conn := c.idle[address]
-	delete(c.idle, address)
+	conn := c.idle[key]
+	delete(c.idle, key)
 	return conn
 }
 
-func (c *connectionCache) returnConnection(ctx context.Context, address string, conn *pgx.Conn) {
+func (c *connectionCache) returnConnection(ctx context.Context, key connectionKey, conn *pgx.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.idle[address] != nil || conn.IsClosed() || conn.PgConn().TxStatus() != 'I' {
+	if c.idle[key] != nil || conn.IsClosed() || conn.PgConn().TxStatus() != 'I' {
 		_ = conn.Close(ctx) // The caller has its result.
 		return
 	}
 	if c.idle == nil {
-		c.idle = map[string]*pgx.Conn{}
+		c.idle = map[connectionKey]*pgx.Conn{}
 	}
-	c.idle[address] = conn
+	c.idle[key] = conn
 }
 
 func (c *connectionCache) isInUse() bool {
@@ -64,15 +69,26 @@ func (d *driver) runOnPrimary(ctx context.Context, shard string, run shardFunc) 
 	}
 	ctx, cancel := d.Shuffle.View.BindToPrimary(ctx, group)
 	defer cancel()
-	address := state.FormatReplicaAddress(group.GetPrimary())
-	conn := d.connections.takeConnection(address)
+	// The address of an attached shard can lead to another server in the next term.
+	key := connectionKey{shard: shard, address: state.FormatPrimaryAddress(group), term: group.Term}
+	conn := d.connections.takeConnection(key)
 	if conn == nil {
-		if conn, err = d.Connector.Connect(ctx, address, state.Map.Database); err != nil {
+		if conn, err = d.Connector.WithLogin(group.GetLogin()).Connect(ctx, key.address, state.Map.Database); err != nil {
 			return err
 		}
 	}
-	defer d.connections.returnConnection(ctx, address, conn)
+	defer d.connections.returnConnection(ctx, key, conn)
 	return run(ctx, conn, shard)
+}
+
+// findPrimary returns what a client program needs to reach the primary of shard.
+func (d *driver) findPrimary(shard string) (connector *postgres.Connector, address string, err error) {
+	state := d.Shuffle.View.GetState()
+	group, err := state.FindGroup(shard)
+	if err != nil {
+		return nil, "", err
+	}
+	return d.Connector.WithLogin(group.GetLogin()), state.FormatPrimaryAddress(group), nil
 }
 
 // runOnPrimaries is runOnPrimary for several shards in parallel.

@@ -28,6 +28,8 @@ const (
 	replyMargin = 50 * time.Millisecond
 	// applyTimeout bounds one attempt to apply a decision. The shard's watchdog tries too.
 	applyTimeout = 2 * time.Second
+	// directWriteTimeout is how long after its last write a direct client blocks the first cut.
+	directWriteTimeout = 10 * time.Second
 	// failedCutDelayFactor is the delay after a failed cut, as a multiple of its write pause.
 	failedCutDelayFactor = 3
 )
@@ -42,8 +44,22 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 		return errors.New("the move is paused; run `pgrekey reshard resume`")
 	case !move.IsVerified:
 		return d.verifyRanges(ctx, shardMap, nil, func(*shardmap.Map) {})
+	case move.EverMoved.CountRanges() == 0:
+		if err := d.runOnPrimaries(ctx, shardMap.Current.Shards, checkDirectWriters); err != nil {
+			return err
+		}
 	}
 	return d.runCut(ctx, shardMap, batch)
+}
+
+// checkDirectWriters keeps the first cut from making the shard refuse a client that still bypasses the routers.
+func checkDirectWriters(ctx context.Context, conn *pgx.Conn, _ string) error {
+	writers, err := fence.ListDirectWriters(ctx, conn, directWriteTimeout)
+	if err != nil || len(writers) == 0 {
+		return err
+	}
+	return fmt.Errorf("%s writes without a router (%d transactions in this move; %d such clients); connect it to a router, and the first cut starts %s after its last write",
+		writers[0].Client, writers[0].TransactionCount, len(writers), directWriteTimeout)
 }
 
 func (d *driver) rollBack(ctx context.Context, shardMap *shardmap.Map) error {

@@ -50,8 +50,14 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 		return err
 	}
 	var schema *schemacopy.Schema
-	err = d.runOnPrimaries(ctx, shardMap.Current.Shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
-		schema, err = schemacopy.Dump(ctx, d.Installation, d.Connector, conn.PgConn().Conn().RemoteAddr().String(), shardMap.Database)
+	err = d.runOnPrimaries(ctx, shardMap.Current.Shards[:1], func(ctx context.Context, _ *pgx.Conn, shard string) error {
+		connector, address, err := d.findPrimary(shard)
+		if err == nil {
+			schema, err = schemacopy.Dump(ctx, d.Installation, connector, address, shardMap.Database)
+		}
+		if err == nil && connector.IsAttached() {
+			err = schema.SetPasswords(connector.GetCredentials(), shardMap.Roles)
+		}
 		return err
 	})
 	if err != nil {
@@ -61,7 +67,11 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 		if isPrepared, err := target.IsPrepared(ctx, conn); err != nil || isPrepared {
 			return err
 		}
-		if err := schemacopy.CreateTables(ctx, d.Connector, conn.PgConn().Conn().RemoteAddr().String(), shardMap.Database, schema); err != nil {
+		connector, address, err := d.findPrimary(shard)
+		if err != nil {
+			return err
+		}
+		if err := schemacopy.CreateTables(ctx, connector, address, shardMap.Database, schema); err != nil {
 			return err
 		}
 		return d.prepareTarget(ctx, conn, shardMap, shard, schema.PostData)
@@ -81,7 +91,9 @@ func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *sh
 		// Preflight found the copies equal, so the targets spread their reads over all old shards.
 		oldShard := shardMap.Current.Shards[shardIndex%len(shardMap.Current.Shards)]
 		err := d.runOnPrimaries(ctx, []string{oldShard}, func(ctx context.Context, oldConn *pgx.Conn, _ string) error {
-			return schemacopy.CopyReferenceTables(ctx, oldConn, conn, shardMap.Tables)
+			return target.RunWithOrigin(ctx, conn.Config(), func(newConn *pgx.Conn) error {
+				return schemacopy.CopyReferenceTables(ctx, oldConn, newConn, shardMap.Tables)
+			})
 		})
 		if err != nil {
 			return err

@@ -29,7 +29,7 @@ func (w *Workflow) collectProgress(ctx context.Context, state *shardmap.State) c
 	shardsByHost := map[string][]string{}
 	for _, shard := range slices.Concat(state.Map.Current.Shards, state.Map.Move.Target.Shards) {
 		if group := state.Groups[shard]; group != nil {
-			host := group.GetPrimary().Host
+			host := group.GetAgentHost()
 			shardsByHost[host] = append(shardsByHost[host], shard)
 		}
 	}

@@ -207,6 +207,9 @@ func (d *driver) updateMove(ctx context.Context, expected *shardmap.Map, update 
 func setPhase(shardMap *shardmap.Map, phase shardmap.Phase) {
 	move := shardMap.Move
 	move.Phase, move.PhaseEpoch, move.PhaseStartTimes[phase] = phase, shardMap.Epoch, time.Now()
+	if phase != shardmap.PhaseProvisioning {
+		move.AttachedGroups = nil
+	}
 }
 
 func (d *driver) enterPhase(ctx context.Context, shardMap *shardmap.Map, phase shardmap.Phase) error {

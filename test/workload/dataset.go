@@ -49,23 +49,37 @@ type Dataset struct {
 	stripeCount    int64
 	tenantCount    int64
 	layout         *shardmap.Layout
+	hashKey        func(customerID int64) uint64
 	whaleCustomers [whaleCount]int64
 }
 
 // NewDataset returns a dataset of at least byteCount logical bytes for shardCount old shards.
 func NewDataset(shape Shape, byteCount int64, shardCount int) (*Dataset, error) {
+	layout, err := placement.CreateUniformLayout(1, shardCount, []string{OldKey}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return newDataset(shape, byteCount, layout, keyspace.HashInteger)
+}
+
+// NewAttachedDataset is NewDataset for old shards that have the buckets of function, one each.
+func NewAttachedDataset(shape Shape, byteCount int64, function *keyspace.Function) (*Dataset, error) {
+	layout := &shardmap.Layout{Shards: make([]string, function.BucketCount)}
+	for bucket := range function.BucketCount {
+		layout.LowerBounds, layout.RangeShards = append(layout.LowerBounds, keyspace.ID(bucket+1)), append(layout.RangeShards, bucket)
+	}
+	return newDataset(shape, byteCount, layout, function.HashInteger)
+}
+
+func newDataset(shape Shape, byteCount int64, layout *shardmap.Layout, hashKey func(int64) uint64) (*Dataset, error) {
 	if err := shape.Validate(); err != nil {
 		return nil, err
 	}
 	if byteCount <= 0 {
 		return nil, fmt.Errorf("the size of the dataset is %d bytes; it must be positive", byteCount)
 	}
-	layout, err := placement.CreateUniformLayout(1, shardCount, []string{OldKey}, nil)
-	if err != nil {
-		return nil, err
-	}
 	stripeBytes := stripeRowCount * shape.GetRowBytes()
-	d := &Dataset{shape: shape, stripeCount: (byteCount + stripeBytes - 1) / stripeBytes, layout: layout}
+	d := &Dataset{shape: shape, stripeCount: (byteCount + stripeBytes - 1) / stripeBytes, layout: layout, hashKey: hashKey}
 	d.tenantCount = min(maxTenantCount, d.stripeCount*ordinaryBlockCount)
 	customerID := 2 * d.stripeCount * stripeBlockCount // The highest ordinary customer.
 	for whaleIndex := range d.whaleCustomers {
@@ -77,7 +91,7 @@ func NewDataset(shape Shape, byteCount int64, shardCount int) (*Dataset, error) 
 
 // FindShardIndex returns the index of the old shard of customerID.
 func (d *Dataset) FindShardIndex(customerID int64) int {
-	return d.layout.FindShardIndex(keyspace.ID(keyspace.HashInteger(customerID))) //nolint:gosec // Two's complement.
+	return d.layout.FindShardIndex(keyspace.ID(d.hashKey(customerID))) //nolint:gosec // Two's complement.
 }
 
 // FindCustomer returns the lowest customer id from firstID on that belongs to the old shard at shardIndex.

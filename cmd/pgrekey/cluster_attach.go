@@ -1,0 +1,133 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pgrekey/pgrekey/internal/attach"
+	"github.com/pgrekey/pgrekey/internal/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/localcluster"
+	"github.com/pgrekey/pgrekey/internal/placement"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// attachmentFile is the value of `cluster attach --file`.
+type attachmentFile struct {
+	attach.Servers         `yaml:",inline"`
+	placement.ExistingRule `yaml:",inline"`
+	Key                    string   `yaml:"key"`
+	ReferenceTables        []string `yaml:"reference_tables"`
+}
+
+func newClusterAttachCommand() *cobra.Command {
+	command := &cobra.Command{Use: "attach", Short: "Adopt running PostgreSQL servers as the shards of a new local or deployed cluster", Args: cobra.NoArgs}
+	cluster, buildRequest, flags := declareClientFlags(command), addAttachFlags(command), command.Flags()
+	options := &localcluster.Options{IsFlagSet: func(name string) bool { return name != "key" && name != "reference-table" && flags.Changed(name) }}
+	flags.IntVar(&options.ReplicaCount, "replicas", 3, "number of PostgreSQL instances of each managed shard of a later move")
+	flags.IntVar(&options.RouterCount, "routers", 2, "number of routers of a local cluster")
+	flags.IntVar(&options.FirstRouterPort, "port", 0, "port of the first router of a local cluster (default: free ports)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		request, err := buildRequest()
+		if err != nil {
+			return err
+		}
+		request.ReplicaCount = options.ReplicaCount
+		options.ShardCount, options.KeyColumns, options.Schema = len(request.Servers.Attachments), request.KeyColumns, &bootstrap.Script{}
+		if err := options.Validate(); err != nil {
+			return err
+		}
+		options.Attach = func(ctx context.Context, session *bootstrap.Session) error {
+			warnings, err := session.Attach(ctx, request)
+			for _, warning := range warnings {
+				command.PrintErrln("warning:", warning)
+			}
+			return err
+		}
+		if cluster.applyEnvironment(); cluster.dataDirectory == "" || cluster.configPath != "" {
+			err = cluster.runInSession(command.Context(), options.Attach)
+		} else if options.Executable, err = os.Executable(); err == nil {
+			options.DataDirectory = cluster.dataDirectory
+			err = localcluster.Up(command.Context(), options)
+		}
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%d shards are attached. `pgrekey cluster status` lists the routers.\n", options.ShardCount)
+		}
+		return err
+	}
+	return command
+}
+
+// addAttachFlags adds the flags that describe existing shards, and returns a function that reads them. They add to --file.
+func addAttachFlags(command *cobra.Command) func() (*bootstrap.AttachRequest, error) {
+	flags := command.Flags()
+	path := flags.String("file", "", "YAML file that describes the shards and their key function")
+	addServers := addServerFlags(command, "shard")
+	key := flags.String("key", "", "column of the existing shard key")
+	function := flags.String("function", "", "existing key function: partition_hash, modulo, crc32, murmur3, murmur3_signed or range")
+	referenceTables := flags.StringArray("reference-table", nil, "table that every shard has a copy of (repeatable)")
+	return func() (_ *bootstrap.AttachRequest, err error) {
+		var file attachmentFile
+		if *path != "" {
+			if err := config.ReadYAML(*path, &file); err != nil {
+				return nil, err
+			}
+		}
+		file.Function = cmp.Or(keyspace.FunctionName(*function), file.Function)
+		request := &bootstrap.AttachRequest{Rule: file.ExistingRule, ReferenceTables: append(file.ReferenceTables, *referenceTables...)}
+		if request.Servers, err = addServers(file.Servers); err != nil {
+			return nil, err
+		}
+		if request.KeyColumns, err = catalog.ParseKey(cmp.Or(*key, file.Key)); err != nil {
+			return nil, fmt.Errorf("key: %w", err)
+		}
+		return request, nil
+	}
+}
+
+// addServerFlags adds the flags that describe existing servers, and returns a function that adds their values to those of a file.
+func addServerFlags(command *cobra.Command, dsnFlag string) func(attach.Servers) (*shardmap.ServerSet, error) {
+	flags := command.Flags()
+	dsns := flags.StringArray(dsnFlag, nil, "DSN of one existing shard, with all its hosts; the password comes from PGPASSWORD or ~/.pgpass (repeatable)")
+	roles := flags.StringArray("role", nil, "NAME=VARIABLE: an application role, and the environment variable with its password (repeatable)")
+	isWaived := flags.Bool("allow-asynchronous-failover", false, "accept existing shards whose failover can lose acknowledged writes")
+	return func(servers attach.Servers) (*shardmap.ServerSet, error) {
+		for _, dsn := range *dsns {
+			if attach.HasPassword(dsn) {
+				return nil, errors.New("other users can read the password in --" + dsnFlag + "; put it in PGPASSWORD, ~/.pgpass or the YAML file")
+			}
+			servers.Shards = append(servers.Shards, dsn)
+		}
+		for _, role := range *roles {
+			name, variable, _ := strings.Cut(role, "=")
+			servers.Roles = append(servers.Roles, attach.Role{Name: name, PasswordVariable: variable})
+		}
+		servers.AllowAsynchronousFailover = servers.AllowAsynchronousFailover || *isWaived
+		return servers.Resolve()
+	}
+}
+
+// addTargetFlags adds the flags that describe attached targets. The returned function returns nil if none is listed.
+func addTargetFlags(command *cobra.Command) func() (*shardmap.ServerSet, error) {
+	path := command.Flags().String("targets", "", "YAML file that lists existing empty databases as the new shards")
+	addServers := addServerFlags(command, "target")
+	return func() (*shardmap.ServerSet, error) {
+		var servers attach.Servers
+		if *path != "" {
+			if err := config.ReadYAML(*path, &servers); err != nil {
+				return nil, err
+			}
+		} else if !command.Flags().Changed("target") {
+			return nil, nil
+		}
+		return addServers(servers)
+	}
+}

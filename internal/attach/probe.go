@@ -1,0 +1,48 @@
+package attach
+
+import (
+	"context"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// probeQuery returns the fields of probe.
+const probeQuery = `SELECT system_identifier::text, pg_postmaster_start_time(),
+	CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
+	current_setting('synchronous_standby_names'), current_setting('wal_level'),
+	(SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum'))
+FROM pg_control_system()`
+
+var (
+	standbyCountPattern = regexp.MustCompile(`(?i)^\s*(?:(?:ANY|FIRST)\s+)?(\d+)\s*\(`)
+	// readerNamePattern matches a standby name that the walsender of a reader would also have.
+	readerNamePattern = regexp.MustCompile(`(?i)(^|[\s,("])(\*|pgrekey)($|[\s,)"])`)
+)
+
+// probe is the replication state of one server.
+type probe struct {
+	SystemID  string
+	StartTime time.Time
+	// Timeline is 0 on a standby.
+	Timeline                uint32
+	SynchronousStandbyNames string
+	WALLevel                string
+	ConnectedStandbyCount   int
+}
+
+func readProbe(ctx context.Context, conn *pgx.Conn) (probe, error) {
+	rows, _ := conn.Query(ctx, probeQuery)
+	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[probe])
+}
+
+// countSynchronousStandbys returns how many standbys a commit waits for.
+func (p *probe) countSynchronousStandbys() int {
+	if match := standbyCountPattern.FindStringSubmatch(p.SynchronousStandbyNames); match != nil {
+		count, _ := strconv.Atoi(match[1]) // The server has parsed it as an integer.
+		return count
+	}
+	return min(len(p.SynchronousStandbyNames), 1)
+}
