@@ -80,11 +80,11 @@ func (c *verifierCache) getVerifier(ctx context.Context, user string) (*scram.Ve
 func (o *Options) connectToAnyShard(ctx context.Context) (*pgx.Conn, error) {
 	state := o.View.GetState()
 	shards := state.Map.GetServingLayout().Shards
-	address, err := state.FindPrimaryAddress(shards[rand.IntN(len(shards))])
+	group, err := state.FindGroup(shards[rand.IntN(len(shards))])
 	if err != nil {
 		return nil, err
 	}
-	return o.Connector.Connect(ctx, address, state.Map.Database)
+	return o.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
 }
 
 // readVerifier asks one random shard.
