@@ -198,12 +198,13 @@ func (f *fixture) connect(dsn string) *pgx.Conn {
 	return conn
 }
 
-// connectPrimary connects as the administrator, without a router.
+// connectPrimary connects as the administrator, without a router. The fence treats the session's writes like a router's.
 func (f *fixture) connectPrimary(shard string) *pgx.Conn {
 	f.t.Helper()
 	status, err := f.GetClusterStatus(f.ctx)
 	require.NoError(f.t, err)
-	return f.connect(status.Shards[slices.IndexFunc(status.Shards, func(candidate harness.Shard) bool { return candidate.Name == shard })].GetPrimary().DSN)
+	return f.connect(status.Shards[slices.IndexFunc(status.Shards, func(candidate harness.Shard) bool { return candidate.Name == shard })].GetPrimary().DSN +
+		"&pgrekey.is_routed=on")
 }
 
 func (f *fixture) execute(conn *pgx.Conn, sql string, arguments ...any) {
