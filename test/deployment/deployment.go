@@ -105,7 +105,7 @@ func (r *runner) prepareCluster(ctx context.Context, node *config.Node, store *e
 		return err
 	}
 	for _, address := range r.RouterAddresses {
-		r.routerDSNs[address] = clusterstatus.FormatRouterDSN(node.Credentials, address, r.view.GetState().Map.Database)
+		r.routerDSNs[address] = clusterstatus.FormatRouterDSN(node.Credentials, nil, address, r.view.GetState().Map.Database)
 	}
 	r.connector, err = postgres.NewConnector(node.Credentials)
 	return err
