@@ -42,12 +42,15 @@ func FormatFollowerFilter(targetLayoutID int, key keyspace.Key, qualifier string
 		rangesParameter, formatRangeCall(targetLayoutID, key, qualifier))
 }
 
-// FormatLockingFilter is FormatFollowerFilter for a locking read of a set of
-// ranges. No trigger fires for such a read, so the condition itself locks the
-// range of each row, which makes a cut wait for the transaction's row locks.
-func FormatLockingFilter(targetLayoutID int, key keyspace.Key, qualifier string, rangesParameter int) string {
-	return fmt.Sprintf("CASE WHEN pg_catalog.get_bit($%d::varbit, %s) = 1 THEN pgrekey.lock_range(%[2]s) ELSE false END",
-		rangesParameter, formatRangeCall(targetLayoutID, key, qualifier))
+// FormatLockingFilter is FormatFollowerFilter for the rows that a statement on a set of
+// ranges locks, updates or deletes. firstParameter is as for FormatReadAssertion.
+//
+// The condition locks the range of each row before the row itself, and refuses a range that
+// has changed its owner since the snapshot. Otherwise a stream could replace the row in between, and
+// the statement would skip it as deleted. The lock also makes a cut wait for a locking read.
+func FormatLockingFilter(targetLayoutID int, key keyspace.Key, qualifier string, firstParameter int) string {
+	return fmt.Sprintf("CASE WHEN pg_catalog.get_bit($%d::varbit, %s) = 1 THEN pgrekey.lock_range(%[2]s, $%d::bigint) ELSE false END",
+		firstParameter+2, formatRangeCall(targetLayoutID, key, qualifier), firstParameter)
 }
 
 func formatRangeCall(targetLayoutID int, key keyspace.Key, qualifier string) string {

@@ -163,6 +163,34 @@ func TestRun_Cut(t *testing.T) {
 	}
 }
 
+// A statement on a set of ranges locks none in advance. While it waits for one row, the range of
+// another row can leave and return, and the stream can replace that row by a delete and an insert.
+func TestRun_SlowWriteMissesNoRowOfACutRange(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 2, router.Options{})
+	c.startMove()
+	tenantIDs, blocker, writer := c.listTenants(2), c.connect(), c.connect()
+	for _, tenantID := range tenantIDs {
+		execute(t, writer, insertSQL, 1, 1, tenantID)
+	}
+	for _, sql := range []string{"UPDATE items SET total = total + 1 WHERE id = 1", "SELECT FROM items WHERE id = 1 FOR UPDATE", "DELETE FROM items WHERE id = 1"} {
+		execute(t, blocker, "BEGIN")
+		execute(t, blocker, readSQL+" FOR UPDATE", 1, 1, tenantIDs[0])
+		var rowCount int64
+		result := startAsync(func() error {
+			tag, err := writer.Exec(t.Context(), sql)
+			rowCount = tag.RowsAffected()
+			return err
+		})
+		c.waitForBackend(c.view.GetState().Map.Current.Shards[0], "wait_event = 'transactionid'")
+		c.freezeTenant(tenantIDs[1]).commit()
+		c.freezeTenant(tenantIDs[1]).commit()
+		execute(t, blocker, "COMMIT")
+		require.NoError(t, <-result)
+		require.EqualValues(t, 2, rowCount, sql)
+	}
+}
+
 // TestRun_CutsUnderLoad moves ranges back and forth while every kind of request must succeed and count exactly once.
 func TestRun_CutsUnderLoad(t *testing.T) {
 	t.Parallel()

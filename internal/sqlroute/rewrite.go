@@ -39,7 +39,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 	readsRows := p.Kind != KindAnyShard && !p.query.references[0].isInserted
 	selected := variant{
 		hasAssertion:     p.Kind == KindRead || p.Kind == KindAnyShard && p.query.readsReferenceTable || isSet && readsRows,
-		hasFilter:        readsRows && (destination.NeedsFilter || isSet && p.query.hasLockingClause),
+		hasFilter:        readsRows && (destination.NeedsFilter || isSet && (p.query.hasLockingClause || p.Kind == KindWrite)),
 		isMerged:         isMerged,
 		hasLocalSettings: p.ChangesSettings(),
 	}
@@ -90,7 +90,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	a, top := runAnalyzer(statement, p.schema, p.query.searchPath)
 	if selected.hasFilter {
 		for index, filtered := range a.relations {
-			a.addFilter(filtered, index, shardMap.Move.Target, firstFenceParameter+2)
+			a.addFilter(filtered, index, shardMap.Move.Target, firstFenceParameter)
 		}
 	}
 	if selected.hasAssertion {
@@ -131,7 +131,7 @@ func listTopWhereClauses(statement *pg.SelectStmt) []**pg.Node {
 // addFilter hides the follower rows of one relation. A FROM item t becomes
 // (t JOIN (SELECT) AS f ON filter). That applies the filter below any outer
 // join and keeps t's name, columns, row type and primary key.
-func (a *analyzer) addFilter(filtered *relation, index int, target *shardmap.Layout, rangesParameter int) {
+func (a *analyzer) addFilter(filtered *relation, index int, target *shardmap.Layout, firstFenceParameter int) {
 	key := target.TableKeys[filtered.table.FormatName()]
 	key.Columns = slices.Clone(key.Columns)
 	for keyIndex, keyColumn := range key.Columns {
@@ -140,11 +140,12 @@ func (a *analyzer) addFilter(filtered *relation, index int, target *shardmap.Lay
 			key.Columns[keyIndex].Name = getString(filtered.columnAliases[position])
 		}
 	}
-	formatFilter := fence.FormatFollowerFilter
-	if a.hasLockingClause {
-		formatFilter = fence.FormatLockingFilter
+	qualifier := pgx.Identifier{filtered.scopeName}.Sanitize() + "."
+	condition := fence.FormatFollowerFilter(target.ID, key, qualifier, firstFenceParameter+2)
+	if a.hasLockingClause || filtered.whereClause != nil {
+		condition = fence.FormatLockingFilter(target.ID, key, qualifier, firstFenceParameter)
 	}
-	filter := a.parseExpression(formatFilter(target.ID, key, pgx.Identifier{filtered.scopeName}.Sanitize()+".", rangesParameter))
+	filter := a.parseExpression(condition)
 	if filtered.whereClause != nil {
 		addConjunct(filtered.whereClause, filter)
 		return
