@@ -11,7 +11,9 @@ import (
 
 const (
 	// ddlLockTimeout bounds how long the application's statements queue behind a waiting DDL statement.
-	ddlLockTimeout      = 100 * time.Millisecond
+	ddlLockTimeout = 100 * time.Millisecond
+	// ddlIdleTimeout bounds how long a paused or partitioned caller keeps the locks that it has.
+	ddlIdleTimeout      = 1500 * time.Millisecond
 	ddlRetryInterval    = 200 * time.Millisecond
 	ddlMaxAttemptCount  = 25
 	codeLockUnavailable = "55P03"
@@ -20,7 +22,8 @@ const (
 // RunLiveDDL runs change in a transaction on a shard that serves traffic. It
 // waits only briefly for each lock, and repeats the transaction if a wait times out.
 func RunLiveDDL(ctx context.Context, conn *pgx.Conn, change func(pgx.Tx) error) error {
-	options := pgx.TxOptions{BeginQuery: fmt.Sprintf("BEGIN; SET LOCAL lock_timeout = %d", ddlLockTimeout.Milliseconds())}
+	options := pgx.TxOptions{BeginQuery: fmt.Sprintf("BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d",
+		ddlLockTimeout.Milliseconds(), ddlIdleTimeout.Milliseconds())}
 	for attemptCount := 1; ; attemptCount++ {
 		err := ExecuteDurably(conn.PgConn(), func() error { return pgx.BeginTxFunc(ctx, conn, options, change) })
 		if GetSQLState(err) != codeLockUnavailable {
