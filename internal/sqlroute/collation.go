@@ -161,8 +161,8 @@ func (m *mergePlan) collectText(buffers []*bufferedSource, probes []probe) error
 	var row partialRow
 	totalBytes := 0
 	for _, buffer := range buffers {
-		for index := 0; index < len(buffer.rows); index++ {
-			if err := row.decode(buffer.rows[index], m.fieldCount); err != nil {
+		for buffer.source != nil {
+			if err := row.decode(buffer.rows[len(buffer.rows)-1], m.fieldCount); err != nil {
 				return err
 			}
 			for _, source := range probes {
