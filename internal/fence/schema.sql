@@ -7,7 +7,7 @@
 --   3. at higher isolation levels, locks the row if its xmax is set, which
 --      raises 40001 if the snapshot is stale.
 -- A freeze takes the same advisory lock in exclusive mode. Lock class 1380339267
--- is reserved; its object -1 stands for the whole shard.
+-- is reserved; its object -1 stands for the whole shard, and step.go uses -2.
 --
 -- The SQLSTATE values are described in assertion.go.
 
@@ -106,7 +106,7 @@ END $$;
 
 -- Precedes a write or a locking read in its transaction, with the arguments of
 -- assert_readable. It locks the one range or the whole shard. It does not lock
--- a set of ranges: there the row trigger locks the ranges that are written.
+-- a set of ranges: there the statement's filter and the row trigger lock the ranges that are written.
 CREATE FUNCTION pgrekey.assert_writable(router_epoch bigint, asserted_range integer, asserted_ranges varbit)
 RETURNS boolean LANGUAGE plpgsql VOLATILE AS $$
 DECLARE

@@ -7,7 +7,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 type connectionKey struct {
@@ -94,4 +96,11 @@ func (d *driver) findPrimary(shard string) (connector *postgres.Connector, addre
 // runOnPrimaries is runOnPrimary for several shards in parallel.
 func (d *driver) runOnPrimaries(ctx context.Context, shards []string, run shardFunc) error {
 	return cutover.RunOnShards(ctx, shards, func(ctx context.Context, shard string) error { return d.runOnPrimary(ctx, shard, run) })
+}
+
+// runExclusively is runOnPrimaries for a function that installs or removes the move of shardMap.
+func (d *driver) runExclusively(ctx context.Context, shardMap *shardmap.Map, shards []string, run shardFunc) error {
+	return d.runOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		return fence.RunExclusively(ctx, conn, shardMap.Epoch, func() error { return run(ctx, conn, shard) })
+	})
 }

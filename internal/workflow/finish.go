@@ -72,7 +72,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		}
 		return target.Remove(ctx, conn, schema)
 	}
-	err := d.runOnPrimaries(ctx, serving.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	err := d.runExclusively(ctx, shardMap, serving.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		if err := removeStreams(ctx, conn, shard); err != nil {
 			return err
 		}
@@ -85,7 +85,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 	closedCtx, cancel := context.WithTimeout(ctx, closedShardTimeout)
 	defer cancel()
 	_ = cutover.RunOnShards(closedCtx, closed.Shards, func(ctx context.Context, shard string) error {
-		if err := d.runOnPrimary(ctx, shard, removeStreams); err != nil {
+		if err := d.runExclusively(ctx, shardMap, []string{shard}, removeStreams); err != nil {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
 		}
 		return nil

@@ -43,7 +43,7 @@ func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) e
 
 // prepareShards fences the old shards first, which stops the writes to the reference tables that the new ones copy.
 func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) error {
-	err := d.runOnPrimaries(ctx, shardMap.Current.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	err := d.runExclusively(ctx, shardMap, shardMap.Current.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		return installMove(ctx, conn, shardMap, shard, nil)
 	})
 	if err != nil {
@@ -63,7 +63,7 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 	if err != nil {
 		return err
 	}
-	err = d.runOnPrimaries(ctx, shardMap.Move.Target.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	err = d.runExclusively(ctx, shardMap, shardMap.Move.Target.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		if isPrepared, err := target.IsPrepared(ctx, conn); err != nil || isPrepared {
 			return err
 		}
