@@ -52,9 +52,10 @@ func New(options Options, server grpc.ServiceRegistrar) *Mover {
 
 // Run returns when ctx has ended and every worker has stopped.
 func (m *Mover) Run(ctx context.Context) {
-	var deadlineWatcher sync.WaitGroup
-	deadlineWatcher.Go(func() { m.abortOverdueCuts(ctx) })
-	defer deadlineWatcher.Wait()
+	var watchers sync.WaitGroup
+	watchers.Go(func() { m.abortOverdueCuts(ctx) })
+	watchers.Go(func() { m.dropEndedSlots(ctx) })
+	defer watchers.Wait()
 	defer m.reconcile(ctx, &shardmap.State{})
 	for {
 		state, replaced := m.Shuffle.View.WatchState()
@@ -104,8 +105,7 @@ func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
 	hasReverseStreams := hasForwardStreams && move.Phase != shardmap.PhaseCopying
 	for shard, group := range state.Groups {
 		isOld := group.LayoutID == state.Map.Current.ID
-		// During an election the term is already the successor's, so the deposed primary must not use it.
-		if !group.HasPrimary() || group.GetAgentHost() != m.Host || !isOld && group.LayoutID != move.Target.ID {
+		if !m.isHostOf(group) || !isOld && group.LayoutID != move.Target.ID {
 			continue
 		}
 		next := assignment{
@@ -118,6 +118,12 @@ func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
 		assignments[shard] = next
 	}
 	return assignments
+}
+
+// isHostOf reports whether the host runs the workers of group. During an election
+// the term is already the successor's, so the deposed primary must not use it.
+func (m *Mover) isHostOf(group *shardmap.Group) bool {
+	return group.HasPrimary() && group.GetAgentHost() == m.Host
 }
 
 func (m *Mover) findWorkers(shard string) *shardWorkers {

@@ -53,6 +53,13 @@ func dropSlots(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error
 	return err
 }
 
+// DropEndedSlots drops the slots of the moves to layouts up to lastLayoutID, which must have ended.
+func DropEndedSlots(ctx context.Context, conn *pgx.Conn, lastLayoutID int) error {
+	_, err := conn.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+		WHERE database = current_database() AND substring(slot_name FROM '^pgrekey_move([0-9]+)_')::integer <= $1`, lastLayoutID)
+	return err
+}
+
 // snapshot is a set of connections that see exactly the transactions that committed before position.
 type snapshot struct {
 	position change.Position

@@ -1,0 +1,69 @@
+package workflow_test
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shuffle"
+)
+
+func (f *fixture) waitForRowCount(conn *pgx.Conn, query string, expectedCount int) {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool { return len(f.queryTexts(conn, query)) == expectedCount }, waitTimeout, pollInterval, query)
+}
+
+// A leader that was paused at the end of one move continues during the next.
+func TestWorkflow_RefusesTheRemovalByADeposedLeader(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(10))
+	staleState, staleMap := *f.store.view.GetState(), *f.getMap()
+	f.startMove()
+	f.waitUntilStreaming()
+	staleMove := *f.getMap().Move
+	staleMove.Phase, staleMove.PhaseEpoch, staleMove.Request = shardmap.PhaseAborting, staleMap.Epoch, &shardmap.Request{Command: shardmap.CommandAbort}
+	staleState.Map, staleMap.Move = &staleMap, &staleMove
+
+	staleStore := &memoryStore{view: shardmap.NewView(&staleState)}
+	deposed := *f.workflow
+	deposed.Store, deposed.Shuffle = staleStore, &shuffle.Client{View: staleStore.view, Dialer: f.workflow.Shuffle.Dialer}
+	stop := f.runInBackground(deposed.Run)
+	_, err := staleStore.view.WaitUntil(t.Context(), func(state *shardmap.State) bool { return state.Map != &staleMap })
+	require.NoError(t, err)
+	stop()
+
+	require.Len(t, f.queryTexts(f.conns[f.layouts[0][0]], "SELECT pubname::text FROM pg_publication"), 1)
+	f.writeToOldShards("UPDATE invoices SET total = 1")
+	f.runRequest(shardmap.CommandCutover, 100)
+	f.requireLayoutsEqualOracle()
+}
+
+// A standby keeps its copy of a dropped slot for up to 30 s, and for good if it is promoted meanwhile.
+func TestWorkflow_DropsTheSlotOfAnEndedMoveAfterAFailover(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(10))
+	shard := f.layouts[0][0]
+	const slotQuery = "SELECT slot_name::text FROM pg_replication_slots"
+	f.startMove()
+	f.waitUntilStreaming()
+	slotNames := f.queryTexts(f.conns[shard], slotQuery)
+	f.runRequest(shardmap.CommandAbort, 0)
+	f.stopAgent[shard]()
+	for _, name := range []string{slotNames[0], "application_slot"} {
+		f.execute(f.conns[shard], fmt.Sprintf("SELECT pg_create_logical_replication_slot('%s', 'pgoutput')", name))
+	}
+
+	state := *f.store.view.GetState()
+	group := *state.Groups[shard]
+	group.Term++
+	state.Groups = maps.Clone(state.Groups)
+	state.Groups[shard] = &group
+	f.store.view.SetState(&state)
+	f.startAgent(shard)
+	f.waitForRowCount(f.conns[shard], slotQuery, 1)
+	require.Equal(t, []string{"application_slot"}, f.queryTexts(f.conns[shard], slotQuery))
+}
