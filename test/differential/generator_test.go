@@ -120,7 +120,18 @@ func (g *generator) generateJoinCondition() string {
 			conjuncts = append(conjuncts, fmt.Sprintf("a.%s = b.%[1]s", name))
 		}
 	}
+	if g.IntN(4) == 0 {
+		conjuncts = append(conjuncts, g.generateCondition(g.selectText("a.", "b.")))
+	}
 	return strings.Join(conjuncts, " AND ")
+}
+
+// generateOuterCondition returns a WHERE clause that often keeps the rows that an outer join adds.
+func (g *generator) generateOuterCondition() string {
+	if g.IntN(2) == 0 {
+		return g.generateCondition("a.")
+	}
+	return g.selectText("true", "true", "a."+g.selectText(keyNames...)+" IS NULL")
 }
 
 func (g *generator) generateSortKey(name string) string {
@@ -164,12 +175,13 @@ func (g *generator) generateRead() string {
 		return fmt.Sprintf("SELECT %s FROM %s WHERE %s", g.selectText("DISTINCT "+name, "DISTINCT currency, "+name, "min("+name+"), max("+name+")"), first.name, g.generateCondition(""))
 	case 7, 8:
 		return fmt.Sprintf("SELECT %s FROM %s a %s JOIN %s b ON %s WHERE %s", g.selectText("a.id, b.id, b.total", "count(*), sum(b.total)"),
-			source, g.selectText("INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"), second.name, g.generateJoinCondition(), g.generateCondition("a."))
+			source, g.selectText("INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"), second.name, g.generateJoinCondition(), g.generateOuterCondition())
 	case 9:
 		return fmt.Sprintf("SELECT id, (SELECT sum(total) FROM %s b WHERE %s) FROM %s a WHERE %s AND %sEXISTS (SELECT FROM %s b WHERE %s)",
 			second.name, g.generateJoinCondition(), first.name, g.generateCondition(""), g.selectText("", "NOT "), source, g.generateJoinCondition())
 	case 10:
-		return fmt.Sprintf("SELECT a.id, rate FROM %s a %s JOIN currencies ON currencies.code = currency WHERE %s", source, g.selectText("", "LEFT", "RIGHT"), g.generateCondition("a."))
+		return fmt.Sprintf("SELECT a.id, rate FROM %s a %s JOIN currencies ON currencies.code = currency AND %s WHERE %s",
+			source, g.selectText("", "LEFT", "RIGHT"), g.generateCondition("a."), g.generateOuterCondition())
 	case 11:
 		return fmt.Sprintf("SELECT id FROM %s WHERE %s FOR %s", source, g.generateCondition(""), g.selectText("UPDATE", "SHARE"))
 	}
