@@ -16,9 +16,6 @@ import (
 // their role, which can refuse too much but never too little.
 // See journal/hidden-sql.md.
 
-// maxIdentifierBytes is the length to which PostgreSQL truncates a name.
-const maxIdentifierBytes = 63
-
 // effectKeywords occur in every statement that writes, locks, changes the session or runs computed SQL.
 var effectKeywords = strings.Fields(`alter analyze call cluster copy create deallocate delete discard do drop execute grant insert
 	listen load lock merge notify pgrekey prepare reassign refresh reindex reset revoke set share truncate update`)
@@ -126,7 +123,7 @@ func parseIdentifierToken(identifier token) string {
 	if err != nil {
 		return ""
 	}
-	return strings.ToValidUTF8(parts[0][:min(len(parts[0]), maxIdentifierBytes)], "")
+	return parts[0]
 }
 
 // addEffectsOfCalls reports whether it has changed h.

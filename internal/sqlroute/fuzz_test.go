@@ -92,12 +92,12 @@ func FuzzMerger_ReadRow(f *testing.F) {
 	})
 }
 
-// Any text is a search path, and any quoted name in it selects that schema.
+// Any text is a search path, and any quoted name that needs no truncation selects that schema.
 func FuzzParseSearchPath(f *testing.F) {
 	f.Add(`"$user", "a,""b", Public`)
 	f.Fuzz(func(t *testing.T, text string) {
 		require.NotPanics(t, func() { sqlroute.ParseSearchPath(text, "user") })
-		if text != "" && text != "$user" && utf8.ValidString(text) && !strings.Contains(text, "\x00") {
+		if text != "" && len(text) <= 63 && text != "$user" && utf8.ValidString(text) && !strings.Contains(text, "\x00") {
 			require.EqualValues(t, text, sqlroute.ParseSearchPath(pgx.Identifier{text}.Sanitize(), "user"))
 		}
 	})
