@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -29,8 +30,9 @@ const (
 
 const (
 	// recoveryTimeout ends the wait for a standby that needs WAL that it does not have.
-	recoveryTimeout = 10 * time.Minute
-	shutdownTimeout = time.Minute
+	recoveryTimeout       = 10 * time.Minute
+	recoveryCheckInterval = time.Second
+	shutdownTimeout       = time.Minute
 )
 
 func (r *replica) hasMarker(name string) bool {
@@ -125,14 +127,36 @@ func (r *replica) ensureStandby(ctx context.Context, group *shardmap.Group) erro
 			return err
 		}
 	}
-	recoveryCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	err := r.waitUntilAccepting(recoveryCtx)
+	err := r.waitForConsistency(ctx)
 	if err != nil && ctx.Err() == nil {
 		r.failureCount++
 		return errors.Join(fmt.Errorf("start the standby: %w", err), r.killServer())
 	}
 	return err
+}
+
+// waitForConsistency is waitUntilAccepting for a detached standby. It fails soon if the standby's own WAL ends before
+// its minimum recovery point, as after a crash while it received the first segment of a timeline again.
+func (r *replica) waitForConsistency(ctx context.Context) error {
+	for deadline, wasWaiting := time.Now().Add(recoveryTimeout), false; ; {
+		checkCtx, cancel := context.WithTimeout(ctx, recoveryCheckInterval)
+		err := r.waitUntilAccepting(checkCtx)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+		isWaiting := r.isWaitingForWAL()
+		if isWaiting && wasWaiting {
+			return errors.New("its WAL ends before a consistent state")
+		}
+		wasWaiting = isWaiting
+	}
+}
+
+// isWaitingForWAL reads the log, because a server that is not consistent answers no query.
+func (r *replica) isWaitingForWAL() bool {
+	runs := strings.Split(postgres.ReadLogTail(filepath.Join(r.instance.Directory, postgres.LogFileName)), "starting PostgreSQL")
+	return strings.Contains(runs[len(runs)-1], "waiting for WAL to become available")
 }
 
 // reloadConfiguration applies the settings to the running instance. A non-empty primaryAddress attaches it to that primary.

@@ -3,6 +3,9 @@ package faults_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -157,5 +160,41 @@ func TestFailover_OfASourceDuringTheMove(t *testing.T) {
 			restartStandby()
 			f.requireMatchAfterCutoverAndAbort()
 		})
+	})
+}
+
+// A crash while a standby receives the first segment of a timeline again leaves its WAL in this state.
+func TestFailover_StandbyRejoinsWhenItsWALEndsBeforeConsistency(t *testing.T) {
+	runScenario(t, faults.ClusterOptions{}, func(f *fixture) {
+		standby, primary := f.ListInstances(f.shardA)[2], f.connectPrimary(f.shardA)
+		f.execute(primary, "SELECT pg_switch_wal()")
+		require.NoError(t, f.copyRecords(primary, 0, 1000))
+		var segmentName string
+		var offset int
+		require.NoError(t, primary.QueryRow(f.ctx, "SELECT * FROM pg_walfile_name_offset(pg_current_wal_lsn())").Scan(&segmentName, &offset))
+		require.NoError(t, f.copyRecords(primary, 1000, 1000))
+		endLSN := f.queryInteger(primary, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
+		f.waitUntil("the standbys have replayed the records", func() bool {
+			return f.queryInteger(primary, "SELECT count(*) FROM pg_stat_replication WHERE replay_lsn - '0/0' >= $1", endLSN) == 2
+		})
+
+		// A clean shutdown advances the minimum recovery point to the end of the replay.
+		restart := f.requireFault(faults.Pause(faults.SelectNode(standby.Host)))
+		postmasters, err := faults.ListProcesses(f.SelectPostmaster(standby))
+		require.NoError(t, err)
+		directory, err := postmasters[0].Cwd()
+		require.NoError(t, err)
+		require.NoError(t, syscall.Kill(postmasters[0].PID, syscall.SIGINT))
+		f.waitUntil("the standby has stopped", func() bool {
+			processes, _ := faults.ListProcesses(f.SelectInstance(standby))
+			return len(processes) == 0
+		})
+		path := filepath.Join(directory, "pg_wal", segmentName)
+		segment, err := os.ReadFile(path)
+		require.NoError(t, err)
+		clear(segment[offset:])
+		require.NoError(t, os.WriteFile(path, segment, 0o600))
+		restart()
+		f.requireMatch()
 	})
 }
