@@ -72,17 +72,24 @@ func (r *replica) discardFailedServer() error {
 // killServer returns when no process of the instance is left.
 func (r *replica) killServer() error {
 	r.closeConnection()
-	r.server = server{}
+	defer r.resetServer()
 	return r.instance.Kill()
 }
 
 // stopServer shuts the instance down cleanly, if it can.
 func (r *replica) stopServer(ctx context.Context) error {
 	r.closeConnection()
-	r.server = server{}
+	defer r.resetServer()
 	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
 	return r.instance.Stop(ctx)
+}
+
+func (r *replica) resetServer() {
+	if r.server.releasePipes != nil {
+		r.server.releasePipes()
+	}
+	r.server = server{}
 }
 
 // startServer starts the instance, which must not be running. A non-empty primaryAddress attaches it to that primary.
