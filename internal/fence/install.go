@@ -15,6 +15,8 @@ import (
 // FormatVersion is the version of everything in the database schema pgrekey.
 const FormatVersion = 1
 
+const codeUndefinedTable = "42P01"
+
 //go:embed schema.sql
 var schemaSQL string
 
@@ -64,7 +66,9 @@ func (i *installer) install(ctx context.Context) error {
 		}
 	}
 	for tableIndex := range i.shardMap.Tables {
-		if err := i.replaceTriggers(ctx, &i.shardMap.Tables[tableIndex]); err != nil {
+		err := i.replaceTriggers(ctx, &i.shardMap.Tables[tableIndex])
+		// A table that was dropped during a move must not keep the move from ending.
+		if err != nil && (i.rangeLayout != nil || postgres.GetSQLState(err) != codeUndefinedTable) {
 			return err
 		}
 	}

@@ -45,6 +45,13 @@ var sessionSettings = map[string]string{
 	"default_transaction_read_only":       "off",
 }
 
+// valueSettings make the text of a value or a definition the same on every shard. Client
+// programs do not get them, because a schema file expects the server's own settings.
+var valueSettings = map[string]string{
+	"TimeZone": "UTC", "DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex",
+	"lc_monetary": "C", "xmloption": "content", "quote_all_identifiers": "off", "array_nulls": "on", "transform_null_equals": "off",
+}
+
 // Connector opens administrator connections: to managed servers over TLS, verified
 // against the cluster's CA, or to attached servers as their login specifies.
 type Connector struct {
@@ -67,6 +74,7 @@ func NewConnector(credentials *config.Credentials) (*Connector, error) {
 	template.ConnectTimeout = connectTimeout
 	template.OnNotice = recordNotice
 	template.RuntimeParams = maps.Clone(sessionSettings)
+	maps.Copy(template.RuntimeParams, valueSettings)
 	template.RuntimeParams["application_name"] = "pgrekey"
 	// Keepalives end the wait for a reply from a machine that has lost power.
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}

@@ -35,7 +35,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		return nil, err
 	}
 
-	plan := &Plan{Tables: sources[0].tables, CurrentKeyColumns: shardMap.Current.KeyColumns}
+	plan := &Plan{Tables: sources[0].tables, SchemaSum: sources[0].schemaSum, CurrentKeyColumns: shardMap.Current.KeyColumns}
 	findings.checkSources(sources)
 	tableKeys := findings.checkTables(shardMap, plan.Tables, request.KeyColumns)
 	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].exclusions, tableKeys, request)

@@ -32,6 +32,8 @@ type Plan struct {
 	Target *shardmap.Layout `json:"target"`
 	// Tables is the present definition of the tables. It replaces shardmap.Map.Tables.
 	Tables []catalog.Table `json:"tables"`
+	// SchemaSum is as in shardmap.Move.
+	SchemaSum string `json:"schema_sum"`
 	// Sequences replaces shardmap.Map.Sequences. It still includes the values that sequence.Allocate grants to Target.
 	Sequences []shardmap.Sequence `json:"sequences,omitempty"`
 	// EstimatedBytes and EstimatedRows are the binary COPY data of the sharded tables.

@@ -11,32 +11,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/drift"
 	"github.com/pgrekey/pgrekey/internal/placement"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/sequence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-var (
-	//go:embed unsupported.sql
-	unsupportedQuery string
-	//go:embed definitions.sql
-	definitionsQuery string
-)
+//go:embed unsupported.sql
+var unsupportedQuery string
 
-// sessionSettings make the session read-only, bound its time, and make the text
-// of a row or a definition independent of the server's configuration.
+// sessionSettings make the session read-only and bound its time.
 const sessionSettings = `
 SET default_transaction_read_only = on;
-SET default_transaction_isolation = 'read committed';
 SET statement_timeout = '2min';
 SET lock_timeout = '5s';
-SET jit = off;
-SET TimeZone = 'UTC';
-SET DateStyle = 'ISO, MDY';
-SET IntervalStyle = postgres;
-SET extra_float_digits = 3;
-SET bytea_output = hex`
+SET jit = off`
 
 // source is one shard of the current layout, and what was read from its primary.
 type source struct {
@@ -48,7 +38,8 @@ type source struct {
 	sequences   []sequence.State
 	unsupported []Problem
 	// digests has a hash of each object's definition and of each reference table's rows.
-	digests map[digestKey]string
+	digests   map[digestKey]string
+	schemaSum string
 	// tableSizes is by catalog.Table.FormatName.
 	tableSizes map[string]tableSize
 	// firstCounter is read when the connection opens, and lastCounter after the sample of bytes.
@@ -128,13 +119,13 @@ func (s *source) inspect(ctx context.Context, connector *postgres.Connector, sta
 }
 
 func (s *source) readDigests(ctx context.Context) error {
-	definitions, err := catalog.Query(ctx, s.conn, definitionsQuery, pgx.RowToStructByPos[struct{ Object, Digest string }])
+	definitions, err := drift.ReadDigests(ctx, s.conn, drift.ScopeSchema)
 	if err != nil {
-		return fmt.Errorf("read the object definitions: %w", err)
+		return err
 	}
-	s.digests = make(map[digestKey]string, len(definitions))
-	for _, definition := range definitions {
-		s.digests[digestKey{object: definition.Object}] = definition.Digest
+	s.schemaSum, s.digests = definitions.ComputeSum(), make(map[digestKey]string, len(definitions))
+	for object, digest := range definitions {
+		s.digests[digestKey{object: object}] = digest
 	}
 	for _, table := range s.tables {
 		if !table.IsReference {

@@ -48,6 +48,10 @@ type Move struct {
 	IsPaused bool `json:"is_paused,omitempty"`
 	// IsVerified is true if the most recent verification found no difference.
 	IsVerified bool `json:"is_verified,omitempty"`
+	// VerifiedCatalogVersions has the drift.ReadVersion of each old and then each new shard at the last complete verification.
+	VerifiedCatalogVersions []int32 `json:"verified_catalog_versions,omitempty"`
+	// SchemaSum identifies the definitions that the plan checked.
+	SchemaSum string `json:"schema_sum"`
 	// SequenceGrants has the values that each shard of Target may issue.
 	SequenceGrants []SequenceGrant `json:"sequence_grants,omitempty"`
 	// MinGenerations has, by source shard, the lowest acceptable generation of

@@ -12,6 +12,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/change"
 )
 
+// errSchemaChanged means that the log has rows whose definition is not the map's.
+var errSchemaChanged = errors.New("undo the change or abort the move")
+
+// relationKeyFlag marks a column of the replica identity in a relation message.
+const relationKeyFlag = 1
+
 // decoder turns pgoutput messages into routed changes. It does no I/O.
 type decoder struct {
 	schema *change.Schema
@@ -89,21 +95,25 @@ func (d *decoder) bindRelation(message *pglogrepl.RelationMessage) error {
 		return table.Schema == message.Namespace && table.Name == message.RelationName
 	})
 	if tableIndex < 0 {
-		return fmt.Errorf("table %q.%q is not part of the move; it was renamed, so abort the move", message.Namespace, message.RelationName)
+		return fmt.Errorf("table %q.%q is not part of the move; it was renamed; %w", message.Namespace, message.RelationName, errSchemaChanged)
 	}
 	bound, storedCount := relation{table: d.schema.Tables[tableIndex]}, 0
 	for _, column := range message.Columns {
 		definition := bound.table.FindColumn(column.Name)
 		if definition == nil || definition.BuiltInTypeOID != 0 && definition.BuiltInTypeOID != column.DataType {
-			return fmt.Errorf("column %q of table %s was added or changed during the move; abort the move", column.Name, bound.table.QuotedName)
+			return fmt.Errorf("column %q of table %s was added or changed during the move; %w", column.Name, bound.table.QuotedName, errSchemaChanged)
 		}
 		if !definition.IsGenerated {
 			storedCount++
 		}
-		bound.columnIndexes = append(bound.columnIndexes, bound.table.FindColumnIndex(column.Name))
+		columnIndex := bound.table.FindColumnIndex(column.Name)
+		if column.Flags&relationKeyFlag == 0 && slices.Contains(bound.table.Identity, columnIndex) {
+			return fmt.Errorf("the replica identity of table %s lost column %q during the move; %w", bound.table.QuotedName, column.Name, errSchemaChanged)
+		}
+		bound.columnIndexes = append(bound.columnIndexes, columnIndex)
 	}
 	if storedCount != len(bound.table.Columns) {
-		return fmt.Errorf("a column of table %s was dropped during the move; abort the move", bound.table.QuotedName)
+		return fmt.Errorf("a column of table %s was dropped during the move; %w", bound.table.QuotedName, errSchemaChanged)
 	}
 	d.relations[message.RelationID] = bound
 	return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/drift"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
@@ -52,6 +53,10 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 	if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS pgrekey.original_identity (table_name text PRIMARY KEY, clause text NOT NULL)"); err != nil {
 		return err
 	}
+	// A new shard's schema is complete when its reader first runs.
+	if _, err := drift.Record(ctx, conn, drift.ScopeSchema); err != nil {
+		return err
+	}
 	tableNames := make([]string, len(schema.Tables))
 	for _, table := range schema.Tables {
 		if err := setReplicaIdentity(ctx, conn, table); err != nil {
@@ -68,7 +73,10 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 			// Under REPLICA IDENTITY FULL, updates fail if a generated column is unpublished.
 			statement += " WITH (publish_generated_columns = stored)"
 		}
-		_, err := tx.Exec(ctx, statement)
+		if _, err := tx.Exec(ctx, statement); err != nil {
+			return err
+		}
+		_, err := drift.Record(ctx, conn, drift.ScopeStream)
 		return err
 	})
 }
@@ -163,7 +171,7 @@ func restoreReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.T
 		} else if err != nil {
 			return err
 		}
-		_, err = tx.Exec(ctx, "ALTER TABLE "+table.QuotedName+" REPLICA IDENTITY "+clause)
+		_, err = tx.Exec(ctx, "ALTER TABLE IF EXISTS "+table.QuotedName+" REPLICA IDENTITY "+clause)
 		return err
 	})
 	if err != nil {

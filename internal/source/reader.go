@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/drift"
 	"github.com/pgrekey/pgrekey/internal/failpoint"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
@@ -82,7 +83,8 @@ func (r *Reader) Run(ctx context.Context) error {
 		return err
 	}
 	err = r.runStreams(ctx, states, copySnapshot)
-	if errors.Is(err, errGap) {
+	// The log keeps the rows of a change that was undone, so only a new copy gets past them.
+	if errors.Is(err, errGap) || errors.Is(err, errSchemaChanged) && drift.Check(ctx, conn) == nil {
 		return errors.Join(err, dropSlots(ctx, conn, r.Schema))
 	}
 	return err

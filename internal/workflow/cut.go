@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -49,6 +50,31 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 			return err
 		}
 	}
+	// DDL can change rows without a trace in the log, so it voids the verification even if it was undone.
+	owners, followers := cutover.ListParticipants(shardMap, batch.Ranges, false)
+	versions, err := d.readCatalogVersions(ctx, shardMap, slices.Concat(owners, followers))
+	if err != nil {
+		return d.failOnDrift(ctx, shardMap, err)
+	}
+	if !slices.Equal(versions, move.VerifiedCatalogVersions) {
+		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.IsVerified = false })
+	}
+	return d.runCut(ctx, shardMap, batch)
+}
+
+// runRollbackCut refuses to leave a new shard whose schema has changed, since the
+// change would be lost. A change of an old shard does not keep traffic from it.
+func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) error {
+	if !shardMap.Move.Request.SkipVerification {
+		owners, _ := cutover.ListParticipants(shardMap, batch.Ranges, true)
+		versions, err := d.readCatalogVersions(ctx, shardMap, owners)
+		if err == nil {
+			err = d.checkDrift(ctx, shardMap, versions)
+		}
+		if err != nil {
+			return d.failOnDrift(ctx, shardMap, err)
+		}
+	}
 	return d.runCut(ctx, shardMap, batch)
 }
 
@@ -64,7 +90,7 @@ func checkDirectWriters(ctx context.Context, conn *pgx.Conn, _ string) error {
 
 func (d *driver) rollBack(ctx context.Context, shardMap *shardmap.Map) error {
 	if batch := cutover.ChooseRollbackBatch(shardMap.Move); len(batch.Ranges) > 0 {
-		return d.runCut(ctx, shardMap, batch)
+		return d.runRollbackCut(ctx, shardMap, batch)
 	}
 	return d.completeRequest(ctx, shardMap, nil)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/change"
 	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/drift"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
@@ -24,7 +25,7 @@ const closedShardTimeout = 5 * time.Second
 func (d *driver) abortMove(ctx context.Context, shardMap *shardmap.Map) error {
 	move := shardMap.Move
 	if batch := cutover.ChooseRollbackBatch(move); len(batch.Ranges) > 0 {
-		return d.runCut(ctx, shardMap, batch)
+		return d.runRollbackCut(ctx, shardMap, batch)
 	}
 	if move.EverMoved.CountRanges() == 0 || move.Request.SkipVerification {
 		return d.enterPhase(ctx, shardMap, shardmap.PhaseAborting)
@@ -69,6 +70,9 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		}
 		if err := source.Remove(ctx, conn, schema); err != nil {
 			return fmt.Errorf("remove the outgoing stream: %w", err)
+		}
+		if err := drift.Remove(ctx, conn); err != nil {
+			return err
 		}
 		return target.Remove(ctx, conn, schema)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/drift"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/schemacopy"
 	"github.com/pgrekey/pgrekey/internal/sequence"
@@ -44,13 +45,16 @@ func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) e
 // prepareShards fences the old shards first, which stops the writes to the reference tables that the new ones copy.
 func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) error {
 	err := d.runExclusively(ctx, shardMap, shardMap.Current.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		if err := recordOldSchema(ctx, conn, shardMap); err != nil {
+			return err
+		}
 		return installMove(ctx, conn, shardMap, shard, nil)
 	})
 	if err != nil {
 		return err
 	}
 	var schema *schemacopy.Schema
-	err = d.runOnPrimaries(ctx, shardMap.Current.Shards[:1], func(ctx context.Context, _ *pgx.Conn, shard string) error {
+	err = d.runOnPrimaries(ctx, shardMap.Current.Shards[:1], func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		connector, address, err := d.findPrimary(shard)
 		if err == nil {
 			schema, err = schemacopy.Dump(ctx, d.Installation, connector, address, shardMap.Database)
@@ -58,7 +62,10 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 		if err == nil && connector.IsAttached() {
 			err = schema.SetPasswords(connector.GetCredentials(), shardMap.Roles)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return drift.Check(ctx, conn)
 	})
 	if err != nil {
 		return err
@@ -117,6 +124,9 @@ func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, sh
 		return err
 	}
 	if err := fence.Install(ctx, conn, shardMap, shard); err != nil {
+		return err
+	}
+	if _, err := drift.Record(ctx, conn, drift.ScopeShard); err != nil {
 		return err
 	}
 	return target.Prepare(ctx, conn, schema, ddl)

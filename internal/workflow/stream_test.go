@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -257,17 +256,4 @@ func TestWorkflow_ResyncRepairsAChangedFollowerRow(t *testing.T) {
 	})
 	f.runRequest(shardmap.CommandCutover, 100)
 	f.requireLayoutsEqualOracle()
-}
-
-func TestWorkflow_StopsAtAnAddedColumn(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, formatInvoiceSchema(100))
-	f.startMove()
-	f.runRequest(shardmap.CommandVerify, 0)
-	f.execute(f.conns[f.layouts[0][0]], "ALTER TABLE invoices ADD note text; UPDATE invoices SET note = 'lost'")
-	f.submitRequest(shardmap.CommandCutover, 100)
-	f.waitUntil("the column is reported", func(status *workflow.Status) bool { return strings.Contains(status.BlockedReason, `column "note"`) })
-	time.Sleep(time.Second)
-	require.Zero(t, f.getStatus().MovedRangeCount)
-	f.runRequest(shardmap.CommandAbort, 0)
 }

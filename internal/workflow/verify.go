@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,19 +23,32 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 	if isComplete {
 		ranges = shardmap.NewRangeSet(layout.CountRanges(), layout.ListAllRanges()...)
 	}
+	versions, err := d.readCatalogVersions(ctx, shardMap, listMoveShards(shardMap))
+	if err == nil {
+		err = d.checkDrift(ctx, shardMap, versions)
+	}
+	if err != nil {
+		return d.failOnDrift(ctx, shardMap, err)
+	}
 	// Holding a stream that lags would hold all others for as long.
-	if err := d.probeStreams(ctx, slices.Concat(shardMap.Current.Shards, layout.Shards), ranges.ListRanges(), verificationProbeTimeout); err != nil {
+	if err := d.probeStreams(ctx, listMoveShards(shardMap), ranges.ListRanges(), verificationProbeTimeout); err != nil {
 		return err
 	}
 	d.setBlockedReason(ctx, shardMap, "")
-	err := verify.Run(ctx, shardMap, ranges, d.openVerification)
+	err = verify.Run(ctx, shardMap, ranges, d.openVerification)
 	if _, isMismatch := errors.AsType[*verify.MismatchError](err); isMismatch {
 		return d.completeRequest(ctx, shardMap, err)
 	} else if err != nil {
 		return fmt.Errorf("verify: %w", err)
 	}
+	// DDL that committed during the scan is not in versions.
+	if latest, err := d.readCatalogVersions(ctx, shardMap, listMoveShards(shardMap)); err != nil || !slices.Equal(latest, versions) {
+		return cmp.Or(err, errors.New("a shard ran DDL during the verification, which is therefore repeated"))
+	}
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
-		newest.Move.IsVerified = newest.Move.IsVerified || isComplete
+		if isComplete {
+			newest.Move.IsVerified, newest.Move.VerifiedCatalogVersions = true, versions
+		}
 		onMatch(newest)
 	})
 }

@@ -42,8 +42,7 @@ func StartServer(t testing.TB) *Server {
 // StartServers starts count servers that share one set of credentials.
 func StartServers(t testing.TB, count int) []*Server {
 	t.Helper()
-	installation, err := postgres.FindInstallation()
-	require.NoError(t, err)
+	installation := FindInstallation(t)
 	credentials, err := config.GenerateCredentials()
 	require.NoError(t, err)
 	connector, err := postgres.NewConnector(credentials)

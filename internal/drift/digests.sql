@@ -1,17 +1,19 @@
--- Returns a description and a digest for each object that must be the same on every
+-- Returns the digests of ScopeSchema: of each object that must be the same on every
 -- shard, because the new shards get the definitions of one source. A digest has
 -- no OID, attribute number, storage parameter, replica identity or sequence bound.
 SELECT object, md5(string_agg(definition, ';' ORDER BY definition COLLATE "C"))
 FROM (
-    SELECT CASE relkind WHEN 'S' THEN 'sequence ' WHEN 'v' THEN 'view ' WHEN 'c' THEN 'type ' ELSE 'table ' END || formatted_name,
-        ROW(relkind, relowner::regrole, relrowsecurity, relforcerowsecurity,
+    SELECT CASE relkind WHEN 'S' THEN 'sequence ' WHEN 'v' THEN 'view ' WHEN 'm' THEN 'view ' WHEN 'c' THEN 'type ' ELSE 'table ' END || formatted_name,
+        ROW(relkind, relpersistence, relowner::regrole, relrowsecurity, relforcerowsecurity,
+            pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid),
+            ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = application_relation.oid ORDER BY inhseqno),
             ARRAY(SELECT item::text COLLATE "C" FROM unnest(relacl) AS item WHERE item::text !~ '^(.*)=.*/\1$' ORDER BY 1),
             (SELECT ROW(seqtypid::regtype, seqincrement) FROM pg_sequence WHERE seqrelid = application_relation.oid),
             ARRAY(SELECT ROW(attname, format_type(atttypid, atttypmod), attcollation::regcollation, attnotnull,
                              attidentity, attgenerated, attacl, pg_get_expr(adbin, adrelid))::text
                   FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
                   WHERE attrelid = application_relation.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))::text
-    FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'S', 'c')
+    FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S', 'c')
     UNION ALL
     SELECT 'index ' || formatted_name, pg_get_indexdef(indexrelid)
     FROM pg_index JOIN application_relation ON application_relation.oid = indexrelid
@@ -26,12 +28,15 @@ FROM (
         SELECT 'trigger', tgname, pg_get_triggerdef(oid) || tgenabled::text FROM pg_trigger
         WHERE tgrelid = application_relation.oid AND NOT tgisinternal
         UNION ALL
+        SELECT 'disabled constraint', conname, '' FROM pg_trigger JOIN pg_constraint ON pg_constraint.oid = tgconstraint
+        WHERE tgrelid = application_relation.oid AND tgisinternal AND tgenabled <> 'O'
+        UNION ALL
         SELECT 'rule', rulename, pg_get_ruledef(oid) || ev_enabled::text FROM pg_rewrite WHERE ev_class = application_relation.oid
         UNION ALL
         SELECT 'policy', polname, ROW(polcmd, polpermissive, polroles::regrole[], pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))::text
         FROM pg_policy WHERE polrelid = application_relation.oid
     ) AS member (kind, name, definition)
-    WHERE relkind IN ('r', 'p', 'v') AND name !~ '^~?pgrekey_'
+    WHERE relkind IN ('r', 'p', 'v', 'm') AND name !~ '^~?pgrekey_'
     UNION ALL
     SELECT 'type ' || pg_type.oid::regtype::text,
         ROW(format_type(typbasetype, typtypmod), typnotnull, pg_get_expr(typdefaultbin, 0),

@@ -1,0 +1,154 @@
+// Package drift detects DDL that reaches a shard during a move. The log does not
+// carry DDL, and event triggers need a superuser, so each shard records a digest
+// of every definition and later compares its catalogs with that record.
+package drift
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed" // Required by go:embed.
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+)
+
+// Scope is a set of definitions that the move itself stops changing at one step.
+type Scope string
+
+// The scopes, in the order in which a new shard completes them.
+const (
+	// ScopeShard has what a prepared shard has: columns, enum labels, sequence bounds and the fence's triggers.
+	ScopeShard Scope = "shard"
+	// ScopeSchema has the application's objects, which are the same on every shard of a layout.
+	ScopeSchema Scope = "schema"
+	// ScopeStream has the move's publication and the replica identities.
+	ScopeStream Scope = "stream"
+)
+
+// maxListedChangeCount is the number of objects that an Error names.
+const maxListedChangeCount = 8
+
+var (
+	//go:embed digests.sql
+	schemaQuery string
+	//go:embed shard.sql
+	shardQuery string
+	//go:embed stream.sql
+	streamQuery string
+	//go:embed version.sql
+	versionQuery string
+
+	queries = map[Scope]string{ScopeShard: shardQuery, ScopeSchema: schemaQuery, ScopeStream: streamQuery}
+)
+
+// Digests has a hash of each object's definition, by the object's description.
+type Digests map[string]string
+
+// ReadDigests returns the present digests of scope.
+func ReadDigests(ctx context.Context, conn *pgx.Conn, scope Scope) (Digests, error) {
+	rows, err := catalog.Query(ctx, conn, queries[scope], pgx.RowToStructByPos[struct{ Object, Digest string }])
+	if err != nil {
+		return nil, fmt.Errorf("read the object definitions: %w", err)
+	}
+	digests := make(Digests, len(rows))
+	for _, row := range rows {
+		digests[row.Object] = row.Digest
+	}
+	return digests, nil
+}
+
+// ComputeSum returns one hash of all digests.
+func (d Digests) ComputeSum() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", d))) // fmt sorts the keys.
+}
+
+// ReadVersion returns a value that every DDL statement on the application's objects changes,
+// also one that is undone later. It is much cheaper than Check, and equal on a physical standby.
+func ReadVersion(ctx context.Context, conn *pgx.Conn) (int32, error) {
+	versions, err := catalog.Query(ctx, conn, versionQuery, pgx.RowTo[int32])
+	if err != nil {
+		return 0, fmt.Errorf("read the catalog version: %w", err)
+	}
+	return versions[0], nil
+}
+
+// Record stores the present digests of scope unless the shard has a record of it, and returns the record.
+func Record(ctx context.Context, conn *pgx.Conn, scope Scope) (Digests, error) {
+	digests, err := ReadDigests(ctx, conn, scope)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS pgrekey.recorded_schema (scope text PRIMARY KEY, digests jsonb NOT NULL)"); err != nil {
+		return nil, err
+	}
+	var recorded Digests
+	err = conn.QueryRow(ctx, `INSERT INTO pgrekey.recorded_schema AS recorded VALUES ($1, $2)
+		ON CONFLICT (scope) DO UPDATE SET digests = recorded.digests RETURNING digests`, scope, digests).Scan(&recorded)
+	return recorded, err
+}
+
+// Remove drops the records. It is idempotent.
+func Remove(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "DROP TABLE IF EXISTS pgrekey.recorded_schema")
+	return err
+}
+
+// Error lists how a shard's definitions differ from their record.
+type Error struct {
+	// Changes is sorted, and has entries such as `table "public"."invoices" was changed`.
+	Changes []string
+}
+
+func (e *Error) Error() string {
+	text := "the schema changed during the move: " + strings.Join(e.Changes[:min(len(e.Changes), maxListedChangeCount)], "; ")
+	if omittedCount := len(e.Changes) - maxListedChangeCount; omittedCount > 0 {
+		text += fmt.Sprintf("; and %d more changes", omittedCount)
+	}
+	return text
+}
+
+// Check returns an *Error if a recorded scope has changed.
+func Check(ctx context.Context, conn *pgx.Conn) error {
+	rows, _ := conn.Query(ctx, "SELECT scope, digests FROM pgrekey.recorded_schema")
+	records, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		Scope   Scope
+		Digests Digests
+	}])
+	if err != nil {
+		return err
+	}
+	var changes []string
+	for _, record := range records {
+		present, err := ReadDigests(ctx, conn, record.Scope)
+		if err != nil {
+			return err
+		}
+		changes = append(changes, listChanges(record.Digests, present)...)
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	slices.Sort(changes)
+	return &Error{Changes: slices.Compact(changes)}
+}
+
+func listChanges(recorded, present Digests) (changes []string) {
+	objects := maps.Clone(present)
+	maps.Copy(objects, recorded)
+	for object := range objects {
+		switch {
+		case recorded[object] == "":
+			changes = append(changes, object+" was created")
+		case present[object] == "":
+			changes = append(changes, object+" was dropped")
+		case recorded[object] != present[object]:
+			changes = append(changes, object+" was changed")
+		}
+	}
+	return changes
+}

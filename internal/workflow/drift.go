@@ -1,0 +1,70 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/drift"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// driftCheckTimeout bounds a comparison of definitions, which waits behind a running ALTER TABLE.
+const driftCheckTimeout = 10 * time.Second
+
+func listMoveShards(shardMap *shardmap.Map) []string {
+	return slices.Concat(shardMap.Current.Shards, shardMap.Move.Target.Shards)
+}
+
+// recordOldSchema records the definitions of an old shard, which must be those that the plan checked.
+func recordOldSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) error {
+	digests, err := drift.Record(ctx, conn, drift.ScopeSchema)
+	if err == nil && digests.ComputeSum() != shardMap.Move.SchemaSum {
+		return errors.New("the schema changed after the plan; run `pgrekey reshard abort` and start again")
+	}
+	return err
+}
+
+// readCatalogVersions returns drift.ReadVersion for shards, in the order of
+// listMoveShards. The other shards keep their values of Move.VerifiedCatalogVersions.
+func (d *driver) readCatalogVersions(ctx context.Context, shardMap *shardmap.Map, shards []string) ([]int32, error) {
+	ctx, cancel := context.WithTimeout(ctx, driftCheckTimeout)
+	defer cancel()
+	allShards := listMoveShards(shardMap)
+	versions := make([]int32, len(allShards))
+	copy(versions, shardMap.Move.VerifiedCatalogVersions)
+	return versions, d.runOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) (err error) {
+		versions[slices.Index(allShards, shard)], err = drift.ReadVersion(ctx, conn)
+		return err
+	})
+}
+
+// checkDrift returns an error that wraps a *drift.Error if the definitions of one of shards
+// have changed. It skips the shards whose element of versions was verified.
+func (d *driver) checkDrift(ctx context.Context, shardMap *shardmap.Map, versions []int32) error {
+	ctx, cancel := context.WithTimeout(ctx, driftCheckTimeout)
+	defer cancel()
+	var changedShards []string
+	for index, shard := range listMoveShards(shardMap) {
+		if verified := shardMap.Move.VerifiedCatalogVersions; index >= len(verified) || verified[index] != versions[index] {
+			changedShards = append(changedShards, shard)
+		}
+	}
+	return d.runOnPrimaries(ctx, changedShards, func(ctx context.Context, conn *pgx.Conn, _ string) error { return drift.Check(ctx, conn) })
+}
+
+// failOnDrift ends the request of shardMap if err reports changed definitions. It returns any other err.
+func (d *driver) failOnDrift(ctx context.Context, shardMap *shardmap.Map, err error) error {
+	if _, isDrift := errors.AsType[*drift.Error](err); !isDrift {
+		return fmt.Errorf("check the schema of %w", err)
+	}
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+		move := newest.Move
+		move.IsVerified, move.Request.IsDone = false, true
+		move.Request.Error = err.Error() + "\nundo the change and repeat the command, or run `pgrekey reshard abort --skip-verification`"
+	})
+}
