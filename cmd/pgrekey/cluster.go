@@ -40,12 +40,16 @@ func addBootstrapFlags(command *cobra.Command) func() (*bootstrap.Request, error
 	flags.IntVar(&request.ReplicaCount, "replicas", 3, "number of PostgreSQL instances of each shard")
 	flags.StringArrayVar(&request.ReferenceTables, "reference-table", nil, "table that every shard has a copy of (repeatable)")
 	key := flags.String("key", "", "comma-separated columns of the shard key")
+	readTableKeys := addTableKeyFlag(command)
 	schemaPath := flags.String("schema", "", "SQL file that creates the tables (default: the example schema)")
 	return func() (_ *bootstrap.Request, err error) {
 		if flags.Changed("key") {
 			if request.KeyColumns, err = catalog.ParseKey(*key); err != nil {
 				return nil, fmt.Errorf("--key: %w", err)
 			}
+		}
+		if request.TableKeys, err = readTableKeys(); err != nil {
+			return nil, err
 		}
 		content := []byte(example.Schema)
 		if flags.Changed("schema") {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgrekey/pgrekey/internal/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/fileutil"
 )
@@ -129,4 +130,16 @@ func newRoleCommand(role, description string, run func(context.Context, *config.
 		return nil
 	}
 	return command
+}
+
+// addTableKeyFlag adds --table-key, and returns a function that parses its values.
+func addTableKeyFlag(command *cobra.Command) func() ([]catalog.TableKey, error) {
+	texts := command.Flags().StringArray("table-key", nil, "TABLE=COLUMNS for a table that names the key's columns differently, or TABLE= for one that stays on one shard (repeatable)")
+	return func() ([]catalog.TableKey, error) {
+		keys, err := catalog.ParseTableKeys(*texts)
+		if err != nil {
+			return nil, fmt.Errorf("--table-key: %w", err)
+		}
+		return keys, nil
+	}
 }

@@ -48,7 +48,7 @@ func newReshardCommand() *cobra.Command {
 	}
 	for _, create := range []func(reshardFactory) *cobra.Command{
 		newPlanCommand, newStartCommand, newRunCommand, newReshardStatusCommand, newPauseCommand, newResumeCommand,
-		newVerifyCommand, newCutoverCommand, newRollbackCommand, newAbortCommand, newRetireCommand, newResyncCommand, newCleanupCommand,
+		newVerifyCommand, newCutoverCommand, newRollbackCommand, newAbortCommand, newRetireCommand, newResyncCommand, newConflictsCommand, newCleanupCommand,
 	} {
 		group.AddCommand(create(newCommand))
 	}

@@ -18,9 +18,13 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 	var request preflight.Request
 	var key string
 	var readTargets func() (*shardmap.ServerSet, error)
+	var readTableKeys func() ([]catalog.TableKey, error)
 	command := newCommand(name, description, func(ctx context.Context, r *reshardInvocation) (err error) {
 		if request.KeyColumns, err = catalog.ParseKey(key); err != nil {
 			return fmt.Errorf("--key: %w", err)
+		}
+		if request.TableKeys, err = readTableKeys(); err != nil {
+			return err
 		}
 		if request.Targets, err = readTargets(); err != nil {
 			return err
@@ -30,11 +34,12 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 		return run(ctx, r, request)
 	})
 	readTargets = addTargetFlags(command)
+	readTableKeys = addTableKeyFlag(command)
 	flags := command.Flags()
 	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the new layout")
 	flags.StringVar(&key, "key", "", "comma-separated columns of the new shard key")
 	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil, "a unique constraint without the new key that the application enforces, or all")
-	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key whose rows always have equal values of the new key, or all")
+	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key or trigger whose rows always have equal values of the new key, or all")
 	command.MarkFlagsOneRequired("shards", "targets", "target")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	return command

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/conflict"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -73,6 +74,16 @@ func (c *Client) SetPaused(ctx context.Context, isPaused bool) error {
 func (c *Client) Resynchronize(ctx context.Context, sources []string) error {
 	_, err := sendCommand[struct{}](ctx, c, resyncPath, attemptTimeout, sources)
 	return err
+}
+
+// ListConflicts is workflow.Workflow.ListConflicts.
+func (c *Client) ListConflicts(ctx context.Context) ([]conflict.Conflict, error) {
+	return sendCommand[[]conflict.Conflict](ctx, c, conflictsPath, planTimeout, struct{}{})
+}
+
+// ResolveConflict is workflow.Workflow.ResolveConflict.
+func (c *Client) ResolveConflict(ctx context.Context, rowID string) (*conflict.Row, error) {
+	return sendCommand[*conflict.Row](ctx, c, resolvePath, planTimeout, rowID)
 }
 
 // DeleteRetiredShards is workflow.Workflow.DeleteRetiredShards.

@@ -7,20 +7,23 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/pgrekey/pgrekey/internal/conflict"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
 
 const (
-	pathPrefix  = "/v1/reshard/"
-	statusPath  = pathPrefix + "status"
-	planPath    = pathPrefix + "plan"
-	startPath   = pathPrefix + "start"
-	requestPath = pathPrefix + "request"
-	pausePath   = pathPrefix + "pause"
-	resyncPath  = pathPrefix + "resync"
-	cleanupPath = pathPrefix + "cleanup"
+	pathPrefix    = "/v1/reshard/"
+	statusPath    = pathPrefix + "status"
+	planPath      = pathPrefix + "plan"
+	startPath     = pathPrefix + "start"
+	requestPath   = pathPrefix + "request"
+	pausePath     = pathPrefix + "pause"
+	resyncPath    = pathPrefix + "resync"
+	conflictsPath = pathPrefix + "conflicts"
+	resolvePath   = pathPrefix + "resolve"
+	cleanupPath   = pathPrefix + "cleanup"
 
 	maxRequestBytes = 1 << 20
 )
@@ -46,6 +49,12 @@ func Register(mux *http.ServeMux, w *workflow.Workflow) {
 	})
 	handleCommand(mux, resyncPath, func(ctx context.Context, seenEpoch int64, sources []string) (struct{}, error) {
 		return struct{}{}, w.Resynchronize(ctx, seenEpoch, sources)
+	})
+	handleCommand(mux, conflictsPath, func(ctx context.Context, _ int64, _ struct{}) ([]conflict.Conflict, error) {
+		return w.ListConflicts(ctx)
+	})
+	handleCommand(mux, resolvePath, func(ctx context.Context, _ int64, rowID string) (*conflict.Row, error) {
+		return w.ResolveConflict(ctx, rowID)
 	})
 	handleCommand(mux, cleanupPath, func(ctx context.Context, _ int64, isDryRun bool) ([]string, error) {
 		return w.DeleteRetiredShards(ctx, isDryRun)

@@ -49,6 +49,7 @@ type Request struct {
 	ShardCount      int
 	ReplicaCount    int
 	KeyColumns      []string
+	TableKeys       []catalog.TableKey
 	Schema          *Script
 	ReferenceTables []string
 }
@@ -221,7 +222,7 @@ func completeMap(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, re
 	if shardMap.Tables, err = catalog.ReadTables(ctx, conn, request.ReferenceTables); err != nil {
 		return nil, err
 	}
-	if shardMap.Current, err = placement.CreateUniformLayout(shardMap.LastLayoutID, request.ShardCount, request.KeyColumns, shardMap.Tables); err != nil {
+	if shardMap.Current, err = placement.CreateUniformLayout(shardMap.LastLayoutID, request.ShardCount, request.KeyColumns, shardMap.Tables, request.TableKeys...); err != nil {
 		return nil, err
 	}
 	sequences, err := sequence.Read(ctx, conn)

@@ -8,8 +8,14 @@ import (
 
 // ListIdentityColumns returns the columns that identify a row during a move
 // between keys: the primary key, then the other columns of each key.
+// For a keyless table they are all stored columns.
 func (t *Table) ListIdentityColumns(keys ...keyspace.Key) []string {
 	names := slices.Clone(t.PrimaryKey)
+	if t.IsKeyless() {
+		for _, column := range t.ListStoredColumns() {
+			names = append(names, column.Name)
+		}
+	}
 	for _, key := range keys {
 		for _, column := range key.Columns {
 			if !slices.Contains(names, column.Name) {
@@ -18,4 +24,9 @@ func (t *Table) ListIdentityColumns(keys ...keyspace.Key) []string {
 		}
 	}
 	return names
+}
+
+// NeedsFullIdentity reports whether no unique index on identityColumns can be the table's replica identity.
+func (t *Table) NeedsFullIdentity(identityColumns []string) bool {
+	return t.IsKeyless() || slices.ContainsFunc(identityColumns, func(name string) bool { return t.FindColumn(name).IsNullable })
 }

@@ -21,18 +21,23 @@ func ReadTables(ctx context.Context, conn *pgx.Conn, referenceTables []string) (
 		return nil, fmt.Errorf("read the table definitions: %w", err)
 	}
 	for _, name := range referenceTables {
-		table, err := resolveTable(tables, name)
+		table, err := ResolveTable(tables, name)
 		if err != nil {
 			return nil, fmt.Errorf("reference table: %w", err)
 		}
-		table.IsReference = true
+		if table.Root != "" {
+			return nil, fmt.Errorf("reference table %s is a partition; name %s instead", table.FormatName(), table.Root)
+		}
+		for index := range tables {
+			tables[index].IsReference = tables[index].IsReference || tables[index].GetRootName() == table.FormatName()
+		}
 	}
 	return tables, nil
 }
 
-// resolveTable returns the table with the SQL name text. A name without a schema
+// ResolveTable returns the table with the SQL name text. A name without a schema
 // means the table in public or, if there is none, the only table of that name.
-func resolveTable(tables []Table, text string) (*Table, error) {
+func ResolveTable(tables []Table, text string) (*Table, error) {
 	parts, err := ParseQualifiedName(text)
 	if err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ func TestReadTables_Columns(t *testing.T) {
 		{Name: "label", TypeName: "character varying(10)", BuiltInTypeOID: pgtype.VarcharOID, KeyType: keyspace.TypeText, IsNullable: true, IsToastable: true},
 		{Name: "code", TypeName: "character(2)", BuiltInTypeOID: pgtype.BPCharOID, IsNullable: true, IsToastable: true},
 		{Name: "moods", TypeName: "public.mood[]", IsNullable: true, IsToastable: true},
-		{Name: "doubled", TypeName: "integer", BuiltInTypeOID: pgtype.Int4OID, KeyType: integer, IsNullable: true, IsGenerated: true, HasDefault: true},
+		{Name: "doubled", TypeName: "integer", BuiltInTypeOID: pgtype.Int4OID, KeyType: integer, IsNullable: true, IsGenerated: true, GenerationSQL: "(id * 2)", HasDefault: true},
 	}}}, tables)
 
 	var searchPath string
@@ -67,7 +67,7 @@ func TestReadTables_Constraints(t *testing.T) {
 	require.Equal(t, []string{"second", "first"}, parent.PrimaryKey)
 	require.Equal(t, []catalog.UniqueIndex{
 		{Name: "a_key", Columns: []string{"second", "first"}, Expressions: []string{"second", "first"}},
-		{Name: "by_label", Columns: []string{"first"}, Expressions: []string{"lower(label)", "first"}, Predicate: "(second > 0)", NullsNotDistinct: true},
+		{Name: "by_label", Columns: []string{"first"}, Expressions: []string{`lower(label) COLLATE "default"`, "first"}, Predicate: "(second > 0)", NullsNotDistinct: true},
 	}, parent.UniqueIndexes)
 	require.Equal(t, []string{"x"}, child.PrimaryKey)
 	require.True(t, child.UniqueIndexes[0].IsDeferrable)
@@ -86,8 +86,9 @@ func TestReadTables_OmitsOtherRelations(t *testing.T) {
 		CREATE TABLE parts (id int) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parts DEFAULT`)
 	tables, err := catalog.ReadTables(t.Context(), conn, nil)
 	require.NoError(t, err)
-	require.Len(t, tables, 1)
-	require.Equal(t, "parts", tables[0].Name)
+	require.Len(t, tables, 2)
+	require.Equal(t, `"public"."parts"`, tables[0].Root)
+	require.True(t, tables[1].IsPartitioned)
 }
 
 func TestReadTables_ReferenceTables(t *testing.T) {

@@ -2,6 +2,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -15,10 +16,15 @@ type Table struct {
 	Name   string `json:"name"`
 	// IsReference is true if every shard has a full copy.
 	IsReference bool `json:"is_reference,omitempty"`
+	// IsPartitioned is true for a table without rows of its own. Each of its partitions is a Table too.
+	IsPartitioned bool `json:"is_partitioned,omitempty"`
+	// Root is the FormatName of the top-level table of a partition, and otherwise empty.
+	Root string `json:"root,omitempty"`
 	// Columns is in attribute order and omits dropped columns.
 	Columns []Column `json:"columns"`
 	// PrimaryKey names the columns of the primary key or, without one, of a
-	// total unique index on NOT NULL columns. It is empty if the table has neither.
+	// total unique index on NOT NULL columns. It is empty if the table has neither. A
+	// deferrable one does not count, nor one with a generated column, which the log omits.
 	PrimaryKey    []string      `json:"primary_key,omitempty"`
 	UniqueIndexes []UniqueIndex `json:"unique_indexes,omitempty"`
 	ForeignKeys   []ForeignKey  `json:"foreign_keys,omitempty"`
@@ -32,12 +38,20 @@ type Column struct {
 	// BuiltInTypeOID is the OID of the type, or 0 for a user-defined type.
 	BuiltInTypeOID uint32 `json:"built_in_type_oid,omitempty"`
 	// KeyType is empty if the column cannot be part of a shard key.
-	KeyType    keyspace.Type `json:"key_type,omitempty"`
-	IsNullable bool          `json:"is_nullable,omitempty"`
+	KeyType keyspace.Type `json:"key_type,omitempty"`
+	// EqualityOperator is the SQL of the type's equality operator, unless that is = of pg_catalog.
+	EqualityOperator string `json:"equality_operator,omitempty"`
+	// EnumTypeName is the base type of a domain over an enum, which has no operators of its own.
+	EnumTypeName string `json:"enum_type_name,omitempty"`
+	IsNullable   bool   `json:"is_nullable,omitempty"`
 	// IsToastable is true if a value can be stored out of line.
 	IsToastable bool `json:"is_toastable,omitempty"`
 	// IsGenerated is true for GENERATED ALWAYS AS (expression).
 	IsGenerated bool `json:"is_generated,omitempty"`
+	// IsVirtual is true for a generated column that is not stored.
+	IsVirtual bool `json:"is_virtual,omitempty"`
+	// GenerationSQL is the expression of a generated column.
+	GenerationSQL string `json:"generation_sql,omitempty"`
 	// IsAlwaysIdentity is true for GENERATED ALWAYS AS IDENTITY.
 	IsAlwaysIdentity bool `json:"is_always_identity,omitempty"`
 	// HasDefault is true if omitting the column in an INSERT can store a value other than NULL.
@@ -46,17 +60,22 @@ type Column struct {
 	HasUniqueDefault bool `json:"has_unique_default,omitempty"`
 }
 
-// UniqueIndex describes a unique index, including that of a primary key or unique constraint.
+// UniqueIndex describes a unique index, including that of a primary key or unique constraint, or an exclusion constraint.
 type UniqueIndex struct {
 	Name string `json:"name"`
-	// Columns names the key columns that are plain columns.
+	// Columns names the key columns that are plain columns and are compared for equality.
 	Columns []string `json:"columns"`
 	// Expressions has the SQL of every key column or expression, in index order.
 	Expressions []string `json:"expressions"`
+	// Operators has the SQL of the operator of each expression. It is nil if all are = of pg_catalog.
+	Operators []string `json:"operators,omitempty"`
 	// Predicate is the SQL condition of a partial index, or empty.
 	Predicate        string `json:"predicate,omitempty"`
 	NullsNotDistinct bool   `json:"nulls_not_distinct,omitempty"`
 	IsDeferrable     bool   `json:"is_deferrable,omitempty"`
+	IsExclusion      bool   `json:"is_exclusion,omitempty"`
+	// IsInherited is true for a partition's part of an index of the partitioned table.
+	IsInherited bool `json:"is_inherited,omitempty"`
 }
 
 // ForeignKey describes a foreign key constraint.
@@ -72,6 +91,12 @@ type ForeignKey struct {
 func (t *Table) FormatName() string {
 	return pgx.Identifier{t.Schema, t.Name}.Sanitize()
 }
+
+// GetRootName returns Root for a partition, and FormatName for any other table.
+func (t *Table) GetRootName() string { return cmp.Or(t.Root, t.FormatName()) }
+
+// IsKeyless reports whether only the values of all its columns identify a row, and identical rows may exist.
+func (t *Table) IsKeyless() bool { return len(t.PrimaryKey) == 0 }
 
 // FindColumn returns the column called name, or nil.
 func (t *Table) FindColumn(name string) *Column {

@@ -1,39 +1,62 @@
--- Returns the JSON form of Table for each of the application's tables. A
--- partitioned table is one table; its partitions are omitted.
+-- Returns the JSON form of Table for each of the application's tables, partitioned ones and their partitions included.
 WITH RECURSIVE base_type (type_oid, base_oid) AS (
-    SELECT oid, oid FROM pg_type WHERE oid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype, 'text'::regtype, 'varchar'::regtype, 'uuid'::regtype)
+    SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
     UNION ALL
     SELECT domain.oid, base_oid FROM pg_type AS domain JOIN base_type ON domain.typbasetype = type_oid
+), operator_text AS NOT MATERIALIZED (
+    SELECT oid, CASE oprnamespace WHEN 'pg_catalog'::regnamespace THEN oprname::text
+                ELSE format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) END AS sql, oprname
+    FROM pg_operator
+), class_equality AS NOT MATERIALIZED (
+    -- 403 is btree, whose strategy 3 is equality.
+    SELECT pg_opclass.oid AS class_oid, opcintype, opcdefault, amopopr
+    FROM pg_opclass JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
+    WHERE opcmethod = 403 AND amopstrategy = 3
+), application_column AS NOT MATERIALIZED (
+    SELECT pg_attribute.*, base_oid, base.typstorage,
+        CASE WHEN base.typtype = 'e' AND base_oid <> atttypid THEN base_oid::regtype::text END AS enum_type_name
+    FROM pg_attribute JOIN base_type ON type_oid = atttypid JOIN pg_type AS base ON base.oid = base_oid
+    WHERE attnum > 0 AND NOT attisdropped
+), table_column AS (
+    SELECT attrelid AS table_oid, json_agg(json_build_object(
+        'name', attname,
+        'type_name', format_type(atttypid, atttypmod),
+        'built_in_type_oid', CASE WHEN atttypid < 10000 THEN atttypid::bigint END,
+        'key_type', CASE
+            WHEN attcollation <> 0 AND NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation) THEN NULL
+            WHEN base_oid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) THEN 'integer'
+            WHEN base_oid IN ('text'::regtype, 'varchar'::regtype) THEN 'text'
+            WHEN base_oid = 'uuid'::regtype THEN 'uuid' END,
+        'equality_operator', CASE WHEN base_oid >= 10000 THEN (
+            SELECT nullif(sql, '=') FROM class_equality JOIN operator_text ON operator_text.oid = amopopr WHERE opcdefault AND opcintype = base_oid) END,
+        'enum_type_name', enum_type_name,
+        -- Since PostgreSQL 18, attnotnull is also set for a NOT VALID constraint.
+        'is_nullable', NOT attnotnull OR EXISTS (
+            SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND NOT convalidated AND conkey[1] = attnum),
+        -- Not attstorage: SET STORAGE PLAIN leaves existing values out of line.
+        'is_toastable', application_column.typstorage <> 'p',
+        'is_generated', attgenerated <> '',
+        'is_virtual', attgenerated = 'v',
+        'generation_sql', CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END,
+        'is_always_identity', attidentity = 'a',
+        'has_default', atthasdef OR attidentity <> '' OR typdefault IS NOT NULL,
+        'has_unique_default', attidentity <> '' OR pg_get_expr(adbin, adrelid) ~
+            '^\(?(nextval\(''([^'']|'''')+''::regclass\)|(\w+\.)?(gen_random_uuid|uuidv4|uuidv7|uuid_generate_v(1|1mc|4))\(\))(\)::text)?$'
+    ) ORDER BY attnum) AS columns
+    FROM application_column
+    JOIN pg_type ON pg_type.oid = atttypid
+    LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attrelid IN (SELECT oid FROM application_relation WHERE relkind IN ('r', 'p'))
+    GROUP BY attrelid
+), enum_domain AS (
+    SELECT DISTINCT atttypid AS domain_oid, enum_type_name FROM application_column WHERE enum_type_name IS NOT NULL
 )
 SELECT json_build_object(
     'schema', relation.nspname,
     'name', relation.relname,
-    'columns', (
-        SELECT json_agg(json_build_object(
-            'name', attname,
-            'type_name', format_type(atttypid, atttypmod),
-            'built_in_type_oid', CASE WHEN atttypid < 10000 THEN atttypid::bigint END,
-            'key_type', (
-                SELECT CASE
-                    WHEN base_oid = 'uuid'::regtype THEN 'uuid'
-                    WHEN attcollation = 0 THEN 'integer'
-                    WHEN (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation) THEN 'text' END
-                FROM base_type WHERE type_oid = atttypid),
-            -- Since PostgreSQL 18, attnotnull is also set for a NOT VALID constraint.
-            'is_nullable', NOT attnotnull OR EXISTS (
-                SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND NOT convalidated AND conkey[1] = attnum),
-            -- Not attstorage: SET STORAGE PLAIN leaves existing values out of line.
-            'is_toastable', typstorage <> 'p',
-            'is_generated', attgenerated <> '',
-            'is_always_identity', attidentity = 'a',
-            'has_default', atthasdef OR attidentity <> '' OR typdefault IS NOT NULL,
-            'has_unique_default', attidentity <> '' OR pg_get_expr(adbin, adrelid) ~
-                '^\(?(nextval\(''([^'']|'''')+''::regclass\)|(\w+\.)?(gen_random_uuid|uuidv4|uuidv7|uuid_generate_v(1|1mc|4))\(\))(\)::text)?$'
-        ) ORDER BY attnum)
-        FROM pg_attribute
-        JOIN pg_type ON pg_type.oid = atttypid
-        LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-        WHERE attrelid = relation.oid AND attnum > 0 AND NOT attisdropped),
+    'is_partitioned', relation.relkind = 'p',
+    'root', CASE WHEN relation.relispartition THEN (SELECT formatted_name FROM application_relation WHERE oid = pg_partition_root(relation.oid)) END,
+    'columns', table_column.columns,
     'primary_key', indexes.primary_key,
     'unique_indexes', indexes.unique_indexes,
     'foreign_keys', (
@@ -50,31 +73,44 @@ SELECT json_build_object(
         JOIN pg_namespace ON pg_namespace.oid = referenced.relnamespace
         WHERE conrelid = relation.oid AND contype = 'f' AND conparentid = 0))
 FROM application_relation AS relation
+LEFT JOIN table_column ON table_oid = relation.oid
 CROSS JOIN LATERAL (
     SELECT
         json_agg(json_build_object(
             'name', index_relation.relname,
-            'columns', index_keys.columns,
+            'columns', index_keys.equal_columns,
             'expressions', index_keys.expressions,
+            'operators', index_keys.operators,
             'predicate', pg_get_expr(indpred, indrelid),
             'nulls_not_distinct', indnullsnotdistinct,
-            'is_deferrable', NOT indimmediate
+            'is_deferrable', NOT indimmediate,
+            'is_exclusion', indisexclusion,
+            'is_inherited', index_relation.relispartition
         ) ORDER BY index_relation.relname) AS unique_indexes,
-        json_agg(index_keys.columns ORDER BY indisprimary DESC, indimmediate DESC, indnkeyatts, index_relation.relname)
-            FILTER (WHERE indisprimary OR (indpred IS NULL AND index_keys.is_total)) -> 0 AS primary_key
+        json_agg(index_keys.columns ORDER BY indisprimary DESC, indnkeyatts, index_relation.relname)
+            FILTER (WHERE indisunique AND indimmediate AND indpred IS NULL AND index_keys.is_total) -> 0 AS primary_key
     FROM pg_index
     JOIN pg_class AS index_relation ON index_relation.oid = indexrelid
+    LEFT JOIN pg_constraint AS exclusion ON indisexclusion AND (conrelid, conindid) = (indrelid, indexrelid) AND conexclop IS NOT NULL
     CROSS JOIN LATERAL (
         SELECT
-            json_agg(attname ORDER BY key_number) FILTER (WHERE attname IS NOT NULL) AS columns,
-            json_agg(pg_get_indexdef(indexrelid, key_number, false) ORDER BY key_number) AS expressions,
-            bool_and(coalesce(attnotnull AND attgenerated = '', false)) AS is_total
+            json_agg(attname ORDER BY key_number) AS columns,
+            json_agg(attname ORDER BY key_number) FILTER (WHERE is_plain AND oprname = '=') AS equal_columns,
+            json_agg(concat(pg_get_indexdef(indexrelid, key_number, false), '::' || enum_type_name,
+                ' COLLATE ' || nullif(key_collation, coalesce(attcollation, 0))::regcollation::text) ORDER BY key_number) AS expressions,
+            CASE WHEN bool_or(sql <> '=') THEN json_agg(sql ORDER BY key_number) END AS operators,
+            bool_and(is_plain AND attnotnull AND attgenerated = '' AND oprname <> '*=') AS is_total
         FROM generate_series(1, indnkeyatts) AS key_number
         LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[key_number - 1]
-            -- With its own nondeterministic collation, an index key has another equality than the column.
-            AND NOT EXISTS (SELECT FROM pg_collation
-                            WHERE oid = indcollation[key_number - 1] AND oid <> attcollation AND NOT collisdeterministic)) AS index_keys
-    WHERE indrelid = relation.oid AND indisunique AND indisvalid AND NOT starts_with(index_relation.relname, 'pgrekey_')
+        LEFT JOIN enum_domain ON domain_oid = atttypid
+        JOIN operator_text ON operator_text.oid = coalesce(
+            conexclop[key_number], (SELECT amopopr FROM class_equality WHERE class_oid = indclass[key_number - 1]))
+        CROSS JOIN LATERAL (SELECT indcollation[key_number - 1]) AS index_key (key_collation)
+        -- With its own nondeterministic collation, an index key has another equality than the column.
+        CROSS JOIN LATERAL (SELECT attname IS NOT NULL AND NOT EXISTS (
+            SELECT FROM pg_collation WHERE oid = key_collation AND oid <> attcollation AND NOT collisdeterministic)) AS key_kind (is_plain)
+    ) AS index_keys
+    WHERE indrelid = relation.oid AND (indisunique OR indisexclusion) AND indisvalid AND NOT starts_with(index_relation.relname, 'pgrekey_')
 ) AS indexes
-WHERE relation.relkind IN ('r', 'p') AND NOT relation.relispartition
+WHERE relation.relkind IN ('r', 'p')
 ORDER BY relation.nspname, relation.relname

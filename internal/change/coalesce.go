@@ -9,7 +9,12 @@ type NetChange struct {
 	Source string
 	// IsReplacement is true if a KindInsert follows another change, so that an older row may exist.
 	IsReplacement bool
+	// AddedCount replaces Kind for a keyless table: the number of identical rows that were inserted, less those deleted.
+	AddedCount int
 }
+
+// addedCounts omits KindUpdate: an update that keeps the identity of a keyless row changes nothing.
+var addedCounts = map[Kind]int{KindInsert: 1, KindDelete: -1}
 
 // Coalescer reduces changes to at most one NetChange per row. A delete is kept
 // even after an insert, because a resumed copy may already have delivered the row.
@@ -28,18 +33,23 @@ func NewCoalescer(schema *Schema) *Coalescer {
 
 // AddChange adds the next change of source, and takes ownership of its Values.
 func (c *Coalescer) AddChange(source string, next Change) {
-	c.identity = c.schema.Tables[next.TableIndex].AppendIdentity(c.identity[:0], next.Values)
+	table := c.schema.Tables[next.TableIndex]
+	c.identity = table.AppendIdentity(c.identity[:0], next.Values)
 	index, exists := c.indexes[string(c.identity)]
 	if !exists {
 		c.indexes[string(c.identity)] = len(c.NetChanges)
 		c.NetChanges = append(c.NetChanges, NetChange{Change: next, Source: source})
-		return
+		index = len(c.NetChanges) - 1
 	}
 	net := &c.NetChanges[index]
-	if next.Kind == KindUpdate && net.Kind != KindDelete {
+	switch {
+	case table.IsKeyless():
+		net.AddedCount += addedCounts[next.Kind]
+	case !exists:
+	case next.Kind == KindUpdate && net.Kind != KindDelete:
 		FillAbsentValues(next.Values, net.Values)
 		next.Kind = net.Kind
-	} else {
+	default:
 		net.IsReplacement = next.Kind == KindInsert
 	}
 	net.Change = next

@@ -24,7 +24,7 @@ type Schema struct {
 	Tables []*Table
 }
 
-// Table is a table that moves.
+// Table is a table or a leaf partition that moves.
 type Table struct {
 	*catalog.Table
 	// Index is the table's index in Schema.Tables.
@@ -33,7 +33,7 @@ type Table struct {
 	QuotedName string
 	// Columns has the columns that are copied and decoded.
 	Columns []catalog.Column
-	// Identity has the indexes in Columns of the primary key and both shard keys.
+	// Identity has the indexes in Columns of the primary key and both shard keys or, in a keyless table, of all.
 	Identity []int
 
 	ownKey, peerKey boundKey
@@ -54,7 +54,7 @@ func NewSchema(shardMap *shardmap.Map, shard string) (*Schema, error) {
 	}
 	for tableIndex := range shardMap.Tables {
 		definition := &shardMap.Tables[tableIndex]
-		if definition.IsReference {
+		if definition.IsReference || definition.IsPartitioned {
 			continue
 		}
 		table := &Table{Table: definition, Index: len(schema.Tables), QuotedName: definition.FormatName(), Columns: definition.ListStoredColumns()}
@@ -174,28 +174,35 @@ func (t *Table) FormatColumnList() string {
 	return postgres.FormatColumnList("", names)
 }
 
-// FormatIdentityCondition returns the SQL condition that a row's identity equals the parameters from $1.
-func (t *Table) FormatIdentityCondition() string {
-	return t.formatIdentityComparison("", func(identityIndex int, column catalog.Column) string {
-		return fmt.Sprintf("$%d::%s", identityIndex+1, column.TypeName)
-	})
+// FormatParkedName returns the name of the table that has the rows which a unique index refuses. Its columns are Columns.
+func (t *Table) FormatParkedName() string { return fmt.Sprintf("pgrekey.parked_%d", t.Index) }
+
+// FormatIdentityCondition returns the SQL condition that selects the row of relation, which is the table or
+// its parked table, whose identity equals the parameters from $1. Of identical rows it selects one.
+func (t *Table) FormatIdentityCondition(relation string) string {
+	var terms, parameters []string
+	for identityIndex, columnIndex := range t.Identity {
+		column := &t.Columns[columnIndex]
+		parameters = append(parameters, fmt.Sprintf("$%d::%s", identityIndex+1, column.TypeName))
+		// In a keyless table these terms only let the statement use an index.
+		if !t.IsKeyless() || column.KeyType != "" {
+			terms = append(terms, column.FormatEquality(postgres.QuoteIdentifier(column.Name), parameters[identityIndex]))
+		}
+	}
+	if !t.IsKeyless() {
+		return strings.Join(terms, " AND ")
+	}
+	// The binary forms also compare types without an equality operator, and keep 1.0 and 1.00 apart.
+	terms = append(terms, fmt.Sprintf("record_send(ROW(%s)) = record_send(ROW(%s))", t.FormatColumnList(), strings.Join(parameters, ", ")))
+	return fmt.Sprintf("ctid = (SELECT ctid FROM ONLY %s WHERE %s LIMIT 1)", relation, strings.Join(terms, " AND "))
 }
 
-// FormatIdentityJoin returns the SQL condition that the rows with the given table aliases have the same identity.
+// FormatIdentityJoin returns the SQL condition that the rows with the given table aliases have the same identity. The table is not keyless.
 func (t *Table) FormatIdentityJoin(leftAlias, rightAlias string) string {
-	return t.formatIdentityComparison(leftAlias+".", func(_ int, column catalog.Column) string {
-		return rightAlias + "." + postgres.QuoteIdentifier(column.Name)
-	})
-}
-
-func (t *Table) formatIdentityComparison(qualifier string, formatOperand func(identityIndex int, column catalog.Column) string) string {
 	terms := make([]string, len(t.Identity))
 	for identityIndex, columnIndex := range t.Identity {
-		column, operator := t.Columns[columnIndex], " = "
-		if column.IsNullable {
-			operator = " IS NOT DISTINCT FROM "
-		}
-		terms[identityIndex] = qualifier + postgres.QuoteIdentifier(column.Name) + operator + formatOperand(identityIndex, column)
+		name := "." + postgres.QuoteIdentifier(t.Columns[columnIndex].Name)
+		terms[identityIndex] = t.Columns[columnIndex].FormatEquality(leftAlias+name, rightAlias+name)
 	}
 	return strings.Join(terms, " AND ")
 }

@@ -182,6 +182,25 @@ BEGIN
     RETURN ROW(NEW.*);
 END $$;
 
+-- Sequences, because another session must see them change inside a transaction. follower.go explains the tickets.
+CREATE SEQUENCE pgrekey.issued_ticket;
+CREATE SEQUENCE pgrekey.confirmed_ticket MINVALUE 0;
+
+-- Returns when the follower rows have every change that their owners committed before the call.
+CREATE FUNCTION pgrekey.wait_for_streams() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    ticket bigint := pg_catalog.nextval('pgrekey.issued_ticket');
+    deadline timestamptz := pg_catalog.clock_timestamp() + interval '1.5 s';
+BEGIN
+    WHILE (SELECT last_value FROM pgrekey.confirmed_ticket) < ticket LOOP
+        IF pg_catalog.clock_timestamp() > deadline THEN
+            RAISE EXCEPTION 'could not check a unique index, because the replication of a conflicting row lags'
+                USING ERRCODE = 'serialization_failure', HINT = 'The transaction had no effect. Retry it.';
+        END IF;
+        PERFORM pg_catalog.pg_sleep(0.005);
+    END LOOP;
+END $$;
+
 -- Sets the mode of each assigned range in ranges whose version is below new_version
 -- and, unless required_version is null, equal to it. Returns true if all are then at
 -- new_version. A null owner_epoch keeps the epoch. Every call emits a message,
@@ -215,4 +234,4 @@ BEGIN
     SELECT * INTO is_accepted, barrier FROM pgrekey.set_mode(ranges, 'frozen', new_version, NULL, NULL);
 END $$;
 
-REVOKE EXECUTE ON FUNCTION pgrekey.set_mode, pgrekey.freeze_ranges FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION pgrekey.set_mode, pgrekey.freeze_ranges, pgrekey.wait_for_streams FROM PUBLIC;

@@ -12,11 +12,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
-// Triggers fire in the order of their names. inlineTriggerName follows the
+// Triggers fire in the order of their names. The last two follow the
 // application's BEFORE triggers, which may change the key.
 const (
 	rowTriggerName       = "pgrekey_check_row"
 	statementTriggerName = "pgrekey_refuse_statement"
+	followerTriggerName  = `"~pgrekey_check_follower_rows"`
 	inlineTriggerName    = `"~pgrekey_inline_toasted_values"`
 )
 
@@ -43,6 +44,9 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 		return strings.Join(statements, ";\n")
 	}
 	setTrigger(statementTriggerName, isInMove, "BEFORE TRUNCATE", refuse)
+	if table.IsPartitioned { // Each partition has its own row triggers.
+		return strings.Join(statements, ";\n")
+	}
 
 	// The row trigger is an AFTER trigger, so that it sees the final key values.
 	nameDigest := sha256.Sum256([]byte(name))
@@ -51,9 +55,20 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 		function, postgres.QuoteLiteral(i.formatRowCheck(table))))
 	setTrigger(rowTriggerName, true, "AFTER INSERT OR UPDATE OR DELETE", "FOR EACH ROW EXECUTE FUNCTION "+function)
 
+	events, body := i.formatFollowerCheck(table)
+	function = fmt.Sprintf("pgrekey.check_follower_rows_%x()", nameDigest[:8])
+	if body != "" {
+		// The writer may not be allowed to read the rows that it conflicts with.
+		statements = append(statements, fmt.Sprintf(
+			"CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %s", function, postgres.QuoteLiteral(body)))
+		setTrigger(followerTriggerName, true, events, "FOR EACH ROW EXECUTE FUNCTION "+function)
+	} else {
+		statements = append(statements, "DROP FUNCTION IF EXISTS "+function+" CASCADE")
+	}
+
 	identity := table.ListIdentityColumns(i.listKeys(name)...)
 	hasToastableColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsToastable })
-	setTrigger(inlineTriggerName, isInMove && hasToastableColumn, "BEFORE UPDATE",
+	setTrigger(inlineTriggerName, isInMove && hasToastableColumn && !table.IsKeyless(), "BEFORE UPDATE",
 		fmt.Sprintf("FOR EACH ROW WHEN (pg_catalog.record_image_ne(ROW(%s), ROW(%s))) EXECUTE FUNCTION pgrekey.inline_toasted_values()",
 			postgres.FormatColumnList("OLD.", identity), postgres.FormatColumnList("NEW.", identity)))
 	return strings.Join(statements, ";\n")

@@ -53,6 +53,7 @@ func (w *shardWorkers) getProgress() *moverpb.ShardProgress {
 		if load := applier.GetProgress(); load != nil {
 			progress.IsApplierRunning, progress.CopiedBytes = true, load.CopiedBytes
 			progress.PendingDdlCount = int32(load.PendingDDLCount) //nolint:gosec // A statement count is small.
+			progress.ParkedRanges = load.ParkedRanges
 			addError("schema", load.DDLError)
 		}
 	}
@@ -75,7 +76,13 @@ func (s *moverServer) WaitForBarrier(ctx context.Context, request *moverpb.WaitF
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.GetTimeoutNanoseconds()))
 	defer cancel()
-	if err := reader.WaitForBarrier(ctx, pglogrepl.LSN(request.GetBarrier()), ranges); err != nil {
+	barrier := pglogrepl.LSN(request.GetBarrier())
+	if barrier == 0 {
+		if barrier, err = reader.EmitBarrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := reader.WaitForBarrier(ctx, barrier, ranges, request.GetIgnoresParkedRows()); err != nil {
 		if cause := workers.readerWorker.getError(); cause != nil {
 			return nil, fmt.Errorf("%w; its reader's last error: %w", err, cause)
 		}

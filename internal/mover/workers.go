@@ -52,8 +52,8 @@ type shardWorkers struct {
 	logger                  *slog.Logger
 
 	// minGeneration is that of the running reader.
-	minGeneration                               int64
-	readerWorker, applierWorker, watchdogWorker worker
+	minGeneration                                             int64
+	readerWorker, applierWorker, watchdogWorker, ticketWorker worker
 
 	reader       atomic.Pointer[source.Reader]
 	applier      atomic.Pointer[target.Applier]
@@ -80,6 +80,7 @@ func (w *shardWorkers) stopUnassigned(next assignment) {
 	}
 	if isReplaced || !next.hasApplier {
 		w.applierWorker.stop()
+		w.ticketWorker.stop()
 	}
 	if isReplaced {
 		w.watchdogWorker.stop()
@@ -90,6 +91,7 @@ func (w *shardWorkers) startAssigned(ctx context.Context, next assignment, shard
 	w.watchdogWorker.start(ctx, w.logger.With("worker", "watchdog"), w.runWatchdog)
 	if next.hasApplier {
 		w.applierWorker.start(ctx, w.logger.With("worker", "applier"), w.runApplier)
+		w.ticketWorker.start(ctx, w.logger.With("worker", "tickets"), w.confirmTickets)
 	}
 	if next.hasReader {
 		w.minGeneration = next.minGeneration

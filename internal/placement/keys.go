@@ -5,6 +5,7 @@ package placement
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
@@ -16,30 +17,42 @@ type KeyError struct{ Reason, Remedy string }
 
 func (e KeyError) Error() string { return e.Reason + "; " + e.Remedy }
 
-// BuildTableKeys returns shardmap.Layout.TableKeys, and every reason why
-// keyColumns cannot shard tables. A table's key is the longest prefix of
-// keyColumns that it has, which may be empty.
-func BuildTableKeys(keyColumns []string, tables []catalog.Table) (map[string]keyspace.Key, []KeyError) {
+// keyUse is one table's column at one position of the key.
+type keyUse struct {
+	table  *catalog.Table
+	column *catalog.Column
+}
+
+// BuildTableKeys returns shardmap.Layout.TableKeys, and every reason why keyColumns
+// cannot shard tables. A table's key is its element of overrides or else the longest
+// prefix of keyColumns that it has, which may be empty. A partition has the key of its root.
+func BuildTableKeys(keyColumns []string, tables []catalog.Table, overrides ...catalog.TableKey) (map[string]keyspace.Key, []KeyError) {
 	tableKeys := make(map[string]keyspace.Key)
-	var keyErrors []KeyError
+	overriddenColumns, keyErrors := resolveOverrides(len(keyColumns), tables, overrides)
 	hasWholeKey := false
-	// firstTables[name] is the first table in which key column name has a usable type.
-	firstTables := make(map[string]*catalog.Table)
+	// firstUses has the first column with a usable type at each position.
+	firstUses := make([]keyUse, len(keyColumns))
 	for tableIndex := range tables {
 		table := &tables[tableIndex]
 		if table.IsReference {
 			continue
 		}
+		names, isOverridden := overriddenColumns[table.GetRootName()]
+		if !isOverridden {
+			names = keyColumns
+		}
 		key := keyspace.Key{Length: len(keyColumns)}
-		for _, name := range keyColumns {
+		for position, name := range names {
 			column := table.FindColumn(name)
 			if column == nil {
 				break
 			}
-			if firstTables[name] == nil && column.KeyType != "" {
-				firstTables[name] = table
+			if firstUses[position].table == nil && column.KeyType != "" {
+				firstUses[position] = keyUse{table, column}
 			}
-			keyErrors = append(keyErrors, checkKeyColumn(table, column, firstTables[name])...)
+			if table.Root == "" {
+				keyErrors = append(keyErrors, checkKeyColumn(table, column, firstUses[position])...)
+			}
 			key.Columns = append(key.Columns, keyspace.Column{Name: name, Type: column.KeyType})
 		}
 		hasWholeKey = hasWholeKey || len(key.Columns) == key.Length
@@ -54,7 +67,43 @@ func BuildTableKeys(keyColumns []string, tables []catalog.Table) (map[string]key
 	return tableKeys, keyErrors
 }
 
-func checkKeyColumn(table *catalog.Table, column *catalog.Column, firstTable *catalog.Table) []KeyError {
+// resolveOverrides returns the columns of each valid override, by catalog.Table.FormatName.
+func resolveOverrides(keyLength int, tables []catalog.Table, overrides []catalog.TableKey) (map[string][]string, []KeyError) {
+	columnsByTable := make(map[string][]string)
+	var keyErrors []KeyError
+	for _, override := range overrides {
+		table, err := catalog.ResolveTable(tables, override.Table)
+		if err == nil {
+			err = checkOverride(table, override.Columns, keyLength, columnsByTable)
+		}
+		if err != nil {
+			keyErrors = append(keyErrors, KeyError{Reason: fmt.Sprintf("--table-key %s: %v", override.Table, err), Remedy: "correct or remove the flag"})
+			continue
+		}
+		columnsByTable[table.FormatName()] = override.Columns
+	}
+	return columnsByTable, keyErrors
+}
+
+func checkOverride(table *catalog.Table, columns []string, keyLength int, earlier map[string][]string) error {
+	_, isRepeated := earlier[table.FormatName()]
+	missingIndex := slices.IndexFunc(columns, func(name string) bool { return table.FindColumn(name) == nil })
+	switch {
+	case table.IsReference:
+		return errors.New("a reference table has no key")
+	case table.Root != "":
+		return fmt.Errorf("a partition has the key of table %s", table.Root)
+	case isRepeated:
+		return errors.New("the table is named twice")
+	case len(columns) > keyLength:
+		return fmt.Errorf("it has %d columns, and the key has %d", len(columns), keyLength)
+	case missingIndex >= 0:
+		return fmt.Errorf("the table has no column %q", columns[missingIndex])
+	}
+	return nil
+}
+
+func checkKeyColumn(table *catalog.Table, column *catalog.Column, first keyUse) []KeyError {
 	subject := fmt.Sprintf("key column %q of table %s", column.Name, table.FormatName())
 	switch {
 	case column.IsGenerated:
@@ -67,11 +116,10 @@ func checkKeyColumn(table *catalog.Table, column *catalog.Column, firstTable *ca
 			Reason: subject + " has type " + column.TypeName + ", which has no key hash",
 			Remedy: "use smallint, integer, bigint, uuid, or text or varchar with a deterministic collation",
 		}}
-	}
-	if firstColumn := firstTable.FindColumn(column.Name); firstColumn.KeyType != column.KeyType {
+	case first.column.KeyType != column.KeyType:
 		return []KeyError{{
 			Reason: fmt.Sprintf("%s has type %s, but type %s in table %s, so equal values would be on different shards",
-				subject, column.TypeName, firstColumn.TypeName, firstTable.FormatName()),
+				subject, column.TypeName, first.column.TypeName, first.table.FormatName()),
 			Remedy: "give the column the same type in every table",
 		}}
 	}

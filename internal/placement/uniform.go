@@ -24,14 +24,14 @@ func ValidateShardCount(shardCount int) error {
 }
 
 // CreateUniformLayout returns a layout with one range for each shard, all of equal width.
-func CreateUniformLayout(layoutID, shardCount int, keyColumns []string, tables []catalog.Table) (*shardmap.Layout, error) {
+func CreateUniformLayout(layoutID, shardCount int, keyColumns []string, tables []catalog.Table, overrides ...catalog.TableKey) (*shardmap.Layout, error) {
 	if err := ValidateShardCount(shardCount); err != nil {
 		return nil, err
 	}
 	if err := catalog.ValidateKey(keyColumns); err != nil {
 		return nil, err
 	}
-	tableKeys, keyErrors := BuildTableKeys(keyColumns, tables)
+	tableKeys, keyErrors := BuildTableKeys(keyColumns, tables, overrides...)
 	if len(keyErrors) > 0 {
 		return nil, joinKeyErrors(keyErrors)
 	}

@@ -11,24 +11,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 )
 
-// exclusionConstraint is one row of exclusionsQuery.
-type exclusionConstraint struct {
-	// Table is the result of catalog.Table.FormatName.
-	Table        string
-	Name         string
-	IsDeferrable bool
-	// EqualColumns names the columns that the constraint compares with =.
-	EqualColumns []string
-}
-
-const exclusionsQuery = `
-SELECT formatted_name, conname, condeferrable, ARRAY(
-    SELECT attname FROM unnest(conkey, conexclop) AS element (column_number, operator_oid)
-    JOIN pg_attribute ON (attrelid, attnum) = (conrelid, column_number)
-    JOIN pg_operator ON pg_operator.oid = operator_oid AND oprname = '=')
-FROM pg_constraint JOIN application_relation ON application_relation.oid = conrelid
-WHERE contype = 'x' ORDER BY 1, 2`
-
 // assumptions is the constraint names of one flag.
 type assumptions struct {
 	flag string
@@ -66,9 +48,9 @@ type constraintChecker struct {
 	canSplitTenants   bool
 }
 
-// checkConstraints checks the unique, exclusion and foreign key constraints, and
+// checkConstraints checks the unique, exclusion and foreign key constraints and the triggers, and
 // returns whether they allow the rows of one tenant to be in several ranges.
-func (r *report) checkConstraints(tables []catalog.Table, exclusions []exclusionConstraint, tableKeys map[string]keyspace.Key, request Request) (canSplitTenants bool) {
+func (r *report) checkConstraints(tables []catalog.Table, triggers []trigger, tableKeys map[string]keyspace.Key, request Request) (canSplitTenants bool) {
 	checker := constraintChecker{
 		report: r, tableKeys: tableKeys, canSplitTenants: true,
 		unique:    newAssumptions("--assume-unique", request.AssumeUnique),
@@ -76,13 +58,12 @@ func (r *report) checkConstraints(tables []catalog.Table, exclusions []exclusion
 	}
 	for index := range tables {
 		table := &tables[index]
-		tableName := table.FormatName()
 		for _, uniqueIndex := range table.UniqueIndexes {
-			checker.checkUniqueness(table, "unique", uniqueIndex.Name, uniqueIndex.Columns, uniqueIndex.IsDeferrable)
+			checker.checkUniqueness(table, &uniqueIndex)
 		}
-		for _, exclusion := range exclusions {
-			if exclusion.Table == tableName {
-				checker.checkUniqueness(table, "exclusion", exclusion.Name, exclusion.EqualColumns, exclusion.IsDeferrable)
+		for _, fired := range triggers {
+			if fired.Table == table.FormatName() {
+				checker.checkTrigger(tables, table, fired)
 			}
 		}
 		for _, foreignKey := range table.ForeignKeys {
@@ -92,25 +73,25 @@ func (r *report) checkConstraints(tables []catalog.Table, exclusions []exclusion
 	for _, assumed := range []*assumptions{checker.unique, checker.colocated} {
 		for index, name := range assumed.names {
 			if !assumed.isMatched[index] && !strings.EqualFold(name, AssumeAll) {
-				r.addProblem(fmt.Sprintf("%s %q names no constraint of that kind", assumed.flag, name), "correct the name or remove the flag")
+				r.addProblem(fmt.Sprintf("%s %q names nothing of that kind", assumed.flag, name), "correct the name or remove the flag")
 			}
 		}
 	}
 	return checker.canSplitTenants
 }
 
-// checkUniqueness checks a constraint under which only rows with equal values in equalColumns can conflict.
-func (c *constraintChecker) checkUniqueness(table *catalog.Table, kind, name string, equalColumns []string, isDeferrable bool) {
+func (c *constraintChecker) checkUniqueness(table *catalog.Table, index *catalog.UniqueIndex) {
+	name, kind := index.Name, "unique"
 	isAssumed := c.unique.matchConstraint(table, name)
-	if table.IsReference {
+	if table.IsReference || index.IsInherited {
 		return
 	}
-	subject := fmt.Sprintf("%s constraint %s of table %s", kind, pgx.Identifier{name}.Sanitize(), table.FormatName())
-	if isDeferrable {
-		c.addProblem(subject+" is deferrable, so it is not checked for replicated rows", "recreate it as NOT DEFERRABLE")
+	if index.IsExclusion {
+		kind = "exclusion"
 	}
-	missing := listMissingColumns(c.tableKeys[table.FormatName()].Columns, func(column string) bool { return slices.Contains(equalColumns, column) })
-	hasUniqueDefault := slices.ContainsFunc(equalColumns, func(column string) bool { return table.FindColumn(column).HasUniqueDefault })
+	subject := fmt.Sprintf("%s constraint %s of table %s", kind, pgx.Identifier{name}.Sanitize(), table.FormatName())
+	missing := listMissingColumns(c.tableKeys[table.FormatName()].Columns, func(_ int, column keyspace.Column) bool { return slices.Contains(index.Columns, column.Name) })
+	hasUniqueDefault := slices.ContainsFunc(index.Columns, func(column string) bool { return table.FindColumn(column).HasUniqueDefault })
 	switch {
 	case missing == "", hasUniqueDefault:
 	case isAssumed:
@@ -139,13 +120,11 @@ func (c *constraintChecker) checkForeignKey(table *catalog.Table, foreignKey cat
 			c.addProblem(subject+" joins a table on one shard and a table on all shards", "drop the foreign key, or add the new key's columns to both tables")
 			return
 		}
-		// The two rows have different ids, which only an unsplit tenant keeps in one range.
-		c.canSplitTenants = false
-		c.addWarning("%s joins tables with different prefixes of the new key, so no tenant is split over several shards", subject)
+		c.forbidSplitTenants(subject)
 	}
-	missing := listMissingColumns(commonColumns, func(column string) bool {
-		position := slices.Index(foreignKey.Columns, column)
-		return position >= 0 && foreignKey.ReferencedColumns[position] == column
+	missing := listMissingColumns(commonColumns, func(keyIndex int, column keyspace.Column) bool {
+		position := slices.Index(foreignKey.Columns, column.Name)
+		return position >= 0 && foreignKey.ReferencedColumns[position] == referencedKey.Columns[keyIndex].Name
 	})
 	switch {
 	case missing == "":
@@ -157,11 +136,19 @@ func (c *constraintChecker) checkForeignKey(table *catalog.Table, foreignKey cat
 	}
 }
 
+// forbidSplitTenants is for rows that have different ids, which only an unsplit tenant keeps in one range.
+func (c *constraintChecker) forbidSplitTenants(subject string) {
+	if c.canSplitTenants {
+		c.addWarning("%s joins tables with different prefixes of the new key, so no tenant is split over several shards", subject)
+	}
+	c.canSplitTenants = false
+}
+
 // listMissingColumns returns the comma-separated names of the columns for which isPresent is false.
-func listMissingColumns(columns []keyspace.Column, isPresent func(name string) bool) string {
+func listMissingColumns(columns []keyspace.Column, isPresent func(keyIndex int, column keyspace.Column) bool) string {
 	var missing []string
-	for _, column := range columns {
-		if !isPresent(column.Name) {
+	for keyIndex, column := range columns {
+		if !isPresent(keyIndex, column) {
 			missing = append(missing, column.Name)
 		}
 	}

@@ -37,14 +37,18 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 
 	plan := &Plan{Tables: sources[0].tables, SchemaSum: sources[0].schemaSum, CurrentKeyColumns: shardMap.Current.KeyColumns}
 	findings.checkSources(sources)
-	tableKeys := findings.checkTables(shardMap, plan.Tables, request.KeyColumns)
-	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].exclusions, tableKeys, request)
+	for _, view := range sources[0].materializedViews {
+		findings.addWarning("materialized view %s is created without rows; refresh it on each new shard after `pgrekey reshard retire`", view)
+	}
+	plan.CurrentTableKeys = listCurrentKeys(shardMap.Current, plan.Tables)
+	tableKeys := findings.checkTables(shardMap, plan, request)
+	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].triggers, tableKeys, request)
 	plan.Sequences = findings.checkSequences(shardMap.Sequences, sources, request.ShardCount)
 	if err := findings.getRefusal(); err != nil {
 		return nil, err
 	}
 
-	uniform, err := placement.CreateUniformLayout(shardMap.LastLayoutID+1, request.ShardCount, request.KeyColumns, plan.Tables)
+	uniform, err := placement.CreateUniformLayout(shardMap.LastLayoutID+1, request.ShardCount, request.KeyColumns, plan.Tables, request.TableKeys...)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -19,9 +20,11 @@ type Request struct {
 	ShardCount int `json:"shard_count"`
 	// KeyColumns is a result of catalog.ParseKey.
 	KeyColumns []string `json:"key_columns"`
+	// TableKeys is a result of catalog.ParseTableKeys.
+	TableKeys []catalog.TableKey `json:"table_keys,omitempty"`
 	// AssumeUnique names the unique and exclusion constraints that the application enforces across shards.
 	AssumeUnique []string `json:"assume_unique,omitempty"`
-	// AssumeColocated names the foreign keys whose two rows always have equal values of the new key.
+	// AssumeColocated names the foreign keys and triggers whose rows always have equal values of the new key.
 	AssumeColocated []string `json:"assume_colocated,omitempty"`
 	// Targets has the empty databases that become the new shards. If it is nil, agents create the shards.
 	Targets *shardmap.ServerSet `json:"targets,omitempty"`
@@ -32,6 +35,8 @@ type Plan struct {
 	Target *shardmap.Layout `json:"target"`
 	// Tables is the present definition of the tables. It replaces shardmap.Map.Tables.
 	Tables []catalog.Table `json:"tables"`
+	// CurrentTableKeys replaces the TableKeys of the current layout. It adds the partitions that were created since.
+	CurrentTableKeys map[string]keyspace.Key `json:"current_table_keys"`
 	// SchemaSum is as in shardmap.Move.
 	SchemaSum string `json:"schema_sum"`
 	// Sequences replaces shardmap.Map.Sequences. It still includes the values that sequence.Allocate grants to Target.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -19,11 +20,18 @@ const (
 	createTenantSQL = "CREATE TABLE tenants (tenant_id bigint PRIMARY KEY, customer_id bigint);"
 )
 
+// formatTrigger returns the table items, and a trigger of invoices that runs statements.
+func formatTrigger(statements string) string {
+	return createItemsSQL + "); CREATE FUNCTION follow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + statements + `
+		RETURN NULL; END $$; CREATE TRIGGER follow AFTER INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION follow()`
+}
+
 // checkCase is one schema and the outcome of planning a move from customerKey to accountKey.
 type checkCase struct {
 	name string
 	// schema is applied at cluster creation. changeAll and changeSecond are applied afterward, to all shards and to the second.
 	schema, changeAll, changeSecond string
+	tableKeys                       []string
 	assumeUnique, assumeColocated   []string
 	// expectedProblems and expectedWarnings have one substring for each problem and for each warning, in order.
 	expectedProblems, expectedWarnings []string
@@ -43,7 +51,7 @@ var constraintCases = []checkCase{
 	{name: "assumption of an unknown name", assumeUnique: []string{"by_numbr"}, assumeColocated: []string{"invoices_pkey"},
 		expectedProblems: []string{`--assume-unique "by_numbr"`, `--assume-colocated "invoices_pkey"`}},
 	{name: "deferrable unique", schema: "ALTER TABLE invoices ADD UNIQUE (tenant_id, account_id, number) DEFERRABLE",
-		assumeUnique: []string{"all"}, expectedProblems: []string{"is deferrable"}},
+		assumeUnique: []string{"all"}},
 	{name: "exclusion without the key", schema: createItemsSQL + ", period int4range, EXCLUDE USING gist (period WITH &&))",
 		expectedProblems: []string{`exclusion constraint "items_period_excl"`}},
 	{name: "exclusion with the key", schema: createItemsSQL + ", EXCLUDE (tenant_id WITH =, account_id WITH =))"},
@@ -69,9 +77,28 @@ var tableCases = []checkCase{
 		ALTER TABLE "Odd ""Name""" DROP dropped; CREATE VIEW totals AS SELECT sum(total) FROM invoices;` + createAuditSQL,
 		changeAll: `INSERT INTO "Odd ""Name""" (moods, tenant_id) SELECT '{low}', nullif(n, 1) FROM generate_series(1, 500) AS n`},
 	{name: "no new key", schema: "CREATE TABLE customers (customer_id bigint PRIMARY KEY)", expectedProblems: []string{`has no column "tenant_id"`}},
-	{name: "no primary key", schema: "CREATE TABLE events (" + keyColumnsSQL + ")", expectedProblems: []string{"has no primary key"}},
+	{name: "no primary key", schema: "CREATE TABLE events (" + keyColumnsSQL + ")", expectedWarnings: []string{"has no usable primary key"}},
+	{name: "no new key, on one shard", schema: "CREATE TABLE customers (customer_id bigint PRIMARY KEY)", tableKeys: []string{"customers="}},
+	{name: "renamed key columns", schema: "CREATE TABLE tenants (id bigint PRIMARY KEY, customer_id bigint); ALTER TABLE invoices ADD FOREIGN KEY (tenant_id) REFERENCES tenants",
+		tableKeys: []string{"public.tenants=id"}, expectedWarnings: []string{"no tenant is split"}},
+	{name: "invalid table keys", tableKeys: []string{"missing=id", "currencies=code", "invoices=id,total,number", "invoice_lines=owner"},
+		expectedProblems: []string{"does not exist", "reference table has no key", "has 3 columns", `no column "owner"`}},
+	{name: "partition that was added", schema: "CREATE TABLE events (day int, " + keyColumnsSQL + ", id bigserial, PRIMARY KEY (day, id)) PARTITION BY LIST (day)",
+		changeAll: "CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1)"},
+	{name: "hash partitions of an enum", schema: "CREATE TYPE mood AS ENUM ('low'); CREATE TABLE events (mood mood) PARTITION BY HASH (mood)",
+		expectedProblems: []string{"hash of an enum"}},
+	{name: "materialized view", schema: "CREATE MATERIALIZED VIEW totals AS SELECT 1", expectedWarnings: []string{"created without rows"}},
+	{name: "function that depends on search_path", schema: `CREATE FUNCTION get_limit() RETURNS int RETURN 9;
+		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN $1 < get_limit(); END';
+		CREATE TABLE levels (id int PRIMARY KEY CHECK (is_valid(id))); INSERT INTO levels VALUES (1)`, expectedProblems: []string{"depends on search_path"}},
+	{name: "trigger that updates by the old key", schema: formatTrigger("UPDATE items SET id = id WHERE customer_id = NEW.customer_id; -- tenant_id"),
+		expectedProblems: []string{`uses table "public"."items" without (tenant_id, account_id)`}},
+	{name: "trigger that is assumed", schema: formatTrigger("UPDATE items SET id = id;"), assumeColocated: []string{"follow"}},
+	{name: "trigger that writes by the new key", schema: formatTrigger("INSERT INTO items (tenant_id, account_id) SELECT NEW.tenant_id, NEW.account_id FROM currencies;")},
+	{name: "trigger that writes other kinds of table", schema: "CREATE TABLE log (id int PRIMARY KEY);" + formatTrigger("DELETE FROM currencies; INSERT INTO public.log VALUES (1);"),
+		expectedProblems: []string{`would not change, and uses table "public"."log", and only one`}},
 	{name: "generated primary key", schema: "CREATE TABLE events (" + keyColumnsSQL + ", id bigint GENERATED ALWAYS AS (customer_id) STORED, PRIMARY KEY (id, tenant_id, account_id))",
-		expectedProblems: []string{`generated column "id"`}},
+		expectedWarnings: []string{"has no usable primary key"}},
 	{name: "generated key column", schema: "CREATE TABLE items (id bigserial PRIMARY KEY, customer_id bigint, tenant_id bigint GENERATED ALWAYS AS (customer_id) STORED)",
 		expectedProblems: []string{"is generated"}},
 	{name: "key types", schema: "CREATE TABLE items (id bigserial PRIMARY KEY, customer_id bigint, tenant_id text, account_id numeric)",
@@ -80,7 +107,7 @@ var tableCases = []checkCase{
 		CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent); CREATE UNLOGGED TABLE cache (id int PRIMARY KEY);
 		CREATE MATERIALIZED VIEW totals AS SELECT 1; CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER remote FOREIGN DATA WRAPPER wrapper;
 		CREATE FOREIGN TABLE remote_rows (id int) SERVER remote`,
-		expectedProblems: []string{"foreign table", "materialized view", "is unlogged", "inherits", "is partitioned"}},
+		expectedProblems: []string{"foreign table", "is unlogged", "inherits"}},
 	{name: "column types", schema: "CREATE TYPE permission AS (item aclitem);" + createItemsSQL + ", permissions permission[], relation regclass)",
 		expectedProblems: []string{"no binary send and receive", "stores OIDs"}},
 	{name: "large object", changeSecond: "SELECT lo_create(0)", expectedProblems: []string{"on shard1_001: the database has large objects"}},
@@ -128,8 +155,10 @@ func TestCreatePlan_ChecksSchema(t *testing.T) {
 func runCheckCase(t *testing.T, cluster *testCluster, testCase checkCase) {
 	cluster.executeOnAll(t, testCase.changeAll)
 	cluster.execute(t, 1, testCase.changeSecond)
+	tableKeys, err := catalog.ParseTableKeys(testCase.tableKeys)
+	require.NoError(t, err)
 	plan, err := cluster.createPlan(t, preflight.Request{
-		ShardCount: 4, KeyColumns: accountKey, AssumeUnique: testCase.assumeUnique, AssumeColocated: testCase.assumeColocated,
+		ShardCount: 4, TableKeys: tableKeys, KeyColumns: accountKey, AssumeUnique: testCase.assumeUnique, AssumeColocated: testCase.assumeColocated,
 	})
 	if testCase.expectedProblems != nil {
 		requireProblems(t, err, testCase.expectedProblems...)

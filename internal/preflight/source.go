@@ -34,9 +34,11 @@ type source struct {
 	conn  *pgx.Conn
 
 	tables      []catalog.Table
-	exclusions  []exclusionConstraint
+	triggers    []trigger
 	sequences   []sequence.State
 	unsupported []Problem
+	// materializedViews has quoted names.
+	materializedViews []string
 	// digests has a hash of each object's definition and of each reference table's rows.
 	digests   map[digestKey]string
 	schemaSum string
@@ -100,14 +102,20 @@ func (s *source) inspect(ctx context.Context, connector *postgres.Connector, sta
 	for index := range s.tables {
 		table := &s.tables[index]
 		table.IsReference = slices.ContainsFunc(state.Map.Tables, func(recorded catalog.Table) bool {
-			return recorded.IsReference && recorded.Schema == table.Schema && recorded.Name == table.Name
+			return recorded.IsReference && recorded.FormatName() == table.GetRootName()
 		})
 	}
-	if s.exclusions, err = catalog.Query(ctx, s.conn, exclusionsQuery, pgx.RowToStructByPos[exclusionConstraint]); err != nil {
-		return fmt.Errorf("read the exclusion constraints: %w", err)
+	if s.triggers, err = catalog.Query(ctx, s.conn, triggersQuery, pgx.RowToStructByPos[trigger]); err != nil {
+		return fmt.Errorf("read the triggers: %w", err)
 	}
 	if s.unsupported, err = ListUnsupported(ctx, s.conn); err != nil {
 		return err
+	}
+	if err := s.checkExpressions(ctx); err != nil {
+		return err
+	}
+	if s.materializedViews, err = catalog.Query(ctx, s.conn, "SELECT formatted_name FROM application_relation WHERE relkind = 'm' ORDER BY 1", pgx.RowTo[string]); err != nil {
+		return fmt.Errorf("read the materialized views: %w", err)
 	}
 	if s.sequences, err = sequence.ReadStates(ctx, s.conn); err != nil {
 		return err
@@ -128,7 +136,7 @@ func (s *source) readDigests(ctx context.Context) error {
 		s.digests[digestKey{object: object}] = digest
 	}
 	for _, table := range s.tables {
-		if !table.IsReference {
+		if !table.IsReference || table.IsPartitioned {
 			continue
 		}
 		var digest string

@@ -3,7 +3,6 @@ package preflight
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/keyspace"
@@ -11,28 +10,42 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// checkTables checks that every table can be read by the current key and placed by keyColumns, and returns the new table keys.
-func (r *report) checkTables(shardMap *shardmap.Map, tables []catalog.Table, keyColumns []string) map[string]keyspace.Key {
-	tableKeys, keyErrors := placement.BuildTableKeys(keyColumns, tables)
+// listCurrentKeys returns the key in current of each of tables that has one. A partition has the key of its root.
+func listCurrentKeys(current *shardmap.Layout, tables []catalog.Table) map[string]keyspace.Key {
+	keys := make(map[string]keyspace.Key)
+	for _, table := range tables {
+		if key, isRecorded := current.TableKeys[table.GetRootName()]; isRecorded {
+			keys[table.FormatName()] = key
+		}
+	}
+	return keys
+}
+
+// checkTables checks that every table can be read by the current key and placed by the requested one, and returns the new table keys.
+func (r *report) checkTables(shardMap *shardmap.Map, plan *Plan, request Request) map[string]keyspace.Key {
+	tables := plan.Tables
+	tableKeys, keyErrors := placement.BuildTableKeys(request.KeyColumns, tables, request.TableKeys...)
 	for _, err := range keyErrors {
 		r.addProblem(err.Reason, err.Remedy)
 	}
 	for index := range tables {
 		table := &tables[index]
-		if table.IsReference {
-			continue
+		currentKey, isRecorded := plan.CurrentTableKeys[table.FormatName()]
+		newKey := tableKeys[table.FormatName()]
+		if !table.IsReference && !table.IsPartitioned {
+			r.checkRowIdentity(table, currentKey, newKey)
 		}
-		r.checkPrimaryKey(table)
-		currentKey, isRecorded := shardMap.Current.TableKeys[table.FormatName()]
-		if !isRecorded {
+		switch {
+		case table.IsReference, table.Root != "":
+		case !isRecorded:
 			r.addProblem(fmt.Sprintf("table %s is not in the shard map, so its rows were not placed by the current key", table.FormatName()),
 				"drop it, or give it back the name that it had when the cluster was created")
-			continue
-		}
-		r.checkCurrentKey(table, currentKey)
-		if len(currentKey.Columns) > 0 && len(tableKeys[table.FormatName()].Columns) == 0 {
-			r.addProblem(fmt.Sprintf("table %s is sharded but has no column %q, so the new key cannot place its rows", table.FormatName(), keyColumns[0]),
-				fmt.Sprintf("add and fill the columns (%s) on every shard, or choose another key", strings.Join(keyColumns, ", ")))
+		default:
+			r.checkCurrentKey(table, currentKey)
+			if len(currentKey.Columns) > 0 && len(newKey.Columns) == 0 && !hasOverride(tables, table, request.TableKeys) {
+				r.addProblem(fmt.Sprintf("table %s is sharded but has no column %q, so the new key cannot place its rows", table.FormatName(), request.KeyColumns[0]),
+					fmt.Sprintf("pass --table-key '%s=COLUMNS' to place it by other columns, or --table-key '%[1]s=' to put all its rows on one shard", table.FormatName()))
+			}
 		}
 	}
 	for _, recorded := range shardMap.Tables {
@@ -43,16 +56,24 @@ func (r *report) checkTables(shardMap *shardmap.Map, tables []catalog.Table, key
 	return tableKeys
 }
 
-func (r *report) checkPrimaryKey(table *catalog.Table) {
-	if len(table.PrimaryKey) == 0 {
-		r.addProblem(fmt.Sprintf("table %s has no primary key, so a replicated update or delete cannot identify its row", table.FormatName()),
-			"add a primary key, or a unique index on NOT NULL columns")
-	}
-	for _, name := range table.PrimaryKey {
-		if table.FindColumn(name).IsGenerated {
-			r.addProblem(fmt.Sprintf("the primary key of table %s has generated column %q, which is not in the replication stream", table.FormatName(), name),
-				"use a primary key without generated columns")
-		}
+func hasOverride(tables []catalog.Table, table *catalog.Table, overrides []catalog.TableKey) bool {
+	return slices.ContainsFunc(overrides, func(override catalog.TableKey) bool {
+		resolved, _ := catalog.ResolveTable(tables, override.Table) // placement.BuildTableKeys reports the error.
+		return resolved == table
+	})
+}
+
+// checkRowIdentity checks that the log can identify the rows of table without failing the application's updates.
+func (r *report) checkRowIdentity(table *catalog.Table, currentKey, newKey keyspace.Key) {
+	identity := slices.DeleteFunc(table.ListIdentityColumns(currentKey, newKey), func(name string) bool { return table.FindColumn(name) == nil })
+	switch {
+	case len(identity) == 0:
+		r.addProblem(fmt.Sprintf("table %s has no stored column", table.FormatName()), "drop it")
+	case table.NeedsFullIdentity(identity) && slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsVirtual }):
+		r.addProblem(fmt.Sprintf("table %s has a virtual generated column and needs REPLICA IDENTITY FULL, under which PostgreSQL refuses its updates", table.FormatName()),
+			"give it a primary key and make the columns of both shard keys NOT NULL, or make the column STORED")
+	case table.IsKeyless():
+		r.addWarning("table %s has no usable primary key; each replicated update or delete scans it unless it has an index, and an interrupted copy of it starts over", table.FormatName())
 	}
 }
 

@@ -25,7 +25,9 @@ func (p *Plan) WriteText(writer io.Writer) error {
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(columns, "\nTABLE\tPLACEMENT")
 	for _, table := range p.Tables {
-		fmt.Fprintf(columns, "%s\t%s\n", table.FormatName(), p.formatPlacement(table))
+		if table.Root == "" {
+			fmt.Fprintf(columns, "%s\t%s\n", table.FormatName(), p.formatPlacement(table))
+		}
 	}
 	fmt.Fprintln(columns, "\nPER SHARD\tMEAN\tMAXIMUM\tMAXIMUM/MEAN\tSHARD")
 	getBytes := func(shard ShardEstimate) float64 { return float64(shard.Bytes) }
@@ -55,7 +57,11 @@ func (p *Plan) formatPlacement(table catalog.Table) string {
 	case len(key.Columns) == 0:
 		return "all rows on " + p.Target.Shards[p.Target.FindShardIndex(key.ComputeID(nil))]
 	}
-	return "by (" + strings.Join(p.Target.KeyColumns[:len(key.Columns)], ", ") + ")"
+	var names []string
+	for _, column := range key.Columns {
+		names = append(names, column.Name)
+	}
+	return "by (" + strings.Join(names, ", ") + ")"
 }
 
 // writeBalance writes one tab-separated row with the mean and the maximum of getValue over shards.

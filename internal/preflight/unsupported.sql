@@ -17,9 +17,10 @@ WITH RECURSIVE type_component (type_oid, component_oid) AS MATERIALIZED (
 SELECT format(reason, formatted_name), remedy
 FROM application_relation
 CROSS JOIN LATERAL (VALUES
-    (relkind = 'p' AND NOT relispartition, 'table %s is partitioned, which is not supported', 'replace it with an ordinary table'),
+    (oid IN (SELECT partrelid FROM pg_partitioned_table JOIN pg_opclass ON pg_opclass.oid = ANY (partclass)
+             WHERE partstrat = 'h' AND opcintype = 'anyenum'::regtype),
+     'table %s is partitioned by the hash of an enum, which differs between shards', 'partition it by list'),
     (relkind = 'f', '%s is a foreign table, which is not supported', 'drop it, and create it again after the move'),
-    (relkind = 'm', '%s is a materialized view, whose rows cannot be moved', 'drop it, and create it again after the move'),
     (relkind = 'r' AND relpersistence = 'u', 'table %s is unlogged, so its changes are not in the replication stream', 'run ALTER TABLE ... SET LOGGED'),
     (relkind = 'S' AND relpersistence = 'u', 'sequence %s is unlogged, so it repeats values after a crash', 'run ALTER SEQUENCE ... SET LOGGED'),
     (relkind = 'r' AND NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits),

@@ -25,7 +25,7 @@ func CopyReferenceTables(ctx context.Context, source, target *pgx.Conn, tables [
 				return err
 			}
 			for _, table := range tables {
-				if !table.IsReference {
+				if !table.IsReference || table.IsPartitioned {
 					continue
 				}
 				if err := replaceRows(ctx, source, target, table.FormatName()); err != nil {

@@ -13,7 +13,8 @@ const (
 	MaxRangeCount = 16384
 )
 
-// Layout assigns every row to one shard. It is immutable once it is in the map.
+// Layout assigns every row to one shard. It is immutable once it is in the map,
+// except that the start of a move updates which tables TableKeys has.
 type Layout struct {
 	// ID is unique over the life of the cluster.
 	ID int `json:"id"`

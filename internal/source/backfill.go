@@ -40,19 +40,40 @@ type tableCopy struct {
 
 // copyTables sends every row of the generation's ranges that a destination lacks.
 func (r *Reader) copyTables(ctx context.Context, copySnapshot *snapshot, states []*shufflepb.StreamState) error {
-	var copies []*tableCopy
+	var keylessCopies, copies []*tableCopy
 	if ranges := shardmap.RangeSet(states[0].GetCopiedRanges()); ranges.CountRanges() > 0 {
 		for _, table := range r.Schema.Tables {
 			next := &tableCopy{reader: r, table: table, ranges: ranges}
-			if err := next.planChunks(ctx, copySnapshot.conns[0], states); err != nil {
+			if err := next.planChunks(ctx, copySnapshot, states); err != nil {
 				return fmt.Errorf("table %s: %w", table.QuotedName, err)
 			}
-			copies = append(copies, next)
+			if table.IsKeyless() {
+				keylessCopies = append(keylessCopies, next)
+			} else {
+				copies = append(copies, next)
+			}
 		}
 	}
+	// Keyless tables come first, because their copy cannot be resumed.
+	if err := runCopies(ctx, copySnapshot.conns, keylessCopies); err != nil {
+		return err
+	}
+	for _, next := range keylessCopies {
+		if err := next.markComplete(ctx); err != nil {
+			return err
+		}
+	}
+	if err := runCopies(ctx, copySnapshot.conns, copies); err != nil {
+		return err
+	}
+	_, err := callDestinations(ctx, r, shufflepb.ShuffleClient.FinishCopy, func(stream *shufflepb.Stream) *shufflepb.Stream { return stream })
+	return err
+}
+
+func runCopies(ctx context.Context, conns []*pgx.Conn, copies []*tableCopy) error {
 	// The group also runs the deliveries, so a worker reads on while earlier chunks commit.
 	group, groupCtx := errgroup.WithContext(ctx)
-	for _, conn := range copySnapshot.conns {
+	for _, conn := range conns {
 		group.Go(func() error {
 			for _, next := range copies {
 				if err := next.copyChunks(groupCtx, conn, group); err != nil {
@@ -62,14 +83,35 @@ func (r *Reader) copyTables(ctx context.Context, copySnapshot *snapshot, states 
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	return group.Wait()
+}
+
+// markComplete records the blocks after the end of the table as loaded, so that a resumed copy reads no newer row.
+func (c *tableCopy) markComplete(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for peerIndex, loaded := range c.planner.loaded {
+		if !isComplete(loaded) {
+			group.Go(func() error { return c.loadRows(ctx, peerIndex, c.planner.blockCount, math.MaxInt64, nil) })
+		}
 	}
-	_, err := callDestinations(ctx, r, shufflepb.ShuffleClient.FinishCopy, func(stream *shufflepb.Stream) *shufflepb.Stream { return stream })
+	return group.Wait()
+}
+
+func isComplete(loaded []*shufflepb.BlockInterval) bool {
+	return len(loaded) == 1 && loaded[0].GetFirst() == 0 && loaded[0].GetEnd() == math.MaxInt64
+}
+
+func (c *tableCopy) loadRows(ctx context.Context, peerIndex int, firstBlock, endBlock int64, rows []byte) error {
+	request := &shufflepb.LoadRowsRequest{
+		Stream: c.reader.createStream(peerIndex), TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
+		Blocks: &shufflepb.BlockInterval{First: firstBlock, End: endBlock}, Rows: rows,
+	}
+	_, err := shuffle.Call(ctx, c.reader.Shuffle, request.GetStream().GetDestination(), shufflepb.ShuffleClient.LoadRows, request)
 	return err
 }
 
-func (c *tableCopy) planChunks(ctx context.Context, conn *pgx.Conn, states []*shufflepb.StreamState) error {
+func (c *tableCopy) planChunks(ctx context.Context, copySnapshot *snapshot, states []*shufflepb.StreamState) error {
+	conn := copySnapshot.conns[0]
 	// The lock keeps the table from being rewritten for the rest of the copy.
 	if _, err := conn.Exec(ctx, "LOCK TABLE ONLY "+c.table.QuotedName+" IN ACCESS SHARE MODE"); err != nil {
 		return err
@@ -89,6 +131,10 @@ func (c *tableCopy) planChunks(ctx context.Context, conn *pgx.Conn, states []*sh
 			loaded = []*shufflepb.BlockInterval{{End: math.MaxInt64}}
 		} else if progress != nil && progress.GetFileNode() != c.fileNode {
 			return fmt.Errorf("%w: the table was rewritten during its copy", errGap)
+		}
+		// The log repairs a copy from two snapshots by row identity, which cannot tell identical rows apart.
+		if c.table.IsKeyless() && !copySnapshot.isSlotStart && !isComplete(loaded) {
+			return fmt.Errorf("%w: the table has no primary key, and its copy was interrupted", errGap)
 		}
 		c.planner.loaded = append(c.planner.loaded, loaded)
 	}
@@ -151,14 +197,9 @@ func (c *tableCopy) deliverPieces(ctx context.Context, deliveries *errgroup.Grou
 		}
 		share := int64(len(rows)) * chunkBytes / max(splitter.byteCount, chunkBytes)
 		unusedBytes -= share
-		request := &shufflepb.LoadRowsRequest{
-			Stream: c.reader.createStream(peerIndex), TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
-			Blocks: &shufflepb.BlockInterval{First: read.firstBlock, End: read.endBlock}, Rows: rows,
-		}
 		deliveries.Go(func() error {
 			defer budget.Release(share)
-			_, err := shuffle.Call(ctx, c.reader.Shuffle, request.GetStream().GetDestination(), shufflepb.ShuffleClient.LoadRows, request)
-			return err
+			return c.loadRows(ctx, peerIndex, read.firstBlock, read.endBlock, rows)
 		})
 	}
 	return nil

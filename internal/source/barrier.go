@@ -17,9 +17,9 @@ import (
 const statePollInterval = 20 * time.Millisecond
 
 // WaitForBarrier returns when the followers of ranges have durably applied every
-// change that committed before barrier, and have no parked row in those ranges.
+// change that committed before barrier, and have no parked row in those ranges unless ignoresParkedRows.
 // A destination without such changes is not contacted. If ctx ends, the error says what is missing.
-func (r *Reader) WaitForBarrier(ctx context.Context, barrier pglogrepl.LSN, ranges []int) error {
+func (r *Reader) WaitForBarrier(ctx context.Context, barrier pglogrepl.LSN, ranges []int, ignoresParkedRows bool) error {
 	t, err := r.getTail()
 	if err != nil {
 		return err
@@ -28,6 +28,9 @@ func (r *Reader) WaitForBarrier(ctx context.Context, barrier pglogrepl.LSN, rang
 	if r.Schema.IsForward() {
 		followers := r.Schema.RangeLayout.ListShards(ranges)
 		queues = slices.DeleteFunc(slices.Clone(queues), func(q *queue) bool { return !slices.Contains(followers, q.stream.GetDestination()) })
+	}
+	if ignoresParkedRows {
+		ranges = nil
 	}
 	return t.waitUntilApplied(ctx, queues, barrier, ranges)
 }
@@ -84,8 +87,8 @@ func (t *tail) findObstacle(queues []*queue, barrier pglogrepl.LSN, ranges []int
 			obstacle = fmt.Errorf("shard %s has not applied %d of its changes", destination, len(q.entries))
 			continue
 		case parkedIndex >= 0:
-			obstacle = fmt.Errorf("shard %s has rows of range %d that violate a unique index; they are in its tables pgrekey.parked_*, "+
-				"and the range moves once the application deletes or changes the duplicates", destination, q.state.GetParkedRanges()[parkedIndex])
+			obstacle = fmt.Errorf("shard %s has rows of range %d that violate a unique index; `pgrekey reshard conflicts list` shows them",
+				destination, q.state.GetParkedRanges()[parkedIndex])
 		default:
 			continue
 		}

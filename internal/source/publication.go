@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -39,7 +38,9 @@ WITH candidate AS (
 SELECT CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' ELSE coalesce(
            (SELECT 'USING INDEX ' || quote_ident(c.relname) FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
             WHERE i.indrelid = t.oid AND i.indisreplident), 'DEFAULT') END,
-       relreplident = 'f' OR EXISTS (SELECT FROM candidate WHERE relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident),
+       -- Updates of a published table fail if its identity has a virtual column.
+       relreplident = 'f' AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND attgenerated = 'v')
+           OR EXISTS (SELECT FROM candidate WHERE relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident),
        (SELECT name FROM candidate ORDER BY indnkeyatts, name LIMIT 1)
 FROM pg_class t WHERE oid = $1::text::regclass`
 
@@ -67,9 +68,6 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
 		statement := "CREATE PUBLICATION " + publicationName + " FOR TABLE " + strings.Join(tableNames, ", ")
 		if postgres.GetMajorVersion(conn.PgConn()) >= 18 {
-			if err := checkVirtualColumns(ctx, tx, schema); err != nil {
-				return err
-			}
 			// Under REPLICA IDENTITY FULL, updates fail if a generated column is unpublished.
 			statement += " WITH (publish_generated_columns = stored)"
 		}
@@ -79,23 +77,6 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 		_, err := drift.Record(ctx, conn, drift.ScopeStream)
 		return err
 	})
-}
-
-// checkVirtualColumns refuses a table whose updates would fail once it is published.
-func checkVirtualColumns(ctx context.Context, tx pgx.Tx, schema *change.Schema) error {
-	for _, table := range schema.Tables {
-		var isUnpublishable bool
-		err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid
-			WHERE c.oid = $1::text::regclass AND c.relreplident = 'f' AND a.attgenerated = 'v')`, table.QuotedName).Scan(&isUnpublishable)
-		if err != nil {
-			return err
-		}
-		if isUnpublishable {
-			return fmt.Errorf("table %s has a virtual generated column and needs REPLICA IDENTITY FULL, which PostgreSQL cannot publish; "+
-				"abort the move and make its key columns NOT NULL", table.QuotedName)
-		}
-	}
-	return nil
 }
 
 // setReplicaIdentity prefers an existing index, then a new one, then FULL, which writes the most WAL.
@@ -108,7 +89,7 @@ func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table
 	clause := "FULL"
 	if status.usableIndex != nil {
 		clause = "USING INDEX " + *status.usableIndex
-	} else if !slices.ContainsFunc(table.Identity, func(columnIndex int) bool { return table.Columns[columnIndex].IsNullable }) {
+	} else if !table.NeedsFullIdentity(table.ListIdentityNames()) {
 		// An interrupted build leaves an invalid index of this name.
 		if err := dropIdentityIndex(ctx, conn, table); err != nil {
 			return err

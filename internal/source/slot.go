@@ -64,6 +64,8 @@ func DropEndedSlots(ctx context.Context, conn *pgx.Conn, lastLayoutID int) error
 type snapshot struct {
 	position change.Position
 	conns    []*pgx.Conn
+	// isSlotStart is true if the stream's slot starts at position.
+	isSlotStart bool
 }
 
 // openSnapshot creates a logical slot and imports its snapshot into connCount
@@ -85,7 +87,7 @@ func openSnapshot(ctx context.Context, config *pgx.ConnConfig, slotName string, 
 	if err != nil {
 		return nil, fmt.Errorf("create a replication slot: %w", err)
 	}
-	result := &snapshot{}
+	result := &snapshot{isSlotStart: slotName != ""}
 	if result.position.LSN, err = pglogrepl.ParseLSN(slot.ConsistentPoint); err != nil {
 		return nil, err
 	}

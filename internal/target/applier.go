@@ -186,6 +186,8 @@ type Progress struct {
 	PendingDDLCount int
 	// DDLError is why the next pending statement last failed, or nil.
 	DDLError error
+	// ParkedRanges has the range of each parked row at least once.
+	ParkedRanges []int32
 }
 
 // GetProgress returns nil while the Applier is not running.
@@ -195,5 +197,5 @@ func (a *Applier) GetProgress() *Progress {
 	}
 	a.stateMutex.Lock()
 	defer a.stateMutex.Unlock()
-	return &Progress{CopiedBytes: a.copiedBytes.Load(), PendingDDLCount: len(a.pendingDDL), DDLError: a.ddlError}
+	return &Progress{CopiedBytes: a.copiedBytes.Load(), PendingDDLCount: len(a.pendingDDL), DDLError: a.ddlError, ParkedRanges: a.parkedRanges}
 }

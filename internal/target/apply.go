@@ -60,6 +60,8 @@ func (a *Applier) runApplyTransaction(ctx context.Context, s *session, canUnpark
 	if droppedCount := len(coalescer.NetChanges) - len(changes); droppedCount > 0 {
 		a.Logger.Warn("ignored changes to follower rows of another shard", "row_count", droppedCount)
 	}
+	a.mayHaveParkedRows = a.mayHaveParkedRows ||
+		slices.ContainsFunc(changes, func(net change.NetChange) bool { return a.Schema.Tables[net.TableIndex].HasDeferrableIndex() })
 	writer := &rowWriter{applier: a, session: s, isParking: a.mayHaveParkedRows}
 	if err := writer.applyChanges(ctx, changes); err != nil {
 		return err
@@ -99,17 +101,15 @@ type rowWriter struct {
 // applyChanges deletes first, so that a unique value is released before another row takes it.
 func (w *rowWriter) applyChanges(ctx context.Context, changes []change.NetChange) error {
 	for index := range changes {
-		net := &changes[index]
-		if w.isParking {
-			w.queueStatement(ctx, operationPark, net)
-		}
-		if net.Kind == change.KindDelete || net.Kind == change.KindInsert && (net.IsReplacement || w.isParking) {
-			w.queueStatement(ctx, operationDelete, net)
-		}
+		w.queueRemoval(ctx, &changes[index])
 	}
 	var missing []*change.NetChange
 	for index := range changes {
 		switch net := &changes[index]; {
+		case w.applier.Schema.Tables[net.TableIndex].IsKeyless():
+			for range net.AddedCount {
+				w.queueStatement(ctx, operationInsert, net)
+			}
 		case net.Kind == change.KindUpdate:
 			w.queueStatement(ctx, operationUpdate, net)
 		case net.Kind == change.KindInsert && isComplete(net.Values):
@@ -123,6 +123,22 @@ func (w *rowWriter) applyChanges(ctx context.Context, changes []change.NetChange
 		return err
 	}
 	return w.insertMissingRows(ctx, append(missing, unmatched...))
+}
+
+// queueRemoval queues what precedes the inserts and updates: parking the row, and deleting it.
+func (w *rowWriter) queueRemoval(ctx context.Context, net *change.NetChange) {
+	rowCount, needsDelete := 1, net.Kind == change.KindDelete || net.Kind == change.KindInsert && (net.IsReplacement || w.isParking)
+	if w.applier.Schema.Tables[net.TableIndex].IsKeyless() {
+		rowCount, needsDelete = -net.AddedCount, true
+	}
+	for range rowCount {
+		if w.isParking {
+			w.queueStatement(ctx, operationPark, net)
+		}
+		if needsDelete {
+			w.queueStatement(ctx, operationDelete, net)
+		}
+	}
 }
 
 // insertMissingRows repairs rows that moved to an already copied block before a resumed copy reached them.

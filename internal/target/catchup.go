@@ -81,8 +81,10 @@ func (a *Applier) runPendingStatement(ctx context.Context, statement pendingStat
 		_, err := s.conn.Exec(ctx, "DELETE FROM pgrekey.pending_ddl WHERE ordinal = $1", statement.Ordinal)
 		return err
 	})
-	if isConflict(err) {
-		return a.parkDuplicates(ctx, err)
+	if isConflict(err) || postgres.GetSQLState(err) == codeForeignKeyViolation {
+		if hasParked, parkErr := a.parkBlockingRows(ctx, err); hasParked || parkErr != nil {
+			return parkErr
+		}
 	}
 	if err != nil && postgres.GetSQLState(err) != codeForeignKeyViolation {
 		return err

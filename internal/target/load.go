@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,9 +86,16 @@ func (a *Applier) commitPieces(ctx context.Context, calls []*call[*shufflepb.Loa
 			return err
 		})
 	}
-	err := commit(false)
-	if isConflict(err) { // Only a resynchronization loads into tables that have their indexes.
-		err = commit(true)
+	// Only a resynchronization loads into tables that have their indexes.
+	statement, isPending := a.getPendingStatement()
+	isParking := (!isPending || statement.Ordinal > 1) && slices.ContainsFunc(calls, func(next *call[*shufflepb.LoadRowsRequest]) bool {
+		return a.Schema.Tables[next.request.GetTableIndex()].HasDeferrableIndex()
+	})
+	err := commit(isParking)
+	if isConflict(err) {
+		isParking, err = true, commit(true)
+	}
+	if isParking {
 		a.recordParkedRows()
 	}
 	if err == nil {
@@ -144,7 +152,7 @@ func (a *Applier) copyPieces(ctx context.Context, piecesByTable [][][]byte, isPa
 		table := a.Schema.Tables[tableIndex]
 		relation := table.QuotedName
 		if isParking {
-			relation = formatParkedName(table)
+			relation = table.FormatParkedName()
 		}
 		_, err := a.loadSession.conn.PgConn().CopyFrom(ctx, io.MultiReader(append(readers, strings.NewReader(change.CopyTrailer))...),
 			fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", relation, table.FormatColumnList()))

@@ -31,6 +31,7 @@ func openSession(ctx context.Context, config *pgx.ConnConfig, origin string) (*s
 	config = config.Copy()
 	config.RuntimeParams["application_name"] = origin
 	config.RuntimeParams["session_replication_role"] = "replica"
+	config.RuntimeParams["jit"] = "off" // With enable_seqscan off, any scan would exceed its cost threshold.
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err

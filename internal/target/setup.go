@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -37,9 +38,13 @@ func Prepare(ctx context.Context, conn *pgx.Conn, schema *change.Schema, ddl *De
 	}
 	statements, tableNames := []string{schemaSQL}, []string{}
 	for _, table := range schema.Tables {
-		statements = append(statements, fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA; CREATE INDEX ON %[1]s (%[4]s)",
-			formatParkedName(table), table.FormatColumnList(), table.QuotedName, postgres.FormatColumnList("", table.PrimaryKey)))
-		tableNames = append(tableNames, table.QuotedName)
+		statements = append(statements, fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA", table.FormatParkedName(), table.FormatColumnList(), table.QuotedName))
+		if !table.IsKeyless() {
+			statements = append(statements, fmt.Sprintf("CREATE INDEX ON %s (%s)", table.FormatParkedName(), postgres.FormatColumnList("", table.PrimaryKey)))
+		}
+		if rootName := table.GetRootName(); !slices.Contains(tableNames, rootName) {
+			tableNames = append(tableNames, rootName)
+		}
 	}
 	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, strings.Join(statements, ";\n")); err != nil {
@@ -59,7 +64,7 @@ func Prepare(ctx context.Context, conn *pgx.Conn, schema *change.Schema, ddl *De
 func Remove(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 	tableNames := []string{"pgrekey.stream", "pgrekey.copy_progress", "pgrekey.inbox", "pgrekey.pending_ddl"}
 	for _, table := range schema.Tables {
-		tableNames = append(tableNames, formatParkedName(table))
+		tableNames = append(tableNames, table.FormatParkedName())
 	}
 	for _, origin := range []string{tailOrigin, loadOrigin} {
 		if err := terminateSessions(ctx, conn, origin); err != nil {

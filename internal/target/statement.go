@@ -58,7 +58,7 @@ func (s rowStatement) formatSQL() string {
 	table := s.table
 	relation := table.QuotedName
 	if s.isParked {
-		relation = formatParkedName(table)
+		relation = table.FormatParkedName()
 	}
 	switch s.operation {
 	case operationInsert:
@@ -68,9 +68,9 @@ func (s rowStatement) formatSQL() string {
 		}
 		return fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)", relation, table.FormatColumnList(), strings.Join(placeholders, ", "))
 	case operationDelete:
-		return fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", relation, table.FormatIdentityCondition())
+		return fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", relation, table.FormatIdentityCondition(relation))
 	case operationPark:
-		return formatParkStatement(table, table.FormatIdentityCondition())
+		return formatParkStatement(table, table.FormatIdentityCondition(table.QuotedName))
 	default:
 		return s.formatUpdate(relation)
 	}
@@ -78,7 +78,7 @@ func (s rowStatement) formatSQL() string {
 
 func (s rowStatement) formatUpdate(relation string) string {
 	var assignments []string
-	condition, parameterCount := s.table.FormatIdentityCondition(), len(s.table.Identity)
+	condition, parameterCount := s.table.FormatIdentityCondition(relation), len(s.table.Identity)
 	for columnIndex, column := range s.table.Columns {
 		if s.assigned[columnIndex] == 0 {
 			continue

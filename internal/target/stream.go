@@ -203,7 +203,7 @@ func (a *Applier) resetStream(request *shufflepb.BeginGenerationRequest, hasEarl
 	for _, table := range a.Schema.Tables {
 		condition := fence.FormatPlacementCondition(a.Schema.PeerLayout, source, table.QuotedName, "") +
 			" AND " + fence.FormatMembershipCondition(ranges, a.formatRangeExpression(table))
-		if _, err := conn.Exec(a.ctx, fmt.Sprintf("DELETE FROM ONLY %s WHERE %s; DELETE FROM %s WHERE %[2]s", table.QuotedName, condition, formatParkedName(table))); err != nil {
+		if _, err := conn.Exec(a.ctx, fmt.Sprintf("DELETE FROM ONLY %s WHERE %s; DELETE FROM %s WHERE %[2]s", table.QuotedName, condition, table.FormatParkedName())); err != nil {
 			return err
 		}
 	}

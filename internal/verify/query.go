@@ -18,6 +18,12 @@ const bucketCount = 16384
 // formatScanQuery returns a query for (key, row count, checksum) of the rows of table in ranges.
 func formatScanQuery(schema *change.Schema, table *catalog.Table, scan *moverpb.Scan, ranges shardmap.RangeSet) string {
 	name := table.FormatName()
+	rows := "ONLY " + name
+	for _, moving := range schema.Tables {
+		if moving.QuotedName == name { // A real duplicate is parked, and keeps only its own range from being cut.
+			rows = fmt.Sprintf("(SELECT %s FROM %s UNION ALL SELECT * FROM %s) AS scanned", moving.FormatColumnList(), rows, moving.FormatParkedName())
+		}
+	}
 	hash := formatRowHash(table, int(scan.GetOldestServerVersion()))
 	rangeIndex, condition := "0", "true"
 	if !table.IsReference {
@@ -40,7 +46,7 @@ func formatScanQuery(schema *change.Schema, table *catalog.Table, scan *moverpb.
 	case moverpb.Scan_GROUPING_RANGE:
 	}
 	return fmt.Sprintf(`SELECT key::text, row_count, ((total %% 18446744073709551616 + 18446744073709551616) %% 18446744073709551616)::text
-		FROM (SELECT %s, count(*), sum(%s) FROM ONLY %s WHERE %s GROUP BY 1) AS grouped (key, row_count, total)`, key, hash, name, condition)
+		FROM (SELECT %s, count(*), sum(%s) FROM %s WHERE %s GROUP BY 1) AS grouped (key, row_count, total)`, key, hash, rows, condition)
 }
 
 // formatRowHash hashes the binary form of a row, which unlike the text form does
@@ -70,15 +76,9 @@ func formatIdentity(table *catalog.Table, schema *change.Schema) string {
 		oldLayout = schema.OwnLayout
 	}
 	columns := table.ListIdentityColumns(oldLayout.TableKeys[name], schema.RangeLayout.TableKeys[name])
-	if len(table.PrimaryKey) == 0 {
-		columns = nil
-		for _, column := range table.Columns {
-			columns = append(columns, column.Name)
-		}
-	}
 	terms := make([]string, len(columns))
 	for index, column := range columns {
-		terms[index] = fmt.Sprintf("%s || coalesce(%s::text, 'NULL')", postgres.QuoteLiteral(column+"="), postgres.QuoteIdentifier(column))
+		terms[index] = fmt.Sprintf(`%s || coalesce(%s::text COLLATE "C", 'NULL')`, postgres.QuoteLiteral(column+"="), postgres.QuoteIdentifier(column))
 	}
 	return "(" + strings.Join(terms, " || ', ' || ") + ")"
 }

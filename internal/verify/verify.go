@@ -54,6 +54,9 @@ func Run(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet, 
 	}
 	mismatch := &MismatchError{}
 	for tableIndex := range shardMap.Tables {
+		if shardMap.Tables[tableIndex].IsPartitioned {
+			continue
+		}
 		if err := v.compareTable(tableIndex, ranges, mismatch); err != nil {
 			return fmt.Errorf("table %s: %w", shardMap.Tables[tableIndex].FormatName(), err)
 		}

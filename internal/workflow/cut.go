@@ -50,6 +50,15 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 			return err
 		}
 	}
+	// A real duplicate holds back its own range. One on the old layout would prevent a rollback, so it holds back all.
+	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	if parkedRanges := progress.listParkedRanges(shardMap.Current); len(parkedRanges) > 0 {
+		return newConflictError("old", parkedRanges)
+	}
+	parkedRanges := progress.listParkedRanges(move.Target)
+	if batch = cutover.ChooseForwardBatch(move, move.Request.Percent, parkedRanges...); len(batch.Ranges) == 0 {
+		return newConflictError("new", parkedRanges)
+	}
 	// DDL can change rows without a trace in the log, so it voids the verification even if it was undone.
 	owners, followers := cutover.ListParticipants(shardMap, batch.Ranges, false)
 	versions, err := d.readCatalogVersions(ctx, shardMap, slices.Concat(owners, followers))
@@ -64,7 +73,12 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 
 // runRollbackCut refuses to leave a new shard whose schema has changed, since the
 // change would be lost. A change of an old shard does not keep traffic from it.
-func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) error {
+func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map) error {
+	parkedRanges := d.collectProgress(ctx, d.Shuffle.View.GetState()).listParkedRanges(shardMap.Current)
+	batch := cutover.ChooseRollbackBatch(shardMap.Move, parkedRanges...)
+	if len(batch.Ranges) == 0 {
+		return newConflictError("old", parkedRanges)
+	}
 	if !shardMap.Move.Request.SkipVerification {
 		owners, _ := cutover.ListParticipants(shardMap, batch.Ranges, true)
 		versions, err := d.readCatalogVersions(ctx, shardMap, owners)
@@ -89,8 +103,8 @@ func checkDirectWriters(ctx context.Context, conn *pgx.Conn, _ string) error {
 }
 
 func (d *driver) rollBack(ctx context.Context, shardMap *shardmap.Map) error {
-	if batch := cutover.ChooseRollbackBatch(shardMap.Move); len(batch.Ranges) > 0 {
-		return d.runRollbackCut(ctx, shardMap, batch)
+	if shardMap.Move.Moved.CountRanges() > 0 {
+		return d.runRollbackCut(ctx, shardMap)
 	}
 	return d.completeRequest(ctx, shardMap, nil)
 }
@@ -147,6 +161,7 @@ func waitAfterCut(ctx context.Context, writePause time.Duration, hasFailed bool)
 }
 
 // probeStreams sends a barrier through the streams of sources. The error names a source that lags.
+// Parked rows do not fail it.
 func (d *driver) probeStreams(ctx context.Context, sources []string, ranges []int, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -155,7 +170,7 @@ func (d *driver) probeStreams(ctx context.Context, sources []string, ranges []in
 		if err != nil {
 			return fmt.Errorf("commit a barrier: %w", err)
 		}
-		return d.WaitForBarrier(ctx, shard, barrier, ranges)
+		return d.callWaitForBarrier(ctx, shard, barrier, ranges, true)
 	})
 	if err != nil {
 		return fmt.Errorf("waiting for the stream of %w", err)
@@ -165,11 +180,13 @@ func (d *driver) probeStreams(ctx context.Context, sources []string, ranges []in
 
 // WaitForBarrier implements cutover.Cluster. ctx has a deadline.
 func (d *driver) WaitForBarrier(ctx context.Context, shard string, barrier pglogrepl.LSN, ranges []int) error {
+	return d.callWaitForBarrier(ctx, shard, barrier, ranges, false)
+}
+
+func (d *driver) callWaitForBarrier(ctx context.Context, shard string, barrier pglogrepl.LSN, ranges []int, ignoresParkedRows bool) error {
 	deadline, _ := ctx.Deadline()
-	request := &moverpb.WaitForBarrierRequest{Shard: shard, Barrier: uint64(barrier), TimeoutNanoseconds: int64(time.Until(deadline) - replyMargin)}
-	for _, rangeIndex := range ranges {
-		request.Ranges = append(request.Ranges, int32(rangeIndex)) //nolint:gosec // At most MaxRangeCount.
-	}
+	request := moverpb.NewWaitForBarrierRequest(shard, ranges, time.Until(deadline)-replyMargin)
+	request.Barrier, request.IgnoresParkedRows = uint64(barrier), ignoresParkedRows
 	return d.Shuffle.CallAgent(ctx, shard, func(ctx context.Context, connection *grpc.ClientConn) error {
 		if _, err := moverpb.NewMoverClient(connection).WaitForBarrier(ctx, request); err != nil {
 			return errors.New(status.Convert(err).Message())

@@ -13,8 +13,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// driftCheckTimeout bounds a comparison of definitions, which waits behind a running ALTER TABLE.
-const driftCheckTimeout = 10 * time.Second
+const (
+	// driftCheckTimeout bounds a comparison of definitions, which waits behind a running ALTER TABLE.
+	driftCheckTimeout = 30 * time.Second
+	// catalogVersionTimeout is shorter, because that query locks no table.
+	catalogVersionTimeout = 2 * time.Second
+)
 
 func listMoveShards(shardMap *shardmap.Map) []string {
 	return slices.Concat(shardMap.Current.Shards, shardMap.Move.Target.Shards)
@@ -32,7 +36,7 @@ func recordOldSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map
 // readCatalogVersions returns drift.ReadVersion for shards, in the order of
 // listMoveShards. The other shards keep their values of Move.VerifiedCatalogVersions.
 func (d *driver) readCatalogVersions(ctx context.Context, shardMap *shardmap.Map, shards []string) ([]int32, error) {
-	ctx, cancel := context.WithTimeout(ctx, driftCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, catalogVersionTimeout)
 	defer cancel()
 	allShards := listMoveShards(shardMap)
 	versions := make([]int32, len(allShards))

@@ -24,8 +24,8 @@ const closedShardTimeout = 5 * time.Second
 // abortMove moves traffic back first, and then verifies the ranges that took writes on the new layout.
 func (d *driver) abortMove(ctx context.Context, shardMap *shardmap.Map) error {
 	move := shardMap.Move
-	if batch := cutover.ChooseRollbackBatch(move); len(batch.Ranges) > 0 {
-		return d.runRollbackCut(ctx, shardMap, batch)
+	if move.Moved.CountRanges() > 0 {
+		return d.runRollbackCut(ctx, shardMap)
 	}
 	if move.EverMoved.CountRanges() == 0 || move.Request.SkipVerification {
 		return d.enterPhase(ctx, shardMap, shardmap.PhaseAborting)

@@ -87,7 +87,7 @@ func (s *memoryStore) UpdateMap(_ context.Context, update func(*shardmap.Map) er
 }
 
 // newFixture runs schemaSQL, which may insert rows, on the old shards and the oracle.
-func newFixture(t *testing.T, schemaSQL string) *fixture {
+func newFixture(t *testing.T, schemaSQL string, tableKeys ...catalog.TableKey) *fixture {
 	t.Helper()
 	servers := postgrestest.StartServers(t, oldShardCount+newShardCount+1)
 	f := &fixture{t: t, servers: map[string]*postgrestest.Server{}, conns: map[string]*pgx.Conn{}, stopAgent: map[string]func(){}}
@@ -101,7 +101,7 @@ func newFixture(t *testing.T, schemaSQL string) *fixture {
 	}
 	f.oracle = connectAsApplication(t, servers[len(servers)-1])
 	f.execute(f.oracle, schemaSQL)
-	state.Map = f.createOldLayout(schemaSQL)
+	state.Map = f.createOldLayout(schemaSQL, tableKeys)
 	f.store = &memoryStore{view: shardmap.NewView(state)}
 
 	dialer := rpc.NewDialer(servers[0].Credentials)
@@ -138,7 +138,7 @@ func (f *fixture) addShard(state *shardmap.State, shard string, layoutID int, se
 	f.servers[shard], f.conns[shard] = server, connectAsApplication(f.t, server)
 }
 
-func (f *fixture) createOldLayout(schemaSQL string) *shardmap.Map {
+func (f *fixture) createOldLayout(schemaSQL string, tableKeys []catalog.TableKey) *shardmap.Map {
 	ctx := f.t.Context()
 	shardMap := &shardmap.Map{Epoch: 1, Database: postgrestest.Database, LastLayoutID: 1}
 	var grants []shardmap.SequenceGrant
@@ -149,7 +149,7 @@ func (f *fixture) createOldLayout(schemaSQL string) *shardmap.Map {
 			var err error
 			shardMap.Tables, err = catalog.ReadTables(ctx, conn, nil)
 			require.NoError(f.t, err)
-			shardMap.Current, err = placement.CreateUniformLayout(1, oldShardCount, []string{"customer_id"}, shardMap.Tables)
+			shardMap.Current, err = placement.CreateUniformLayout(1, oldShardCount, []string{"customer_id"}, shardMap.Tables, tableKeys...)
 			require.NoError(f.t, err)
 			sequences, err := sequence.Read(ctx, conn)
 			require.NoError(f.t, err)
@@ -210,10 +210,10 @@ func (f *fixture) waitUntil(description string, condition func(*workflow.Status)
 	}
 }
 
-func (f *fixture) startMove() {
+func (f *fixture) startMove(tableKeys ...catalog.TableKey) {
 	f.t.Helper()
 	_, err := f.workflow.StartMove(f.t.Context(), f.getMap().Epoch,
-		preflight.Request{ShardCount: newShardCount, KeyColumns: []string{"tenant_id"}, AssumeUnique: []string{preflight.AssumeAll}})
+		preflight.Request{ShardCount: newShardCount, KeyColumns: []string{"tenant_id"}, TableKeys: tableKeys, AssumeUnique: []string{preflight.AssumeAll}})
 	require.NoError(f.t, err)
 }
 
@@ -251,6 +251,9 @@ func (f *fixture) execute(conn *pgx.Conn, statements string) {
 	require.NoError(f.t, err, statements)
 }
 
+// nullID is the id of a NULL key.
+var nullID = keyspace.Interval{}
+
 func computeID(value int64) keyspace.Interval {
 	key := keyspace.Key{Length: 1, Columns: make([]keyspace.Column, 1)}
 	return key.ComputeInterval([]uint64{keyspace.HashInteger(value)})
@@ -268,13 +271,18 @@ func (f *fixture) findCustomer(shardIndex int) int64 {
 // write runs statements, which concern one customer and one tenant, on their owner and on the oracle.
 func (f *fixture) write(customerID, tenantID int64, statements string) {
 	f.t.Helper()
+	f.writeToOwner(computeID(customerID), computeID(tenantID), statements)
+}
+
+func (f *fixture) writeToOwner(customerIDs, tenantIDs keyspace.Interval, statements string) {
+	f.t.Helper()
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(time.Millisecond) {
 		shardMap := f.getMap()
-		currentIDs := computeID(customerID)
+		currentIDs := customerIDs
 		if shardMap.Current.ID > 1 {
-			currentIDs = computeID(tenantID)
+			currentIDs = tenantIDs
 		}
-		destination := shardMap.AppendDestinations(nil, currentIDs, computeID(tenantID))[0]
+		destination := shardMap.AppendDestinations(nil, currentIDs, tenantIDs)[0]
 		_, err := f.conns[destination.Shard].Exec(f.t.Context(),
 			fmt.Sprintf("SELECT pgrekey.assert_writable(%d, nullif(%d, -1), NULL); %s", shardMap.Epoch, destination.Range, statements))
 		if code := postgres.GetSQLState(err); code != fence.CodeNotOwner && code != fence.CodeFrozen || time.Now().After(deadline) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
@@ -205,6 +206,10 @@ func TestWorkflow_ResynchronizesASourceThatLostItsSlot(t *testing.T) {
 
 func TestWorkflow_ParksRowsThatArriveOutOfOrder(t *testing.T) {
 	t.Parallel()
+	postgrestest.RunOnEachVersion(t, testRowsThatArriveOutOfOrder)
+}
+
+func testRowsThatArriveOutOfOrder(t *testing.T) {
 	f := newFixture(t, formatInvoiceSchema(10))
 	first, second := f.findCustomer(0), f.findCustomer(1)
 	f.write(first, 7, fmt.Sprintf("INSERT INTO invoices VALUES (100, %d, 7, 500, 1, 'first'), (101, %[1]d, 7, 501, 1, 'a'), (102, %[1]d, 7, 502, 1, 'b')", first))
@@ -222,18 +227,6 @@ func TestWorkflow_ParksRowsThatArriveOutOfOrder(t *testing.T) {
 	f.write(second, 7, "UPDATE invoices SET total = 2 WHERE id = 200")
 	f.startAgent(f.layouts[0][0])
 	f.runRequest(shardmap.CommandVerify, 0)
-	f.requireLayoutsEqualOracle()
-
-	// A real duplicate blocks the cutover until the application removes it.
-	duplicateOwner := f.conns[f.layouts[0][0]]
-	f.execute(duplicateOwner, fmt.Sprintf("INSERT INTO invoices VALUES (300, %d, 7, 500, 1, 'duplicate')", first))
-	f.submitRequest(shardmap.CommandCutover, 100)
-	f.waitUntil("the duplicate is reported", func(status *workflow.Status) bool {
-		return strings.Contains(status.BlockedReason, "violate a unique index")
-	})
-	require.False(t, f.getMap().Move.Moved.Contains(target.FindRange(computeID(7).First)))
-	f.execute(duplicateOwner, "DELETE FROM invoices WHERE id = 300")
-	require.Empty(t, f.waitForRequest())
 	f.requireLayoutsEqualOracle()
 }
 

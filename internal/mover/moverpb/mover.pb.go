@@ -230,8 +230,10 @@ type ShardProgress struct {
 	// The time since the outgoing stream was last open, while reader is unset.
 	ReaderDowntimeNanoseconds int64 `protobuf:"varint,7,opt,name=reader_downtime_nanoseconds,json=readerDowntimeNanoseconds,proto3" json:"reader_downtime_nanoseconds,omitempty"`
 	IsApplierRunning          bool  `protobuf:"varint,8,opt,name=is_applier_running,json=isApplierRunning,proto3" json:"is_applier_running,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The ranges in which the shard has rows that violate a unique index.
+	ParkedRanges  []int32 `protobuf:"varint,9,rep,packed,name=parked_ranges,json=parkedRanges,proto3" json:"parked_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardProgress) Reset() {
@@ -320,6 +322,13 @@ func (x *ShardProgress) GetIsApplierRunning() bool {
 	return false
 }
 
+func (x *ShardProgress) GetParkedRanges() []int32 {
+	if x != nil {
+		return x.ParkedRanges
+	}
+	return nil
+}
+
 type ReaderProgress struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation int64                  `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -398,14 +407,17 @@ func (x *ReaderProgress) GetReadBytes() int64 {
 }
 
 type WaitForBarrierRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Shard   string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Barrier uint64                 `protobuf:"varint,2,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	Ranges  []int32                `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// If 0, the agent emits a barrier.
+	Barrier uint64  `protobuf:"varint,2,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Ranges  []int32 `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	// Shorter than the deadline of the call, so that the reason for a timeout reaches the caller.
 	TimeoutNanoseconds int64 `protobuf:"varint,4,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Otherwise a follower with a parked row in the ranges has not passed the barrier.
+	IgnoresParkedRows bool `protobuf:"varint,5,opt,name=ignores_parked_rows,json=ignoresParkedRows,proto3" json:"ignores_parked_rows,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WaitForBarrierRequest) Reset() {
@@ -464,6 +476,13 @@ func (x *WaitForBarrierRequest) GetTimeoutNanoseconds() int64 {
 		return x.TimeoutNanoseconds
 	}
 	return 0
+}
+
+func (x *WaitForBarrierRequest) GetIgnoresParkedRows() bool {
+	if x != nil {
+		return x.IgnoresParkedRows
+	}
+	return false
 }
 
 type WaitForBarrierResponse struct {
@@ -777,7 +796,7 @@ const file_mover_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\v2*.pgrekey.mover.v1.HostProgress.ShardsEntryR\x06shards\x1aZ\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.pgrekey.mover.v1.ShardProgressR\x05value:\x028\x01\"\x96\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.pgrekey.mover.v1.ShardProgressR\x05value:\x028\x01\"\xbb\x03\n" +
 	"\rShardProgress\x128\n" +
 	"\x06reader\x18\x01 \x01(\v2 .pgrekey.mover.v1.ReaderProgressR\x06reader\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x03R\vcopiedBytes\x12*\n" +
@@ -786,7 +805,8 @@ const file_mover_proto_rawDesc = "" +
 	"\x18verification_total_bytes\x18\x05 \x01(\x03R\x16verificationTotalBytes\x12<\n" +
 	"\x1averification_scanned_bytes\x18\x06 \x01(\x03R\x18verificationScannedBytes\x12>\n" +
 	"\x1breader_downtime_nanoseconds\x18\a \x01(\x03R\x19readerDowntimeNanoseconds\x12,\n" +
-	"\x12is_applier_running\x18\b \x01(\bR\x10isApplierRunning\"\xbc\x01\n" +
+	"\x12is_applier_running\x18\b \x01(\bR\x10isApplierRunning\x12#\n" +
+	"\rparked_ranges\x18\t \x03(\x05R\fparkedRanges\"\xbc\x01\n" +
 	"\x0eReaderProgress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x03R\n" +
@@ -795,12 +815,13 @@ const file_mover_proto_rawDesc = "" +
 	"\x0flag_nanoseconds\x18\x03 \x01(\x03R\x0elagNanoseconds\x12,\n" +
 	"\x12retained_wal_bytes\x18\x04 \x01(\x03R\x10retainedWalBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x05 \x01(\x03R\treadBytes\"\x90\x01\n" +
+	"read_bytes\x18\x05 \x01(\x03R\treadBytes\"\xc0\x01\n" +
 	"\x15WaitForBarrierRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\abarrier\x18\x02 \x01(\x04R\abarrier\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\x05R\x06ranges\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x04 \x01(\x03R\x12timeoutNanoseconds\"\x18\n" +
+	"\x13timeout_nanoseconds\x18\x04 \x01(\x03R\x12timeoutNanoseconds\x12.\n" +
+	"\x13ignores_parked_rows\x18\x05 \x01(\bR\x11ignoresParkedRows\"\x18\n" +
 	"\x16WaitForBarrierResponse\"\xd5\x01\n" +
 	"\rVerifyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x128\n" +

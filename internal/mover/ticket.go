@@ -1,0 +1,69 @@
+package mover
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc"
+
+	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+const (
+	ticketPollInterval = 50 * time.Millisecond
+	// ticketTimeout bounds one attempt to pass the barriers.
+	ticketTimeout = time.Second
+)
+
+// confirmTickets serves the writers that wait because they conflict with a follower row; see fence.FindWaitingTicket.
+func (w *shardWorkers) confirmTickets(ctx context.Context) error {
+	// No range is owned by the new layout, and so no shard mixes owned and follower rows, in an earlier phase.
+	if _, err := w.mover.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
+		return state.Map.Move != nil && state.Map.Move.Phase == shardmap.PhaseStreaming
+	}); err != nil {
+		return err
+	}
+	conn, err := pgx.ConnectConfig(ctx, w.config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	for {
+		ticket, followedRanges, err := fence.FindWaitingTicket(ctx, conn)
+		if err == nil && ticket != 0 {
+			if err = w.waitForOwners(ctx, followedRanges.ListRanges()); err == nil {
+				err = fence.ConfirmTicket(ctx, conn, ticket)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-time.After(ticketPollInterval):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// waitForOwners returns when the shard has applied what the owners of ranges committed before the call.
+func (w *shardWorkers) waitForOwners(ctx context.Context, ranges []int) error {
+	owners := w.shardMap.Current.Shards
+	if w.shardMap.Current.HasShard(w.shard) {
+		owners = w.shardMap.Move.Target.ListShards(ranges)
+	}
+	ctx, cancel := context.WithTimeout(ctx, ticketTimeout)
+	defer cancel()
+	return cutover.RunOnShards(ctx, owners, func(ctx context.Context, owner string) error {
+		request := moverpb.NewWaitForBarrierRequest(owner, ranges, ticketTimeout)
+		request.IgnoresParkedRows = true
+		return w.mover.Shuffle.CallAgent(ctx, owner, func(ctx context.Context, connection *grpc.ClientConn) error {
+			_, err := moverpb.NewMoverClient(connection).WaitForBarrier(ctx, request)
+			return err
+		})
+	})
+}

@@ -1,0 +1,168 @@
+package workflow_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/conflict"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/workflow"
+)
+
+func (f *fixture) findRange(tenantID int64) int {
+	return f.getMap().Move.Target.FindRange(computeID(tenantID).First)
+}
+
+// findTenant returns a tenant from 100 up for which isMatch is true.
+func (f *fixture) findTenant(isMatch func(isMoved bool, shardIndex int) bool) int64 {
+	for tenantID, move := int64(100), f.getMap().Move; ; tenantID++ {
+		if rangeIndex := f.findRange(tenantID); isMatch(move.Moved.Contains(rangeIndex), move.Target.RangeShards[rangeIndex]) {
+			return tenantID
+		}
+	}
+}
+
+func (f *fixture) waitUntilConflictsBlock(layoutName string) {
+	f.t.Helper()
+	f.waitUntil("the conflicts are reported", func(status *workflow.Status) bool {
+		return strings.Contains(status.BlockedReason, "violate a unique index on the "+layoutName)
+	})
+}
+
+func (f *fixture) listConflicts() []conflict.Conflict {
+	f.t.Helper()
+	conflicts, err := f.workflow.ListConflicts(f.t.Context())
+	require.NoError(f.t, err)
+	return conflicts
+}
+
+// deleteDuplicates resolves each conflict by deleting its row with the label "duplicate".
+func (f *fixture) deleteDuplicates(conflicts []conflict.Conflict, expectedOwner string) {
+	f.t.Helper()
+	for _, pair := range conflicts {
+		index := slices.IndexFunc(pair.Rows[:], func(row conflict.Row) bool { return strings.Contains(string(row.Values), `"duplicate"`) })
+		require.Contains(f.t, string(pair.Rows[1-index].Values), `"original"`)
+		require.Equal(f.t, expectedOwner, pair.Rows[index].Owner)
+		_, err := f.workflow.ResolveConflict(f.t.Context(), pair.Rows[index].ID)
+		require.NoError(f.t, err)
+	}
+	require.Empty(f.t, f.listConflicts())
+}
+
+func TestWorkflow_RealDuplicatesBlockOnlyTheirRanges(t *testing.T) {
+	t.Parallel()
+	postgrestest.RunOnEachVersion(t, func(t *testing.T) {
+		const columns = "customer_id int NOT NULL, tenant_id int NOT NULL, code citext, label text"
+		f := newFixture(t, formatInvoiceSchema(300)+`CREATE EXTENSION citext; CREATE EXTENSION btree_gist;
+			CREATE TABLE plain (`+columns+`, PRIMARY KEY (customer_id, tenant_id), UNIQUE (tenant_id, code));
+			CREATE TABLE children (`+columns+`, PRIMARY KEY (customer_id, tenant_id), FOREIGN KEY (customer_id, tenant_id) REFERENCES plain ON DELETE CASCADE);
+			CREATE TABLE deferred (`+columns+`, PRIMARY KEY (customer_id, tenant_id), UNIQUE (tenant_id, code) DEFERRABLE);
+			CREATE TABLE excluded (`+columns+`, period int4range DEFAULT '[1,2)', PRIMARY KEY (customer_id, tenant_id), EXCLUDE USING gist (tenant_id WITH =, period WITH &&));
+			CREATE TABLE keyless (`+columns+`, folded text GENERATED ALWAYS AS (lower(code)) STORED, UNIQUE (tenant_id, folded))`)
+		first, second := f.findCustomer(0), f.findCustomer(1)
+		insertDuplicates := func(tenantID int64) {
+			for _, table := range []string{"plain", "children", "deferred", "excluded", "keyless"} {
+				f.write(first, tenantID, fmt.Sprintf("INSERT INTO %s VALUES (%d, %d, 'abc', 'original')", table, first, tenantID))
+				f.execute(f.conns[f.layouts[0][1]], fmt.Sprintf("INSERT INTO %s VALUES (%d, %d, 'ABC', 'duplicate')", table, second, tenantID))
+			}
+		}
+		insertDuplicates(7)
+		f.startMove()
+		f.waitUntilStreaming()
+		insertDuplicates(8)
+		f.runRequest(shardmap.CommandVerify, 0)
+
+		f.submitRequest(shardmap.CommandCutover, 100)
+		f.waitUntilConflictsBlock("new")
+		move := f.getMap().Move
+		rangeCount := move.Target.CountRanges()
+		require.Equal(t, shardmap.NewRangeSet(rangeCount, f.findRange(7), f.findRange(8)), shardmap.NewRangeSet(rangeCount, move.Target.ListAllRanges()...).Subtract(move.Moved))
+		conflicts := f.listConflicts()
+		require.Len(t, conflicts, 8)
+		_, err := f.workflow.ResolveConflict(t.Context(), "unknown")
+		require.Error(t, err)
+		f.deleteDuplicates(conflicts, f.layouts[0][1])
+		require.Empty(t, f.waitForRequest())
+		f.requireLayoutsEqualOracle()
+	})
+}
+
+const couponSchema = `CREATE EXTENSION citext;
+	CREATE TABLE coupons (id int PRIMARY KEY, customer_id int NOT NULL, tenant_id int NOT NULL, code citext, label text, UNIQUE (customer_id, code));`
+
+func TestWorkflow_ReverseConflictStopsForwardCuts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(300)+couponSchema)
+	f.startMove()
+	f.runRequest(shardmap.CommandCutover, 50)
+	moved := f.findTenant(func(isMoved bool, shardIndex int) bool { return isMoved && shardIndex == 0 })
+	unmoved := f.findTenant(func(isMoved bool, shardIndex int) bool { return !isMoved && shardIndex != 0 })
+	f.write(1, unmoved, fmt.Sprintf("INSERT INTO coupons VALUES (1, 1, %d, 'abc', 'original')", unmoved))
+	f.execute(f.conns[f.layouts[1][0]], fmt.Sprintf("INSERT INTO coupons VALUES (2, 1, %d, 'abc', 'duplicate')", moved))
+	conflicts, movedRangeCount := f.listConflicts(), f.getStatus().MovedRangeCount
+	require.Len(t, conflicts, 1)
+
+	f.submitRequest(shardmap.CommandCutover, 100)
+	f.waitUntilConflictsBlock("old")
+	require.Equal(t, movedRangeCount, f.getStatus().MovedRangeCount)
+	f.submitRequest(shardmap.CommandAbort, 0)
+	f.waitUntilConflictsBlock("old")
+	require.Equal(t, []int{f.findRange(moved)}, f.getMap().Move.Moved.ListRanges())
+	_, err := f.workflow.ResolveConflict(t.Context(), conflicts[0].Rows[0].ID)
+	require.NoError(t, err)
+	require.Empty(t, f.waitForRequest())
+	f.requireLayoutsEqualOracle()
+}
+
+func TestWorkflow_LaggingFollowerRowIsNotAConflict(t *testing.T) {
+	t.Parallel()
+	postgrestest.RunOnEachVersion(t, func(t *testing.T) {
+		f := newFixture(t, formatInvoiceSchema(300)+couponSchema)
+		f.startMove()
+		f.runRequest(shardmap.CommandCutover, 50)
+		customerID := f.findCustomer(0)
+		moved := f.findTenant(func(isMoved bool, shardIndex int) bool { return isMoved && shardIndex == 1 })
+		unmoved := f.findTenant(func(isMoved bool, shardIndex int) bool { return !isMoved && shardIndex == 1 })
+		oldShard, newShard := f.layouts[0][0], f.layouts[1][1]
+		formatInsert := func(id int, tenantID int64, code string) string {
+			return fmt.Sprintf("INSERT INTO coupons VALUES (%d, %d, %d, '%s')", id, customerID, tenantID, code)
+		}
+		// tryWrite repeats statement while the streams lag, as an application does, and returns its SQLSTATE.
+		tryWrite := func(shard, statement string, timeout time.Duration) string {
+			for deadline := time.Now().Add(timeout); ; {
+				_, err := f.conns[shard].Exec(t.Context(), statement)
+				if code := postgres.GetSQLState(err); code != "40001" || time.Now().After(deadline) {
+					return code
+				}
+			}
+		}
+
+		for id, direction := range []struct {
+			writer, owner             string
+			writerTenant, ownerTenant int64
+		}{{oldShard, newShard, unmoved, moved}, {newShard, oldShard, moved, unmoved}} {
+			code := fmt.Sprint("code", id)
+			f.write(customerID, direction.ownerTenant, formatInsert(id, direction.ownerTenant, code))
+			f.runRequest(shardmap.CommandVerify, 0)
+			insert := formatInsert(10+id, direction.writerTenant, strings.ToUpper(code))
+			require.Equal(t, "23505", tryWrite(direction.writer, insert, waitTimeout), "a follower row that exists is a violation")
+
+			f.stopAgent[direction.owner]()
+			f.write(customerID, direction.ownerTenant, fmt.Sprintf("DELETE FROM coupons WHERE id = %d", id))
+			insert += " ON CONFLICT DO NOTHING"
+			require.Equal(t, "40001", tryWrite(direction.writer, insert, 0))
+			f.startAgent(direction.owner)
+			require.Empty(t, tryWrite(direction.writer, insert, waitTimeout))
+			f.execute(f.oracle, insert)
+		}
+		f.runRequest(shardmap.CommandVerify, 0)
+		f.requireLayoutsEqualOracle()
+	})
+}
