@@ -40,6 +40,7 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 	flags.StringVar(&key, "key", "", "comma-separated columns of the new shard key")
 	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil, "a unique constraint without the new key that the application enforces, or all")
 	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key or trigger whose rows always have equal values of the new key, or all")
+	flags.BoolVar(&request.IgnoresDiskSpace, "ignore-disk-space", false, "accept a move whose estimated size exceeds the free space")
 	command.MarkFlagsOneRequired("shards", "targets", "target")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	return command

@@ -13,7 +13,8 @@ import (
 // startMover runs the readers and appliers of the host's primaries.
 func (a *agent) startMover(ctx context.Context, group *errgroup.Group, server *grpc.Server) {
 	hostMover := mover.New(mover.Options{
-		Host: a.node.Name, Store: a.store, Shuffle: &shuffle.Client{View: a.view, Dialer: a.dialer}, Connector: a.connector, Logger: a.logger,
+		Host: a.node.Name, DataDirectory: a.node.GetDirectory(),
+		Store: a.store, Shuffle: &shuffle.Client{View: a.view, Dialer: a.dialer}, Connector: a.connector, Logger: a.logger,
 	}, server)
 	group.Go(func() error {
 		hostMover.Run(ctx)

@@ -41,7 +41,7 @@ func TestReadTables_Columns(t *testing.T) {
 		{Name: "bucket", TypeName: "bigint", BuiltInTypeOID: pgtype.Int8OID, KeyType: integer, IsNullable: true, HasDefault: true},
 		{Name: "tenant_id", TypeName: "public.tenant", KeyType: integer, IsNullable: true, HasDefault: true},
 		{Name: "label", TypeName: "character varying(10)", BuiltInTypeOID: pgtype.VarcharOID, KeyType: keyspace.TypeText, IsNullable: true, IsToastable: true},
-		{Name: "code", TypeName: "character(2)", BuiltInTypeOID: pgtype.BPCharOID, IsNullable: true, IsToastable: true},
+		{Name: "code", TypeName: "character(2)", BuiltInTypeOID: pgtype.BPCharOID, KeyType: keyspace.TypeCharacter, IsNullable: true, IsToastable: true},
 		{Name: "moods", TypeName: "public.mood[]", IsNullable: true, IsToastable: true},
 		{Name: "doubled", TypeName: "integer", BuiltInTypeOID: pgtype.Int4OID, KeyType: integer, IsNullable: true, IsGenerated: true, GenerationSQL: "(id * 2)", HasDefault: true},
 	}}}, tables)

@@ -1,8 +1,11 @@
 -- Returns the JSON form of Table for each of the application's tables, partitioned ones and their partitions included.
-WITH RECURSIVE base_type (type_oid, base_oid) AS (
-    SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
+-- OFFSET 0 keeps a subquery an index lookup, whatever the catalogs' statistics are.
+WITH RECURSIVE domain_ancestor (domain_oid, base_oid) AS (
+    SELECT oid, typbasetype FROM pg_type WHERE typtype = 'd'
     UNION ALL
-    SELECT domain.oid, base_oid FROM pg_type AS domain JOIN base_type ON domain.typbasetype = type_oid
+    SELECT domain_oid, typbasetype FROM domain_ancestor JOIN pg_type ON oid = base_oid WHERE typtype = 'd'
+), domain_base AS MATERIALIZED (
+    SELECT domain_oid, base_oid, typtype FROM domain_ancestor JOIN pg_type ON oid = base_oid WHERE typtype <> 'd'
 ), operator_text AS NOT MATERIALIZED (
     SELECT oid, CASE oprnamespace WHEN 'pg_catalog'::regnamespace THEN oprname::text
                 ELSE format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) END AS sql, oprname
@@ -12,51 +15,47 @@ WITH RECURSIVE base_type (type_oid, base_oid) AS (
     SELECT pg_opclass.oid AS class_oid, opcintype, opcdefault, amopopr
     FROM pg_opclass JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
     WHERE opcmethod = 403 AND amopstrategy = 3
-), application_column AS NOT MATERIALIZED (
-    SELECT pg_attribute.*, base_oid, base.typstorage,
-        CASE WHEN base.typtype = 'e' AND base_oid <> atttypid THEN base_oid::regtype::text END AS enum_type_name
-    FROM pg_attribute JOIN base_type ON type_oid = atttypid JOIN pg_type AS base ON base.oid = base_oid
-    WHERE attnum > 0 AND NOT attisdropped
-), table_column AS (
-    SELECT attrelid AS table_oid, json_agg(json_build_object(
-        'name', attname,
-        'type_name', format_type(atttypid, atttypmod),
-        'built_in_type_oid', CASE WHEN atttypid < 10000 THEN atttypid::bigint END,
-        'key_type', CASE
-            WHEN attcollation <> 0 AND NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation) THEN NULL
-            WHEN base_oid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) THEN 'integer'
-            WHEN base_oid IN ('text'::regtype, 'varchar'::regtype) THEN 'text'
-            WHEN base_oid = 'uuid'::regtype THEN 'uuid' END,
-        'equality_operator', CASE WHEN base_oid >= 10000 THEN (
-            SELECT nullif(sql, '=') FROM class_equality JOIN operator_text ON operator_text.oid = amopopr WHERE opcdefault AND opcintype = base_oid) END,
-        'enum_type_name', enum_type_name,
-        -- Since PostgreSQL 18, attnotnull is also set for a NOT VALID constraint.
-        'is_nullable', NOT attnotnull OR EXISTS (
-            SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND NOT convalidated AND conkey[1] = attnum),
-        -- Not attstorage: SET STORAGE PLAIN leaves existing values out of line.
-        'is_toastable', application_column.typstorage <> 'p',
-        'is_generated', attgenerated <> '',
-        'is_virtual', attgenerated = 'v',
-        'generation_sql', CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END,
-        'is_always_identity', attidentity = 'a',
-        'has_default', atthasdef OR attidentity <> '' OR typdefault IS NOT NULL,
-        'has_unique_default', attidentity <> '' OR pg_get_expr(adbin, adrelid) ~
-            '^\(?(nextval\(''([^'']|'''')+''::regclass\)|(\w+\.)?(gen_random_uuid|uuidv4|uuidv7|uuid_generate_v(1|1mc|4))\(\))(\)::text)?$'
-    ) ORDER BY attnum) AS columns
-    FROM application_column
-    JOIN pg_type ON pg_type.oid = atttypid
-    LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-    WHERE attrelid IN (SELECT oid FROM application_relation WHERE relkind IN ('r', 'p'))
-    GROUP BY attrelid
-), enum_domain AS (
-    SELECT DISTINCT atttypid AS domain_oid, enum_type_name FROM application_column WHERE enum_type_name IS NOT NULL
 )
 SELECT json_build_object(
     'schema', relation.nspname,
     'name', relation.relname,
     'is_partitioned', relation.relkind = 'p',
     'root', CASE WHEN relation.relispartition THEN (SELECT formatted_name FROM application_relation WHERE oid = pg_partition_root(relation.oid)) END,
-    'columns', table_column.columns,
+    'columns', (
+        SELECT json_agg(json_build_object(
+            'name', attname,
+            'type_name', format_type(atttypid, atttypmod),
+            'built_in_type_oid', CASE WHEN atttypid < 10000 THEN atttypid::bigint END,
+            'key_type', CASE
+                WHEN attcollation <> 0 AND NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation) THEN NULL
+                WHEN base_oid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) THEN 'integer'
+                WHEN base_oid IN ('text'::regtype, 'varchar'::regtype) THEN 'text'
+                WHEN base_oid = 'bpchar'::regtype THEN 'character'
+                WHEN base_oid = 'timestamp'::regtype THEN 'timestamp'
+                WHEN base_oid = 'timestamptz'::regtype THEN 'timestamptz'
+                WHEN base_oid = ANY ('{uuid,bytea,boolean,numeric,date}'::regtype[]) THEN base_oid::regtype::text END,
+            'equality_operator', CASE WHEN base_oid >= 10000 THEN (
+                SELECT nullif(sql, '=') FROM class_equality JOIN operator_text ON operator_text.oid = amopopr WHERE opcdefault AND opcintype = base_oid) END,
+            'enum_type_name', CASE WHEN base.typtype = 'e' AND base_oid <> atttypid THEN base_oid::regtype::text END,
+            -- Since PostgreSQL 18, attnotnull is also set for a NOT VALID constraint.
+            'is_nullable', NOT attnotnull OR EXISTS (
+                SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND NOT convalidated AND conkey[1] = attnum),
+            -- Not attstorage: SET STORAGE PLAIN leaves existing values out of line.
+            'is_toastable', base.typstorage <> 'p',
+            'is_generated', attgenerated <> '',
+            'is_virtual', attgenerated = 'v',
+            'generation_sql', CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END,
+            'is_always_identity', attidentity = 'a',
+            'has_default', atthasdef OR attidentity <> '' OR typdefault IS NOT NULL,
+            'has_unique_default', attidentity <> '' OR pg_get_expr(adbin, adrelid) ~
+                '^\(?(nextval\(''([^'']|'''')+''::regclass\)|(\w+\.)?(gen_random_uuid|uuidv4|uuidv7|uuid_generate_v(1|1mc|4))\(\))(\)::text)?$'
+        ) ORDER BY attnum)
+        FROM pg_attribute
+        CROSS JOIN LATERAL (SELECT coalesce((SELECT base_oid FROM domain_base WHERE domain_oid = atttypid), atttypid) OFFSET 0) AS resolved (base_oid)
+        CROSS JOIN LATERAL (SELECT typdefault FROM pg_type WHERE oid = atttypid OFFSET 0) AS declared
+        CROSS JOIN LATERAL (SELECT typtype, typstorage FROM pg_type WHERE oid = base_oid OFFSET 0) AS base
+        LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+        WHERE attrelid = relation.oid AND attnum > 0 AND NOT attisdropped),
     'primary_key', indexes.primary_key,
     'unique_indexes', indexes.unique_indexes,
     'foreign_keys', (
@@ -73,7 +72,6 @@ SELECT json_build_object(
         JOIN pg_namespace ON pg_namespace.oid = referenced.relnamespace
         WHERE conrelid = relation.oid AND contype = 'f' AND conparentid = 0))
 FROM application_relation AS relation
-LEFT JOIN table_column ON table_oid = relation.oid
 CROSS JOIN LATERAL (
     SELECT
         json_agg(json_build_object(
@@ -96,13 +94,13 @@ CROSS JOIN LATERAL (
         SELECT
             json_agg(attname ORDER BY key_number) AS columns,
             json_agg(attname ORDER BY key_number) FILTER (WHERE is_plain AND oprname = '=') AS equal_columns,
-            json_agg(concat(pg_get_indexdef(indexrelid, key_number, false), '::' || enum_type_name,
+            json_agg(concat(pg_get_indexdef(indexrelid, key_number, false), '::' || enum_domain.base_oid::regtype::text,
                 ' COLLATE ' || nullif(key_collation, coalesce(attcollation, 0))::regcollation::text) ORDER BY key_number) AS expressions,
             CASE WHEN bool_or(sql <> '=') THEN json_agg(sql ORDER BY key_number) END AS operators,
             bool_and(is_plain AND attnotnull AND attgenerated = '' AND oprname <> '*=') AS is_total
         FROM generate_series(1, indnkeyatts) AS key_number
         LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[key_number - 1]
-        LEFT JOIN enum_domain ON domain_oid = atttypid
+        LEFT JOIN domain_base AS enum_domain ON domain_oid = atttypid AND typtype = 'e'
         JOIN operator_text ON operator_text.oid = coalesce(
             conexclop[key_number], (SELECT amopopr FROM class_equality WHERE class_oid = indclass[key_number - 1]))
         CROSS JOIN LATERAL (SELECT indcollation[key_number - 1]) AS index_key (key_collation)

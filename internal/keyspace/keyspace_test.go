@@ -36,6 +36,13 @@ var (
 		{"text", keyspace.TypeText, textValues},
 		{"varchar", keyspace.TypeText, textValues},
 		{"uuid", keyspace.TypeUUID, generateBytes(16)},
+		{"bpchar", keyspace.TypeCharacter, textValues},
+		{"bytea", keyspace.TypeBytea, textValues},
+		{"boolean", keyspace.TypeBoolean, rapid.SampledFrom([][]byte{{0}, {1}})},
+		// The values are -infinity and infinity, or NaN and infinity. The tests of sqlroute generate finite ones.
+		{"date", keyspace.TypeDate, rapid.SampledFrom([][]byte{{0x80, 0, 0, 0}, {0x7f, 0xff, 0xff, 0xff}})},
+		{"timestamptz", keyspace.TypeTimestampTZ, rapid.SampledFrom([][]byte{binary.BigEndian.AppendUint64(nil, 1<<63), binary.BigEndian.AppendUint64(nil, 1<<63-1)})},
+		{"numeric", keyspace.TypeNumeric, rapid.SampledFrom([][]byte{{0, 0, 0, 0, 0xc0, 0, 0, 0}, {0, 0, 0, 0, 0xd0, 0, 0, 0}})},
 	}
 )
 

@@ -22,11 +22,13 @@ import (
 // Options configures a Mover.
 type Options struct {
 	// Host is the shardmap.Host.Name of the agent.
-	Host      string
-	Store     cutover.MapStore
-	Shuffle   *shuffle.Client
-	Connector *postgres.Connector
-	Logger    *slog.Logger
+	Host string
+	// DataDirectory has the host's instances.
+	DataDirectory string
+	Store         cutover.MapStore
+	Shuffle       *shuffle.Client
+	Connector     *postgres.Connector
+	Logger        *slog.Logger
 }
 
 // Mover keeps the host's workers in step with the map.

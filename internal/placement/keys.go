@@ -114,7 +114,7 @@ func checkKeyColumn(table *catalog.Table, column *catalog.Column, first keyUse) 
 	case column.KeyType == "":
 		return []KeyError{{
 			Reason: subject + " has type " + column.TypeName + ", which has no key hash",
-			Remedy: "use smallint, integer, bigint, uuid, or text or varchar with a deterministic collation",
+			Remedy: "use an integer type, numeric, uuid, date, a timestamp type, boolean, bytea, or text, varchar or char with a deterministic collation",
 		}}
 	case first.column.KeyType != column.KeyType:
 		return []KeyError{{

@@ -43,16 +43,18 @@ func (a *assumptions) matchConstraint(table *catalog.Table, constraint string) b
 type constraintChecker struct {
 	*report
 	// tableKeys has no entry for a reference table.
-	tableKeys         map[string]keyspace.Key
+	tableKeys map[string]keyspace.Key
+	// currentKeys is nil if the current layout has one shard.
+	currentKeys       map[string]keyspace.Key
 	unique, colocated *assumptions
 	canSplitTenants   bool
 }
 
 // checkConstraints checks the unique, exclusion and foreign key constraints and the triggers, and
 // returns whether they allow the rows of one tenant to be in several ranges.
-func (r *report) checkConstraints(tables []catalog.Table, triggers []trigger, tableKeys map[string]keyspace.Key, request Request) (canSplitTenants bool) {
+func (r *report) checkConstraints(tables []catalog.Table, triggers []trigger, currentKeys, tableKeys map[string]keyspace.Key, request Request) (canSplitTenants bool) {
 	checker := constraintChecker{
-		report: r, tableKeys: tableKeys, canSplitTenants: true,
+		report: r, tableKeys: tableKeys, currentKeys: currentKeys, canSplitTenants: true,
 		unique:    newAssumptions("--assume-unique", request.AssumeUnique),
 		colocated: newAssumptions("--assume-colocated", request.AssumeColocated),
 	}
@@ -114,18 +116,17 @@ func (c *constraintChecker) checkForeignKey(table *catalog.Table, foreignKey cat
 		return
 	}
 	key := c.tableKeys[table.FormatName()]
-	commonColumns := key.Columns[:min(len(key.Columns), len(referencedKey.Columns))]
 	if len(key.Columns) != len(referencedKey.Columns) {
-		if len(commonColumns) == 0 {
+		if len(key.Columns) == 0 || len(referencedKey.Columns) == 0 {
 			c.addProblem(subject+" joins a table on one shard and a table on all shards", "drop the foreign key, or add the new key's columns to both tables")
 			return
 		}
 		c.forbidSplitTenants(subject)
 	}
-	missing := listMissingColumns(commonColumns, func(keyIndex int, column keyspace.Column) bool {
-		position := slices.Index(foreignKey.Columns, column.Name)
-		return position >= 0 && foreignKey.ReferencedColumns[position] == referencedKey.Columns[keyIndex].Name
-	})
+	if unpaired := listUnpairedColumns(foreignKey, c.currentKeys[table.FormatName()], c.currentKeys[foreignKey.ReferencedTable]); unpaired != "" {
+		c.addWarning("%s does not pair (%s) of the current key; rows that differ in it would be on different shards after a rollback", subject, unpaired)
+	}
+	missing := listUnpairedColumns(foreignKey, key, referencedKey)
 	switch {
 	case missing == "":
 	case isAssumed:
@@ -134,6 +135,14 @@ func (c *constraintChecker) checkForeignKey(table *catalog.Table, foreignKey cat
 		c.addProblem(fmt.Sprintf("%s does not pair (%s) of the new key, so its two rows could be on different shards", subject, missing),
 			fmt.Sprintf("add those columns to it or, if they are always equal in both rows, pass --assume-colocated %s", foreignKey.Name))
 	}
+}
+
+// listUnpairedColumns returns the columns of key that foreignKey does not equate with the column at the same position of referencedKey.
+func listUnpairedColumns(foreignKey catalog.ForeignKey, key, referencedKey keyspace.Key) string {
+	return listMissingColumns(key.Columns[:min(len(key.Columns), len(referencedKey.Columns))], func(keyIndex int, column keyspace.Column) bool {
+		position := slices.Index(foreignKey.Columns, column.Name)
+		return position >= 0 && foreignKey.ReferencedColumns[position] == referencedKey.Columns[keyIndex].Name
+	})
 }
 
 // forbidSplitTenants is for rows that have different ids, which only an unsplit tenant keeps in one range.

@@ -41,8 +41,16 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		findings.addWarning("materialized view %s is created without rows; refresh it on each new shard after `pgrekey reshard retire`", view)
 	}
 	plan.CurrentTableKeys = listCurrentKeys(shardMap.Current, plan.Tables)
-	tableKeys := findings.checkTables(shardMap, plan, request)
-	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].triggers, tableKeys, request)
+	var published []publishedTable
+	for _, source := range sources {
+		published = append(published, source.published...)
+	}
+	tableKeys := findings.checkTables(shardMap, plan, request, published)
+	currentKeys := plan.CurrentTableKeys
+	if len(sources) == 1 {
+		currentKeys = nil
+	}
+	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].triggers, currentKeys, tableKeys, request)
 	plan.Sequences = findings.checkSequences(shardMap.Sequences, sources, request.ShardCount)
 	if err := findings.getRefusal(); err != nil {
 		return nil, err
@@ -55,6 +63,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	if err := sampleSources(ctx, sources, uniform); err != nil {
 		return nil, err
 	}
+	plan.addDiskUsage(sources)
 	samples := plan.addSourceEstimates(sources)
 	plan.Target = placement.Balance(*uniform, samples, canSplitTenants)
 	prediction := placement.Predict(plan.Target, samples)

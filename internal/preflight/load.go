@@ -31,16 +31,19 @@ const (
 
 // transactionCounter is one reading of a shard's highest completed transaction id.
 type transactionCounter struct {
-	value    int64
+	value int64
+	// walBytes is the position of the log.
+	walBytes int64
 	readTime time.Time
 }
 
 func readTransactionCounter(ctx context.Context, conn *pgx.Conn) (transactionCounter, error) {
-	var value int64
-	if err := conn.QueryRow(ctx, "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint").Scan(&value); err != nil {
+	var value, walBytes int64
+	if err := conn.QueryRow(ctx, `SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint,
+		CASE WHEN pg_is_in_recovery() THEN 0 ELSE (pg_current_wal_lsn() - '0/0')::bigint END`).Scan(&value, &walBytes); err != nil {
 		return transactionCounter{}, fmt.Errorf("read the transaction counter: %w", err)
 	}
-	return transactionCounter{value: value, readTime: time.Now()}, nil
+	return transactionCounter{value: value, walBytes: walBytes, readTime: time.Now()}, nil
 }
 
 // sampleLoad adds samples of the write load to each source, unless the cluster is idle. The samples of bytes must exist.

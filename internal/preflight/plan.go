@@ -22,6 +22,8 @@ type Request struct {
 	KeyColumns []string `json:"key_columns"`
 	// TableKeys is a result of catalog.ParseTableKeys.
 	TableKeys []catalog.TableKey `json:"table_keys,omitempty"`
+	// IgnoresDiskSpace accepts a move whose estimated size exceeds a disk.
+	IgnoresDiskSpace bool `json:"ignores_disk_space,omitempty"`
 	// AssumeUnique names the unique and exclusion constraints that the application enforces across shards.
 	AssumeUnique []string `json:"assume_unique,omitempty"`
 	// AssumeColocated names the foreign keys and triggers whose rows always have equal values of the new key.
@@ -44,6 +46,13 @@ type Plan struct {
 	// EstimatedBytes and EstimatedRows are the binary COPY data of the sharded tables.
 	EstimatedBytes int64 `json:"estimated_bytes"`
 	EstimatedRows  int64 `json:"estimated_rows"`
+	// EstimatedSeconds is the time until every range is cut over, and EstimatedDiskBytes the peak size of all new replicas. CheckCapacity sets them.
+	EstimatedSeconds   float64 `json:"estimated_seconds"`
+	EstimatedDiskBytes int64   `json:"estimated_disk_bytes"`
+	// The sizes on disk include the indexes. ReferenceDiskBytes is for one shard, and the others are for all.
+	ShardedDiskBytes   float64 `json:"sharded_disk_bytes"`
+	ReferenceDiskBytes float64 `json:"reference_disk_bytes"`
+	WALBytesPerSecond  float64 `json:"wal_bytes_per_second"`
 	// CurrentKeyColumns is the key of the layout that the move starts from.
 	CurrentKeyColumns []string `json:"current_key_columns"`
 	// Before and After are in the order of the shards of the current layout and of Target.

@@ -61,9 +61,9 @@ var constraintCases = []checkCase{
 		schema:           createItemsSQL + ", FOREIGN KEY (id, customer_id, account_id, tenant_id) REFERENCES invoices (id, customer_id, tenant_id, account_id))",
 		expectedProblems: []string{"does not pair (tenant_id, account_id)"}},
 	{name: "foreign key assumed", schema: createItemsSQL + ", invoice_id bigint REFERENCES invoices)",
-		assumeColocated: []string{"items.items_invoice_id_fkey"}, expectedWarnings: []string{"is assumed to join"}},
+		assumeColocated: []string{"items.items_invoice_id_fkey"}, expectedWarnings: []string{"after a rollback", "is assumed to join"}},
 	{name: "foreign key to a prefix of the key", schema: createTenantSQL + "ALTER TABLE invoices ADD FOREIGN KEY (tenant_id) REFERENCES tenants",
-		expectedWarnings: []string{"no tenant is split"}},
+		expectedWarnings: []string{"no tenant is split", "after a rollback"}},
 	{name: "foreign key to an unsharded table", schema: "CREATE TABLE statuses (status text PRIMARY KEY); ALTER TABLE invoices ADD FOREIGN KEY (status) REFERENCES statuses",
 		assumeColocated: []string{"all"}, expectedProblems: []string{"a table on one shard and a table on all shards"}},
 	{name: "foreign key from a reference table", schema: "ALTER TABLE currencies ADD invoice_id bigint REFERENCES invoices",
@@ -80,13 +80,16 @@ var tableCases = []checkCase{
 	{name: "no primary key", schema: "CREATE TABLE events (" + keyColumnsSQL + ")", expectedWarnings: []string{"has no usable primary key"}},
 	{name: "no new key, on one shard", schema: "CREATE TABLE customers (customer_id bigint PRIMARY KEY)", tableKeys: []string{"customers="}},
 	{name: "renamed key columns", schema: "CREATE TABLE tenants (id bigint PRIMARY KEY, customer_id bigint); ALTER TABLE invoices ADD FOREIGN KEY (tenant_id) REFERENCES tenants",
-		tableKeys: []string{"public.tenants=id"}, expectedWarnings: []string{"no tenant is split"}},
+		tableKeys: []string{"public.tenants=id"}, expectedWarnings: []string{"no tenant is split", "after a rollback"}},
 	{name: "invalid table keys", tableKeys: []string{"missing=id", "currencies=code", "invoices=id,total,number", "invoice_lines=owner"},
 		expectedProblems: []string{"does not exist", "reference table has no key", "has 3 columns", `no column "owner"`}},
 	{name: "partition that was added", schema: "CREATE TABLE events (day int, " + keyColumnsSQL + ", id bigserial, PRIMARY KEY (day, id)) PARTITION BY LIST (day)",
 		changeAll: "CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1)"},
 	{name: "hash partitions of an enum", schema: "CREATE TYPE mood AS ENUM ('low'); CREATE TABLE events (mood mood) PARTITION BY HASH (mood)",
 		expectedProblems: []string{"hash of an enum"}},
+	{name: "rows of an extension", schema: `CREATE TABLE jobs (id int); ALTER EXTENSION plpgsql ADD TABLE jobs; INSERT INTO jobs VALUES (1);
+		UPDATE pg_extension SET extconfig = ARRAY['jobs'::regclass::oid], extcondition = '{WHERE id > 0}' WHERE extname = 'plpgsql'`,
+		expectedProblems: []string{"table public.jobs of extension"}},
 	{name: "materialized view", schema: "CREATE MATERIALIZED VIEW totals AS SELECT 1", expectedWarnings: []string{"created without rows"}},
 	{name: "function that depends on search_path", schema: `CREATE FUNCTION get_limit() RETURNS int RETURN 9;
 		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN $1 < get_limit(); END';
@@ -101,8 +104,8 @@ var tableCases = []checkCase{
 		expectedWarnings: []string{"has no usable primary key"}},
 	{name: "generated key column", schema: "CREATE TABLE items (id bigserial PRIMARY KEY, customer_id bigint, tenant_id bigint GENERATED ALWAYS AS (customer_id) STORED)",
 		expectedProblems: []string{"is generated"}},
-	{name: "key types", schema: "CREATE TABLE items (id bigserial PRIMARY KEY, customer_id bigint, tenant_id text, account_id numeric)",
-		expectedProblems: []string{"has type text, but type bigint", "has type numeric, which has no key hash"}},
+	{name: "key types", schema: "CREATE TABLE items (id bigserial PRIMARY KEY, customer_id bigint, tenant_id text, account_id real)",
+		expectedProblems: []string{"has type text, but type bigint", "has type real, which has no key hash"}},
 	{name: "relation kinds", schema: `CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY HASH (id); CREATE TABLE part PARTITION OF parts FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 		CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent); CREATE UNLOGGED TABLE cache (id int PRIMARY KEY);
 		CREATE MATERIALIZED VIEW totals AS SELECT 1; CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER remote FOREIGN DATA WRAPPER wrapper;

@@ -41,12 +41,14 @@ type tableSize struct {
 	HeapPages float64
 	// TotalPages includes the TOAST table.
 	TotalPages float64
+	// DiskBytes also includes the indexes.
+	DiskBytes float64
 }
 
 func readTableSizes(ctx context.Context, conn *pgx.Conn) (map[string]tableSize, error) {
 	sizes, err := catalog.Query(ctx, conn, `
 		SELECT formatted_name, pg_relation_size(oid) / page_bytes,
-			(pg_relation_size(oid) + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)) / page_bytes
+			(pg_relation_size(oid) + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)) / page_bytes, pg_total_relation_size(oid)::float8
 		FROM application_relation, CAST(current_setting('block_size') AS float8) AS page_bytes
 		WHERE relkind = 'r' AND pg_relation_size(oid) > 0`, pgx.RowToStructByPos[tableSize])
 	if err != nil {

@@ -36,6 +36,7 @@ type source struct {
 	tables      []catalog.Table
 	triggers    []trigger
 	sequences   []sequence.State
+	published   []publishedTable
 	unsupported []Problem
 	// materializedViews has quoted names.
 	materializedViews []string
@@ -113,6 +114,12 @@ func (s *source) inspect(ctx context.Context, connector *postgres.Connector, sta
 	}
 	if err := s.checkExpressions(ctx); err != nil {
 		return err
+	}
+	if err := s.checkExtensionTables(ctx); err != nil {
+		return err
+	}
+	if s.published, err = catalog.Query(ctx, s.conn, publicationsQuery, pgx.RowToStructByPos[publishedTable]); err != nil {
+		return fmt.Errorf("read the publications: %w", err)
 	}
 	if s.materializedViews, err = catalog.Query(ctx, s.conn, "SELECT formatted_name FROM application_relation WHERE relkind = 'm' ORDER BY 1", pgx.RowTo[string]); err != nil {
 		return fmt.Errorf("read the materialized views: %w", err)

@@ -22,7 +22,7 @@ func listCurrentKeys(current *shardmap.Layout, tables []catalog.Table) map[strin
 }
 
 // checkTables checks that every table can be read by the current key and placed by the requested one, and returns the new table keys.
-func (r *report) checkTables(shardMap *shardmap.Map, plan *Plan, request Request) map[string]keyspace.Key {
+func (r *report) checkTables(shardMap *shardmap.Map, plan *Plan, request Request, published []publishedTable) map[string]keyspace.Key {
 	tables := plan.Tables
 	tableKeys, keyErrors := placement.BuildTableKeys(request.KeyColumns, tables, request.TableKeys...)
 	for _, err := range keyErrors {
@@ -33,7 +33,7 @@ func (r *report) checkTables(shardMap *shardmap.Map, plan *Plan, request Request
 		currentKey, isRecorded := plan.CurrentTableKeys[table.FormatName()]
 		newKey := tableKeys[table.FormatName()]
 		if !table.IsReference && !table.IsPartitioned {
-			r.checkRowIdentity(table, currentKey, newKey)
+			r.checkRowIdentity(table, currentKey, newKey, published)
 		}
 		switch {
 		case table.IsReference, table.Root != "":
@@ -64,8 +64,11 @@ func hasOverride(tables []catalog.Table, table *catalog.Table, overrides []catal
 }
 
 // checkRowIdentity checks that the log can identify the rows of table without failing the application's updates.
-func (r *report) checkRowIdentity(table *catalog.Table, currentKey, newKey keyspace.Key) {
+func (r *report) checkRowIdentity(table *catalog.Table, currentKey, newKey keyspace.Key, published []publishedTable) {
 	identity := slices.DeleteFunc(table.ListIdentityColumns(currentKey, newKey), func(name string) bool { return table.FindColumn(name) == nil })
+	if table.NeedsFullIdentity(identity) {
+		r.checkPublications(table, published)
+	}
 	switch {
 	case len(identity) == 0:
 		r.addProblem(fmt.Sprintf("table %s has no stored column", table.FormatName()), "drop it")

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -18,6 +19,12 @@ func (p *Plan) WriteText(writer io.Writer) error {
 	fmt.Fprintf(&text, "Move %d shards by (%s) to %d shards by (%s), in %d ranges.\n",
 		len(p.Before), strings.Join(p.CurrentKeyColumns, ", "), len(p.After), strings.Join(p.Target.KeyColumns, ", "), p.Target.CountRanges())
 	fmt.Fprintf(&text, "About %s in %s rows will be copied.\n", formatBytes(float64(p.EstimatedBytes)), humanize.Comma(p.EstimatedRows))
+	if p.EstimatedSeconds > 0 {
+		fmt.Fprintf(&text, "The move takes roughly %s, if the disks keep up.\n", time.Duration(p.EstimatedSeconds)*time.Second)
+	}
+	if p.EstimatedDiskBytes > 0 {
+		fmt.Fprintf(&text, "The new replicas need up to %s of disk in all.\n", formatBytes(float64(p.EstimatedDiskBytes)))
+	}
 	if p.SplitTenantCount > 0 {
 		fmt.Fprintf(&text, "Values of %s that are split over several ranges: %d.\n", p.Target.KeyColumns[0], p.SplitTenantCount)
 	}

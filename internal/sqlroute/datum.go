@@ -18,6 +18,7 @@ const uuidBytes = 16
 type datum struct {
 	isNull bool
 	// valueType selects the field. If it is empty, the value is text.
+	// The types of keyTextParsers have their binary format in text.
 	valueType keyspace.Type
 	text      []byte
 	integer   int64
@@ -32,6 +33,13 @@ var keyTypesByOID = map[uint32]keyspace.Type{
 	pgtype.TextOID: keyspace.TypeText, pgtype.TextArrayOID: keyspace.TypeText,
 	pgtype.VarcharOID: keyspace.TypeText, pgtype.VarcharArrayOID: keyspace.TypeText,
 	pgtype.UUIDOID: keyspace.TypeUUID, pgtype.UUIDArrayOID: keyspace.TypeUUID,
+	pgtype.BPCharOID: keyspace.TypeCharacter, pgtype.BPCharArrayOID: keyspace.TypeCharacter,
+	pgtype.ByteaOID: keyspace.TypeBytea, pgtype.ByteaArrayOID: keyspace.TypeBytea,
+	pgtype.BoolOID: keyspace.TypeBoolean, pgtype.BoolArrayOID: keyspace.TypeBoolean,
+	pgtype.NumericOID: keyspace.TypeNumeric, pgtype.NumericArrayOID: keyspace.TypeNumeric,
+	pgtype.DateOID: keyspace.TypeDate, pgtype.DateArrayOID: keyspace.TypeDate,
+	pgtype.TimestampOID: keyspace.TypeTimestamp, pgtype.TimestampArrayOID: keyspace.TypeTimestamp,
+	pgtype.TimestamptzOID: keyspace.TypeTimestampTZ, pgtype.TimestamptzArrayOID: keyspace.TypeTimestampTZ,
 }
 
 // decodeDatum decodes a value of valueType from a wire format. A nil value is NULL.
@@ -46,11 +54,14 @@ func decodeDatum(value []byte, valueType keyspace.Type, isBinary bool) (datum, b
 	case valueType == keyspace.TypeInteger:
 		integer, isValid := decodeInteger(value)
 		return datum{valueType: valueType, integer: integer}, isValid
+	case keyTextParsers[valueType] != nil:
+		normalized, isValid := normalizeBinaryKey(value, valueType)
+		return datum{valueType: valueType, text: normalized}, isValid
 	}
 	return datum{}, false
 }
 
-// decodeNumericDatum accepts a numeric value without fractional digits.
+// decodeNumericDatum returns an integer for a numeric value without fractional digits, so that it also matches integer columns.
 func decodeNumericDatum(value []byte, isBinary bool) (datum, bool) {
 	if isBinary {
 		number, isValid := decodeDecimal(value)
@@ -59,7 +70,10 @@ func decodeNumericDatum(value []byte, isBinary bool) (datum, bool) {
 		}
 		value = number.formatText()
 	}
-	return datum{text: value}.convertToInteger()
+	if integer, isInteger := (datum{text: value}).convertToInteger(); isInteger {
+		return integer, true
+	}
+	return datum{text: value}.convertTo(keyspace.TypeNumeric)
 }
 
 // decodeInteger decodes the binary format of smallint, integer or bigint.
@@ -85,6 +99,11 @@ func (d datum) convertTo(valueType keyspace.Type) (datum, bool) {
 		return d.convertToInteger()
 	case isText && valueType == keyspace.TypeUUID:
 		return d.convertToUUID()
+	case isText && keyTextParsers[valueType] != nil:
+		value, isExact := keyTextParsers[valueType](d.text)
+		return datum{valueType: valueType, text: value}, isExact
+	case d.valueType == keyspace.TypeInteger && valueType == keyspace.TypeNumeric:
+		return datum{text: strconv.AppendInt(nil, d.integer, 10)}.convertTo(valueType)
 	case d.valueType == keyspace.TypeInteger && valueType == keyspace.TypeText:
 		return datum{text: strconv.AppendInt(nil, d.integer, 10)}, true
 	case d.valueType == keyspace.TypeUUID && valueType == keyspace.TypeText:
@@ -131,6 +150,9 @@ func (d datum) computeHash() uint64 {
 		return keyspace.HashInteger(d.integer)
 	case d.valueType == keyspace.TypeUUID:
 		return keyspace.HashBytes(d.uuid[:])
+	case keyTextParsers[d.valueType] != nil:
+		hash, _ := d.valueType.HashBinary(d.text) // An invalid value is never exact.
+		return hash
 	}
 	return keyspace.HashBytes(d.text)
 }

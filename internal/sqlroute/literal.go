@@ -105,7 +105,7 @@ func (l literal) getDatum() (datum, bool) {
 	if l[0] == '\'' {
 		return datum{text: []byte(strings.ReplaceAll(string(l[1:len(l)-1]), "''", "'"))}, true
 	}
-	return datum{text: []byte(l)}.convertToInteger()
+	return decodeNumericDatum([]byte(l), false)
 }
 
 // insertLiterals is the inverse of extractLiterals for a rewritten template. The

@@ -2,6 +2,7 @@ package sqlroute
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -34,6 +35,8 @@ type parameter struct {
 var keyTypesByName = map[string]keyspace.Type{
 	"int2": keyspace.TypeInteger, "int4": keyspace.TypeInteger, "int8": keyspace.TypeInteger,
 	"text": keyspace.TypeText, "varchar": keyspace.TypeText, "uuid": keyspace.TypeUUID,
+	"numeric": keyspace.TypeNumeric, "bool": keyspace.TypeBoolean, "bytea": keyspace.TypeBytea,
+	"date": keyspace.TypeDate, "timestamp": keyspace.TypeTimestamp, "timestamptz": keyspace.TypeTimestampTZ,
 }
 
 // stripCasts removes the casts to key types (or to arrays of them) around node and prepends them to casts.
@@ -66,7 +69,9 @@ func (a *analyzer) parseOperand(node *pg.Node, template operand) (operand, bool)
 	case *pg.A_Const_Ival:
 		result.constant = datum{valueType: keyspace.TypeInteger, integer: int64(constant.Ival.Ival)}
 	case *pg.A_Const_Fval: // Also an integer beyond 32 bits.
-		result.constant, isExact = datum{text: []byte(constant.Fval.Fval)}.convertToInteger()
+		result.constant, isExact = decodeNumericDatum([]byte(constant.Fval.Fval), false)
+	case *pg.A_Const_Boolval:
+		result.constant, isExact = datum{text: strconv.AppendBool(nil, constant.Boolval.Boolval)}.convertTo(keyspace.TypeBoolean)
 	case *pg.A_Const_Sval:
 		result.constant = datum{text: []byte(constant.Sval.Sval)}
 	default:
@@ -133,6 +138,8 @@ func (o *operand) readValue(in inputs) (datum, bool) {
 		return datum{isNull: true}, true
 	case typeOID == pgtype.NumericOID:
 		return decodeNumericDatum(value, isBinary)
+	case typeOID != 0 && keyTypesByOID[typeOID] == "" && !o.isStored: // The comparison may convert the column.
+		return datum{}, false
 	case typeOID != 0:
 		return decodeDatum(value, keyTypesByOID[typeOID], isBinary)
 	case o.hasCertainType():

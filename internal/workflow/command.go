@@ -79,6 +79,9 @@ func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*
 	if err == nil {
 		err = attach.CheckMove(ctx, w.Installation, w.Connector, state, request.Targets, plan)
 	}
+	if err == nil {
+		err = w.checkCapacity(ctx, state, request, plan)
+	}
 	if _, isRefusal := errors.AsType[*preflight.RefusalError](err); isRefusal {
 		return nil, RefusedError{err}
 	}

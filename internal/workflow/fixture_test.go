@@ -91,7 +91,7 @@ func newFixture(t *testing.T, schemaSQL string, tableKeys ...catalog.TableKey) *
 	t.Helper()
 	servers := postgrestest.StartServers(t, oldShardCount+newShardCount+1)
 	f := &fixture{t: t, servers: map[string]*postgrestest.Server{}, conns: map[string]*pgx.Conn{}, stopAgent: map[string]func(){}}
-	state := &shardmap.State{Groups: map[string]*shardmap.Group{}, Hosts: map[string]*shardmap.Host{}}
+	state := &shardmap.State{Groups: map[string]*shardmap.Group{}, Hosts: map[string]*shardmap.Host{}, Settings: &shardmap.Settings{ReplicaCount: 1}}
 	for layoutIndex, shardCount := range []int{oldShardCount, newShardCount} {
 		for shardIndex := range shardCount {
 			shard := shardmap.FormatShardName(layoutIndex+1, shardIndex)

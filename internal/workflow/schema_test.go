@@ -194,10 +194,12 @@ func TestWorkflow_MovesVirtualColumnsAndTemporalKeys(t *testing.T) {
 		CREATE EXTENSION btree_gist;
 		CREATE TABLE prices (customer_id int, tenant_id int NOT NULL, period int4range, PRIMARY KEY (customer_id, period WITHOUT OVERLAPS));
 		INSERT INTO prices SELECT n, n % 37, '[0,1)' FROM generate_series(1, 20) AS n`)
-	f.writeToOldShards("ALTER TABLE invoices ALTER tenant_id DROP NOT NULL")
+	f.writeToOldShards(`ALTER TABLE invoices ALTER tenant_id DROP NOT NULL, ADD tripled bigint GENERATED ALWAYS AS (total * 3) STORED;
+		CREATE PUBLICATION feed FOR TABLE invoices`)
 	_, err := f.workflow.CreatePlan(t.Context(), preflight.Request{ShardCount: 2, KeyColumns: []string{"tenant_id"}})
 	require.ErrorContains(t, err, "has a virtual generated column")
-	f.writeToOldShards("ALTER TABLE invoices ALTER tenant_id SET NOT NULL")
+	require.ErrorContains(t, err, `publication "feed" omits a generated column`)
+	f.writeToOldShards("DROP PUBLICATION feed; ALTER TABLE invoices ALTER tenant_id SET NOT NULL")
 	f.runOnBothLayouts(func(round int64) {
 		for id := 20*round + 1; id <= 20*round+20; id++ {
 			f.write(id%50, id%37, fmt.Sprintf("UPDATE invoices SET total = 1 WHERE id = %d; UPDATE invoices SET id = -id WHERE id = %[1]d", id))

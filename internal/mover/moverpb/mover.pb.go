@@ -72,7 +72,7 @@ func (x VerifyRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VerifyRequest_Step.Descriptor instead.
 func (VerifyRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{6, 0}
+	return file_mover_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Scan_Grouping int32
@@ -122,7 +122,7 @@ func (x Scan_Grouping) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scan_Grouping.Descriptor instead.
 func (Scan_Grouping) EnumDescriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{7, 0}
+	return file_mover_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type GetProgressRequest struct {
@@ -161,6 +161,111 @@ func (*GetProgressRequest) Descriptor() ([]byte, []int) {
 	return file_mover_proto_rawDescGZIP(), []int{0}
 }
 
+type GetCapacityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCapacityRequest) Reset() {
+	*x = GetCapacityRequest{}
+	mi := &file_mover_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCapacityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCapacityRequest) ProtoMessage() {}
+
+func (x *GetCapacityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mover_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCapacityRequest.ProtoReflect.Descriptor instead.
+func (*GetCapacityRequest) Descriptor() ([]byte, []int) {
+	return file_mover_proto_rawDescGZIP(), []int{1}
+}
+
+// HostCapacity has the fields of preflight.HostCapacity.
+type HostCapacity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MachineId     string                 `protobuf:"bytes,1,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	DiskId        string                 `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	CoreCount     int32                  `protobuf:"varint,3,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	FreeDiskBytes int64                  `protobuf:"varint,4,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostCapacity) Reset() {
+	*x = HostCapacity{}
+	mi := &file_mover_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostCapacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostCapacity) ProtoMessage() {}
+
+func (x *HostCapacity) ProtoReflect() protoreflect.Message {
+	mi := &file_mover_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostCapacity.ProtoReflect.Descriptor instead.
+func (*HostCapacity) Descriptor() ([]byte, []int) {
+	return file_mover_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HostCapacity) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
+	}
+	return ""
+}
+
+func (x *HostCapacity) GetDiskId() string {
+	if x != nil {
+		return x.DiskId
+	}
+	return ""
+}
+
+func (x *HostCapacity) GetCoreCount() int32 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *HostCapacity) GetFreeDiskBytes() int64 {
+	if x != nil {
+		return x.FreeDiskBytes
+	}
+	return 0
+}
+
 type HostProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The host runs exactly the readers and appliers that the map at this epoch requires.
@@ -173,7 +278,7 @@ type HostProgress struct {
 
 func (x *HostProgress) Reset() {
 	*x = HostProgress{}
-	mi := &file_mover_proto_msgTypes[1]
+	mi := &file_mover_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +290,7 @@ func (x *HostProgress) String() string {
 func (*HostProgress) ProtoMessage() {}
 
 func (x *HostProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[1]
+	mi := &file_mover_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +303,7 @@ func (x *HostProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostProgress.ProtoReflect.Descriptor instead.
 func (*HostProgress) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{1}
+	return file_mover_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HostProgress) GetEpoch() int64 {
@@ -238,7 +343,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_mover_proto_msgTypes[2]
+	mi := &file_mover_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +355,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[2]
+	mi := &file_mover_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +368,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{2}
+	return file_mover_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardProgress) GetReader() *ReaderProgress {
@@ -343,7 +448,7 @@ type ReaderProgress struct {
 
 func (x *ReaderProgress) Reset() {
 	*x = ReaderProgress{}
-	mi := &file_mover_proto_msgTypes[3]
+	mi := &file_mover_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +460,7 @@ func (x *ReaderProgress) String() string {
 func (*ReaderProgress) ProtoMessage() {}
 
 func (x *ReaderProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[3]
+	mi := &file_mover_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +473,7 @@ func (x *ReaderProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderProgress.ProtoReflect.Descriptor instead.
 func (*ReaderProgress) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{3}
+	return file_mover_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReaderProgress) GetGeneration() int64 {
@@ -422,7 +527,7 @@ type WaitForBarrierRequest struct {
 
 func (x *WaitForBarrierRequest) Reset() {
 	*x = WaitForBarrierRequest{}
-	mi := &file_mover_proto_msgTypes[4]
+	mi := &file_mover_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +539,7 @@ func (x *WaitForBarrierRequest) String() string {
 func (*WaitForBarrierRequest) ProtoMessage() {}
 
 func (x *WaitForBarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[4]
+	mi := &file_mover_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +552,7 @@ func (x *WaitForBarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForBarrierRequest.ProtoReflect.Descriptor instead.
 func (*WaitForBarrierRequest) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{4}
+	return file_mover_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WaitForBarrierRequest) GetShard() string {
@@ -493,7 +598,7 @@ type WaitForBarrierResponse struct {
 
 func (x *WaitForBarrierResponse) Reset() {
 	*x = WaitForBarrierResponse{}
-	mi := &file_mover_proto_msgTypes[5]
+	mi := &file_mover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +610,7 @@ func (x *WaitForBarrierResponse) String() string {
 func (*WaitForBarrierResponse) ProtoMessage() {}
 
 func (x *WaitForBarrierResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[5]
+	mi := &file_mover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +623,7 @@ func (x *WaitForBarrierResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForBarrierResponse.ProtoReflect.Descriptor instead.
 func (*WaitForBarrierResponse) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{5}
+	return file_mover_proto_rawDescGZIP(), []int{7}
 }
 
 type VerifyRequest struct {
@@ -532,7 +637,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_mover_proto_msgTypes[6]
+	mi := &file_mover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +649,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[6]
+	mi := &file_mover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +662,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{6}
+	return file_mover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VerifyRequest) GetShard() string {
@@ -600,7 +705,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_mover_proto_msgTypes[7]
+	mi := &file_mover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +717,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[7]
+	mi := &file_mover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +730,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{7}
+	return file_mover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scan) GetTableIndex() int32 {
@@ -682,7 +787,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_mover_proto_msgTypes[8]
+	mi := &file_mover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +799,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[8]
+	mi := &file_mover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +812,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{8}
+	return file_mover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VerifyResponse) GetServerVersion() int32 {
@@ -736,7 +841,7 @@ type GroupChecksum struct {
 
 func (x *GroupChecksum) Reset() {
 	*x = GroupChecksum{}
-	mi := &file_mover_proto_msgTypes[9]
+	mi := &file_mover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +853,7 @@ func (x *GroupChecksum) String() string {
 func (*GroupChecksum) ProtoMessage() {}
 
 func (x *GroupChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[9]
+	mi := &file_mover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +866,7 @@ func (x *GroupChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChecksum.ProtoReflect.Descriptor instead.
 func (*GroupChecksum) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{9}
+	return file_mover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupChecksum) GetKey() string {
@@ -790,7 +895,15 @@ var File_mover_proto protoreflect.FileDescriptor
 const file_mover_proto_rawDesc = "" +
 	"\n" +
 	"\vmover.proto\x12\x10pgrekey.mover.v1\"\x14\n" +
-	"\x12GetProgressRequest\"\xc4\x01\n" +
+	"\x12GetProgressRequest\"\x14\n" +
+	"\x12GetCapacityRequest\"\x8d\x01\n" +
+	"\fHostCapacity\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\x01 \x01(\tR\tmachineId\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x03 \x01(\x05R\tcoreCount\x12&\n" +
+	"\x0ffree_disk_bytes\x18\x04 \x01(\x03R\rfreeDiskBytes\"\xc4\x01\n" +
 	"\fHostProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12B\n" +
 	"\x06shards\x18\x02 \x03(\v2*.pgrekey.mover.v1.HostProgress.ShardsEntryR\x06shards\x1aZ\n" +
@@ -850,9 +963,10 @@ const file_mover_proto_rawDesc = "" +
 	"\rGroupChecksum\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x03R\browCount\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x04R\bchecksum2\x92\x02\n" +
+	"\bchecksum\x18\x03 \x01(\x04R\bchecksum2\xe7\x02\n" +
 	"\x05Mover\x12S\n" +
-	"\vGetProgress\x12$.pgrekey.mover.v1.GetProgressRequest\x1a\x1e.pgrekey.mover.v1.HostProgress\x12c\n" +
+	"\vGetProgress\x12$.pgrekey.mover.v1.GetProgressRequest\x1a\x1e.pgrekey.mover.v1.HostProgress\x12S\n" +
+	"\vGetCapacity\x12$.pgrekey.mover.v1.GetCapacityRequest\x1a\x1e.pgrekey.mover.v1.HostCapacity\x12c\n" +
 	"\x0eWaitForBarrier\x12'.pgrekey.mover.v1.WaitForBarrierRequest\x1a(.pgrekey.mover.v1.WaitForBarrierResponse\x12O\n" +
 	"\x06Verify\x12\x1f.pgrekey.mover.v1.VerifyRequest\x1a .pgrekey.mover.v1.VerifyResponse(\x010\x01B3Z1github.com/pgrekey/pgrekey/internal/mover/moverpbb\x06proto3"
 
@@ -869,38 +983,42 @@ func file_mover_proto_rawDescGZIP() []byte {
 }
 
 var file_mover_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mover_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_mover_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_mover_proto_goTypes = []any{
 	(VerifyRequest_Step)(0),        // 0: pgrekey.mover.v1.VerifyRequest.Step
 	(Scan_Grouping)(0),             // 1: pgrekey.mover.v1.Scan.Grouping
 	(*GetProgressRequest)(nil),     // 2: pgrekey.mover.v1.GetProgressRequest
-	(*HostProgress)(nil),           // 3: pgrekey.mover.v1.HostProgress
-	(*ShardProgress)(nil),          // 4: pgrekey.mover.v1.ShardProgress
-	(*ReaderProgress)(nil),         // 5: pgrekey.mover.v1.ReaderProgress
-	(*WaitForBarrierRequest)(nil),  // 6: pgrekey.mover.v1.WaitForBarrierRequest
-	(*WaitForBarrierResponse)(nil), // 7: pgrekey.mover.v1.WaitForBarrierResponse
-	(*VerifyRequest)(nil),          // 8: pgrekey.mover.v1.VerifyRequest
-	(*Scan)(nil),                   // 9: pgrekey.mover.v1.Scan
-	(*VerifyResponse)(nil),         // 10: pgrekey.mover.v1.VerifyResponse
-	(*GroupChecksum)(nil),          // 11: pgrekey.mover.v1.GroupChecksum
-	nil,                            // 12: pgrekey.mover.v1.HostProgress.ShardsEntry
+	(*GetCapacityRequest)(nil),     // 3: pgrekey.mover.v1.GetCapacityRequest
+	(*HostCapacity)(nil),           // 4: pgrekey.mover.v1.HostCapacity
+	(*HostProgress)(nil),           // 5: pgrekey.mover.v1.HostProgress
+	(*ShardProgress)(nil),          // 6: pgrekey.mover.v1.ShardProgress
+	(*ReaderProgress)(nil),         // 7: pgrekey.mover.v1.ReaderProgress
+	(*WaitForBarrierRequest)(nil),  // 8: pgrekey.mover.v1.WaitForBarrierRequest
+	(*WaitForBarrierResponse)(nil), // 9: pgrekey.mover.v1.WaitForBarrierResponse
+	(*VerifyRequest)(nil),          // 10: pgrekey.mover.v1.VerifyRequest
+	(*Scan)(nil),                   // 11: pgrekey.mover.v1.Scan
+	(*VerifyResponse)(nil),         // 12: pgrekey.mover.v1.VerifyResponse
+	(*GroupChecksum)(nil),          // 13: pgrekey.mover.v1.GroupChecksum
+	nil,                            // 14: pgrekey.mover.v1.HostProgress.ShardsEntry
 }
 var file_mover_proto_depIdxs = []int32{
-	12, // 0: pgrekey.mover.v1.HostProgress.shards:type_name -> pgrekey.mover.v1.HostProgress.ShardsEntry
-	5,  // 1: pgrekey.mover.v1.ShardProgress.reader:type_name -> pgrekey.mover.v1.ReaderProgress
+	14, // 0: pgrekey.mover.v1.HostProgress.shards:type_name -> pgrekey.mover.v1.HostProgress.ShardsEntry
+	7,  // 1: pgrekey.mover.v1.ShardProgress.reader:type_name -> pgrekey.mover.v1.ReaderProgress
 	0,  // 2: pgrekey.mover.v1.VerifyRequest.step:type_name -> pgrekey.mover.v1.VerifyRequest.Step
-	9,  // 3: pgrekey.mover.v1.VerifyRequest.scan:type_name -> pgrekey.mover.v1.Scan
+	11, // 3: pgrekey.mover.v1.VerifyRequest.scan:type_name -> pgrekey.mover.v1.Scan
 	1,  // 4: pgrekey.mover.v1.Scan.grouping:type_name -> pgrekey.mover.v1.Scan.Grouping
-	11, // 5: pgrekey.mover.v1.VerifyResponse.groups:type_name -> pgrekey.mover.v1.GroupChecksum
-	4,  // 6: pgrekey.mover.v1.HostProgress.ShardsEntry.value:type_name -> pgrekey.mover.v1.ShardProgress
+	13, // 5: pgrekey.mover.v1.VerifyResponse.groups:type_name -> pgrekey.mover.v1.GroupChecksum
+	6,  // 6: pgrekey.mover.v1.HostProgress.ShardsEntry.value:type_name -> pgrekey.mover.v1.ShardProgress
 	2,  // 7: pgrekey.mover.v1.Mover.GetProgress:input_type -> pgrekey.mover.v1.GetProgressRequest
-	6,  // 8: pgrekey.mover.v1.Mover.WaitForBarrier:input_type -> pgrekey.mover.v1.WaitForBarrierRequest
-	8,  // 9: pgrekey.mover.v1.Mover.Verify:input_type -> pgrekey.mover.v1.VerifyRequest
-	3,  // 10: pgrekey.mover.v1.Mover.GetProgress:output_type -> pgrekey.mover.v1.HostProgress
-	7,  // 11: pgrekey.mover.v1.Mover.WaitForBarrier:output_type -> pgrekey.mover.v1.WaitForBarrierResponse
-	10, // 12: pgrekey.mover.v1.Mover.Verify:output_type -> pgrekey.mover.v1.VerifyResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
+	3,  // 8: pgrekey.mover.v1.Mover.GetCapacity:input_type -> pgrekey.mover.v1.GetCapacityRequest
+	8,  // 9: pgrekey.mover.v1.Mover.WaitForBarrier:input_type -> pgrekey.mover.v1.WaitForBarrierRequest
+	10, // 10: pgrekey.mover.v1.Mover.Verify:input_type -> pgrekey.mover.v1.VerifyRequest
+	5,  // 11: pgrekey.mover.v1.Mover.GetProgress:output_type -> pgrekey.mover.v1.HostProgress
+	4,  // 12: pgrekey.mover.v1.Mover.GetCapacity:output_type -> pgrekey.mover.v1.HostCapacity
+	9,  // 13: pgrekey.mover.v1.Mover.WaitForBarrier:output_type -> pgrekey.mover.v1.WaitForBarrierResponse
+	12, // 14: pgrekey.mover.v1.Mover.Verify:output_type -> pgrekey.mover.v1.VerifyResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -917,7 +1035,7 @@ func file_mover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mover_proto_rawDesc), len(file_mover_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Mover_GetProgress_FullMethodName    = "/pgrekey.mover.v1.Mover/GetProgress"
+	Mover_GetCapacity_FullMethodName    = "/pgrekey.mover.v1.Mover/GetCapacity"
 	Mover_WaitForBarrier_FullMethodName = "/pgrekey.mover.v1.Mover/WaitForBarrier"
 	Mover_Verify_FullMethodName         = "/pgrekey.mover.v1.Mover/Verify"
 )
@@ -31,6 +32,7 @@ const (
 // Mover is what the controller asks of the agent that runs a shard's reader and applier.
 type MoverClient interface {
 	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*HostProgress, error)
+	GetCapacity(ctx context.Context, in *GetCapacityRequest, opts ...grpc.CallOption) (*HostCapacity, error)
 	// WaitForBarrier succeeds when the followers of the ranges have applied the shard's log up to the barrier.
 	WaitForBarrier(ctx context.Context, in *WaitForBarrierRequest, opts ...grpc.CallOption) (*WaitForBarrierResponse, error)
 	// Verify is one shard's part of a verification. Each request has one response,
@@ -50,6 +52,16 @@ func (c *moverClient) GetProgress(ctx context.Context, in *GetProgressRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HostProgress)
 	err := c.cc.Invoke(ctx, Mover_GetProgress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *moverClient) GetCapacity(ctx context.Context, in *GetCapacityRequest, opts ...grpc.CallOption) (*HostCapacity, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HostCapacity)
+	err := c.cc.Invoke(ctx, Mover_GetCapacity_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +98,7 @@ type Mover_VerifyClient = grpc.BidiStreamingClient[VerifyRequest, VerifyResponse
 // Mover is what the controller asks of the agent that runs a shard's reader and applier.
 type MoverServer interface {
 	GetProgress(context.Context, *GetProgressRequest) (*HostProgress, error)
+	GetCapacity(context.Context, *GetCapacityRequest) (*HostCapacity, error)
 	// WaitForBarrier succeeds when the followers of the ranges have applied the shard's log up to the barrier.
 	WaitForBarrier(context.Context, *WaitForBarrierRequest) (*WaitForBarrierResponse, error)
 	// Verify is one shard's part of a verification. Each request has one response,
@@ -103,6 +116,9 @@ type UnimplementedMoverServer struct{}
 
 func (UnimplementedMoverServer) GetProgress(context.Context, *GetProgressRequest) (*HostProgress, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetProgress not implemented")
+}
+func (UnimplementedMoverServer) GetCapacity(context.Context, *GetCapacityRequest) (*HostCapacity, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCapacity not implemented")
 }
 func (UnimplementedMoverServer) WaitForBarrier(context.Context, *WaitForBarrierRequest) (*WaitForBarrierResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForBarrier not implemented")
@@ -149,6 +165,24 @@ func _Mover_GetProgress_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Mover_GetCapacity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCapacityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MoverServer).GetCapacity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Mover_GetCapacity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MoverServer).GetCapacity(ctx, req.(*GetCapacityRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Mover_WaitForBarrier_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(WaitForBarrierRequest)
 	if err := dec(in); err != nil {
@@ -184,6 +218,10 @@ var Mover_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetProgress",
 			Handler:    _Mover_GetProgress_Handler,
+		},
+		{
+			MethodName: "GetCapacity",
+			Handler:    _Mover_GetCapacity_Handler,
 		},
 		{
 			MethodName: "WaitForBarrier",

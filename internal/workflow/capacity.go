@@ -1,0 +1,45 @@
+package workflow
+
+import (
+	"context"
+	"sync"
+
+	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// checkCapacity is preflight.Plan.CheckCapacity for the replicas that the move would create.
+func (w *Workflow) checkCapacity(ctx context.Context, state *shardmap.State, request preflight.Request, plan *preflight.Plan) error {
+	if request.Targets != nil { // No agent reports the machines of attached servers.
+		return plan.CheckCapacity(nil, nil, request.IgnoresDiskSpace)
+	}
+	groups, err := state.PlanGroups(plan.Target)
+	if err != nil {
+		return RefusedError{err}
+	}
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	hosts := map[string]preflight.HostCapacity{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for name, host := range state.Hosts {
+		calls.Go(func() {
+			connection, err := w.Shuffle.Dialer.GetConnection(host.FormatAgentAddress())
+			if err != nil {
+				return
+			}
+			report, err := moverpb.NewMoverClient(connection).GetCapacity(ctx, &moverpb.GetCapacityRequest{})
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			hosts[name] = preflight.HostCapacity{
+				MachineID: report.GetMachineId(), DiskID: report.GetDiskId(), CoreCount: int(report.GetCoreCount()), FreeDiskBytes: report.GetFreeDiskBytes(),
+			}
+		})
+	}
+	calls.Wait()
+	return plan.CheckCapacity(groups, hosts, request.IgnoresDiskSpace)
+}

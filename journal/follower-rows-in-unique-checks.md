@@ -1,0 +1,20 @@
+# Follower rows in unique checks
+
+**Problem.** A shard that owns some ranges and follows others checks a unique index against both. If the index lacks the new key, a row that its owner has
+already deleted can cause a violation, or make `ON CONFLICT DO NOTHING` drop an acknowledged insert.
+
+| Option | Verdict |
+|---|---|
+| The router retries after a violation | It never sees a skip, and an error has already aborted an explicit transaction. |
+| A trigger raises a retryable error | A real duplicate would be retried forever. |
+| Barriers through all streams at all times | Sources times destinations messages, for a rare event. |
+| A trigger waits until the agent has passed a barrier | Chosen. It works in transactions and without a router. |
+
+The trigger and the agent talk through two sequences, the only shared state that changes inside a transaction. The agent polls every 50 ms.
+
+**Cost.** One more index probe for each insert during a move, in tables that have such an index: 19 to 21 µs for each row instead of 12
+(20,000 narrow rows in one statement, PostgreSQL 18, a shared machine). Updates pay only if they assign an indexed column.
+Exempting indexes on sequence values would save this, but deleting a row and inserting it under another key with the same id is exactly how an application moves it.
+
+**Left open.** The probe and the index insertion are not atomic. A lagging insert that is applied between them, or after a `REPEATABLE READ` snapshot, is
+not waited for. The answer is wrong only if its owner has also deleted that row already.
