@@ -42,7 +42,7 @@ func newClusterAttachCommand() *cobra.Command {
 		}
 		request.ReplicaCount = options.ReplicaCount
 		options.ShardCount, options.KeyColumns, options.Schema = len(request.Servers.Attachments), request.KeyColumns, &bootstrap.Script{}
-		if err := options.Validate(); err != nil {
+		if err := bootstrap.ValidateReplicaCount(request.ReplicaCount); err != nil {
 			return err
 		}
 		options.Attach = func(ctx context.Context, session *bootstrap.Session) error {
@@ -85,6 +85,9 @@ func addAttachFlags(command *cobra.Command) func() (*bootstrap.AttachRequest, er
 		request := &bootstrap.AttachRequest{Rule: file.ExistingRule, ReferenceTables: append(file.ReferenceTables, *referenceTables...)}
 		if request.Servers, err = addServers(file.Servers); err != nil {
 			return nil, err
+		}
+		if file.Function == "" {
+			return request, nil // It can only update attached shards.
 		}
 		if request.KeyColumns, err = catalog.ParseKey(cmp.Or(*key, file.Key)); err != nil {
 			return nil, fmt.Errorf("key: %w", err)

@@ -28,7 +28,7 @@ func (i *Inspector) checkTableRows(ctx context.Context, conn *pgx.Conn, layout *
 	} else if layout.Shards[layout.FindShardIndex(key.ComputeID(nil))] == shard {
 		return nil
 	}
-	rows, _ := conn.Query(ctx, fmt.Sprintf("SELECT %s, quote_nullable(%[1]s), count(*) FROM %s GROUP BY 1", operand, tableName),
+	rows, _ := conn.Query(ctx, fmt.Sprintf("SELECT %s, quote_nullable(%[1]s), count(*) FROM ONLY %s GROUP BY 1", operand, tableName),
 		pgx.QueryResultFormats{pgx.BinaryFormatCode, pgx.TextFormatCode, pgx.BinaryFormatCode})
 	defer rows.Close()
 	var misplacedCount, rowCount int64

@@ -3,8 +3,10 @@ package attach_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/attach"
@@ -79,12 +81,21 @@ func TestServers_ResolveVerifiesLikeLibpq(t *testing.T) {
 	}
 }
 
+// FuzzHasPassword compares the reading of a DSN's settings with pgconn's.
 func FuzzHasPassword(f *testing.F) {
-	f.Add("postgres://mover:secret@one:1,two:2/billing?sslmode=require")
+	f.Setenv("PGPASSWORD", "")
+	f.Setenv("PGPASSFILE", filepath.Join(f.TempDir(), "absent"))
+	f.Setenv("PGSSLMODE", "disable")
+	f.Add("postgres://mover:secret@one:1,two:2/billing?password=x")
 	f.Add(`host=one password='a\'b' dbname=billing`)
+	namesFile := regexp.MustCompile(`file|service|ssl|%`)
 	f.Fuzz(func(t *testing.T, dsn string) {
-		if attach.HasPassword(dsn) {
-			require.Regexp(t, `(?s)[:=]`, dsn)
+		hasPassword := attach.HasPassword(dsn)
+		if namesFile.MatchString(dsn) {
+			return
+		}
+		if parsed, err := pgconn.ParseConfig(dsn); err == nil && parsed.Password != "" {
+			require.True(t, hasPassword)
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 
@@ -97,6 +96,9 @@ func (a *attachment) buildState(ctx context.Context, stored *shardmap.State, lay
 }
 
 func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (warnings []string, err error) {
+	if a.request.Rule.Function == "" {
+		return nil, errors.New("the existing key function is not named; add `key` and `function`, or pass --key and --function")
+	}
 	var lastLayoutID int
 	var lastEpoch int64
 	if stored.Map != nil {
@@ -215,47 +217,4 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 		return nil
 	})
 	return err
-}
-
-// Detach removes the fence and the sequence limits from every attached shard, forgets
-// the shards, and returns their names. After a failure it can be called again.
-func (s *Session) Detach(ctx context.Context) ([]string, error) {
-	state, err := s.store.LoadState(ctx)
-	if err != nil || state.Map == nil {
-		return nil, errors.Join(err, errors.New("the cluster is not initialized"))
-	}
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(name string) bool { return state.Groups[name].Attachment == nil })
-	if len(names) == 0 && !state.Map.IsDetached {
-		return nil, errors.New("the cluster has no attached shard")
-	}
-	shardMap, err := s.store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
-		if shardMap.Move != nil || shardMap.LastLayoutID != state.Map.LastLayoutID {
-			return errors.New("a move is running; end it with `pgrekey reshard abort` or `pgrekey reshard retire` first")
-		}
-		shardMap.IsDetached = shardMap.IsDetached || state.IsAttached(shardMap.Current)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	groups := make([]*shardmap.Group, len(names))
-	for index, name := range names {
-		groups[index] = state.Groups[name]
-	}
-	err = attach.RunOnPrimaries(ctx, s.Connector, state, shardMap.Database, groups, func(conn *pgx.Conn, _ int) error {
-		if err := sequence.RemoveLimits(ctx, conn, shardMap.Sequences); err != nil {
-			return err
-		}
-		return fence.Uninstall(ctx, conn)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%w; run the command again", err)
-	}
-	// Attach takes the absence of the first shard for the end of a detachment.
-	for _, name := range slices.Backward(names) {
-		if err := s.store.DeleteGroup(ctx, name); err != nil {
-			return nil, err
-		}
-	}
-	return names, nil
 }

@@ -54,10 +54,18 @@ type Request struct {
 	ReferenceTables []string
 }
 
+// ValidateReplicaCount checks the value of --replicas.
+func ValidateReplicaCount(replicaCount int) error {
+	if replicaCount < 1 || replicaCount > MaxReplicaCount {
+		return fmt.Errorf("--replicas is %d; use 1 to %d", replicaCount, MaxReplicaCount)
+	}
+	return nil
+}
+
 // Validate checks what can be checked without a server.
 func (r *Request) Validate() error {
-	if r.ReplicaCount < 1 || r.ReplicaCount > MaxReplicaCount {
-		return fmt.Errorf("--replicas is %d; use 1 to %d", r.ReplicaCount, MaxReplicaCount)
+	if err := ValidateReplicaCount(r.ReplicaCount); err != nil {
+		return err
 	}
 	if r.ShardCount == 0 || len(r.KeyColumns) == 0 {
 		return errors.New("a new cluster needs --shards (at least 1) and --key")

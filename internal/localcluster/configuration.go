@@ -50,6 +50,9 @@ func (o *Options) validate() error {
 	if o.FirstRouterPort < 0 || o.FirstRouterPort+o.RouterCount > 65536 {
 		return fmt.Errorf("--port is %d; the ports of all routers must be within 1 to 65535", o.FirstRouterPort)
 	}
+	if o.Attach != nil {
+		return nil
+	}
 	return o.Validate()
 }
 

@@ -36,9 +36,6 @@ func (w *Workflow) loadState(ctx context.Context) (*shardmap.State, error) {
 	if err == nil && state.Map == nil {
 		return nil, refuse("the cluster is not initialized")
 	}
-	if err == nil && state.Map.IsDetached {
-		return nil, errDetached
-	}
 	return state, err
 }
 
@@ -71,6 +68,9 @@ func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*
 	state, err := w.loadState(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if state.Map.IsDetached {
+		return nil, errDetached
 	}
 	if state.Map.Move != nil {
 		return nil, refuseSecondMove(state.Map.Move)

@@ -177,8 +177,13 @@ func TestMove_FromManagedToAttachedShards(t *testing.T) {
 	}
 	execute(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (1, 2, 3)")
 	c.runCommands(run, "reshard retire --yes")
+	execute(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (7, 8, 9)")
+	targets[0].execute("ALTER ROLE mover PASSWORD 'next-secret'")
+	c.runCommands("cluster attach --file " + c.writeYAML(fmt.Sprintf("%sroles: [{name: app, password: %s}]\nshards: ['%s', '%s']",
+		waiver, router.Config().Password, strings.Replace(targets[0].formatDSN(), "mover-", "next-", 1), targets[1].formatDSN())))
+	router = c.connectRouter()
 	execute(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (4, 5, 6)")
-	require.Equal(t, []int{2, 5}, queryColumn[int](t, router, "SELECT tenant_id FROM invoices ORDER BY tenant_id"))
+	require.Equal(t, []int{2, 5, 8}, queryColumn[int](t, router, "SELECT tenant_id FROM invoices ORDER BY tenant_id"))
 }
 
 func TestAttach_RefusesWithTheRemedy(t *testing.T) {

@@ -1,0 +1,91 @@
+package bootstrap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/attach"
+	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/sequence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/source"
+	"github.com/pgrekey/pgrekey/internal/target"
+)
+
+// Detach removes the fence and the sequence limits from every attached shard, forgets
+// the shards, and returns their names. After a failure it can be called again.
+func (s *Session) Detach(ctx context.Context) ([]string, error) {
+	state, err := s.store.LoadState(ctx)
+	if err != nil || state.Map == nil {
+		return nil, cmp.Or(err, errors.New("the cluster is not initialized"))
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(name string) bool { return state.Groups[name].Attachment == nil })
+	if len(names) == 0 && !state.Map.IsDetached {
+		return nil, errors.New("the cluster has no attached shard")
+	}
+	shardMap, err := s.store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
+		if shardMap.Move != nil || shardMap.LastLayoutID != state.Map.LastLayoutID {
+			return errors.New("a move is running; end it with `pgrekey reshard abort` or `pgrekey reshard retire` first")
+		}
+		shardMap.IsDetached = shardMap.IsDetached || state.IsAttached(shardMap.Current)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	groups := make([]*shardmap.Group, len(names))
+	for index, name := range names {
+		groups[index] = state.Groups[name]
+	}
+	err = attach.RunOnPrimaries(ctx, s.Connector, state, shardMap.Database, groups, func(conn *pgx.Conn, index int) error {
+		return detachShard(ctx, conn, shardMap, names[index])
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w; run the command again, after `pgrekey reshard cleanup` if a retired shard is gone", err)
+	}
+	// Attach takes the absence of the first shard for the end of a detachment.
+	for _, name := range slices.Backward(names) {
+		if err := s.store.DeleteGroup(ctx, name); err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
+}
+
+func detachShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+	if !shardMap.Current.HasShard(shard) {
+		// A retired shard is closed by its ranges. Without them, the database has been put to another use.
+		if _, hasRanges, err := fence.ReadEpoch(ctx, conn); err != nil || !hasRanges {
+			return err
+		}
+		if err := removeStreams(ctx, conn, *shardMap, shard); err != nil {
+			return err
+		}
+	}
+	if err := sequence.RemoveLimits(ctx, conn, shardMap.Sequences); err != nil {
+		return err
+	}
+	return fence.Uninstall(ctx, conn)
+}
+
+// removeStreams removes what the last move left on a closed shard that was unreachable when the move ended.
+func removeStreams(ctx context.Context, conn *pgx.Conn, shardMap shardmap.Map, shard string) error {
+	if shardMap.Move = shardMap.LastMove; shardMap.Move == nil {
+		return nil
+	}
+	schema, err := change.NewSchema(&shardMap, shard)
+	if err != nil {
+		return nil //nolint:nilerr // Nothing is installed without a schema.
+	}
+	if err := source.Remove(ctx, conn, schema); err != nil {
+		return err
+	}
+	return target.Remove(ctx, conn, schema)
+}
