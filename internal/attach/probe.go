@@ -19,7 +19,7 @@ FROM pg_control_system()`
 var (
 	standbyCountPattern = regexp.MustCompile(`(?i)^\s*(?:(?:ANY|FIRST)\s+)?(\d+)\s*\(`)
 	// readerNamePattern matches a standby name that the walsender of a reader would also have.
-	readerNamePattern = regexp.MustCompile(`(?i)(^|[\s,("])(\*|pgrekey)($|[\s,)"])`)
+	readerNamePattern = regexp.MustCompile(`(?i)(^|[\s,("])(\*|pgrekey_term_\d+)($|[\s,)"])`)
 )
 
 // probe is the replication state of one server.

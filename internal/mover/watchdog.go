@@ -91,6 +91,9 @@ func (w *shardWorkers) runWatchdog(ctx context.Context) error {
 	}
 	defer conn.Close(ctx)
 	d := &watchdog{shardWorkers: w, conn: conn}
+	if err := d.terminateReplacedWorkers(ctx); err != nil {
+		return err
+	}
 	for ctx.Err() == nil {
 		if waitWithTimeout(ctx, view, watchdogInterval, d.hasDecisionToApply) {
 			if err := d.applyDecision(ctx); err != nil {
@@ -145,6 +148,13 @@ func (d *watchdog) thawOverdueRanges(ctx context.Context) error {
 		return fence.Thaw(ctx, d.conn, cut)
 	}
 	return nil
+}
+
+// terminateReplacedWorkers ends the sessions of an agent that has lost an attached shard. Those of a paused one would keep their snapshots and locks.
+func (d *watchdog) terminateReplacedWorkers(ctx context.Context) error {
+	_, err := d.conn.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE CASE WHEN usename = current_user
+		THEN substring(application_name FROM '^' || $1 || '(\d{1,18})$')::bigint < $2 END`, termNamePrefix, d.primary.term)
+	return err
 }
 
 // terminateIdleBlockers ends the application's transactions that a step of the move

@@ -3,6 +3,7 @@ package mover
 import (
 	"context"
 	"log/slog"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	maxRestartInterval = time.Second
 	// errorRetention is how long a worker must run before its last error is no longer reported.
 	errorRetention = 5 * time.Second
+
+	// termNamePrefix and the term form the application_name of the workers of an attached shard.
+	termNamePrefix = "pgrekey_term_"
 )
 
 // primaryKey identifies one primary's part in one move. The zero value is no part.
@@ -66,9 +70,13 @@ type shardWorkers struct {
 
 func newShardWorkers(m *Mover, state *shardmap.State, shard string, primary primaryKey) *shardWorkers {
 	group := state.Groups[shard]
+	config := m.Connector.WithLogin(group.GetLogin()).BuildConfig(state.FormatPrimaryAddress(group), state.Map.Database)
+	if group.Attachment != nil {
+		config.RuntimeParams["application_name"] = termNamePrefix + strconv.FormatInt(group.Term, 10)
+	}
 	return &shardWorkers{
 		mover: m, shard: shard, primary: primary, shardMap: state.Map, logger: m.Logger.With("shard", shard),
-		config:                  m.Connector.WithLogin(group.GetLogin()).BuildConfig(state.FormatPrimaryAddress(group), state.Map.Database),
+		config:                  config,
 		synchronousStandbyCount: group.CountSynchronousStandbys(),
 	}
 }

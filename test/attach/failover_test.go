@@ -75,3 +75,24 @@ func TestMove_BetweenAttachedShardsThatFailOver(t *testing.T) {
 	require.Empty(t, sources[1].listServerObjects())
 	c.requireNoPasswordInLogs()
 }
+
+func TestMove_AbortsAfterAnAgentStopsDuringTheCopy(t *testing.T) {
+	c := createCluster(t)
+	sources := startEventShards(t)
+	c.runCommands("cluster attach --replicas 1 --file " + c.writeFile(sources, eventRule+waiver))
+	attachedSchema, observer := sources[0].dumpSchema(), sources[0].connectAsSuperuser()
+	// An open write keeps the fence from being installed, so the move is paused before its copy.
+	writer := sources[0].connectDirectly()
+	execute(t, writer, "BEGIN; UPDATE events SET note = note")
+	c.runCommands("reshard start --shards 2 --key tenant_id", "reshard pause")
+	execute(t, writer, "COMMIT")
+	c.waitForMoveStatus(func(status *harness.MoveStatus) bool {
+		return status.Phase == "copying" && queryColumn[bool](t, observer, `SELECT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+			WHERE relation = 'events'::regclass AND mode = 'AccessShareLock' AND state = 'idle in transaction')`)[0]
+	})
+	resume, err := harness.PauseProcess(c.getStatus().Agents[0].PID)
+	require.NoError(t, err)
+	defer resume()
+	c.runCommands("reshard abort")
+	require.Equal(t, attachedSchema, sources[0].dumpSchema())
+}
