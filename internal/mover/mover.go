@@ -19,13 +19,20 @@ import (
 	"github.com/pgrekey/pgrekey/internal/source"
 )
 
+// Store is the durable shared state.
+type Store interface {
+	cutover.MapStore
+	// LoadState is a linearizable read.
+	LoadState(ctx context.Context) (*shardmap.State, error)
+}
+
 // Options configures a Mover.
 type Options struct {
 	// Host is the shardmap.Host.Name of the agent.
 	Host string
 	// DataDirectory has the host's instances.
 	DataDirectory string
-	Store         cutover.MapStore
+	Store         Store
 	Shuffle       *shuffle.Client
 	Connector     *postgres.Connector
 	Logger        *slog.Logger

@@ -2,6 +2,7 @@ package mover
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strconv"
 	"sync/atomic"
@@ -110,7 +111,23 @@ func (w *shardWorkers) startAssigned(ctx context.Context, next assignment, shard
 	}
 }
 
+// confirmAssignment precedes each start of a reader or applier, which ends the sessions of any other. An agent that
+// is partitioned from the controllers still reaches an attached shard, and would otherwise stop its successor forever.
+func (w *shardWorkers) confirmAssignment(ctx context.Context) error {
+	if group := w.mover.Shuffle.View.GetState().Groups[w.shard]; group != nil && group.Attachment == nil {
+		return nil
+	}
+	state, err := w.mover.Store.LoadState(ctx)
+	if err == nil && w.mover.listAssignments(state)[w.shard].primary != w.primary {
+		return errors.New("the shard is no longer assigned to this agent")
+	}
+	return err
+}
+
 func (w *shardWorkers) runReader(ctx context.Context, minGeneration, tailBudgetBytes int64) error {
+	if err := w.confirmAssignment(ctx); err != nil {
+		return err
+	}
 	schema, err := change.NewSchema(w.shardMap, w.shard)
 	if err != nil {
 		return err
@@ -136,6 +153,9 @@ func (w *shardWorkers) runReader(ctx context.Context, minGeneration, tailBudgetB
 }
 
 func (w *shardWorkers) runApplier(ctx context.Context) error {
+	if err := w.confirmAssignment(ctx); err != nil {
+		return err
+	}
 	schema, err := change.NewSchema(w.shardMap, w.shard)
 	if err != nil {
 		return err

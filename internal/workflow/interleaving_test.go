@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/mover"
+	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 )
@@ -66,4 +69,28 @@ func TestWorkflow_DropsTheSlotOfAnEndedMoveAfterAFailover(t *testing.T) {
 	f.startAgent(shard)
 	f.waitForRowCount(f.conns[shard], slotQuery, 1)
 	require.Equal(t, []string{"application_slot"}, f.queryTexts(f.conns[shard], slotQuery))
+}
+
+// Any agent can reach an attached shard, also one that the map has replaced and that has not seen that map.
+func TestWorkflow_IgnoresTheReplacedAgentOfAnAttachedShard(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(10))
+	f.startMove()
+	f.waitUntilStreaming()
+	shard := f.layouts[0][0]
+	const sessionQuery = "SELECT pid::text FROM pg_stat_activity WHERE application_name = 'pgrekey_tail' OR backend_type = 'walsender' ORDER BY 1"
+	sessionsBefore := f.queryTexts(f.conns[shard], sessionQuery)
+
+	staleState, server := *f.store.view.GetState(), f.servers[shard]
+	staleState.Groups = maps.Clone(staleState.Groups)
+	staleState.Groups[shard] = &shardmap.Group{Name: shard, LayoutID: 1, Attachment: &shardmap.Attachment{
+		Addresses: []string{server.Address}, Login: server.Credentials.BuildAdministratorLogin(), AgentHost: "replaced",
+	}}
+	f.runInBackground(mover.New(mover.Options{
+		Host: "replaced", Store: f.store, Connector: f.workflow.Connector, Logger: f.workflow.Logger,
+		Shuffle: &shuffle.Client{View: shardmap.NewView(&staleState), Dialer: f.workflow.Shuffle.Dialer},
+	}, rpc.NewServer(server.Credentials)).Run)
+	time.Sleep(time.Second)
+	require.Equal(t, sessionsBefore, f.queryTexts(f.conns[shard], sessionQuery))
+	f.runRequest(shardmap.CommandCutover, 100)
 }
