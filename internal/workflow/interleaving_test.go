@@ -20,6 +20,25 @@ func (f *fixture) waitForRowCount(conn *pgx.Conn, query string, expectedCount in
 	require.Eventually(f.t, func() bool { return len(f.queryTexts(conn, query)) == expectedCount }, waitTimeout, pollInterval, query)
 }
 
+// Each source has its own snapshot, so a unique value that moves between two of them can be in both.
+func TestWorkflow_VerifiesAValueThatMovesBetweenSnapshots(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(10))
+	first, second := f.findCustomer(0), f.findCustomer(1)
+	f.write(first, 7, fmt.Sprintf("INSERT INTO invoices VALUES (100, %d, 7, 500, 1, 'first')", first))
+	f.startMove()
+	f.waitUntilStreaming()
+
+	// An open transaction delays the snapshot of the second source.
+	inserter := connectAsApplication(t, f.servers[f.layouts[0][1]])
+	f.execute(inserter, "BEGIN; SELECT pg_current_xact_id()")
+	f.submitRequest(shardmap.CommandVerify, 0)
+	f.waitForRowCount(f.conns[f.layouts[0][0]], "SELECT query FROM pg_stat_activity WHERE query LIKE 'BEGIN%SET TRANSACTION SNAPSHOT%'", 1)
+	f.write(first, 7, "DELETE FROM invoices WHERE id = 100")
+	f.execute(inserter, fmt.Sprintf("INSERT INTO invoices VALUES (100, %d, 7, 500, 1, 'second'); COMMIT", second))
+	require.Empty(t, f.waitForRequest())
+}
+
 // A leader that was paused at the end of one move continues during the next.
 func TestWorkflow_RefusesTheRemovalByADeposedLeader(t *testing.T) {
 	t.Parallel()
