@@ -15,8 +15,11 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/fileutil"
@@ -40,6 +43,7 @@ type Member struct {
 	logEnd LogPosition
 	// server is nil until the member has started.
 	server       atomic.Pointer[embed.Etcd]
+	clientServer atomic.Pointer[grpc.Server]
 	hasHadLeader atomic.Bool
 	// isJoining is true from the removal of the log until the promotion of the learner.
 	// The server itself knows that it is a learner only after it has replayed the log.
@@ -98,6 +102,9 @@ func (m *Member) Close() {
 		return
 	}
 	m.etcdLogLevel.SetLevel(zap.PanicLevel) // etcd logs each closed listener as an error.
+	if clientServer := m.clientServer.Load(); clientServer != nil {
+		clientServer.Stop()
+	}
 	server.Server.HardStop()
 	closed := make(chan struct{})
 	go func() {
@@ -120,17 +127,11 @@ func (m *Member) startServer(members []config.Controller, clusterState string) e
 	}
 	settings := embed.NewConfig()
 	settings.Name, settings.Dir, settings.ClusterState = m.controller.Name, m.getDataDirectory(), clusterState
-	settings.ClientTLSInfo, settings.PeerTLSInfo = tlsInfo, tlsInfo
+	settings.PeerTLSInfo = tlsInfo
 	settings.AdvertiseClientUrls = []url.URL{buildURL(m.controller.FormatEtcdClientAddress())}
 	settings.AdvertisePeerUrls = []url.URL{buildURL(m.controller.FormatEtcdPeerAddress())}
-	if settings.ListenClientUrls, err = resolveURLs(m.controller.FormatEtcdClientAddress()); err != nil {
-		return err
-	}
+	settings.ListenClientUrls = nil // serveClients listens instead.
 	if settings.ListenPeerUrls, err = resolveURLs(m.controller.FormatEtcdPeerAddress()); err != nil {
-		return err
-	}
-	// Without a separate HTTP listener, etcd serves gRPC through net/http, which can starve watches.
-	if settings.ListenClientHttpUrls, err = resolveURLs(net.JoinHostPort(m.controller.Address, "0")); err != nil {
 		return err
 	}
 	entries := make([]string, len(members))
@@ -152,6 +153,21 @@ func (m *Member) startServer(members []config.Controller, clusterState string) e
 		return fmt.Errorf("start etcd member %s: %w", m.controller.Name, err)
 	}
 	m.server.Store(server)
+	return m.serveClients(server)
+}
+
+// serveClients serves etcd's gRPC API until Close. etcd's own listener waits for the member's first proposal,
+// which a new member often loses and repeats after 5.8 s. Two restarts in that time would leave no member that answers
+// while the third is down. Raft, not that wait, makes the reads linearizable.
+func (m *Member) serveClients(server *embed.Etcd) error {
+	listener, err := net.Listen("tcp", m.controller.FormatEtcdClientAddress())
+	if err != nil {
+		return fmt.Errorf("%w; check the address and etcd_client_port of %s", err, m.controller.Name)
+	}
+	clientServer := v3rpc.Server(server.Server, m.node.Credentials.BuildServerTLSConfig(), nil,
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
+	m.clientServer.Store(clientServer)
+	go func() { _ = clientServer.Serve(listener) }() // It returns when Close stops it.
 	return nil
 }
 

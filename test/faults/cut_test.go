@@ -1,13 +1,18 @@
 package faults_test
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/etcdstore"
 	"github.com/pgrekey/pgrekey/test/faults"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/history"
@@ -100,5 +105,25 @@ func TestCluster_ApplicationsRunWhileAllControllersAreDown(t *testing.T) {
 		require.True(t, report.HasPassed(), report.String())
 		f.startLoad()
 		f.requireMatchAfterCutoverAndAbort()
+	})
+}
+
+// etcd's own listener would open only when a lost first proposal is repeated, 5.8 s after about half of the restarts.
+func TestController_ServesTheMapOnceItHasRejoined(t *testing.T) {
+	runScenario(t, faults.ClusterOptions{}, func(f *fixture) {
+		for _, controller := range slices.Repeat(f.Config.Controllers, 3) {
+			f.requireFault(faults.Kill(faults.SelectNode(controller.Name)))
+			f.sleep(soakDuration / 2)
+			f.waitUntilHealthy()
+			cluster := *f.Config.Cluster
+			cluster.Controllers = []config.Controller{controller}
+			store, err := etcdstore.Open(&config.Node{Cluster: &cluster, Credentials: f.Config.Credentials}, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
+			_, err = store.LoadState(ctx)
+			cancel()
+			store.Close()
+			require.NoError(t, err, controller.Name)
+		}
 	})
 }
