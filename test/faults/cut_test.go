@@ -108,10 +108,13 @@ func TestCluster_ApplicationsRunWhileAllControllersAreDown(t *testing.T) {
 	})
 }
 
-// etcd's own listener would open only when a lost first proposal is repeated, 5.8 s after about half of the restarts.
+// etcd's own listener would open only when a lost first proposal is repeated, 5.8 s after some restarts.
 func TestController_ServesTheMapOnceItHasRejoined(t *testing.T) {
 	runScenario(t, faults.ClusterOptions{}, func(f *fixture) {
-		for _, controller := range slices.Repeat(f.Config.Controllers, 3) {
+		for range 20 {
+			leader, err := f.FindLeader(f.ctx)
+			require.NoError(t, err)
+			controller := f.Config.Controllers[slices.Index(f.ListControllers(), leader)]
 			f.requireFault(faults.Kill(faults.SelectNode(controller.Name)))
 			f.sleep(soakDuration / 2)
 			f.waitUntilHealthy()
