@@ -1,0 +1,123 @@
+package audit_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/pgrekey/pgrekey/test/faults"
+	"github.com/pgrekey/pgrekey/test/harness"
+)
+
+// injector injects one fault at a time into a healthy cluster, independently of the operator's commands.
+type injector struct {
+	cluster *faults.Cluster
+	random  *rand.Rand
+	// snapshot is the disk whose snapshot a later fault restores, or nil.
+	snapshot *faults.Disk
+}
+
+// fault is a name and the function that begins the fault.
+type fault struct {
+	name   string
+	inject func() (faults.Heal, error)
+}
+
+func chooseElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+// chooseFault prefers the primaries of the shards that are in use.
+func (i *injector) chooseFault(leader string) fault {
+	c, shardMap := i.cluster, i.cluster.View.GetState().Map
+	shards := shardMap.Current.Shards
+	if shardMap.Move.IsFencedByRange() && i.random.IntN(2) == 0 {
+		shards = shardMap.Move.Target.Shards
+	}
+	instances := c.ListInstances(chooseElement(i.random, shards...))
+	primary, standby, router := instances[0], instances[1+i.random.IntN(2)], chooseElement(i.random, c.ListRouters()...)
+	signalProcesses := func(name string, selector faults.Selector) fault {
+		return chooseElement(i.random,
+			fault{"kill " + name, func() (faults.Heal, error) { return faults.Kill(selector) }},
+			fault{"pause " + name, func() (faults.Heal, error) { return faults.Pause(selector) }})
+	}
+	isolateNodes := func(names ...string) fault {
+		return fault{"isolate " + strings.Join(names, " and "), func() (faults.Heal, error) {
+			return c.Partition(faults.Link{From: names, To: c.ListOtherNodes(names...)})
+		}}
+	}
+	disk := chooseElement(i.random, c.GetInstanceDisk(primary), c.GetInstanceDisk(standby), c.GetControllerDisk(leader))
+	return chooseElement(i.random,
+		signalProcesses("the primary "+primary.String(), c.SelectInstance(primary)),
+		signalProcesses("the postmaster of "+primary.String(), c.SelectPostmaster(primary)),
+		signalProcesses("the standby "+standby.String(), c.SelectInstance(standby)),
+		signalProcesses("the agent "+primary.Host, faults.SelectNode(primary.Host)),
+		signalProcesses("all of "+primary.Host, c.SelectHost(primary.Host)),
+		signalProcesses("the leader "+leader, faults.SelectNode(leader)),
+		signalProcesses(router, faults.SelectNode(router)),
+		isolateNodes(primary.Host, router), isolateNodes(primary.Host, router, leader), isolateNodes(leader),
+		fault{"keep the map from " + router, func() (faults.Heal, error) {
+			return c.Partition(faults.Link{From: []string{router}, To: c.ListControllers()})
+		}},
+		fault{"stop the replication of " + primary.String() + " and kill it", func() (faults.Heal, error) { return i.killUnreplicatedPrimary(primary) }},
+		fault{"wipe " + disk.Name, disk.Wipe},
+		i.chooseSnapshotFault(disk))
+}
+
+// killUnreplicatedPrimary kills a primary that has commits which no standby has.
+func (i *injector) killUnreplicatedPrimary(primary faults.Instance) (faults.Heal, error) {
+	heal, err := i.cluster.Partition(i.cluster.GetReplicationLink(primary.Shard))
+	if err != nil {
+		return nil, err
+	}
+	time.Sleep(400 * time.Millisecond)
+	_, err = faults.Kill(i.cluster.SelectInstance(primary))
+	return heal, err
+}
+
+// chooseSnapshotFault restores the last snapshot or, without one, takes a snapshot of disk.
+func (i *injector) chooseSnapshotFault(disk faults.Disk) fault {
+	if old := i.snapshot; old != nil {
+		return fault{"restore the snapshot of " + old.Name, func() (faults.Heal, error) {
+			i.snapshot = nil
+			return old.RestoreSnapshot()
+		}}
+	}
+	return fault{"take a snapshot of " + disk.Name, func() (faults.Heal, error) {
+		i.snapshot = &disk
+		return nil, disk.TakeSnapshot()
+	}}
+}
+
+// injectFaults runs until stop is closed, and leaves the cluster healthy.
+func (i *injector) injectFaults(ctx context.Context, stop <-chan struct{}, logEvent func(string)) error {
+	for {
+		err := errors.Join(harness.Sleep(ctx, time.Duration(500+i.random.IntN(2500))*time.Millisecond), i.cluster.WaitUntilHealthy(ctx))
+		if err != nil {
+			return err
+		}
+		select {
+		case <-stop:
+			return nil
+		default:
+		}
+		leader, err := i.cluster.FindLeader(ctx)
+		if err != nil {
+			continue
+		}
+		next := i.chooseFault(leader)
+		logEvent("fault: " + next.name)
+		heal, err := next.inject()
+		if err != nil && !errors.Is(err, faults.ErrNoTarget) {
+			return fmt.Errorf("%s: %w", next.name, err)
+		}
+		if heal != nil {
+			if err := errors.Join(harness.Sleep(ctx, time.Duration(i.random.IntN(4000))*time.Millisecond), heal()); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,126 @@
+// Package audit checks the cluster's promises with a second client and a second
+// checker, which share no logic with the packages workload and checker.
+//
+// Clients record each request and its reply while nodes fail. CheckRecord then
+// compares the record with the promises, and with the rows that the shards store.
+package audit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Kind is the type of an Operation.
+type Kind string
+
+// The kinds.
+const (
+	// KindIncrement adds 1 to a counter, and may change its shard keys.
+	KindIncrement Kind = "increment"
+	// KindReadCounters reads one counter or a list of them.
+	KindReadCounters Kind = "read-counters"
+	// KindTransfer moves an amount between two wallets of an account, and inserts a row with a default id.
+	KindTransfer Kind = "transfer"
+	// KindSumWallets reads the count and the sum of the wallets of whole accounts.
+	KindSumWallets Kind = "sum-wallets"
+	// KindInsertName, KindDeleteName and KindReadName move a unique name from one account to another.
+	KindInsertName Kind = "insert-name"
+	KindDeleteName Kind = "delete-name"
+	KindReadName   Kind = "read-name"
+)
+
+// Outcome is what the client knows of an Operation's effect.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomeSucceeded Outcome = "succeeded"
+	OutcomeFailed    Outcome = "failed"
+	OutcomeUnknown   Outcome = "unknown"
+)
+
+// Operation is one request, or one transaction, and its reply.
+type Operation struct {
+	// ID is positive and unique in the record.
+	ID   int64
+	Kind Kind
+	// SQL is the statement that produced Rows.
+	SQL string
+	// Start and End are from one monotonic clock.
+	Start, End time.Duration
+	// Subjects has the counters that the statement selects, the accounts that it sums, or the name.
+	Subjects []int64
+	// Account is the account of a transfer or of an inserted name.
+	Account int64
+	// IsKeyChange is true if the statement assigns a shard key, which the router may refuse.
+	IsKeyChange bool `json:",omitempty"`
+
+	Outcome Outcome
+	// Code is the SQLSTATE of Error, or empty if the connection failed.
+	Code, Error string `json:",omitempty"`
+	// Rows has the columns of counterColumns, (count, sum) of wallets, the id of a transfer, or the account of a name.
+	Rows [][]int64
+}
+
+// Record is everything that the audit observed.
+type Record struct {
+	Operations []*Operation
+	// The tables of the owning primaries after the last operation, with the columns of tableQueries.
+	Counters, Wallets, Transfers, Names [][]int64
+}
+
+// errorBeforeCommit is the error of a transaction for which no COMMIT was sent.
+type errorBeforeCommit struct{ error }
+
+func (e errorBeforeCommit) Unwrap() error { return e.error }
+
+// recordError sets the outcome from the error of the operation, which may be nil.
+func (o *Operation) recordError(err error) {
+	if o.Outcome = OutcomeSucceeded; err == nil {
+		return
+	}
+	o.Outcome, o.Error = OutcomeUnknown, err.Error()
+	if serverError, isFound := errors.AsType[*pgconn.PgError](err); isFound {
+		if o.Code = serverError.Code; !strings.HasPrefix(o.Code, "08") {
+			o.Outcome = OutcomeFailed
+		}
+	}
+	if _, isFound := errors.AsType[errorBeforeCommit](err); isFound {
+		o.Outcome = OutcomeFailed
+	}
+}
+
+func queryRows(ctx context.Context, conn *pgx.Conn, sql string, arguments ...any) ([][]int64, error) {
+	rows, _ := conn.Query(ctx, sql, arguments...) // CollectRows returns the error.
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) ([]int64, error) {
+		values := make([]int64, len(row.FieldDescriptions()))
+		destinations := make([]any, len(values))
+		for index := range values {
+			destinations[index] = &values[index]
+		}
+		return values, row.Scan(destinations...)
+	})
+}
+
+// ReadTables appends the rows of the server at dsn to the record's tables.
+func (r *Record) ReadTables(ctx context.Context, dsn string) error {
+	conn, err := pgx.Connect(ctx, dsn)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	for index, table := range []*[][]int64{&r.Counters, &r.Wallets, &r.Transfers, &r.Names} {
+		rows, err := queryRows(ctx, conn, tableQueries[index])
+		if err != nil {
+			return err
+		}
+		*table = slices.Concat(*table, rows)
+	}
+	return nil
+}
