@@ -12,7 +12,7 @@ import (
 // connection to the router, an unknown outcome, a transaction without effect, and an exhausted pool.
 var retryableCodes = []string{"", "08007", "40001", "53300"}
 
-const codeNotSupported = "0A000"
+const codeNotSupported, codeDeadlock = "0A000", "40P01"
 
 type recordChecker struct {
 	*Record
@@ -25,7 +25,9 @@ func CheckRecord(record *Record) []string {
 	c := &recordChecker{Record: record, operationsByID: map[int64]*Operation{}}
 	for _, o := range record.Operations {
 		c.operationsByID[o.ID] = o
-		if !slices.Contains(retryableCodes, o.Code) && (!o.IsKeyChange || o.Code != codeNotSupported) {
+		// Transfers lock their rows in random order.
+		isExpected := o.IsKeyChange && o.Code == codeNotSupported || o.Kind == KindTransfer && o.Code == codeDeadlock
+		if !isExpected && !slices.Contains(retryableCodes, o.Code) {
 			c.addViolation("unexpected error: %+v", *o)
 		}
 	}
