@@ -187,11 +187,14 @@ func (c *recordChecker) checkNames() {
 	}
 	stored := map[int64][][]int64{}
 	for _, row := range c.Names {
-		stored[row[0]], current[row[0]] = append(stored[row[0]], row[1:]), current[row[0]]
+		if _, isKnown := alternative[row[0]]; !isKnown {
+			c.addViolation("name %d is stored, but was never inserted", row[0])
+		}
+		stored[row[0]] = append(stored[row[0]], row[1:])
 	}
-	for name, expected := range current {
-		if !hasEqualRows(stored[name], expected) && !hasEqualRows(stored[name], alternative[name]) {
-			c.addViolation("name %d is stored in accounts %v; expected %v", name, stored[name], expected)
+	for name := range alternative {
+		if !hasEqualRows(stored[name], current[name]) && !hasEqualRows(stored[name], alternative[name]) {
+			c.addViolation("name %d is stored in accounts %v; expected %v", name, stored[name], current[name])
 		}
 	}
 }

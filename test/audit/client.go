@@ -108,11 +108,11 @@ func (c *client) sendStatement(ctx context.Context, o *Operation, sql string, ar
 func (c *client) runTransaction(ctx context.Context, modes string, body func() error) error {
 	tx, err := c.conn.BeginTx(ctx, pgx.TxOptions{BeginQuery: "BEGIN ISOLATION LEVEL " + modes})
 	if err != nil {
-		return errorBeforeCommit{err}
+		return uncommittedError{err}
 	}
 	if err := body(); err != nil {
 		_ = tx.Rollback(ctx) // A failure closes the connection.
-		return errorBeforeCommit{err}
+		return uncommittedError{err}
 	}
 	return tx.Commit(ctx)
 }

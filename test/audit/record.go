@@ -75,10 +75,10 @@ type Record struct {
 	Counters, Wallets, Transfers, Names [][]int64
 }
 
-// errorBeforeCommit is the error of a transaction for which no COMMIT was sent.
-type errorBeforeCommit struct{ error }
+// uncommittedError is the error of a transaction for which no COMMIT was sent.
+type uncommittedError struct{ error }
 
-func (e errorBeforeCommit) Unwrap() error { return e.error }
+func (e uncommittedError) Unwrap() error { return e.error }
 
 // recordError sets the outcome from the error of the operation, which may be nil.
 func (o *Operation) recordError(err error) {
@@ -91,7 +91,7 @@ func (o *Operation) recordError(err error) {
 			o.Outcome = OutcomeFailed
 		}
 	}
-	if _, isFound := errors.AsType[errorBeforeCommit](err); isFound {
+	if _, isFound := errors.AsType[uncommittedError](err); isFound {
 		o.Outcome = OutcomeFailed
 	}
 }
