@@ -3,9 +3,11 @@ CORE_COUNT := $(shell nproc)
 PACKAGE_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 TEST_FLAGS ?=
 FUZZ_DURATION ?= 10m
+AUDIT_DURATION ?= 10m
+AUDIT_SEED ?= $(shell date +%s)
 SHELL_SCRIPTS := .ci/run model/check $(wildcard scripts/*)
 
-.PHONY: build test fuzz faults demo lint model generate postgres
+.PHONY: build test fuzz faults audit demo lint model generate postgres
 
 build:
 	go build -o bin/pgrekey ./cmd/pgrekey
@@ -16,9 +18,10 @@ postgres:
 # The end-to-end and fault tests run last and alone, because they check the 2 s bound on a write's wait.
 test: export TMPDIR := $(shell scripts/find-test-directory)
 test: postgres
-	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults)
+	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults -e /test/audit)
 	go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
 	go test -count 1 -timeout 60m $(TEST_FLAGS) ./test/faults
+	go test -count 1 -timeout 30m $(TEST_FLAGS) ./test/audit
 
 fuzz: export TMPDIR := $(shell scripts/find-test-directory)
 fuzz: postgres
@@ -28,6 +31,9 @@ fuzz: postgres
 faults: postgres
 	go run ./bench/faults
 	PGREKEY_TEST_FULL_SIZE=1 go test -count 1 -timeout 60m -v -run LargeTransactions ./test/faults
+
+audit: postgres
+	go test -count 1 -timeout 0 -v ./test/audit -seed $(AUDIT_SEED) -duration $(AUDIT_DURATION)
 
 demo: build postgres
 	bin/pgrekey demo
