@@ -93,7 +93,7 @@ func (a *analyzer) findTable(reference *pg.RangeVar) *catalog.Table {
 		a.refuse(&Error{
 			Code:    codeUndefinedTable,
 			Message: fmt.Sprintf("relation %q does not exist in the shard map", name),
-			Hint:    "Check the name and search_path. The router serves tables and views, but no partition, materialized view or foreign table.",
+			Hint:    "Check the name and search_path. The router serves tables and views, but no materialized view or foreign table.",
 		})
 	case found.policies != nil:
 		a.addHiddenSQL(found.policies, "a policy of table "+name)

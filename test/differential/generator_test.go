@@ -99,7 +99,7 @@ func (g *generator) generateCondition(alias string) string {
 		case 0:
 			conjuncts = append(conjuncts, fmt.Sprintf("%s IN (%s, %s)", name, g.formatValue(own, typeName), g.formatValue(other, typeName)))
 		case 1:
-			array := strings.ReplaceAll(fmt.Sprintf(`{"%s","%s"}`, own, other), `"NULL"`, nullText)
+			array := strings.NewReplacer(`"NULL"`, nullText, `\`, `\\`).Replace(fmt.Sprintf(`{"%s","%s"}`, own, other))
 			conjuncts = append(conjuncts, fmt.Sprintf("%s = ANY (%s)", name, g.formatValue(array, "array")))
 		case 2:
 			conjuncts = append(conjuncts, fmt.Sprintf("(%s OR %stotal = 7)", g.formatKeyEquality(alias, keyIndex), alias))
@@ -244,6 +244,9 @@ func (g *generator) generateWrite() string {
 	case 2:
 		return g.generateInsert(target, g.generateID(), g.generateID()) + returning
 	case 3:
+		if target.uniqueColumns == "" {
+			return g.generateInsert(target, g.generateID())
+		}
 		return g.generateInsert(target, -1-g.ownerIndex) +
 			g.selectText("", " ON CONFLICT DO NOTHING", " ON CONFLICT ("+target.uniqueColumns+") DO UPDATE SET total = a.total + excluded.total") + returning
 	case 4:

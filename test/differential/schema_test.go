@@ -44,7 +44,7 @@ var valueColumns = []column{
 type table struct {
 	name    string
 	columns []column
-	// uniqueColumns is the primary key.
+	// uniqueColumns is the primary key, or empty.
 	uniqueColumns string
 }
 
@@ -67,6 +67,16 @@ func formatKeyValue(typeName string, number int) string {
 		return fmt.Sprintf("%08x-0000-4000-8000-00000000abcd", number)
 	case "text", "varchar(20)":
 		return fmt.Sprintf("%s%d", []string{"", "é", "k'", "K "}[number%4], number)
+	case "char(6)":
+		return fmt.Sprintf("c%d%s", number, strings.Repeat(" ", number%2))
+	case "numeric(8, 2)":
+		return fmt.Sprintf("%d%s", number-2, []string{"", ".5", ".00"}[number%3])
+	case "date":
+		return fmt.Sprintf("%d-02-28", 1995+number)
+	case "timestamptz":
+		return fmt.Sprintf("2000-01-01 %02d:30:00.25-03:30", number)
+	case "bytea":
+		return fmt.Sprintf(`\x%04x`, number)
 	case "bigint":
 		return fmt.Sprint((number - 2) * 3_000_000_019)
 	}
@@ -81,7 +91,8 @@ func generateSchema(random *rand.Rand) *schema {
 		CREATE FUNCTION get_rate(text) RETURNS integer STABLE RETURN (SELECT rate FROM currencies WHERE code = $1);`}
 	hasNullKeys := random.IntN(2) == 0
 	for range keyNames {
-		s.keyTypes = append(s.keyTypes, selectOne(random, "bigint", "integer", "smallint", "text", "varchar(20)", "uuid"))
+		s.keyTypes = append(s.keyTypes, selectOne(random, "bigint", "integer", "smallint", "text", "varchar(20)", "uuid",
+			"char(6)", "numeric(8, 2)", "date", "timestamptz", "bytea"))
 	}
 	for len(s.owners) < ownerCount {
 		owner := make([]string, len(keyNames))
@@ -116,10 +127,20 @@ func (s *schema) addTable(random *rand.Rand, name string, hasNullKeys bool) {
 	random.Shuffle(len(definitions), func(first, second int) {
 		definitions[first], definitions[second] = definitions[second], definitions[first]
 	})
-	if !hasNullKeys && random.IntN(2) == 0 {
+	switch choice := random.IntN(5); {
+	case choice == 0:
+		added.uniqueColumns = ""
+	case choice > 2 && !hasNullKeys:
 		added.uniqueColumns = strings.Join(slices.Concat(keyNames, []string{"id"}), ", ")
 	}
-	s.sql += fmt.Sprintf("CREATE TABLE %s (%s, PRIMARY KEY (%s)); ALTER TABLE %[1]s DROP dropped; CREATE INDEX ON %[1]s (%[4]s);\n",
-		name, strings.Join(definitions, ", "), added.uniqueColumns, selectOne(random, keyNames...))
+	if added.uniqueColumns != "" {
+		definitions = append(definitions, "PRIMARY KEY ("+added.uniqueColumns+")")
+	}
+	s.sql += fmt.Sprintf("CREATE TABLE %s (%s)", name, strings.Join(definitions, ", "))
+	if random.IntN(4) == 0 {
+		s.sql += fmt.Sprintf(` PARTITION BY RANGE (id); CREATE TABLE early_%d PARTITION OF %s FOR VALUES FROM (0) TO (%d);
+			CREATE TABLE other_%[1]d PARTITION OF %[2]s DEFAULT`, len(s.tables), name, initialRowCount)
+	}
+	s.sql += fmt.Sprintf("; ALTER TABLE %s DROP dropped; CREATE INDEX ON %[1]s (%s);\n", name, selectOne(random, keyNames...))
 	s.tables = append(s.tables, added)
 }
