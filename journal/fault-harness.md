@@ -57,5 +57,6 @@ All on a 32-core machine with a load average of 100 to 390 from other work. The 
 | 1 to 42 | 18 | 554 | none | 3 of 30 (3.07 s) | 0 of 28 |
 | 43 to 100 | 18 | 748 | 46, 55, 81, 82, which pass since the fixes above | 0 of 37 | 0 of 26 |
 | 101 to 112 | 15 | 163 | none | 3 of 10 (3.26 s) | 1 of 10 (1.26 s) |
+| 300 to 315, after all fixes | 18 | 218 | none | 0 of 7 | 0 of 12 |
 
-A silent host needs at least 2.55 s: 1.5 s to detect and 1.05 s for the lease. That leaves little margin on an overloaded machine. Other shards' p99 was 30 to 98 ms; it needs an idle machine to mean anything.
+A silent host needs at least 2.55 s: 1.5 s to detect and 1.05 s for the lease. That leaves little margin on an overloaded machine. Other shards' p99 was 30 to 115 ms; it needs an idle machine to mean anything.
