@@ -43,7 +43,7 @@ type Options struct {
 // Manager runs the replicas of one host.
 type Manager struct {
 	Options
-	// copySlots limits the concurrent copies of data directories.
+	// copySlots limits the concurrent copies of data directories, which share the disk with the commits of serving shards.
 	copySlots     *semaphore.Weighted
 	templateMutex sync.Mutex
 	hasTemplate   bool
@@ -54,7 +54,7 @@ type Manager struct {
 
 // NewManager returns a manager that does nothing until Run is called.
 func NewManager(options Options) *Manager {
-	return &Manager{Options: options, copySlots: semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/4))), replicas: map[string]*replica{}}
+	return &Manager{Options: options, copySlots: semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/16))), replicas: map[string]*replica{}}
 }
 
 // Run manages the instances until ctx ends, and leaves them running.
