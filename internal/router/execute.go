@@ -28,6 +28,8 @@ type execution struct {
 
 	// wasHeld is true if an earlier attempt failed.
 	wasHeld bool
+	// hasConflicted is true if an earlier attempt violated a unique index or an exclusion constraint.
+	hasConflicted bool
 	// usesSequence lifts the read-only restriction of modeRead.
 	usesSequence bool
 	// outputStart is the offset in session.output of the attempt's reply.
@@ -116,6 +118,7 @@ func (s *session) attemptExecution(e *execution, shardMap *shardmap.Map) error {
 		holder, err = s.runOnMultipleShards(e)
 	}
 	if err != nil {
+		err = s.classifyConflict(e, err)
 		s.undoAttempt(e, err)
 		return err
 	}
