@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
@@ -177,8 +178,13 @@ func (f *fixture) runInBackground(run func(context.Context)) func() {
 }
 
 func (f *fixture) startAgent(shard string) {
-	listener, err := new(net.ListenConfig).Listen(f.t.Context(), "tcp", f.store.view.GetState().Hosts[shard].FormatAgentAddress())
-	require.NoError(f.t, err)
+	// A process that another test is starting holds the previous listener until it has called exec.
+	var listener net.Listener
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+		var err error
+		listener, err = new(net.ListenConfig).Listen(f.t.Context(), "tcp", f.store.view.GetState().Hosts[shard].FormatAgentAddress())
+		require.NoError(t, err)
+	}, waitTimeout, pollInterval)
 	server := rpc.NewServer(f.servers[shard].Credentials)
 	agent := mover.New(mover.Options{Host: shard, Store: f.store, Shuffle: f.workflow.Shuffle, Connector: f.workflow.Connector, Logger: f.workflow.Logger}, server)
 	f.stopAgent[shard] = f.runInBackground(func(ctx context.Context) {
