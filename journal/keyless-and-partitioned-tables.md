@@ -15,7 +15,7 @@ Rows of such tables pass through the parked table and an explicit check. An appl
 **Duplicates before the copy.** Parking a parent row failed the validation of its children's foreign key, which blocked the whole shard.
 Now the rows of that tenant in the failing table are parked too until the keys exist. `NOT VALID` was rejected, because it changes the schema.
 
-**Public schemas.** Both were re-keyed from 2 to 3 shards of 3 replicas under pgbench at 100 scripts per second, on PostgreSQL 18, without a failed request.
+**Public schemas.** Both were re-keyed from 2 to 3 shards of 3 replicas under pgbench at 100 scripts per second, on PostgreSQL 18 (the figures below) and 15, without a failed request.
 The layouts had equal rows, and every counter equaled the number of scripts.
 
 | Schema | Key | Rows | Scripts |

@@ -25,6 +25,7 @@ type attachmentFile struct {
 	attach.Servers         `yaml:",inline"`
 	placement.ExistingRule `yaml:",inline"`
 	Key                    string   `yaml:"key"`
+	TableKeys              []string `yaml:"table_keys"`
 	ReferenceTables        []string `yaml:"reference_tables"`
 }
 
@@ -73,6 +74,7 @@ func addAttachFlags(command *cobra.Command) func() (*bootstrap.AttachRequest, er
 	addServers := addServerFlags(command, "shard")
 	key := flags.String("key", "", "column of the existing shard key")
 	function := flags.String("function", "", "existing key function: partition_hash, modulo, crc32, murmur3, murmur3_signed or range")
+	readTableKeys := addTableKeyFlag(command)
 	referenceTables := flags.StringArray("reference-table", nil, "table that every shard has a copy of (repeatable)")
 	return func() (_ *bootstrap.AttachRequest, err error) {
 		var file attachmentFile
@@ -91,6 +93,9 @@ func addAttachFlags(command *cobra.Command) func() (*bootstrap.AttachRequest, er
 		}
 		if request.KeyColumns, err = catalog.ParseKey(cmp.Or(*key, file.Key)); err != nil {
 			return nil, fmt.Errorf("key: %w", err)
+		}
+		if request.TableKeys, err = readTableKeys(file.TableKeys...); err != nil {
+			return nil, err
 		}
 		return request, nil
 	}

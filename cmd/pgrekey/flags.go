@@ -132,11 +132,11 @@ func newRoleCommand(role, description string, run func(context.Context, *config.
 	return command
 }
 
-// addTableKeyFlag adds --table-key, and returns a function that parses its values.
-func addTableKeyFlag(command *cobra.Command) func() ([]catalog.TableKey, error) {
+// addTableKeyFlag adds --table-key, and returns a function that parses its values after those of a file.
+func addTableKeyFlag(command *cobra.Command) func(fileTexts ...string) ([]catalog.TableKey, error) {
 	texts := command.Flags().StringArray("table-key", nil, "TABLE=COLUMNS for a table that names the key's columns differently, or TABLE= for one that stays on one shard (repeatable)")
-	return func() ([]catalog.TableKey, error) {
-		keys, err := catalog.ParseTableKeys(*texts)
+	return func(fileTexts ...string) ([]catalog.TableKey, error) {
+		keys, err := catalog.ParseTableKeys(append(fileTexts, *texts...))
 		if err != nil {
 			return nil, fmt.Errorf("--table-key: %w", err)
 		}

@@ -18,7 +18,7 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 	var request preflight.Request
 	var key string
 	var readTargets func() (*shardmap.ServerSet, error)
-	var readTableKeys func() ([]catalog.TableKey, error)
+	var readTableKeys func(...string) ([]catalog.TableKey, error)
 	command := newCommand(name, description, func(ctx context.Context, r *reshardInvocation) (err error) {
 		if request.KeyColumns, err = catalog.ParseKey(key); err != nil {
 			return fmt.Errorf("--key: %w", err)

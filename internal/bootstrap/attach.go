@@ -22,6 +22,7 @@ import (
 type AttachRequest struct {
 	Servers         *shardmap.ServerSet
 	KeyColumns      []string
+	TableKeys       []catalog.TableKey
 	Rule            placement.ExistingRule
 	ReferenceTables []string
 	// ReplicaCount is that of the managed shards of later moves.
@@ -89,7 +90,7 @@ func (a *attachment) buildState(ctx context.Context, stored *shardmap.State, lay
 	if err != nil {
 		return err
 	}
-	if shardMap.Current, err = placement.CreateUniformLayout(layoutID, len(a.groups), a.request.KeyColumns, shardMap.Tables); err != nil {
+	if shardMap.Current, err = placement.CreateUniformLayout(layoutID, len(a.groups), a.request.KeyColumns, shardMap.Tables, a.request.TableKeys...); err != nil {
 		return err
 	}
 	return placement.ApplyRule(shardMap.Current, a.request.Rule)

@@ -20,6 +20,8 @@ type Table struct {
 	IsPartitioned bool `json:"is_partitioned,omitempty"`
 	// Root is the FormatName of the top-level table of a partition, and otherwise empty.
 	Root string `json:"root,omitempty"`
+	// HasRules is true if the table has a rewrite rule.
+	HasRules bool `json:"has_rules,omitempty"`
 	// Columns is in attribute order and omits dropped columns.
 	Columns []Column `json:"columns"`
 	// PrimaryKey names the columns of the primary key or, without one, of a

@@ -20,6 +20,7 @@ SELECT json_build_object(
     'schema', relation.nspname,
     'name', relation.relname,
     'is_partitioned', relation.relkind = 'p',
+    'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation.oid),
     'root', CASE WHEN relation.relispartition THEN (SELECT formatted_name FROM application_relation WHERE oid = pg_partition_root(relation.oid)) END,
     'columns', (
         SELECT json_agg(json_build_object(

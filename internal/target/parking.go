@@ -29,9 +29,9 @@ func formatParkStatement(table *change.Table, condition string) string {
 }
 
 // needsExplicitCheck reports whether ON CONFLICT cannot unpark the rows of table: it
-// refuses deferrable constraints, and does not tell which of several equal rows it inserted.
+// refuses deferrable constraints and rules, and does not tell which of several equal rows it inserted.
 func needsExplicitCheck(table *change.Table) bool {
-	return table.HasDeferrableIndex() || table.IsKeyless() && len(table.UniqueIndexes) > 0
+	return table.HasDeferrableIndex() || table.HasRules || table.IsKeyless() && len(table.UniqueIndexes) > 0
 }
 
 // unparkRows moves back every parked row that no longer conflicts, and returns the ranges of the others.

@@ -65,6 +65,7 @@ func TestWorkflow_RealDuplicatesBlockOnlyTheirRanges(t *testing.T) {
 			CREATE TABLE children (`+columns+`, PRIMARY KEY (customer_id, tenant_id), FOREIGN KEY (customer_id, tenant_id) REFERENCES plain ON DELETE CASCADE);
 			CREATE TABLE deferred (`+columns+`, PRIMARY KEY (customer_id, tenant_id), UNIQUE (tenant_id, code) DEFERRABLE);
 			CREATE TABLE excluded (`+columns+`, period int4range DEFAULT '[1,2)', PRIMARY KEY (customer_id, tenant_id), EXCLUDE USING gist (tenant_id WITH =, period WITH &&));
+			CREATE RULE announce AS ON UPDATE TO excluded DO ALSO NOTIFY changed;
 			CREATE TABLE keyless (`+columns+`, folded text GENERATED ALWAYS AS (lower(code)) STORED, UNIQUE (tenant_id, folded))`)
 		first, second := f.findCustomer(0), f.findCustomer(1)
 		insertDuplicates := func(tenantID int64) {

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -160,6 +162,31 @@ func TestWorkflow_CopiesAKeylessTableAgainAfterARestart(t *testing.T) {
 	f.requireLayoutsEqualOracle()
 }
 
+func TestWorkflow_KeepsACompleteKeylessCopyAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(100)+"CREATE TABLE history AS SELECT customer_id, tenant_id FROM invoices")
+	f.startMove()
+	f.setPaused(true)
+	f.waitUntil("the streams are open", f.isCopying)
+	// The constraint stops the copy at the second table.
+	slowShard := f.conns[f.layouts[1][0]]
+	f.execute(slowShard, "ALTER TABLE invoices ADD CONSTRAINT refused CHECK (false)")
+	f.setPaused(false)
+	f.waitUntil("both copies of the keyless table are complete", func(*workflow.Status) bool {
+		return !slices.ContainsFunc(f.layouts[1], func(shard string) bool {
+			return len(f.queryTexts(f.conns[shard], "SELECT source FROM pgrekey.copy_progress WHERE upper(blocks) > 1000")) < oldShardCount
+		})
+	})
+	f.writeToOldShards("INSERT INTO history SELECT customer_id, tenant_id FROM invoices, generate_series(1, 20)")
+	for _, shard := range f.layouts[0] {
+		f.restartAgent(shard)
+	}
+	f.execute(slowShard, "ALTER TABLE invoices DROP CONSTRAINT refused")
+	f.runRequest(shardmap.CommandVerify, 0)
+	f.requireLayoutsEqualOracle()
+	require.EqualValues(t, 1, findSource(f.getStatus(), f.layouts[0][0]).Generation, "the copy started over")
+}
+
 func TestWorkflow_FiresEachTriggerOnce(t *testing.T) {
 	t.Parallel()
 	postgrestest.RunOnEachVersion(t, func(t *testing.T) {
@@ -183,6 +210,23 @@ func TestWorkflow_FiresEachTriggerOnce(t *testing.T) {
 		})
 		require.Len(t, f.queryTexts(f.oracle, "SELECT operation FROM audit"), 6*10*(1+3+3))
 	})
+}
+
+func TestWorkflow_TriggerCannotWriteAFollowerRow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(300)+`
+		CREATE FUNCTION charge_tenant() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN UPDATE invoices SET total = total + 1 WHERE tenant_id = NEW.number AND customer_id = NEW.customer_id; RETURN NULL; END';
+		CREATE TRIGGER charge AFTER INSERT ON invoices FOR EACH ROW WHEN (NEW.id < 0) EXECUTE FUNCTION charge_tenant()`)
+	f.startMove()
+	f.runRequest(shardmap.CommandCutover, 50)
+	customerID := f.findCustomer(0)
+	moved, unmoved := f.findTenant(func(isMoved bool, _ int) bool { return isMoved }), f.findTenant(func(isMoved bool, _ int) bool { return !isMoved })
+	f.write(customerID, moved, fmt.Sprintf("INSERT INTO invoices VALUES (1000, %d, %d)", customerID, moved))
+	f.runRequest(shardmap.CommandVerify, 0)
+	_, err := f.conns[f.layouts[0][0]].Exec(t.Context(), fmt.Sprintf("INSERT INTO invoices VALUES (-1, %d, %d, %d)", customerID, unmoved, moved))
+	require.Equal(t, fence.CodeNotOwner, postgres.GetSQLState(err))
+	f.requireLayoutsEqualOracle()
 }
 
 func TestWorkflow_MovesVirtualColumnsAndTemporalKeys(t *testing.T) {

@@ -165,7 +165,10 @@ func TestSchemas_AdAnalyticsIsRekeyedUnderLoad(t *testing.T) {
 
 func TestSchemas_ConflictIsListedAndResolved(t *testing.T) {
 	t.Parallel()
-	f := startSchemaFixture(t, `CREATE TABLE visits (day date, customer_id numeric, region char(4), code text, PRIMARY KEY (customer_id, day), UNIQUE (day, region, code));
+	f := startSchemaFixture(t, `CREATE TABLE visits (day date, customer_id numeric, region char(4), code text, PRIMARY KEY (customer_id, day), UNIQUE (day, region, code))
+			PARTITION BY RANGE (day);
+		CREATE TABLE early_visits PARTITION OF visits FOR VALUES FROM (MINVALUE) TO ('2020-02-01');
+		CREATE TABLE late_visits PARTITION OF visits DEFAULT;
 		INSERT INTO visits SELECT '2020-01-01'::date + n, n / 10.0, 'eu', 'a' FROM generate_series(1, 100) AS n`, "--key customer_id")
 	f.runCommand(fmt.Sprintf("reshard start --wait --shards %d --key day,region --assume-unique all", newShardCount))
 	conn := f.connectRouter(0)
@@ -181,6 +184,11 @@ func TestSchemas_ConflictIsListedAndResolved(t *testing.T) {
 	f.waitUntil("only the range of the duplicate is left", func() bool {
 		status := f.getMoveStatus()
 		return status.MovedRangeCount == status.RangeCount-1
+	})
+	// Both layouts serve rows now, so these statements must hide the follower rows of every partition.
+	require.EqualValues(t, 1, f.execute(conn, "UPDATE visits SET code = 'c' WHERE customer_id = 5.00"))
+	require.Equal(t, []int64{102, 32}, []int64{
+		queryColumn[int64](f, []*pgx.Conn{conn}, "SELECT count(*) FROM visits")[0], queryColumn[int64](f, []*pgx.Conn{conn}, "SELECT count(*) FROM early_visits")[0],
 	})
 
 	require.Equal(t, 2, bytes.Count(f.runCommand("reshard conflicts list"), []byte(`"day":"2019-01-01"`)))
