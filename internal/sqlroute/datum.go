@@ -64,7 +64,7 @@ func decodeDatum(value []byte, valueType keyspace.Type, isBinary bool) (datum, b
 // decodeNumericDatum returns an integer for a numeric value without fractional digits, so that it also matches integer columns.
 func decodeNumericDatum(value []byte, isBinary bool) (datum, bool) {
 	if isBinary {
-		number, isValid := decodeDecimal(value)
+		number, isValid := decodeKeyDecimal(value)
 		if !isValid {
 			return datum{}, false
 		}

@@ -100,11 +100,24 @@ func parseTimestamp(text []byte, hasTimeZone bool) ([]byte, bool) {
 	return binary.BigEndian.AppendUint64(nil, uint64(instant.UnixMicro()-epochSeconds*1e6)), isValid //nolint:gosec // Two's complement.
 }
 
+// decodeKeyDecimal is decodeDecimal within the limits of numericPattern. Beyond them, ten bytes could expand to 200,000 digits.
+func decodeKeyDecimal(value []byte) (decimal, bool) {
+	const maxDigitCount = 1000
+	if len(value) < numericHeaderBytes || len(value) > maxDigitCount+2*numericHeaderBytes {
+		return decimal{}, false
+	}
+	weight, _ := decodeInteger(value[2:4])
+	if max(weight, -weight)*digitWidth > maxDigitCount || binary.BigEndian.Uint16(value[6:]) > maxDigitCount {
+		return decimal{}, false
+	}
+	return decodeDecimal(value)
+}
+
 // normalizeBinaryKey returns a client's binary value of a type of keyTextParsers as a server would send it.
 func normalizeBinaryKey(value []byte, valueType keyspace.Type) ([]byte, bool) {
 	switch {
 	case valueType == keyspace.TypeNumeric:
-		number, isValid := decodeDecimal(value)
+		number, isValid := decodeKeyDecimal(value)
 		if !isValid {
 			return nil, false
 		}
