@@ -54,7 +54,7 @@ func Open(node *config.Node, logger *slog.Logger) (*Store, error) {
 			Endpoints: []string{"https://" + controller.FormatEtcdClientAddress()}, TLS: node.Credentials.BuildClientTLSConfig(),
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 5 * time.Second,
 			MaxCallSendMsgSize: 2 * maxValueSize, MaxUnaryRetries: 1, Logger: zap.NewNop(),
-			DialOptions: []grpc.DialOption{grpc.WithConnectParams(rpc.ConnectParams), grpc.WithAuthority(config.ServerName), grpc.WithNoProxy()},
+			DialOptions: []grpc.DialOption{grpc.WithConnectParams(rpc.ConnectParams), grpc.WithAuthority(config.ServerName), grpc.WithContextDialer(rpc.DialTCP)},
 		})
 		if err != nil {
 			store.Close()

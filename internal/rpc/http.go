@@ -16,7 +16,9 @@ const maxErrorBodySize = 4096
 
 // NewHTTPClient returns a client for the controllers' admin API.
 func NewHTTPClient(credentials *config.Credentials) *http.Client {
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.BuildClientTLSConfig(), IdleConnTimeout: 10 * time.Second}}
+	return &http.Client{Transport: &http.Transport{
+		DialContext: tcpDialer.DialContext, TLSClientConfig: credentials.BuildClientTLSConfig(), IdleConnTimeout: 10 * time.Second,
+	}}
 }
 
 // FetchJSON decodes the response to a GET request for path at address (host:port).

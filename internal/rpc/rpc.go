@@ -2,8 +2,10 @@
 package rpc
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -31,6 +33,16 @@ const (
 var ConnectParams = grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
 	MinConnectTimeout: 3 * time.Second,
+}
+
+// tcpDialer makes the kernel probe an idle connection every second. A machine that lost power
+// closes no connection, so a client that only receives, such as a watch, would otherwise
+// learn of the restart from gRPC's first ping, after keepaliveInterval. A paused peer's kernel answers.
+var tcpDialer = &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 5}}
+
+// DialTCP is the argument of grpc.WithContextDialer for every connection in a cluster.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return tcpDialer.DialContext(ctx, "tcp", address)
 }
 
 // NewServer returns a server that accepts only clients with the cluster's certificate.
@@ -70,7 +82,7 @@ func (d *Dialer) GetConnection(address string) (*grpc.ClientConn, error) {
 		grpc.WithInitialWindowSize(streamWindowSize), grpc.WithInitialConnWindowSize(connectionWindowSize),
 		grpc.WithReadBufferSize(socketBufferSize), grpc.WithWriteBufferSize(socketBufferSize),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
-		grpc.WithConnectParams(ConnectParams), grpc.WithIdleTimeout(0), grpc.WithNoProxy(),
+		grpc.WithConnectParams(ConnectParams), grpc.WithIdleTimeout(0), grpc.WithContextDialer(DialTCP),
 	)
 	if err != nil {
 		return nil, fmt.Errorf("create gRPC client for %s: %w", address, err)
