@@ -93,6 +93,19 @@ func TestStore_Watch(t *testing.T) {
 	require.ErrorContains(t, err, "no replica group")
 }
 
+func TestStore_PutHost_WritesOnlyAChange(t *testing.T) {
+	t.Parallel()
+	store, node := etcdstoretest.StartStore(t)
+	putHost := func(address string) *shardmap.Host {
+		require.NoError(t, openStore(t, node).PutHost(t.Context(), config.Host{Name: "host", Address: address}))
+		state, err := store.LoadState(t.Context())
+		require.NoError(t, err)
+		return state.Hosts["host"]
+	}
+	require.Same(t, putHost("10.0.0.1"), putHost("10.0.0.1"))
+	require.Equal(t, "10.0.0.2", putHost("10.0.0.2").Address)
+}
+
 func TestStore_LoadState_RefusesOtherFormatVersion(t *testing.T) {
 	t.Parallel()
 	store, node := etcdstoretest.StartStore(t)

@@ -22,7 +22,12 @@ func (s *Store) PutSettings(ctx context.Context, settings shardmap.Settings) err
 
 // PutHost adds or replaces a host.
 func (s *Store) PutHost(ctx context.Context, host config.Host) error {
-	_, err := updateValue(ctx, s, hostPrefix+host.Name, func(stored *shardmap.Host) error {
+	// A retried write on an empty cache would look for its own effect in history that may be compacted.
+	state, err := s.LoadState(ctx)
+	if err != nil || state.Hosts[host.Name] != nil && *state.Hosts[host.Name] == shardmap.Host(host) {
+		return err
+	}
+	_, err = updateValue(ctx, s, hostPrefix+host.Name, func(stored *shardmap.Host) error {
 		*stored = shardmap.Host(host)
 		return nil
 	})
