@@ -82,15 +82,12 @@ func (m machine) computeSharedBufferBytes() int64 {
 	return min(max(byteCount, minSharedBufferBytes), maxSharedBufferBytes)
 }
 
-// chooseWALSegmentMegabytes trades the rate of file creation under load against disk
-// space: the base backups of its standbys leave five segments in every new instance.
+// chooseWALSegmentMegabytes trades the rate of file creation under load against failover time and disk space.
+// A standby receives the current segment twice before it acknowledges a new primary's first commit,
+// and the base backups of the standbys leave five segments in every new instance.
 func (m machine) chooseWALSegmentMegabytes() int {
-	switch {
-	case m.instanceCount > manyInstancesCount:
+	if m.instanceCount > manyInstancesCount {
 		return 1
-	case m.isLocal:
-		return 4
-	default:
-		return 16
 	}
+	return 4
 }
