@@ -30,7 +30,7 @@ type rolePool struct {
 	idle []*Connection
 	// waiters hold a slot and receive the next connection that is released or opened, so
 	// that no request waits for a handshake while another connection is free.
-	// They are empty unless idle is, and never more than dialCount.
+	// They are empty unless idle is, and more than dialCount only before the server's first lease.
 	waiters   []chan delivery
 	dialCount int
 }
@@ -139,10 +139,8 @@ func (r *rolePool) takeConnection(ctx context.Context, settingsSQL string) (*Con
 		return r.popIdle(settingsSQL), nil
 	}
 	waiter := make(chan delivery, 1)
-	if r.waiters = append(r.waiters, waiter); len(r.waiters) > r.dialCount {
-		r.dialCount++
-		go r.openForWaiter()
-	}
+	r.waiters = append(r.waiters, waiter)
+	r.startDials()
 	r.mutex.Unlock()
 	select {
 	case received := <-waiter:
@@ -159,12 +157,26 @@ func (r *rolePool) takeConnection(ctx context.Context, settingsSQL string) (*Con
 	return received.connection, received.err
 }
 
+// startDials opens a connection for each waiter, but only one at a time until the server has committed a heartbeat.
+// A new primary commits nothing until a standby has attached, and a handshake for every held request would delay that.
+// It requires mutex.
+func (r *rolePool) startDials() {
+	for len(r.waiters) > r.dialCount && (r.dialCount == 0 || r.server.lastDialedPool.Load() != nil) {
+		r.dialCount++
+		go r.openForWaiter()
+	}
+}
+
 func (r *rolePool) openForWaiter() {
 	connection, err := r.openConnection()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.dialCount--; err == nil || len(r.waiters) > r.dialCount {
-		r.deliver(delivery{connection: connection, err: err})
+	if r.dialCount--; err == nil {
+		r.deliver(delivery{connection: connection})
+		r.startDials()
+	}
+	for err != nil && len(r.waiters) > r.dialCount {
+		r.deliver(delivery{err: err})
 	}
 }
 
