@@ -124,7 +124,9 @@ func (s *server) runHeartbeats() {
 		delay := time.Duration(s.lease.Load().expiry.Load()) - shardmap.ReadLeaseDuration + heartbeatInterval - now
 		if delay <= 0 || connection == nil {
 			var err error
+			s.renewalStartTime.CompareAndSwap(0, int64(now))
 			if connection, err = s.renewLease(connection); err == nil {
+				s.renewalStartTime.Store(0)
 				continue
 			}
 			s.pool.options.Logger.Debug("heartbeat failed", "shard", s.shard, "error", err)
@@ -135,6 +137,12 @@ func (s *server) runHeartbeats() {
 		case <-s.ctx.Done():
 		}
 	}
+}
+
+// isHeartbeatOverdue reports whether the server has left a heartbeat unconfirmed for heartbeatInterval.
+func (s *server) isHeartbeatOverdue() bool {
+	startTime := time.Duration(s.renewalStartTime.Load())
+	return startTime != 0 && readClock()-startTime > heartbeatInterval
 }
 
 // renewLease sends a heartbeat on connection, or on a new one if it is nil, and returns the connection if it is still usable.

@@ -123,6 +123,13 @@ func (p *Pool) Preconnect(user string, shards []string) {
 	group.Wait()
 }
 
+// IsUnresponsive reports whether a heartbeat of shard is overdue, so that a request to it would probably wait.
+func (p *Pool) IsUnresponsive(shard string) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.servers[shard] != nil && p.servers[shard].isHeartbeatOverdue()
+}
+
 func (p *Pool) findRolePool(key rolePoolKey) (*rolePool, error) {
 	p.mutex.RLock()
 	existing := p.rolePools[key]

@@ -53,6 +53,8 @@ type server struct {
 	// lastUseTime is a value of readClock.
 	lastUseTime atomic.Int64
 	isUsed      chan struct{}
+	// renewalStartTime is the value of readClock at the first heartbeat since the last successful one, or 0.
+	renewalStartTime atomic.Int64
 	// lastDialedPool has the role that heartbeats connect as: the last one that the server accepted.
 	lastDialedPool  atomic.Pointer[rolePool]
 	startHeartbeats func()

@@ -145,6 +145,26 @@ func (c *cluster) startBlockedCommit(conn *pgx.Conn, isExplicit bool) (result <-
 	return result, c.waitForBackend(onlyShard, blockedCommitCondition)
 }
 
+func TestRun_PreparesStatementsWhileAShardIsSilent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 0, router.Options{HoldTimeout: testTimeout})
+	proxyAddress, isMuted := startProxy(t, c.servers[0].Address)
+	c.updateState(func(state *shardmap.State) { setPrimary(t, state, onlyShard, proxyAddress) })
+	// Each session prefers a random shard, so one of them almost certainly prefers the silent one.
+	var clients []*pgx.Conn
+	for range 16 {
+		clients = append(clients, c.connect())
+		execute(t, clients[len(clients)-1], readSQL, 1, c.findCustomer(0), 1)
+	}
+	isMuted.Store(true)
+	time.Sleep(2 * shardmap.ReadLeaseDuration)
+
+	// A request to the silent shard would wait until the end of the test.
+	for index, conn := range clients {
+		execute(t, conn, insertSQL, index, c.findCustomer(1), 1)
+	}
+}
+
 func TestRun_Failover(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 0, router.Options{HoldTimeout: testTimeout})

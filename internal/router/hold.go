@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -47,13 +48,18 @@ func (s *session) retry(attempt func(*shardmap.Map) error) error {
 	return err
 }
 
-// selectAnyShard returns a shard that has the schema. The choice is stable until a request is held.
+// selectAnyShard returns a shard that has the schema. The choice is stable until a request
+// is held or the shard stops answering, which must not delay the statements of other shards.
 func (s *session) selectAnyShard(shardMap *shardmap.Map) string {
 	if pinned := s.transaction.pinned; pinned != nil {
 		return pinned.shard
 	}
-	if layout := shardMap.GetServingLayout(); !layout.HasShard(s.preferredShard) {
-		s.preferredShard = layout.Shards[rand.IntN(len(layout.Shards))]
+	if layout := shardMap.GetServingLayout(); !layout.HasShard(s.preferredShard) || s.router.pool.IsUnresponsive(s.preferredShard) {
+		candidates := slices.DeleteFunc(slices.Clone(layout.Shards), s.router.pool.IsUnresponsive)
+		if len(candidates) == 0 {
+			candidates = layout.Shards
+		}
+		s.preferredShard = candidates[rand.IntN(len(candidates))]
 	}
 	return s.preferredShard
 }
