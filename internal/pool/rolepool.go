@@ -24,13 +24,14 @@ type rolePool struct {
 	// each with Request.MayHoldLocks, and is smaller. Both are first in, first out.
 	slots, lockingSlots chan struct{}
 	isWarming           atomic.Bool
+	openedCount         atomic.Int64
 
 	mutex sync.Mutex
 	// idle is ordered by release time.
 	idle []*Connection
 	// waiters hold a slot and receive the next connection that is released or opened, so
 	// that no request waits for a handshake while another connection is free.
-	// They are empty unless idle is, and more than dialCount only before the server's first lease.
+	// They are empty unless idle is, and dialCount is positive unless they are empty.
 	waiters   []chan delivery
 	dialCount int
 }
@@ -126,6 +127,7 @@ func (r *rolePool) openConnection() (*Connection, error) {
 		connection.close()
 		return nil, err
 	}
+	r.openedCount.Add(1)
 	r.server.lastDialedPool.Store(r)
 	r.server.startHeartbeats()
 	return connection, nil
@@ -157,11 +159,11 @@ func (r *rolePool) takeConnection(ctx context.Context, settingsSQL string) (*Con
 	return received.connection, received.err
 }
 
-// startDials opens a connection for each waiter, but only one at a time until the server has committed a heartbeat.
-// A new primary commits nothing until a standby has attached, and a handshake for every held request would delay that.
+// startDials opens a connection for each waiter, but at most doubles the number that were ever opened.
+// On a new primary, a handshake for every held request would delay its standby's attachment and the first commits.
 // It requires mutex.
 func (r *rolePool) startDials() {
-	for len(r.waiters) > r.dialCount && (r.dialCount == 0 || r.server.lastDialedPool.Load() != nil) {
+	for len(r.waiters) > r.dialCount && int64(r.dialCount) <= r.openedCount.Load() {
 		r.dialCount++
 		go r.openForWaiter()
 	}
