@@ -150,7 +150,7 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	// No heartbeat that was sent after the votes can commit, so every read lease ends within leaseWait of them.
 	// After a restart, the previous primary is not the only replica that was promoted.
 	sinceQuorum := measureSince(now, &d.quorumTime)
-	if sinceQuorum < leaseWait && (!election.IsPrimaryStopped || election.RestartCount > 0) {
+	if sinceQuorum < leaseWait && (election.RestartCount > 0 || !election.IsPrimaryStopped && !d.haveLeasesExpired(now, group)) {
 		return Decision{}
 	}
 	winner, isFound := findWinner(group, sinceQuorum > absenteeTimeout)
@@ -162,6 +162,23 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 		return Decision{Reason: fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old; start the other replicas", position, d.watermark)}
 	}
 	return Decision{Step: nameWinner(group.Term, winner), Reason: fmt.Sprintf("replica %d has the longest WAL, which ends at %s", winner, position)}
+}
+
+// haveLeasesExpired reports whether a quorum has voted with WAL that it already had leaseWait ago.
+// Every heartbeat that committed is in the WAL of one of those voters, so it was sent before then.
+func (d *Decider) haveLeasesExpired(now time.Time, group *shardmap.Group) bool {
+	voterCount := 0
+	for index, vote := range group.Election.Votes {
+		replica := d.replicas[index]
+		// A replica that has not caught up may have lost a heartbeat with its disk.
+		if vote == nil || !vote.IsCaughtUp || replica.probe.IsPrimary || vote.Position.LSN != replica.probe.ReplayLSN {
+			continue
+		}
+		if now.Sub(replica.answerTime) <= maxProbeGap && min(now.Sub(replica.responsiveSince), now.Sub(replica.progressTime)) >= leaseWait {
+			voterCount++
+		}
+	}
+	return voterCount >= countQuorum(group)
 }
 
 // measureSince returns the time since *start, which it first sets to now if it is zero.

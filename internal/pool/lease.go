@@ -9,8 +9,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// The read lease. A failover waits for shardmap.ReadLeaseDuration after it has
-// detached the standbys. So if a primary committed a heartbeat through its
+// The read lease. A failover detaches the standbys, and waits until shardmap.ReadLeaseDuration
+// after their last WAL arrived. So if a primary committed a heartbeat through its
 // quorum, no other primary accepts a write until that duration after the
 // heartbeat was sent, and every answer received before then is current.
 
