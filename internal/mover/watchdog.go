@@ -159,11 +159,13 @@ func (d *watchdog) terminateReplacedWorkers(ctx context.Context) error {
 
 // terminateIdleBlockers ends the application's transactions that a step of the move
 // waits for and whose client has long been silent, as behind a paused router.
+// After a backward step of the wall clock, the silence seems to begin in the future.
 func (d *watchdog) terminateIdleBlockers(ctx context.Context) error {
 	rows, _ := d.conn.Query(ctx, `WITH activity AS MATERIALIZED (SELECT * FROM pg_stat_activity),
 		blocker AS MATERIALIZED (
 			SELECT pid FROM activity
-			WHERE usename <> current_user AND wait_event IN ('ClientRead', 'ClientWrite') AND state_change < clock_timestamp() - $1::interval
+			WHERE usename <> current_user AND wait_event IN ('ClientRead', 'ClientWrite')
+			AND state_change NOT BETWEEN clock_timestamp() - $1::interval AND clock_timestamp() + $1::interval
 			AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM activity
 			            WHERE wait_event_type = 'Lock' AND usename = current_user AND application_name LIKE 'pgrekey%'))
 		SELECT pid FROM blocker WHERE pg_terminate_backend(pid)`,
