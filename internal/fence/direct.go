@@ -24,7 +24,8 @@ type DirectWriter struct {
 // ListDirectWriters returns the direct writers whose last write is more recent than maxAge.
 func ListDirectWriters(ctx context.Context, conn *pgx.Conn, maxAge time.Duration) ([]DirectWriter, error) {
 	rows, _ := conn.Query(ctx, `SELECT client, sum(transaction_count)::bigint FROM pgrekey.direct_write
-		GROUP BY client HAVING max(last_time) > clock_timestamp() - $1::interval ORDER BY client`, maxAge)
+		GROUP BY client HAVING bool_or(last_time BETWEEN clock_timestamp() - $1::interval AND clock_timestamp() + $1::interval)
+		ORDER BY client`, maxAge) // A backward step of the wall clock must not make a write recent for hours.
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[DirectWriter])
 }
 
