@@ -16,5 +16,9 @@ The trigger and the agent talk through two sequences, the only shared state that
 (20,000 narrow rows in one statement, PostgreSQL 18, a shared machine). Updates pay only if they assign an indexed column.
 Exempting indexes on sequence values would save this, but deleting a row and inserting it under another key with the same id is exactly how an application moves it.
 
-**Left open.** The probe and the index insertion are not atomic. A lagging insert that is applied between them, or after a `REPEATABLE READ` snapshot, is
-not waited for. The answer is wrong only if its owner has also deleted that row already.
+**Left open.** The probe does not see a row that the applier has inserted but not committed, nor one that is newer than a `REPEATABLE READ` snapshot.
+The answer is wrong if that row's owner has already deleted it too. The first guess was that this window is microseconds; it is the applier's whole transaction,
+and a history check hit it once in 62,000 operations, during a resynchronization. The router now repeats a violation once, but a skip remains possible.
+
+Closing it needs a second probe after the index insertion. A skipped row fires no `AFTER` row trigger, so the keys would have to be kept in a setting until
+a statement trigger, which for a partition is on another table. That was not built. Adding the new key to the index avoids the case.
