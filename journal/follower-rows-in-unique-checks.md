@@ -16,9 +16,16 @@ The trigger and the agent talk through two sequences, the only shared state that
 (20,000 narrow rows in one statement, PostgreSQL 18, a shared machine). Updates pay only if they assign an indexed column.
 Exempting indexes on sequence values would save this, but deleting a row and inserting it under another key with the same id is exactly how an application moves it.
 
-**Left open.** The probe does not see a row that the applier has inserted but not committed, nor one that is newer than a `REPEATABLE READ` snapshot.
+**The trigger was not enough.** Its probe does not see a row that the applier has inserted but not committed, nor one that is newer than a `REPEATABLE READ` snapshot.
 The answer is wrong if that row's owner has already deleted it too. The first guess was that this window is microseconds; it is the applier's whole transaction,
-and a history check hit it once in 62,000 operations, during a resynchronization. The router now repeats a violation once, but a skip remains possible.
+and a history check hit it once in 62,000 operations, during a resynchronization. Repeating a violation once made it rarer, and did nothing for a skip.
 
-Closing it needs a second probe after the index insertion. A skipped row fires no `AFTER` row trigger, so the keys would have to be kept in a setting until
-a statement trigger, which for a partition is on another table. That was not built. Adding the new key to the index avoids the case.
+| Option | Verdict |
+|---|---|
+| An advisory lock on the unique value, shared by the writer and exclusive for the applier | A lock per row exhausts the lock table, and buckets let any long transaction stall the applier. |
+| A second probe after the index insertion | A skipped row fires no `AFTER` row trigger, and the follower row may be gone again by then. |
+| The router waits for a barrier before an attempt whose conflict would count | Chosen. After a barrier that follows the request's arrival, every follower row existed at some time during the request, whenever the applier commits it. |
+
+A violation can be undone, so such a write runs without the barrier first; in a transaction it gets a savepoint for that. A skip and a deferred violation cannot, so those statements
+always wait while the shard has both owned and follower ranges. That costs them a barrier and the agent's poll, which shortens to 2 ms while writers wait.
+The trigger remains for statements inside other triggers, which the router does not see; the window remains for them. Adding the new key to the index avoids all of this.

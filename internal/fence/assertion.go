@@ -25,6 +25,10 @@ const (
 // NoRange) and shardmap.Destination.Ranges (NULL for nil).
 const WriteAssertion = "SELECT pgrekey.assert_writable($1::bigint, $2::integer, $3::varbit)"
 
+// RefreshFollowerRows returns when the shard's follower rows have every change that their owners
+// committed before the call, and at once if it has none. It raises 40001 if the streams lag.
+const RefreshFollowerRows = "SELECT pgrekey.refresh_follower_rows()"
+
 // FormatReadAssertion returns the condition to add to the top-level WHERE clause
 // of a statement, where it is evaluated in the statement's own snapshot. The
 // three parameters from firstParameter are those of WriteAssertion.

@@ -19,6 +19,9 @@ import (
 // ON CONFLICT skip would then be a wrong answer. So a writer that finds such a row
 // takes a ticket and waits, and the shard's agent confirms the ticket once the
 // incoming streams have passed a later barrier. The index then gives the right answer.
+//
+// The trigger cannot see a row that a stream has not committed yet. The router covers
+// that case with RefreshFollowerRows; the trigger covers the writes of other triggers.
 
 // formatFollowerCheck returns the events and the function body of the trigger
 // that does so for table, or empty strings if none of its indexes needs it.

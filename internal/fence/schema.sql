@@ -201,6 +201,13 @@ BEGIN
     END LOOP;
 END $$;
 
+-- wait_for_streams for a router. An xmax means that the caller's snapshot may have missed a cut.
+CREATE FUNCTION pgrekey.refresh_follower_rows() RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT pgrekey.wait_for_streams() FROM pgrekey.shard_state
+    WHERE assigned <> readable OR assigned IS NOT NULL AND xmax <> '0'::xid AND current_setting('transaction_isolation') <> 'read committed'
+$$;
+
 -- Sets the mode of each assigned range in ranges whose version is below new_version
 -- and, unless required_version is null, equal to it. Returns true if all are then at
 -- new_version. A null owner_epoch keeps the epoch. Every call emits a message,

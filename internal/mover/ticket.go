@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	ticketPollInterval = 50 * time.Millisecond
+	// The interval between polls grows from the first to the second while no writer waits.
+	minTicketPollInterval = 2 * time.Millisecond
+	maxTicketPollInterval = 50 * time.Millisecond
 	// ticketTimeout bounds one attempt to pass the barriers.
 	ticketTimeout = time.Second
 )
@@ -32,9 +34,10 @@ func (w *shardWorkers) confirmTickets(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	for {
+	for interval := maxTicketPollInterval; ; interval = min(interval+interval/16, maxTicketPollInterval) {
 		ticket, followedRanges, err := fence.FindWaitingTicket(ctx, conn)
 		if err == nil && ticket != 0 {
+			interval = minTicketPollInterval
 			if err = w.waitForOwners(ctx, followedRanges.ListRanges()); err == nil {
 				err = fence.ConfirmTicket(ctx, conn, ticket)
 			}
@@ -43,7 +46,7 @@ func (w *shardWorkers) confirmTickets(ctx context.Context) error {
 			return err
 		}
 		select {
-		case <-time.After(ticketPollInterval):
+		case <-time.After(interval):
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -44,6 +44,7 @@ const (
 			total bigint NOT NULL DEFAULT 0 CHECK (total >= 0), body text, slot integer,
 			PRIMARY KEY (id, customer_id, tenant_id),
 			UNIQUE (customer_id, tenant_id, slot) DEFERRABLE INITIALLY DEFERRED);
+		CREATE TABLE codes (code bigint PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL);
 		CREATE TYPE mood AS ENUM ('sad', 'happy');
 		CREATE DOMAIN score AS integer;
 		CREATE TYPE rating AS (moods mood[], points score);

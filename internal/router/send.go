@@ -76,8 +76,9 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 	isMultiShardLock := e.takesLock && len(s.route.Targets) > 1
 	switch {
 	case p.isPinned():
-		// A snapshot that was refused stays stale, so a retry is exact only at READ COMMITTED.
-		if !tx.keepsSnapshot() && e.getKind() != sqlroute.KindShow && (isMultiShardLock || !p.holdsLock(target)) {
+		// A snapshot that was refused stays stale, so a retry after a refusal is exact only at READ COMMITTED.
+		canBeRefused := isMultiShardLock || !p.holdsLock(target)
+		if canBeRefused && !tx.keepsSnapshot() && e.getKind() != sqlroute.KindShow || !canBeRefused && s.route.ConflictRisk == sqlroute.ConflictFails {
 			p.queueCommand(createSavepointSQL)
 			p.hasRetrySavepoint = true
 		}
@@ -99,6 +100,7 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 		timeout := minLockTimeoutMilliseconds + rand.IntN(maxLockTimeoutMilliseconds-minLockTimeoutMilliseconds)
 		p.queueSingleUseCommand(fmt.Sprintf("SET LOCAL lock_timeout = %d", timeout))
 	}
+	s.queueFollowerRefresh(e, p)
 	p.recordLockRequest(target.Range)
 	p.queueStep(pool.Statement{SQL: fence.WriteAssertion}, &s.fenceArguments.Arguments)
 }

@@ -19,7 +19,8 @@ type analyzer struct {
 	// relations are the references that read or modify existing rows of sharded tables.
 	relations []*relation
 	// insertedRows has one relation for each VALUES row or query that an INSERT stores.
-	insertedRows []*relation
+	insertedRows  []*relation
+	indexedWrites []indexedWrite
 	// shardedWhereClauses has the WHERE clause of each query level that has a sharded table.
 	shardedWhereClauses []**pg.Node
 	fromItemCount       int
@@ -121,12 +122,15 @@ func (a *analyzer) analyzeStatement(statement *pg.Node, outer *scope) queryLevel
 		return a.analyzeInsert(typed.InsertStmt, outer)
 	case *pg.Node_UpdateStmt:
 		update := typed.UpdateStmt
-		level := a.analyzeModification(update.Relation, update.FromClause, &update.WhereClause, a.analyzeWith(update.WithClause, outer))
+		table := a.findWritableTable(update.Relation)
+		a.addIndexedWrites(table, nil)
+		level := a.analyzeModification(table, update.Relation, update.FromClause, &update.WhereClause, a.analyzeWith(update.WithClause, outer))
 		a.analyzeAssignments(level, update.TargetList)
 		return a.analyzeReturning(level, update.ReturningList)
 	case *pg.Node_DeleteStmt:
 		deletion := typed.DeleteStmt
-		level := a.analyzeModification(deletion.Relation, deletion.UsingClause, &deletion.WhereClause, a.analyzeWith(deletion.WithClause, outer))
+		table := a.findWritableTable(deletion.Relation)
+		level := a.analyzeModification(table, deletion.Relation, deletion.UsingClause, &deletion.WhereClause, a.analyzeWith(deletion.WithClause, outer))
 		return a.analyzeReturning(level, deletion.ReturningList)
 	}
 	a.refuse(newRefusal("Use SELECT, INSERT, UPDATE or DELETE.", "the router does not support this statement inside WITH or EXPLAIN"))

@@ -156,6 +156,7 @@ type Route struct {
 	// format code for each column, append this many, of either value. Remove the
 	// columns from a RowDescription; the Merger removes them from the rows.
 	HiddenColumnCount int
+	ConflictRisk      ConflictRisk
 
 	// merge is nil if the rows are concatenated.
 	merge *mergePlan

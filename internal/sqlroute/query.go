@@ -14,7 +14,8 @@ type query struct {
 	readsReferenceTable bool
 	hasLockingClause    bool
 	// references starts with analyzer.relations, in that order, and ends with analyzer.insertedRows.
-	references []tableReference
+	references    []tableReference
+	indexedWrites []indexedWrite
 	// fanOutRefusal says why the statement cannot run on several shards, or is nil.
 	fanOutRefusal *Error
 	drivers       []driver
@@ -72,7 +73,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	p.ParameterCount, p.CommandTag = a.parameterCount, getCommandTag(statement)
 	p.query = &query{
 		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount,
-		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause,
+		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause, indexedWrites: a.indexedWrites,
 	}
 	switch {
 	case a.writeCount > 0:

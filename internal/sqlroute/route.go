@@ -44,6 +44,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 			return err
 		}
 	}
+	route.ConflictRisk = p.query.assessConflictRisk(shardMap.Move)
 	var previous rewrittenText
 	for index, destination := range route.destinations {
 		if variant := p.selectVariant(shardMap, destination, route.merge != nil); index == 0 || variant != previous.variant {

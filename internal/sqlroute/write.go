@@ -25,9 +25,8 @@ func (a *analyzer) findWritableTable(reference *pg.RangeVar) *catalog.Table {
 	return table
 }
 
-// analyzeModification returns the scope of an UPDATE or DELETE, whose first relation is the target.
-func (a *analyzer) analyzeModification(target *pg.RangeVar, fromItems []*pg.Node, whereClause **pg.Node, outer *scope) *scope {
-	table := a.findWritableTable(target)
+// analyzeModification returns the scope of an UPDATE or DELETE, whose first relation is the target. table may be nil.
+func (a *analyzer) analyzeModification(table *catalog.Table, target *pg.RangeVar, fromItems []*pg.Node, whereClause **pg.Node, outer *scope) *scope {
 	if table == nil {
 		return &scope{parent: outer}
 	}
@@ -83,6 +82,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, outer *scope) queryLe
 
 	level := newOpaqueScope(outer)
 	conflict := statement.OnConflictClause
+	a.addIndexedWrites(table, conflict)
 	a.analyzeAssignments(level, conflict.GetTargetList())
 	a.analyzeExpressions(level, slices.Concat(statement.Cols, []*pg.Node{conflict.GetWhereClause()})...)
 	return a.analyzeReturning(level, statement.ReturningList)
