@@ -10,32 +10,32 @@ import (
 )
 
 const (
-	// ddlLockTimeout bounds how long the application's statements queue behind a waiting DDL statement.
-	ddlLockTimeout = 100 * time.Millisecond
+	// The lock timeout bounds how long the application's statements queue behind a waiting DDL statement.
+	// It grows by ddlLockTimeoutStep with each attempt, because overlapping transactions may never all end within a short one.
+	ddlLockTimeoutStep = 100 * time.Millisecond
+	ddlMaxLockTimeout  = 700 * time.Millisecond
 	// ddlIdleTimeout bounds how long a paused or partitioned caller keeps the locks that it has.
 	ddlIdleTimeout      = 1500 * time.Millisecond
-	ddlRetryInterval    = 200 * time.Millisecond
-	ddlMaxAttemptCount  = 25
 	codeLockUnavailable = "55P03"
 )
 
 // RunLiveDDL runs change in a transaction on a shard that serves traffic. It
 // waits only briefly for each lock, and repeats the transaction if a wait times out.
 func RunLiveDDL(ctx context.Context, conn *pgx.Conn, change func(pgx.Tx) error) error {
-	options := pgx.TxOptions{BeginQuery: fmt.Sprintf("BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d",
-		ddlLockTimeout.Milliseconds(), ddlIdleTimeout.Milliseconds())}
-	for attemptCount := 1; ; attemptCount++ {
+	for lockTimeout := ddlLockTimeoutStep; ; lockTimeout += ddlLockTimeoutStep {
+		options := pgx.TxOptions{BeginQuery: fmt.Sprintf("BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d",
+			lockTimeout.Milliseconds(), ddlIdleTimeout.Milliseconds())}
 		err := ExecuteDurably(conn.PgConn(), func() error { return pgx.BeginTxFunc(ctx, conn, options, change) })
 		if GetSQLState(err) != codeLockUnavailable {
 			return err
 		}
-		if attemptCount == ddlMaxAttemptCount {
-			return fmt.Errorf("a long transaction holds a table lock: %w", err)
-		}
 		select {
-		case <-time.After(ddlRetryInterval):
+		case <-time.After(2 * lockTimeout): // The statements that queued pass before the next attempt.
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+		if lockTimeout >= ddlMaxLockTimeout {
+			return fmt.Errorf("a long transaction holds a table lock: %w", err)
 		}
 	}
 }

@@ -117,7 +117,7 @@ func TestDump_ReportsProgramError(t *testing.T) {
 	t.Parallel()
 	server := postgrestest.StartServer(t)
 	_, err := schemacopy.Dump(t.Context(), server.Installation, server.Connector, server.Address, "missing")
-	require.ErrorContains(t, err, `database "missing" does not exist`)
+	require.Regexp(t, `pg_dump(all)?: error: .*database "missing"`, err) // The two programs run in parallel.
 }
 
 func TestCopyReferenceTables(t *testing.T) {
