@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
 
@@ -121,10 +122,8 @@ func (c *Client) retryCall(ctx context.Context, attempt func() error) error {
 			return fmt.Errorf("%w: %w; check it with `pgrekey cluster status`", ErrUnavailable, err)
 		}
 		c.endpointIndex = (c.endpointIndex + 1) % len(c.endpoints)
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := timeutil.Sleep(ctx, retryInterval); err != nil {
+			return err
 		}
 	}
 }

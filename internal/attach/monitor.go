@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // None of these durations affects safety: the read lease fences a deposed primary, and the term a replaced agent.
@@ -83,13 +84,13 @@ func listAttachedGroups(state *shardmap.State) []*shardmap.Group {
 func (m *Monitor) monitorServer(ctx context.Context, s server, database string) {
 	connConfig := m.Connector.WithLogin(&s.login).BuildConfig(s.address, database)
 	connConfig.RuntimeParams["application_name"], connConfig.ConnectTimeout = "pgrekey_probe", probeTimeout
-	for ok := true; ok; ok = sleep(ctx, serverProbeInterval) {
+	for ok := true; ok; ok = timeutil.Sleep(ctx, serverProbeInterval) == nil {
 		conn, err := pgx.ConnectConfig(ctx, connConfig)
 		if err != nil {
 			continue
 		}
 		for deadline := time.Now().Add(connectionLifetime); m.probeServer(ctx, conn, s) == nil && time.Now().Before(deadline); {
-			sleep(ctx, serverProbeInterval)
+			_ = timeutil.Sleep(ctx, serverProbeInterval)
 		}
 		_ = conn.Close(ctx) // The connection has no transaction.
 	}
@@ -135,7 +136,7 @@ func (p *probe) computeRequiredStandbyCount(attachment *shardmap.Attachment) int
 
 func (m *Monitor) monitorAgents(ctx context.Context) {
 	missedCounts := map[string]int{}
-	for sleep(ctx, agentProbeInterval) {
+	for timeutil.Sleep(ctx, agentProbeInterval) == nil {
 		state := m.View.GetState()
 		groups := listAttachedGroups(state)
 		if len(groups) == 0 {
@@ -203,14 +204,4 @@ func chooseAgent(hosts []string, loads map[string]int) string {
 	host := slices.MinFunc(hosts, func(a, b string) int { return cmp.Or(loads[a]-loads[b], cmp.Compare(a, b)) })
 	loads[host]++
 	return host
-}
-
-// sleep returns false if ctx ends within duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
 	"github.com/pgrekey/pgrekey/internal/failover"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -35,7 +36,7 @@ func (c *controller) runFailover(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() {
-		for sleep(ctx, watermarkInterval) {
+		for timeutil.Sleep(ctx, watermarkInterval) == nil {
 			monitor.storeWatermarks(ctx)
 		}
 	})
@@ -143,14 +144,4 @@ func (b *blockedElection) shouldLog(reason string) bool {
 	shouldLog := reason != "" && !b.isLogged && time.Since(b.startTime) > blockedLogDelay
 	b.isLogged = b.isLogged || shouldLog
 	return shouldLog
-}
-
-// sleep returns false if ctx ends within duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/failover"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // probeTimeout only replaces a dead connection. failover.Decider measures the silence.
@@ -42,7 +43,7 @@ func (c *controller) probeReplica(ctx context.Context, state *shardmap.State, gr
 			repeatProbe(ctx, conn, group.CountSynchronousStandbys(), replicaIndex, probes)
 			_ = conn.Close(ctx) // The connection has failed or ctx has ended.
 		}
-		if !sleep(ctx, failover.ProbeInterval) {
+		if timeutil.Sleep(ctx, failover.ProbeInterval) != nil {
 			return
 		}
 	}
@@ -63,7 +64,7 @@ func repeatProbe(ctx context.Context, conn *pgx.Conn, synchronousStandbyCount, r
 		case probes <- replicaProbe{Probe: probe, replicaIndex: replicaIndex, time: time.Now()}:
 		case <-ctx.Done():
 		}
-		if !sleep(ctx, failover.ProbeInterval) {
+		if timeutil.Sleep(ctx, failover.ProbeInterval) != nil {
 			return
 		}
 	}

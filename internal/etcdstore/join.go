@@ -19,6 +19,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/rpc"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -114,7 +115,7 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 				hasLoggedWait = true
 			}
 		}
-		if err := sleep(ctx, retryDelay); err != nil {
+		if err := timeutil.Sleep(ctx, retryDelay); err != nil {
 			return err
 		}
 	}

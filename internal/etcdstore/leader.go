@@ -3,6 +3,8 @@ package etcdstore
 import (
 	"context"
 	"time"
+
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 // A paused leader overlaps with its successor, so lead must write only by compare-and-set.
 // The store must come from Member.GetStore.
 func (s *Store) RunAsLeader(ctx context.Context, lead func(leaderCtx context.Context)) {
-	for sleep(ctx, leaderPollInterval) == nil {
+	for timeutil.Sleep(ctx, leaderPollInterval) == nil {
 		if !s.member.IsLeader() {
 			continue
 		}
@@ -30,6 +32,6 @@ func (s *Store) RunAsLeader(ctx context.Context, lead func(leaderCtx context.Con
 		}()
 		lead(leaderCtx)
 		cancel()
-		_ = sleep(ctx, leaderRestartDelay) // The loop's condition checks ctx.
+		_ = timeutil.Sleep(ctx, leaderRestartDelay) // The loop's condition checks ctx.
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/rpc"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -87,7 +88,7 @@ func callWithRetry[T any](ctx context.Context, store *Store, request func(contex
 			return response, err
 		}
 		store.preferredIndex.Store(int32((index + 1) % len(store.clients))) //nolint:gosec // An index of a short slice.
-		if sleep(ctx, retryDelay) != nil {
+		if timeutil.Sleep(ctx, retryDelay) != nil {
 			return response, fmt.Errorf("no majority of the controllers answered (%v): %w", err, context.Cause(ctx)) //nolint:errorlint // The cause is the context's.
 		}
 	}
@@ -109,13 +110,4 @@ func (s *Store) get(ctx context.Context, key string, options ...clientv3.OpOptio
 	return callWithRetry(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {
 		return client.Get(ctx, key, options...)
 	})
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

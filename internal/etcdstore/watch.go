@@ -7,6 +7,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const watchRestartDelay = 200 * time.Millisecond
@@ -36,7 +37,7 @@ func (s *Store) Watch(ctx context.Context) (*shardmap.View, error) {
 		go func() {
 			for {
 				err := s.watchMember(ctx, client)
-				if sleep(ctx, watchRestartDelay) != nil || client.Ctx().Err() != nil {
+				if timeutil.Sleep(ctx, watchRestartDelay) != nil || client.Ctx().Err() != nil {
 					return
 				}
 				s.logger.Debug("restarting etcd watch", "endpoint", client.Endpoints()[0], "error", err)

@@ -13,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/fileutil"
 	"github.com/pgrekey/pgrekey/internal/process"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -106,7 +107,7 @@ func Supervise(ctx context.Context, path, executable string, logger *slog.Logger
 		tasks.Go(func() { directory.superviseChild(childCtx, executable, c, pids[c.name], logger) })
 	}
 	for fileutil.IsPresent(directory.getPath(manifestFileName)) {
-		if sleep(ctx, time.Second) != nil {
+		if timeutil.Sleep(ctx, time.Second) != nil {
 			return nil //nolint:nilerr // A signal is the ordinary way to stop.
 		}
 	}
@@ -132,7 +133,7 @@ func (d dataDirectory) superviseChild(ctx context.Context, executable string, c 
 				logger.Warn(exitMessage, "name", c.name, "pid", running.PID)
 			}
 		}
-		_ = sleep(ctx, restartDelay-time.Since(startTime)) // The loop's condition checks ctx.
+		_ = timeutil.Sleep(ctx, restartDelay-time.Since(startTime)) // The loop's condition checks ctx.
 	}
 }
 
@@ -143,13 +144,4 @@ const exitMessage = "exited"
 func (d dataDirectory) countExits(c child) int {
 	content, _ := os.ReadFile(d.getLogPath(supervisorName)) // A missing log has no exits.
 	return strings.Count(string(content), "msg="+exitMessage+" name="+c.name+" ")
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

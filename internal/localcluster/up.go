@@ -16,6 +16,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -156,7 +157,7 @@ func (d dataDirectory) start(ctx context.Context, node *config.Node, executable 
 		return err
 	}
 	go func() {
-		for sleep(ctx, failureCheckInterval) == nil {
+		for timeutil.Sleep(ctx, failureCheckInterval) == nil {
 			if err := checkFailure(ctx); err != nil {
 				cancel(err)
 			}
@@ -198,7 +199,7 @@ func (d dataDirectory) newFailureCheck(node *config.Node) func(context.Context) 
 func waitForRouters(ctx context.Context, node *config.Node, view *shardmap.View) error {
 	for _, router := range node.Routers {
 		for err := queryRouter(ctx, node, router, view); err != nil; err = queryRouter(ctx, node, router, view) {
-			if cause := sleep(ctx, routerPollInterval); cause != nil {
+			if cause := timeutil.Sleep(ctx, routerPollInterval); cause != nil {
 				return fmt.Errorf("%s does not answer (%v): %w", router.Name, err, cause) //nolint:errorlint // The cause is the context's.
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -45,10 +46,8 @@ func (w *shardWorkers) confirmTickets(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := timeutil.Sleep(ctx, interval); err != nil {
+			return err
 		}
 	}
 }

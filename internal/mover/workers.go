@@ -14,6 +14,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/target"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/internal/verify"
 )
 
@@ -198,9 +199,7 @@ func (w *worker) start(ctx context.Context, logger *slog.Logger, run func(contex
 				logger.Warn("restarting after another error", "error", err)
 			}
 			w.failure.Store(&failure{err: err, time: time.Now()})
-			select {
-			case <-time.After(interval):
-			case <-ctx.Done():
+			if timeutil.Sleep(ctx, interval) != nil {
 				return
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // The read lease. A failover detaches the standbys, and waits until shardmap.ReadLeaseDuration
@@ -132,10 +133,7 @@ func (s *server) runHeartbeats() {
 			s.pool.options.Logger.Debug("heartbeat failed", "shard", s.shard, "error", err)
 			delay = heartbeatRetryDelay
 		}
-		select {
-		case <-time.After(delay):
-		case <-s.ctx.Done():
-		}
+		_ = timeutil.Sleep(s.ctx, delay)
 	}
 }
 

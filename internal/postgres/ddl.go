@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -29,10 +31,8 @@ func RunLiveDDL(ctx context.Context, conn *pgx.Conn, change func(pgx.Tx) error) 
 		if GetSQLState(err) != codeLockUnavailable {
 			return err
 		}
-		select {
-		case <-time.After(2 * lockTimeout): // The statements that queued pass before the next attempt.
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := timeutil.Sleep(ctx, 2*lockTimeout); err != nil { // The statements that queued pass before the next attempt.
+			return err
 		}
 		if lockTimeout >= ddlMaxLockTimeout {
 			return fmt.Errorf("a long transaction holds a table lock: %w", err)

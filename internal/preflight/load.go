@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/placement"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // The write load is measured without a change to the source. A shard's rate is the
@@ -49,10 +50,8 @@ func readTransactionCounter(ctx context.Context, conn *pgx.Conn) (transactionCou
 // sampleLoad adds samples of the write load to each source, unless the cluster is idle. The samples of bytes must exist.
 func sampleLoad(ctx context.Context, sources []*source, target *shardmap.Layout) error {
 	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) (err error) {
-		select {
-		case <-time.After(time.Until(source.firstCounter.readTime.Add(minRateInterval))):
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := timeutil.Sleep(ctx, time.Until(source.firstCounter.readTime.Add(minRateInterval))); err != nil {
+			return err
 		}
 		source.lastCounter, err = readTransactionCounter(ctx, source.conn)
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -86,7 +87,7 @@ func (r *replica) stopReceiving(ctx context.Context, group *shardmap.Group) (pos
 		return position, err
 	}
 	if isAttached {
-		return position, errors.Join(errStillAttached, sleep(ctx, pollInterval))
+		return position, errors.Join(errStillAttached, timeutil.Sleep(ctx, pollInterval))
 	}
 	if position.LSN, err = waitForEndOfReplay(ctx, conn); err != nil {
 		return position, err
@@ -125,7 +126,7 @@ func waitForEndOfReplay(ctx context.Context, conn *pgx.Conn) (uint64, error) {
 		if isIdle && (replayLSN >= receiveLSN || time.Since(progressTime) > replayIdleDuration) {
 			return replayLSN, nil
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
+		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
 			return 0, err
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // ShardsDirectoryName is the directory of a host that has one postgres.Instance.Directory for each shard.
@@ -108,7 +109,7 @@ func (m *Manager) newInstance(directory, address string) *postgres.Instance {
 }
 
 func (m *Manager) runCleanup(ctx context.Context) {
-	for sleep(ctx, cleanupInterval) == nil {
+	for timeutil.Sleep(ctx, cleanupInterval) == nil {
 		if err := m.deleteUnusedInstances(); err != nil {
 			m.Logger.Error("cannot delete the instance of a deleted shard", "error", err)
 		}
@@ -140,13 +141,4 @@ func (m *Manager) deleteUnusedInstances() error {
 		m.Logger.Info("deleted the instance", "shard", entry.Name())
 	}
 	return err
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

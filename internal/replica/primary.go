@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/failover"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // maxPauseDuration is how long a primary's postmaster may be stopped by a signal. Its
@@ -155,7 +156,7 @@ func (r *replica) promoteStandby(ctx context.Context, group *shardmap.Group) err
 		return err
 	}
 	for isInRecovery := true; isInRecovery; {
-		if err := errors.Join(sleep(ctx, pollInterval), conn.QueryRow(ctx, "SELECT pg_is_in_recovery()").Scan(&isInRecovery)); err != nil {
+		if err := errors.Join(timeutil.Sleep(ctx, pollInterval), conn.QueryRow(ctx, "SELECT pg_is_in_recovery()").Scan(&isInRecovery)); err != nil {
 			return err
 		}
 	}

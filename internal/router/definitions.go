@@ -7,6 +7,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -29,10 +30,7 @@ func (r *router) runDefinitionsRefresh(ctx context.Context) {
 				r.Logger.Debug("cannot read the views and functions", "error", err)
 			}
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		_ = timeutil.Sleep(ctx, delay)
 	}
 }
 

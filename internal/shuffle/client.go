@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -84,10 +85,8 @@ func Call[Request, Response any](ctx context.Context, client *Client, shard stri
 		if reason.Code() == codes.FailedPrecondition {
 			return response, fmt.Errorf("shard %s refused the request (%s): %w", shard, reason.Message(), ErrStreamMismatch)
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-			return response, fmt.Errorf("shard %s is unavailable (%s): %w", shard, reason.Message(), context.Cause(ctx))
+		if err := timeutil.Sleep(ctx, interval); err != nil {
+			return response, fmt.Errorf("shard %s is unavailable (%s): %w", shard, reason.Message(), err)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -154,10 +155,7 @@ func waitAfterCut(ctx context.Context, writePause time.Duration, hasFailed bool)
 	if hasFailed {
 		writePause *= failedCutDelayFactor
 	}
-	select {
-	case <-time.After(writePause):
-	case <-ctx.Done():
-	}
+	_ = timeutil.Sleep(ctx, writePause)
 }
 
 // probeStreams sends a barrier through the streams of sources. The error names a source that lags.

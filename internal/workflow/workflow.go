@@ -17,6 +17,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -154,10 +155,7 @@ func (d *driver) runStep(ctx context.Context, shardMap *shardmap.Map) {
 	if cut := d.Shuffle.View.GetState().Map.Move.GetCut(); cut != nil && shardMap.Move.Cut == nil {
 		return // The cut that this step left holds writes.
 	}
-	select {
-	case <-time.After(retryInterval):
-	case <-stepCtx.Done():
-	}
+	_ = timeutil.Sleep(stepCtx, retryInterval)
 }
 
 // setBlockedReason reports whether reason is new. A failure is ignored, since the next step repeats the call.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 // injector injects one fault at a time into a healthy cluster, independently of the operator's commands.
@@ -95,7 +95,7 @@ func (i *injector) chooseSnapshotFault(disk faults.Disk) fault {
 // injectFaults runs until stop is closed, and leaves the cluster healthy.
 func (i *injector) injectFaults(ctx context.Context, stop <-chan struct{}, logEvent func(string)) error {
 	for {
-		err := errors.Join(harness.Sleep(ctx, time.Duration(500+i.random.IntN(2500))*time.Millisecond), i.cluster.WaitUntilHealthy(ctx))
+		err := errors.Join(timeutil.Sleep(ctx, time.Duration(500+i.random.IntN(2500))*time.Millisecond), i.cluster.WaitUntilHealthy(ctx))
 		if err != nil {
 			return err
 		}
@@ -115,7 +115,7 @@ func (i *injector) injectFaults(ctx context.Context, stop <-chan struct{}, logEv
 			return fmt.Errorf("%s: %w", next.name, err)
 		}
 		if heal != nil {
-			if err := errors.Join(harness.Sleep(ctx, time.Duration(i.random.IntN(4000))*time.Millisecond), heal()); err != nil {
+			if err := errors.Join(timeutil.Sleep(ctx, time.Duration(i.random.IntN(4000))*time.Millisecond), heal()); err != nil {
 				return err
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/checker"
 	"github.com/pgrekey/pgrekey/test/experiment"
 	"github.com/pgrekey/pgrekey/test/harness"
@@ -87,7 +88,7 @@ func (f *fixture) startLoad() {
 
 func (f *fixture) sleep(duration time.Duration) {
 	f.t.Helper()
-	require.NoError(f.t, harness.Sleep(f.ctx, duration))
+	require.NoError(f.t, timeutil.Sleep(f.ctx, duration))
 }
 
 // tryScript runs the steps of an experiment.ParseScript script until one fails. Any goroutine may call it.
@@ -95,7 +96,7 @@ func (f *fixture) tryScript(script string) error {
 	steps, err := experiment.ParseScript(script, newShardCount)
 	for _, step := range steps {
 		if len(step.Arguments) == 0 {
-			err = harness.Sleep(f.ctx, step.Delay)
+			err = timeutil.Sleep(f.ctx, step.Delay)
 		} else {
 			_, err = f.RunCommand(f.ctx, step.Arguments...)
 		}

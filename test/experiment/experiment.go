@@ -14,6 +14,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/history"
 	"github.com/pgrekey/pgrekey/test/workload"
@@ -95,7 +96,7 @@ func (r *runner) runStages(ctx context.Context, steps []Step) error {
 	if err := r.runScript(ctx, steps); err != nil {
 		return err
 	}
-	if err := harness.Sleep(ctx, r.FinalDuration); err != nil {
+	if err := timeutil.Sleep(ctx, r.FinalDuration); err != nil {
 		return err
 	}
 	r.testbed.StopLoad()
@@ -145,13 +146,13 @@ func (r *runner) runBaseline(ctx context.Context) (err error) {
 	if err := r.testbed.StartLoad(ctx, r.Load); err != nil {
 		return err
 	}
-	if err := harness.Sleep(ctx, warmUpDuration); err != nil {
+	if err := timeutil.Sleep(ctx, warmUpDuration); err != nil {
 		return err
 	}
 	if r.baselineStart, err = measureUsage(ctx, r.testbed.Cluster); err != nil {
 		return err
 	}
-	if err := harness.Sleep(ctx, r.BaselineDuration); err != nil {
+	if err := timeutil.Sleep(ctx, r.BaselineDuration); err != nil {
 		return err
 	}
 	r.moveStart, err = measureUsage(ctx, r.testbed.Cluster)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/workload"
 )
@@ -36,7 +37,7 @@ type Step struct {
 // Run runs the command on cluster, or waits for the delay.
 func (s Step) Run(ctx context.Context, cluster *harness.Cluster) error {
 	if len(s.Arguments) == 0 {
-		return harness.Sleep(ctx, s.Delay)
+		return timeutil.Sleep(ctx, s.Delay)
 	}
 	_, err := cluster.RunCommand(ctx, s.Arguments...)
 	return err

@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/history"
 )
 
@@ -101,7 +101,7 @@ func waitForStandbys(ctx context.Context, dsns []string, standbyCount int) error
 			if err != nil || caughtUpCount >= standbyCount {
 				return err
 			}
-			if err := harness.Sleep(ctx, replayPollInterval); err != nil {
+			if err := timeutil.Sleep(ctx, replayPollInterval); err != nil {
 				return err
 			}
 		}

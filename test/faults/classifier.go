@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const classifyInterval = 50 * time.Millisecond
@@ -39,7 +39,7 @@ func newClassifier(mountPath string, findClass func(procfs.Proc) int) (*classifi
 
 // run classifies restarted processes until ctx ends. It retries a process that it failed to move.
 func (c *classifier) run(ctx context.Context) {
-	for harness.Sleep(ctx, classifyInterval) == nil {
+	for timeutil.Sleep(ctx, classifyInterval) == nil {
 		_ = c.classifyProcesses()
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // FailpointTag is the build tag of the binary that a Cluster runs.
@@ -52,7 +52,7 @@ func (f *Failpoint) WaitUntilReached(ctx context.Context) (Heal, error) {
 				return nil
 			}, nil
 		}
-		if err := harness.Sleep(ctx, time.Millisecond); err != nil {
+		if err := timeutil.Sleep(ctx, time.Millisecond); err != nil {
 			return nil, fmt.Errorf("no process reached the failpoint %s: %w", filepath.Base(f.armedPath), err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/api"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 	"github.com/pgrekey/pgrekey/test/faults"
 	"github.com/pgrekey/pgrekey/test/harness"
@@ -106,7 +107,7 @@ func (f *fixture) startLoad() {
 
 func (f *fixture) sleep(duration time.Duration) {
 	f.t.Helper()
-	require.NoError(f.t, harness.Sleep(f.ctx, duration))
+	require.NoError(f.t, timeutil.Sleep(f.ctx, duration))
 }
 
 func (f *fixture) runScript(script string) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/checker"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/history"
@@ -185,7 +186,7 @@ func (r *moveRunner) runStep(ctx context.Context, next *step) error {
 	}()
 	heals, err := injectFaults(triggerCtx)
 	if err == nil {
-		err = harness.Sleep(ctx, next.duration)
+		err = timeutil.Sleep(ctx, next.duration)
 	}
 	for _, heal := range heals {
 		err = errors.Join(err, heal())
@@ -237,7 +238,7 @@ func (r *moveRunner) waitForTrigger(ctx context.Context, next *step, startMap *s
 		}
 		return next.isTriggered(move) || move.Request != nil && move.Request.IsDone && move.Request.ID > startMap.Epoch
 	})
-	return errors.Join(err, harness.Sleep(ctx, next.delay))
+	return errors.Join(err, timeutil.Sleep(ctx, next.delay))
 }
 
 func (r *moveRunner) injectFaults(next *step) (heals []Heal, err error) {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/history"
 	"github.com/pgrekey/pgrekey/test/workload"
 )
@@ -123,7 +123,7 @@ func (p *Prober) sendProbes(ctx, scheduleCtx context.Context, dsn string, probe 
 			_ = conn.PgConn().Conn().Close() // Does not block on a paused router.
 		}
 	}()
-	for harness.Sleep(scheduleCtx, probeInterval/2+rand.N(probeInterval)) == nil && !p.view.GetState().WasGroupDeleted(probe.Shard) {
+	for timeutil.Sleep(scheduleCtx, probeInterval/2+rand.N(probeInterval)) == nil && !p.view.GetState().WasGroupDeleted(probe.Shard) {
 		if conn == nil || conn.IsClosed() {
 			conn, _ = pgx.Connect(ctx, dsn) // insertRow connects again.
 		}
@@ -133,7 +133,7 @@ func (p *Prober) sendProbes(ctx, scheduleCtx context.Context, dsn string, probe 
 		}
 		probe.StartTime = history.GetTime()
 		for probe.attempt = p.lastAttempt.Add(1); insertRow(ctx, dsn, &conn, key, probe.attempt) != nil; probe.attempt = p.lastAttempt.Add(1) {
-			if harness.Sleep(ctx, probeRetryInterval) != nil {
+			if timeutil.Sleep(ctx, probeRetryInterval) != nil {
 				return
 			}
 		}

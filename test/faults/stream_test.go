@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 	"github.com/pgrekey/pgrekey/test/faults"
 	"github.com/pgrekey/pgrekey/test/harness"
@@ -20,7 +21,7 @@ import (
 func (f *fixture) repeatInBackground(interval time.Duration, write func(round int64) error) (stop func()) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	wait := f.runInBackground(func() (err error) {
-		for round := int64(0); err == nil && harness.Sleep(ctx, interval) == nil; round++ {
+		for round := int64(0); err == nil && timeutil.Sleep(ctx, interval) == nil; round++ {
 			err = write(round)
 		}
 		return err

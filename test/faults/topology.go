@@ -16,7 +16,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/rpc"
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -110,7 +110,7 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		if harness.Sleep(ctx, healthInterval) != nil || time.Now().After(deadline) {
+		if timeutil.Sleep(ctx, healthInterval) != nil || time.Now().After(deadline) {
 			return fmt.Errorf("the cluster has not recovered: %w", err)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // The values of Shard.Layout.
@@ -103,19 +105,9 @@ func (c *Cluster) WaitForMoveStatus(ctx context.Context, condition func(*MoveSta
 		if err == nil && condition(status) {
 			return status, nil
 		}
-		if sleepErr := Sleep(ctx, pollInterval); sleepErr != nil {
+		if sleepErr := timeutil.Sleep(ctx, pollInterval); sleepErr != nil {
 			return nil, fmt.Errorf("the move did not reach the expected status; the last one is %+v: %w", status, cmp.Or(err, sleepErr))
 		}
-	}
-}
-
-// Sleep waits for duration, or returns an error when ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }
 

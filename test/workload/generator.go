@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/history"
 )
 
@@ -138,10 +139,7 @@ func (g *Generator) startWorkers(ctx, scheduleCtx context.Context, workers []*wo
 		for intendedTime := history.GetTime(); ; {
 			intendedTime += int64(random.ExpFloat64() / rate * float64(time.Second))
 			if delay := time.Duration(intendedTime - history.GetTime()); delay > 0 {
-				select {
-				case <-time.After(delay):
-				case <-scheduleCtx.Done():
-				}
+				_ = timeutil.Sleep(scheduleCtx, delay)
 			}
 			select {
 			case arrivals <- intendedTime:
