@@ -169,6 +169,7 @@ func TestRun_Refusals(t *testing.T) {
 			"BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM items",
 			"COPY items TO '/file'",
 			"SELECT increment_total(id) FROM items",
+			"COPY (SELECT set_config('synchronous_commit', 'off', true)) TO STDOUT",
 			"SET synchronous_commit = off",
 			"SET client_min_messages = error",
 			"SELECT set_config('synchronous_commit', 'off', false)",

@@ -67,6 +67,9 @@ func (s *session) sendCopyRows(operation *copyOperation, isLast bool) error {
 	if query.parameterCount > 0 {
 		return pgwire.NewError(codeUndefinedParameter, "there is no parameter $%d", query.parameterCount)
 	}
+	if query.plan.ChangesSettings() {
+		return pgwire.NewError(codeNotSupported, "set_config is not supported inside COPY").AddHint("Send the SELECT alone.")
+	}
 	query.isSingleUse = true
 	bound := &portal{statement: query, arguments: pgwire.Arguments{ResultFormats: []int16{operation.getValueFormat()}}}
 	if err := s.executeForCopy(&execution{portal: bound, copy: operation, needsDescription: true, isLast: isLast}); err != nil {
