@@ -17,12 +17,13 @@ Every run had 10 virtual machines, as in [faults.md](../docs/faults.md#separate-
 |---|---|---|
 | 1 | None | 3 moves in 76 s. Passed |
 | 2 | 21 random ones, a new one 4 s after the last had ended | **Not finished**: the cutover exceeded the 2 min that I had given each step, so no rows were checked. A cut needs every stream, and some shard was always recovering. The cuts ran at full speed 1 s after the last fault |
-| 3 | 19, timed by phase: 4 power losses of all servers, a replaced host and controller, clock steps, partitions, loss | 6 moves, 238,000 requests. Passed; findings 1 and 2 |
+| 3 | 21, most timed by phase: 4 power losses of all servers, a replaced host and controller, clock steps, partitions, loss | 6 moves, 238,000 requests. Passed; findings 1 and 2 |
 | 4 | No move; 4 crashes, 4 partitions of two hosts | Passed, but 12 of 14 failovers were over their limit; findings 3 to 5 |
 | 5 | As 4, after fixes 3 and 5 and the first form of 4 | Passed; 5 of 15 over their limit |
 | 6 | 39 kills and pauses of controllers, agents and routers during cuts | Passed; the longest wait was 1.25 s |
 | 7 | Crashes and partitions, without a move and then during one, after all fixes | Passed; 0 of 21 over their limit without a move, 7 of 19 during it |
-RUN8
+| 8 | 12, timed by phase: 5 power losses of all servers, 1 of a domain, a replaced host and controller, 3 clock steps, a one-way partition | 12 moves, 301,000 requests. Passed. The 11 faults that should have followed were scheduled too late, after the load |
+| 9 | Those 11: power loss and partition of each controller, loss and delay, partitions of a host, a domain and the routers, a paused domain | 3 moves, 105,000 requests. Passed |
 
 ## Findings
 
@@ -56,7 +57,9 @@ Fixes 3 to 5 were not run separately; their figures above are from the servers' 
 
 ## Not fixed
 
-- In run 7 the slow failovers had no single slow step. On hosts with 20 to 40% of their CPU idle and up to 17% stolen, the promotion, the attachment and the first WAL each took 0.5 to 1 s.
+- In run 7 the slow failovers had no single slow step. The promotion, the attachment and the first WAL each took up to 1 s.
+  Later in that run the two hosts involved had 15 runnable processes on 4 cores and 8 to 17% steal, so I suspect the machines, but did not repeat it on larger ones.
+- In run 9, all 8 silences took 3.1 to 3.8 s. Each came with a change of the leading controller, and the new leader must observe its own 1.5 s of silence. Probing from every controller would save about 1 s, for three times the probes.
 - Primaries do not move back after a failover, so they collect on the hosts that failed least.
 - A former primary needed about 10 s to rejoin, in `pg_rewind`. Its shard tolerates no second failure meanwhile.
 - Provisioning waits for every replica, so a move cannot pass that phase while a host is missing: 35 s in run 3, until the replacement.
