@@ -27,4 +27,7 @@ A fixed threshold would pin a machine with slow disks to the floor.
 **Where to wait.** The first version waited for a whole 8 MB chunk in 1 MB steps. All of a host's workers then finished together and released a burst of 96 MB.
 Waiting before each destination's piece is smooth, but made every 128 kB piece its own commit on three disks, so the loader now waits up to 200 ms for 4 MB.
 
+**Fewer copies at once.** Each agent copied 8 data directories at a time on 32 cores. With 2, the write p99 while the new shards start fell from 183 to 479 ms to 149 to 223 ms
+(three alternating runs each, with other changes in between), and starting them took no longer: 11.9 to 15.4 s against 10.8 to 19.9 s.
+
 **Open.** p99 under 10 ms is not reached on this machine, and the index builds and the verification are not paced. The probe sees only the source's host and its standbys.

@@ -60,3 +60,6 @@ All on a 32-core machine with a load average of 100 to 390 from other work. The 
 | 300 to 315, after all fixes | 18 | 218 | none | 0 of 7 | 0 of 12 |
 
 A silent host needs at least 2.55 s: 1.5 s to detect and 1.05 s for the lease. That leaves little margin on an overloaded machine. Other shards' p99 was 30 to 115 ms; it needs an idle machine to mean anything.
+
+After the lease was counted from the voters' last WAL ([real-machines.md](real-machines.md)), seeds 2001 to 2102 ran 1,350 faults with no failure. The longest silence was 1.92 s and the longest crash 0.52 s.
+Other shards' p99 was 50 ms with ten clusters on the machine and 7.6 ms with one, so it mostly measures the neighbors.

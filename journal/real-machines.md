@@ -63,3 +63,13 @@ Fixes 3 to 5 were not run separately; their figures above are from the servers' 
 - Primaries do not move back after a failover, so they collect on the hosts that failed least.
 - A former primary needed about 10 s to rejoin, in `pg_rewind`. Its shard tolerates no second failure meanwhile.
 - Provisioning waits for every replica, so a move cannot pass that phase while a host is missing: 35 s in run 3, until the replacement.
+
+## On larger hosts
+
+Two more runs used 8 cores per host and 4 per controller, with the product code of `74083ba`.
+
+- Eight killed primaries and three cut-off domains, all during moves: crashes took at most 0.89 s (8) and silences 2.38 s (12), and the checker passed on 139,250 requests.
+  The 4-core hosts' 2.3 s and 5.7 s did not recur, which supports the guess that they were short of CPU. The machines also differ between clusters, so it is not proof.
+- One plan with a domain's power loss, four total power losses, a destroyed and replaced host, three clock steps, three partitions and a paused domain:
+  12 moves (4 aborted), 66 elections and 227,038 requests, with no violation. Outages after a total power loss were up to 7.4 s. 4 of 10 silences took over 3 s (at most 3.6 s);
+  those faults took a whole domain, with its controller.
