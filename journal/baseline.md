@@ -34,3 +34,6 @@ The other scripts at the same size, one run each, on the baseline or on `971cbbd
 | `rollback` | 90 ms | 835 ms | rollback 1.1 s, second cutover 3.9 s |
 | `split` | 79 ms | 791 ms | cutover 4.6 s |
 | `second-move` (another machine, at a load average of about 150) | 945 ms | 1,222 ms | retire 4.4 s, 64 to 64 in 206 s |
+
+The same scripts on `74083ba`, on 30 cores of another such machine, also passed with no client error. Their slowest writes were 464, 397, 565, 1,255, 423 and 800 ms.
+The 1,255 ms came with a cut of 943 ms in the `rollback` script, whose second cutover took 18 s; its cause was not examined.
