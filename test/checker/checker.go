@@ -35,6 +35,8 @@ type Options struct {
 	AllowErrors bool
 	// ClockUncertainty bounds the difference between the clocks of the clients in History.
 	ClockUncertainty time.Duration
+	// Partition restricts the check to some rows. History and Storage must be restricted to them too.
+	Partition Partition
 }
 
 type checker struct {
@@ -51,7 +53,7 @@ type checker struct {
 func Check(ctx context.Context, options Options) (*Report, error) {
 	c := &checker{
 		Options:   options,
-		report:    &Report{OperationCount: len(options.History), Violations: map[ViolationKind]*Finding{}},
+		report:    &Report{Violations: map[ViolationKind]*Finding{}},
 		registers: map[int64]*register{},
 	}
 	// Each pass needs what the previous one learned from the whole history:
@@ -88,6 +90,10 @@ func (c *checker) visitOperations(visit func(*history.Operation)) {
 }
 
 func (c *checker) checkOutcome(operation *history.Operation) {
+	if !c.Partition.containsID(operation.Key.ID) {
+		return
+	}
+	c.report.OperationCount++
 	if operation.Outcome == history.OutcomeFailed {
 		c.report.FailedCount++
 	}

@@ -26,6 +26,9 @@ func (c *checker) recordReply(operation *history.Operation) {
 		c.report.addViolation(WrongResult, "%s succeeded without returning a row", operation.Describe())
 	}
 	for index, observation := range operation.Rows {
+		if c.Partition.isCheckedElsewhere(operation, observation.ID) {
+			continue
+		}
 		row := c.findRegister(observation.Number)
 		if row != nil && row.key.ID == 0 {
 			row.key.ID = observation.ID
@@ -99,7 +102,7 @@ func (c *checker) recordAbsentRows(operation *history.Operation) {
 	}
 	recordIfAbsent := func(key history.Key) {
 		isReturned := slices.ContainsFunc(operation.Rows, func(row history.Observation) bool { return row.Number == key.Number })
-		if isReturned || !isSelected(operation, key) {
+		if isReturned || !isSelected(operation, key) || !c.Partition.containsID(key.ID) {
 			return
 		}
 		if row := c.findRegister(key.Number); row != nil {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,6 +61,24 @@ func (r *Report) addViolation(kind ViolationKind, format string, arguments ...an
 	finding.Count++
 	if len(finding.Examples) < maxExampleCount {
 		finding.Examples = append(finding.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Merge adds the report of another Partition.
+func (r *Report) Merge(other *Report) {
+	r.OperationCount += other.OperationCount
+	r.FailedCount += other.FailedCount
+	r.UnknownCount += other.UnknownCount
+	r.TouchedRowCount += other.TouchedRowCount
+	r.StoredRowCount += other.StoredRowCount
+	r.MaxWriteWait = max(r.MaxWriteWait, other.MaxWriteWait)
+	for kind, finding := range other.Violations {
+		if r.Violations == nil {
+			r.Violations = map[ViolationKind]*Finding{}
+		}
+		merged := cmp.Or(r.Violations[kind], &Finding{})
+		examples := slices.Concat(merged.Examples, finding.Examples)
+		r.Violations[kind] = &Finding{Count: merged.Count + finding.Count, Examples: examples[:min(len(examples), maxExampleCount)]}
 	}
 }
 

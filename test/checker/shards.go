@@ -11,24 +11,36 @@ import (
 	"github.com/pgrekey/pgrekey/test/history"
 )
 
-// scanQuery joins fully, because replication does not enforce the foreign key.
+// scanQuery joins fully, because replication does not enforce the foreign key. Its arguments are the conditions on both tables.
 const scanQuery = `
 SELECT coalesce(number, 0), id, customer_id, tenant_id, account_id, coalesce(version, 0), coalesce(total, 0),
        decode(md5(concat(body, details::text)), 'hex'), coalesce(line_count, 0), coalesce(amount_sum, 0)
-FROM public.invoices
+FROM (SELECT * FROM public.invoices WHERE %s) AS invoices
 FULL JOIN (SELECT invoice_id AS id, customer_id, tenant_id, account_id, count(*) AS line_count, sum(amount)::bigint AS amount_sum
-           FROM public.invoice_lines GROUP BY 1, 2, 3, 4) AS lines USING (id, customer_id, tenant_id, account_id)`
+           FROM public.invoice_lines WHERE %s GROUP BY 1, 2, 3, 4) AS lines USING (id, customer_id, tenant_id, account_id)`
 
 // Shards is the Storage of one layout: the DSNs of its primaries. It is read without a router.
 type Shards []string
 
 // ScanRows implements Storage.
 func (s Shards) ScanRows(ctx context.Context, visit func(history.Row)) error {
+	return PartitionedShards{Shards: s}.ScanRows(ctx, visit)
+}
+
+// PartitionedShards is the Storage of the rows of Shards that are in Partition.
+type PartitionedShards struct {
+	Shards    Shards
+	Partition Partition
+}
+
+// ScanRows implements Storage.
+func (s PartitionedShards) ScanRows(ctx context.Context, visit func(history.Row)) error {
+	query := fmt.Sprintf(scanQuery, s.Partition.formatCondition("id"), s.Partition.formatCondition("invoice_id"))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(runtime.GOMAXPROCS(0), 4))
-	for shardIndex, dsn := range s {
+	group.SetLimit(4 * runtime.GOMAXPROCS(0)) // The servers do half of the work.
+	for shardIndex, dsn := range s.Shards {
 		group.Go(func() error {
-			if err := scanShard(ctx, dsn, visit); err != nil {
+			if err := scanShard(ctx, dsn, query, visit); err != nil {
 				return fmt.Errorf("read the rows of shard %d: %w", shardIndex, err)
 			}
 			return nil
@@ -37,13 +49,13 @@ func (s Shards) ScanRows(ctx context.Context, visit func(history.Row)) error {
 	return group.Wait()
 }
 
-func scanShard(ctx context.Context, dsn string, visit func(history.Row)) error {
+func scanShard(ctx context.Context, dsn, query string, visit func(history.Row)) error {
 	conn, err := pgx.Connect(ctx, dsn)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	rows, err := conn.Query(ctx, scanQuery)
+	rows, err := conn.Query(ctx, query)
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func (c *checker) checkStorage(ctx context.Context) error {
 	}
 	c.report.StoredRowCount = storedRowCount.Load()
 	for id := -c.Seed.CountRows(); id < 0; id++ {
-		if word, bit := locateBit(id); word.Load()&bit == 0 && c.registers[id] == nil {
+		if word, bit := locateBit(id); word.Load()&bit == 0 && c.Partition.containsID(id) && c.registers[id] == nil {
 			c.report.addViolation(LostRow, "the seeded row %+v is on no shard", c.Seed.GetKey(id))
 		}
 	}

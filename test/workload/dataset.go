@@ -24,12 +24,11 @@ const (
 // several shards of the other layout. A stripe is a run of blocks, of which each
 // whale owns one. A whale is a tenant with a single customer.
 const (
-	blockRowCount      = 64
-	stripeBlockCount   = 50
-	stripeRowCount     = stripeBlockCount * blockRowCount
-	whaleCount         = 3
-	ordinaryBlockCount = stripeBlockCount - whaleCount
-	maxTenantCount     = 1000 // Without the whales.
+	blockRowCount = 64
+	whaleCount    = 3
+	// defaultOrdinaryBlockCount is the number of other tenants' blocks in a stripe.
+	defaultOrdinaryBlockCount = 47
+	maxTenantCount            = 1000 // Without the whales.
 
 	// hotShardFactor is the load of the whales' old shard relative to each other old shard.
 	hotShardFactor = 4
@@ -45,21 +44,44 @@ const (
 // its parameters, so several processes can each build the same one. Seeded ids
 // are negative and therefore never collide with a sequence's values.
 type Dataset struct {
-	shape          Shape
-	stripeCount    int64
-	tenantCount    int64
-	layout         *shardmap.Layout
-	hashKey        func(customerID int64) uint64
-	whaleCustomers [whaleCount]int64
+	shape              Shape
+	stripeCount        int64
+	ordinaryBlockCount int64
+	tenantCount        int64
+	layout             *shardmap.Layout
+	hashKey            func(customerID int64) uint64
+	whaleCustomers     [whaleCount]int64
 }
 
 // NewDataset returns a dataset of at least byteCount logical bytes for shardCount old shards.
 func NewDataset(shape Shape, byteCount int64, shardCount int) (*Dataset, error) {
-	layout, err := placement.CreateUniformLayout(1, shardCount, []string{OldKey}, nil)
+	return DatasetOptions{Shape: shape, ByteCount: byteCount, ShardCount: shardCount}.CreateDataset()
+}
+
+// DatasetOptions has the parameters of a Dataset.
+type DatasetOptions struct {
+	Shape Shape
+	// ByteCount is the minimum logical size.
+	ByteCount  int64
+	ShardCount int
+	// LargestShardFactor is the approximate size of the whales' shard relative to each other one. 0 gives each whale 2% of the rows.
+	LargestShardFactor float64
+}
+
+// CreateDataset returns the dataset that the options describe.
+func (o DatasetOptions) CreateDataset() (*Dataset, error) {
+	layout, err := placement.CreateUniformLayout(1, o.ShardCount, []string{OldKey}, nil)
 	if err != nil {
 		return nil, err
 	}
-	return newDataset(shape, byteCount, layout, keyspace.HashInteger)
+	ordinaryBlockCount := int64(defaultOrdinaryBlockCount)
+	if o.LargestShardFactor != 0 {
+		if o.LargestShardFactor <= 1 {
+			return nil, fmt.Errorf("the factor of the largest shard is %g; it must be above 1", o.LargestShardFactor)
+		}
+		ordinaryBlockCount = int64(math.Ceil(whaleCount * float64(o.ShardCount) / (o.LargestShardFactor - 1)))
+	}
+	return newDataset(o.Shape, o.ByteCount, ordinaryBlockCount, layout, keyspace.HashInteger)
 }
 
 // NewAttachedDataset is NewDataset for old shards that have the buckets of function, one each.
@@ -68,26 +90,29 @@ func NewAttachedDataset(shape Shape, byteCount int64, function *keyspace.Functio
 	for bucket := range function.BucketCount {
 		layout.LowerBounds, layout.RangeShards = append(layout.LowerBounds, keyspace.ID(bucket+1)), append(layout.RangeShards, bucket)
 	}
-	return newDataset(shape, byteCount, layout, function.HashInteger)
+	return newDataset(shape, byteCount, defaultOrdinaryBlockCount, layout, function.HashInteger)
 }
 
-func newDataset(shape Shape, byteCount int64, layout *shardmap.Layout, hashKey func(int64) uint64) (*Dataset, error) {
+func newDataset(shape Shape, byteCount, ordinaryBlockCount int64, layout *shardmap.Layout, hashKey func(int64) uint64) (*Dataset, error) {
 	if err := shape.Validate(); err != nil {
 		return nil, err
 	}
 	if byteCount <= 0 {
 		return nil, fmt.Errorf("the size of the dataset is %d bytes; it must be positive", byteCount)
 	}
-	stripeBytes := stripeRowCount * shape.GetRowBytes()
-	d := &Dataset{shape: shape, stripeCount: (byteCount + stripeBytes - 1) / stripeBytes, layout: layout, hashKey: hashKey}
+	d := &Dataset{shape: shape, ordinaryBlockCount: ordinaryBlockCount, layout: layout, hashKey: hashKey}
+	stripeBytes := d.countStripeBlocks() * blockRowCount * shape.GetRowBytes()
+	d.stripeCount = (byteCount + stripeBytes - 1) / stripeBytes
 	d.tenantCount = min(maxTenantCount, d.stripeCount*ordinaryBlockCount)
-	customerID := 2 * d.stripeCount * stripeBlockCount // The highest ordinary customer.
+	customerID := 2 * d.stripeCount * d.countStripeBlocks() // The highest ordinary customer.
 	for whaleIndex := range d.whaleCustomers {
 		customerID = d.FindCustomer(0, customerID+1)
 		d.whaleCustomers[whaleIndex] = customerID
 	}
 	return d, nil
 }
+
+func (d *Dataset) countStripeBlocks() int64 { return whaleCount + d.ordinaryBlockCount }
 
 // FindShardIndex returns the index of the old shard of customerID.
 func (d *Dataset) FindShardIndex(customerID int64) int {
@@ -103,17 +128,17 @@ func (d *Dataset) FindCustomer(shardIndex int, firstID int64) int64 {
 }
 
 // CountRows returns the number of seeded invoices.
-func (d *Dataset) CountRows() int64 { return d.stripeCount * stripeRowCount }
+func (d *Dataset) CountRows() int64 { return d.stripeCount * d.countStripeBlocks() * blockRowCount }
 
 // GetKey returns the key of the seeded invoice id, which is from -CountRows() to -1.
 func (d *Dataset) GetKey(id int64) history.Key {
 	rowIndex := id + d.CountRows()
 	block := rowIndex / blockRowCount
 	key := history.Key{Number: id, ID: id, AccountID: 2*block + rowIndex%2 + 1, CustomerID: 2*block + rowIndex/2%2 + 1}
-	if offset := block % stripeBlockCount; offset < whaleCount {
+	if offset := block % d.countStripeBlocks(); offset < whaleCount {
 		key.TenantID, key.CustomerID = offset+1, d.whaleCustomers[offset]
 	} else {
-		key.TenantID = whaleCount + 1 + (block/stripeBlockCount*ordinaryBlockCount+offset-whaleCount)%d.tenantCount
+		key.TenantID = whaleCount + 1 + (block/d.countStripeBlocks()*d.ordinaryBlockCount+offset-whaleCount)%d.tenantCount
 	}
 	return key
 }
@@ -148,12 +173,12 @@ func (d *Dataset) sampleKey(random *rand.Rand, isCold bool) history.Key {
 	whaleShare := float64(hotShardFactor-1) / float64(len(d.layout.Shards)+hotShardFactor-1)
 	if random.Float64() < whaleShare {
 		block, offset = sampleRow(d.stripeCount)
-		block = block*stripeBlockCount + random.Int64N(whaleCount)
+		block = block*d.countStripeBlocks() + random.Int64N(whaleCount)
 	} else {
 		tenantIndex := sampleZipf(random, d.tenantCount, tenantSkew)
-		block, offset = sampleRow((d.stripeCount*ordinaryBlockCount - tenantIndex + d.tenantCount - 1) / d.tenantCount)
+		block, offset = sampleRow((d.stripeCount*d.ordinaryBlockCount - tenantIndex + d.tenantCount - 1) / d.tenantCount)
 		block = block*d.tenantCount + tenantIndex
-		block = block/ordinaryBlockCount*stripeBlockCount + whaleCount + block%ordinaryBlockCount
+		block = block/d.ordinaryBlockCount*d.countStripeBlocks() + whaleCount + block%d.ordinaryBlockCount
 	}
 	return d.GetKey(block*blockRowCount + offset - d.CountRows())
 }

@@ -46,6 +46,10 @@ type Config struct {
 	RequestTimeout time.Duration
 	// ClientIndex must differ between all generators that ever write to one cluster. It also seeds the random choices.
 	ClientIndex int64
+	// AcceptKey, unless nil, selects the seeded rows that requests may address. It must accept some.
+	AcceptKey func(history.Key) bool
+	// Observe, unless nil, is called concurrently with each finished operation.
+	Observe func(*history.Operation)
 }
 
 // Generator sends requests on a schedule that does not depend on the replies.
@@ -199,6 +203,9 @@ func (w *worker) sendRequest(ctx context.Context, intendedTime history.Time) {
 		key := operation.Key
 		key.ID = operation.Rows[0].ID
 		g.mix.recordInsert(key)
+	}
+	if g.config.Observe != nil {
+		g.config.Observe(&operation)
 	}
 	if len(w.chunks) == 0 || len(w.chunks[len(w.chunks)-1]) == chunkLength {
 		w.chunks = append(w.chunks, make(history.History, 0, chunkLength))

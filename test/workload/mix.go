@@ -98,6 +98,10 @@ func (m *mix) chooseKey(random *rand.Rand, kind history.Kind) history.Key {
 			return m.recentKeys[random.IntN(min(m.insertCount, maxRecentKeyCount))]
 		}
 	}
-	// Deleting hot rows would turn most later requests into misses.
-	return m.config.Dataset.sampleKey(random, kind == history.KindDelete)
+	for {
+		// Deleting hot rows would turn most later requests into misses.
+		if key := m.config.Dataset.sampleKey(random, kind == history.KindDelete); m.config.AcceptKey == nil || m.config.AcceptKey(key) {
+			return key
+		}
+	}
 }
