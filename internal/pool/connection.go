@@ -70,9 +70,9 @@ type Connection struct {
 	// isCommitNotReplicated is true if the current or last batch received that warning.
 	isCommitNotReplicated bool
 	// settingsSQL is the Request.SettingsSQL that the session has.
-	settingsSQL    string
-	hasLockingSlot bool
-	releaseTime    time.Duration
+	settingsSQL string
+	slot        slot
+	releaseTime time.Duration
 
 	statementNames     *simplelru.LRU[Statement, string]
 	lastStatementIndex int

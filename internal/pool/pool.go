@@ -60,6 +60,9 @@ type Request struct {
 	// Such holders never get the last connections, so that a transaction that they
 	// wait for can always read another shard and finish.
 	MayHoldLocks bool
+	// Tenant groups the requests that share a limit, which admission.go describes.
+	// Zero is exempt: use it for short internal queries, and for a holder of locks that others may wait for.
+	Tenant uint64
 }
 
 type rolePoolKey struct{ shard, user string }

@@ -18,13 +18,11 @@ const (
 
 // rolePool has the connections of one role to one server.
 type rolePool struct {
-	server *server
-	user   string
-	// slots has one element for each acquired connection. lockingSlots has one for
-	// each with Request.MayHoldLocks, and is smaller. Both are first in, first out.
-	slots, lockingSlots chan struct{}
-	isWarming           atomic.Bool
-	openedCount         atomic.Int64
+	server      *server
+	user        string
+	admission   *admission
+	isWarming   atomic.Bool
+	openedCount atomic.Int64
 
 	mutex sync.Mutex
 	// idle is ordered by release time.
@@ -42,52 +40,43 @@ type delivery struct {
 }
 
 func newRolePool(server *server, user string) *rolePool {
-	limit := server.pool.options.MaxConnectionCount
-	return &rolePool{
-		server: server, user: user,
-		slots:        make(chan struct{}, limit),
-		lockingSlots: make(chan struct{}, limit-max(1, limit/8)),
-	}
+	return &rolePool{server: server, user: user, admission: newAdmission(server.pool.options.MaxConnectionCount)}
 }
 
 func (r *rolePool) acquire(ctx context.Context, request Request) (*Connection, error) {
-	if request.MayHoldLocks {
-		if err := r.takeSlot(ctx, r.lockingSlots); err != nil {
-			return nil, err
-		}
+	taken := slot{tenant: request.Tenant, mayHoldLocks: request.MayHoldLocks}
+	if err := r.takeSlot(ctx, taken); err != nil {
+		return nil, err
 	}
-	err := r.takeSlot(ctx, r.slots)
-	if err == nil {
-		var connection *Connection
-		if connection, err = r.getConnection(ctx, request.SettingsSQL); err == nil {
-			connection.hasLockingSlot = request.MayHoldLocks
-			return connection, nil
-		}
-		<-r.slots
+	connection, err := r.getConnection(ctx, request.SettingsSQL)
+	if err != nil {
+		r.admission.releaseSlot(taken)
+		return nil, err
 	}
-	if request.MayHoldLocks {
-		<-r.lockingSlots
-	}
-	return nil, err
+	connection.slot = taken
+	return connection, nil
 }
 
-func (r *rolePool) takeSlot(ctx context.Context, slots chan struct{}) error {
-	select {
-	case slots <- struct{}{}:
+func (r *rolePool) takeSlot(ctx context.Context, requested slot) (err error) {
+	granted := r.admission.requestSlot(requested)
+	if granted == nil {
 		return nil
-	default:
 	}
 	waitTimeout := r.server.pool.options.WaitTimeout
 	select {
-	case slots <- struct{}{}:
+	case <-granted:
 		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		err = context.Cause(ctx)
 	case <-r.server.ctx.Done():
-		return fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(r.server.ctx))
+		err = fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(r.server.ctx))
 	case <-time.After(waitTimeout):
-		return fmt.Errorf("%w: all %d connections of role %q to shard %s were in use for %s", ErrExhausted, cap(slots), r.user, r.server.shard, waitTimeout)
+		usedCount, tenantCount := r.admission.countSlots(requested.tenant)
+		err = fmt.Errorf("%w: no connection of role %q to shard %s was available for %s: %d of %d are in use, %d of them by the statement's tenant",
+			ErrExhausted, r.user, r.server.shard, waitTimeout, usedCount, r.admission.limit, tenantCount)
 	}
+	r.admission.cancelRequest(requested, granted)
+	return err
 }
 
 // getConnection returns an idle or new connection with the settings of settingsSQL.
@@ -236,12 +225,9 @@ func (c *Connection) Release() {
 }
 
 func (c *Connection) returnToPool() {
-	owner, hasLockingSlot := c.owner, c.hasLockingSlot
+	owner, released := c.owner, c.slot
 	owner.pushIdle(c)
-	<-owner.slots
-	if hasLockingSlot {
-		<-owner.lockingSlots
-	}
+	owner.admission.releaseSlot(released)
 }
 
 // closeExpired closes the connections that exceeded the idle timeout, but keeps retainedCount.
@@ -261,9 +247,10 @@ func (r *rolePool) closeExpired(retainedCount int) {
 }
 
 func (r *rolePool) countConnections() int {
+	usedCount, _ := r.admission.countSlots(0)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.idle) + len(r.slots)
+	return len(r.idle) + usedCount
 }
 
 // warm opens connections until the pool has minCount.
@@ -272,11 +259,11 @@ func (r *rolePool) warm(minCount int) {
 		return
 	}
 	defer r.isWarming.Store(false)
-	for r.countConnections() < min(minCount, cap(r.slots)) && r.takeSlot(r.server.ctx, r.slots) == nil {
+	for r.countConnections() < min(minCount, r.admission.limit) && r.takeSlot(r.server.ctx, slot{}) == nil {
 		r.server.recordUse(readClock())
 		connection, err := r.openConnection()
 		if err != nil {
-			<-r.slots
+			r.admission.releaseSlot(slot{})
 			return
 		}
 		// A failure only leaves the caches cold.

@@ -140,6 +140,7 @@ func (s *session) routeExecution(e *execution) error {
 	case sqlroute.KindAnyShard:
 		request.PreferredShard = s.selectAnyShard(e.shardMap)
 	}
+	st.tenant = st.plan.ComputeTenant(e.shardMap, &request)
 	return st.plan.Route(e.shardMap, &request, &s.route)
 }
 

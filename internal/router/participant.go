@@ -91,6 +91,9 @@ func (s *session) getParticipant(shard string, st *statement, mode participantMo
 	}
 	// A pinned session must be able to finish while others wait for its locks, so it may use the reserve.
 	request := pool.Request{Shard: shard, User: s.user, SettingsSQL: settings.settingsSQL, MayHoldLocks: mayHoldLocks && tx.pinned == nil}
+	if tx.pinned == nil {
+		request.Tenant = st.tenant
+	}
 	connection, err := s.router.pool.Acquire(s.requestCtx, request)
 	if err != nil {
 		return nil, classifyPoolError(err)

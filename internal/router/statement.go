@@ -41,6 +41,8 @@ type statement struct {
 	parameterDescription, rowDescription pgwire.Message
 	// canReturnEmbeddedOIDs is true if a binary value of a column of rowDescription can contain an OID.
 	canReturnEmbeddedOIDs bool
+	// tenant is the pool.Request.Tenant of the latest execution.
+	tenant uint64
 }
 
 // createStatement plans sql. declaredTypes has four bytes for each OID.
