@@ -47,7 +47,7 @@ func newReshardCommand() *cobra.Command {
 		}}
 	}
 	for _, create := range []func(reshardFactory) *cobra.Command{
-		newPlanCommand, newStartCommand, newRunCommand, newReshardStatusCommand, newPauseCommand, newResumeCommand,
+		newPlanCommand, newStartCommand, newRunCommand, newReshardStatusCommand, newPauseCommand, newResumeCommand, newThrottleCommand,
 		newVerifyCommand, newCutoverCommand, newRollbackCommand, newAbortCommand, newRetireCommand, newResyncCommand, newConflictsCommand, newCleanupCommand,
 	} {
 		group.AddCommand(create(newCommand))

@@ -71,6 +71,11 @@ func (c *Client) SetPaused(ctx context.Context, isPaused bool) error {
 	return err
 }
 
+// SetThrottle is workflow.Workflow.SetThrottle.
+func (c *Client) SetThrottle(ctx context.Context, change workflow.ThrottleChange) (shardmap.Throttle, error) {
+	return sendCommand[shardmap.Throttle](ctx, c, throttlePath, attemptTimeout, change)
+}
+
 // Resynchronize is workflow.Workflow.Resynchronize.
 func (c *Client) Resynchronize(ctx context.Context, sources []string) error {
 	_, err := sendCommand[struct{}](ctx, c, resyncPath, attemptTimeout, sources)

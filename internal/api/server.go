@@ -20,6 +20,7 @@ const (
 	startPath     = pathPrefix + "start"
 	requestPath   = pathPrefix + "request"
 	pausePath     = pathPrefix + "pause"
+	throttlePath  = pathPrefix + "throttle"
 	resyncPath    = pathPrefix + "resync"
 	conflictsPath = pathPrefix + "conflicts"
 	resolvePath   = pathPrefix + "resolve"
@@ -47,6 +48,7 @@ func Register(mux *http.ServeMux, w *workflow.Workflow) {
 	handleCommand(mux, pausePath, func(ctx context.Context, seenEpoch int64, isPaused bool) (struct{}, error) {
 		return struct{}{}, w.SetPaused(ctx, seenEpoch, isPaused)
 	})
+	handleCommand(mux, throttlePath, w.SetThrottle)
 	handleCommand(mux, resyncPath, func(ctx context.Context, seenEpoch int64, sources []string) (struct{}, error) {
 		return struct{}{}, w.Resynchronize(ctx, seenEpoch, sources)
 	})

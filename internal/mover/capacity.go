@@ -19,16 +19,19 @@ func (s *moverServer) GetCapacity(context.Context, *moverpb.GetCapacityRequest) 
 	if err != nil {
 		return nil, err
 	}
-	var fileSystem unix.Statfs_t
 	var directory unix.Stat_t
-	if err = unix.Statfs(s.mover.DataDirectory, &fileSystem); err == nil {
-		err = unix.Stat(s.mover.DataDirectory, &directory)
+	if err := unix.Stat(s.mover.DataDirectory, &directory); err != nil {
+		return nil, fmt.Errorf("read directory %q: %w", s.mover.DataDirectory, err)
 	}
+	freeBytes, diskBytes, err := s.mover.measureDisk()
 	if err != nil {
-		return nil, fmt.Errorf("read the file system of %q: %w", s.mover.DataDirectory, err)
+		return nil, err
+	}
+	if shardMap := s.mover.Shuffle.View.GetState().Map; shardMap != nil {
+		freeBytes = max(0, freeBytes-shardMap.Throttle.GetDiskReserveBytes(diskBytes))
 	}
 	return &moverpb.HostCapacity{
 		MachineId: string(bootID), DiskId: fmt.Sprint(string(bootID), directory.Dev),
-		CoreCount: int32(runtime.NumCPU()), FreeDiskBytes: int64(fileSystem.Bavail) * fileSystem.Bsize, //nolint:gosec // Both are far below the limits.
+		CoreCount: int32(runtime.NumCPU()), FreeDiskBytes: freeBytes, //nolint:gosec // A core count is small.
 	}, nil
 }

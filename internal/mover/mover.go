@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -43,6 +44,8 @@ type Mover struct {
 	Options
 	copyBudget *semaphore.Weighted
 	pacer      *pacer
+	// diskLevel is the host's shardmap.DiskLevel during a move.
+	diskLevel atomic.Int32
 
 	mutex sync.Mutex
 	// shards is by shard name.
@@ -64,6 +67,7 @@ func (m *Mover) Run(ctx context.Context) {
 	var watchers sync.WaitGroup
 	watchers.Go(func() { m.abortOverdueCuts(ctx) })
 	watchers.Go(func() { m.dropEndedSlots(ctx) })
+	watchers.Go(func() { m.watchDisk(ctx) })
 	defer watchers.Wait()
 	defer m.reconcile(ctx, &shardmap.State{})
 	for {
@@ -110,7 +114,7 @@ func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
 		return nil
 	}
 	move, assignments := state.Map.Move, map[string]assignment{}
-	hasForwardStreams := move.IsFencedByRange()
+	hasForwardStreams := move.IsFencedByRange() && !move.AreStreamsStopped()
 	hasReverseStreams := hasForwardStreams && move.Phase != shardmap.PhaseCopying
 	for shard, group := range state.Groups {
 		isOld := group.LayoutID == state.Map.Current.ID

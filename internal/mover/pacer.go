@@ -11,11 +11,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/throttle"
 )
 
 const (
-	burstBytes    = 1 << 20
+	// burstBytes is small, since a reservation at a low rate is not shortened when the operator raises the rate.
+	burstBytes    = 256 << 10
 	probeInterval = throttle.Interval / 4
 	// probeLinger is how long after its last chunk a shard is still probed.
 	probeLinger = 2 * time.Second
@@ -37,8 +39,34 @@ type pacer struct {
 }
 
 func newPacer() *pacer {
-	controller := throttle.NewController()
-	return &pacer{controller: controller, limiter: rate.NewLimiter(rate.Limit(controller.GetRate()), burstBytes)}
+	return &pacer{controller: throttle.NewController(), limiter: rate.NewLimiter(0, burstBytes)}
+}
+
+// readerPacer implements source.Pacer for one shard.
+type readerPacer struct {
+	workers   *shardWorkers
+	isForward bool
+}
+
+func (r *readerPacer) WaitForBytes(ctx context.Context, byteCount int) error {
+	return r.workers.mover.pacer.waitForBytes(ctx, r.workers, byteCount)
+}
+
+// WaitUntilResumed never holds a reverse copy, because a rollback waits for it.
+func (r *readerPacer) WaitUntilResumed(ctx context.Context) error {
+	_, err := r.workers.mover.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
+		move := state.Map.Move
+		return !r.isForward || move == nil || !move.IsPaused && move.GetDiskLevel() == shardmap.DiskNormal
+	})
+	return err
+}
+
+func (r *readerPacer) GetMaxSnapshotAge() time.Duration {
+	return r.workers.mover.getThrottle().MaxSnapshotAge
+}
+
+func (m *Mover) getThrottle() shardmap.Throttle {
+	return m.Shuffle.View.GetState().Map.Throttle.WithDefaults()
 }
 
 // waitForBytes returns when the reader of w may send byteCount more bytes.
@@ -51,12 +79,20 @@ func (p *pacer) waitForBytes(ctx context.Context, w *shardWorkers, byteCount int
 	}
 	p.mutex.Unlock()
 	for ; byteCount > 0; byteCount -= burstBytes {
+		p.applyLimits(w.mover.getThrottle())
 		if err := p.limiter.WaitN(ctx, min(byteCount, burstBytes)); err != nil {
 			return err
 		}
 		p.sentBytes.Add(int64(min(byteCount, burstBytes)))
 	}
 	return nil
+}
+
+func (p *pacer) applyLimits(limits shardmap.Throttle) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.controller.SetLimits(limits)
+	p.limiter.SetLimit(rate.Limit(p.controller.GetRate()))
 }
 
 // probeCommits ends when the shard's backfill does, and the next call of waitForBytes picks another shard.

@@ -101,7 +101,7 @@ func (w *shardWorkers) runWatchdog(ctx context.Context) error {
 			}
 			continue
 		}
-		if err := errors.Join(d.thawOverdueRanges(ctx), d.terminateIdleBlockers(ctx)); err != nil {
+		if err := errors.Join(d.thawOverdueRanges(ctx), d.terminateIdleBlockers(ctx), d.dropSlotsOnCriticalDisk(ctx, conn)); err != nil {
 			return err
 		}
 	}

@@ -136,14 +136,7 @@ func (w *shardWorkers) runReader(ctx context.Context, minGeneration, tailBudgetB
 	reader := source.NewReader(source.Options{
 		Schema: schema, Config: w.config, Term: w.primary.term, SynchronousStandbyCount: w.synchronousStandbyCount, MinGeneration: minGeneration,
 		Shuffle: w.mover.Shuffle, CopyBudget: w.mover.copyBudget, TailBudgetBytes: tailBudgetBytes, Logger: w.logger,
-		WaitForBytes: func(ctx context.Context, byteCount int) error { return w.mover.pacer.waitForBytes(ctx, w, byteCount) },
-		WaitUntilResumed: func(ctx context.Context) error {
-			// A reverse copy is never paused: a rollback waits for it.
-			_, err := w.mover.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
-				return !schema.IsForward() || state.Map.Move == nil || !state.Map.Move.IsPaused
-			})
-			return err
-		},
+		Pacer: &readerPacer{workers: w, isForward: schema.IsForward()},
 	})
 	w.reader.Store(reader)
 	err = reader.Run(ctx)

@@ -30,6 +30,8 @@ type Map struct {
 	Current *Layout `json:"current"`
 	// LastLayoutID is the highest Layout.ID that was ever used.
 	LastLayoutID int `json:"last_layout_id"`
+	// Throttle applies to the running move and to later ones.
+	Throttle Throttle `json:"throttle,omitzero"`
 	// Move is nil unless a move is running.
 	Move *Move `json:"move,omitempty"`
 	// LastMove is the record of the most recently aborted or retired move, or nil.

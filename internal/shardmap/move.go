@@ -46,6 +46,8 @@ type Move struct {
 	Cut *Cut `json:"cut,omitempty"`
 	// IsPaused stops the backfill and the forward cuts.
 	IsPaused bool `json:"is_paused,omitempty"`
+	// DiskLevels has the hosts that are above DiskNormal, by name. Each agent maintains its own entry.
+	DiskLevels map[string]DiskLevel `json:"disk_levels,omitempty"`
 	// IsVerified is true if the most recent verification found no difference.
 	IsVerified bool `json:"is_verified,omitempty"`
 	// VerifiedCatalogVersions has the drift.ReadVersion of each old and then each new shard at the last complete verification.

@@ -3,8 +3,11 @@ package source
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -31,6 +34,7 @@ const (
 // tableCopy is the backfill of one table.
 type tableCopy struct {
 	reader   *Reader
+	snapshot *snapshot
 	table    *change.Table
 	fileNode uint32
 	// ranges has the ranges that the source owned when the generation began.
@@ -38,13 +42,36 @@ type tableCopy struct {
 	planner *chunkPlanner
 }
 
+// errSnapshotExpired ends a worker between two chunks.
+var errSnapshotExpired = errors.New("the snapshot has reached its maximum age")
+
+// runBackfill completes the copy, from as many snapshots as their maximum age requires. It closes copySnapshot.
+func (r *Reader) runBackfill(ctx context.Context, copySnapshot *snapshot, states []*shufflepb.StreamState) error {
+	for {
+		err := r.copyTables(ctx, copySnapshot, states)
+		copySnapshot.close(ctx)
+		if !errors.Is(err, errSnapshotExpired) {
+			return err
+		}
+		if err := r.Pacer.WaitUntilResumed(ctx); err != nil {
+			return err
+		}
+		if states, err = r.readDestinationStates(ctx); err != nil {
+			return err
+		}
+		if copySnapshot, err = r.openDurableSnapshot(ctx, "", copyWorkerCount); err != nil {
+			return err
+		}
+	}
+}
+
 // copyTables sends every row of the generation's ranges that a destination lacks.
 func (r *Reader) copyTables(ctx context.Context, copySnapshot *snapshot, states []*shufflepb.StreamState) error {
 	var keylessCopies, copies []*tableCopy
 	if ranges := shardmap.RangeSet(states[0].GetCopiedRanges()); ranges.CountRanges() > 0 {
 		for _, table := range r.Schema.Tables {
-			next := &tableCopy{reader: r, table: table, ranges: ranges}
-			if err := next.planChunks(ctx, copySnapshot, states); err != nil {
+			next := &tableCopy{reader: r, snapshot: copySnapshot, table: table, ranges: ranges}
+			if err := next.planChunks(ctx, states); err != nil {
 				return fmt.Errorf("table %s: %w", table.QuotedName, err)
 			}
 			if table.IsKeyless() {
@@ -58,11 +85,6 @@ func (r *Reader) copyTables(ctx context.Context, copySnapshot *snapshot, states 
 	if err := runCopies(ctx, copySnapshot.conns, keylessCopies); err != nil {
 		return err
 	}
-	for _, next := range keylessCopies {
-		if err := next.markComplete(ctx); err != nil {
-			return err
-		}
-	}
 	if err := runCopies(ctx, copySnapshot.conns, copies); err != nil {
 		return err
 	}
@@ -73,28 +95,43 @@ func (r *Reader) copyTables(ctx context.Context, copySnapshot *snapshot, states 
 func runCopies(ctx context.Context, conns []*pgx.Conn, copies []*tableCopy) error {
 	// The group also runs the deliveries, so a worker reads on while earlier chunks commit.
 	group, groupCtx := errgroup.WithContext(ctx)
+	for _, next := range copies {
+		next.skipLaterBlocks(groupCtx, group)
+	}
+	var isExpired atomic.Bool
 	for _, conn := range conns {
 		group.Go(func() error {
 			for _, next := range copies {
-				if err := next.copyChunks(groupCtx, conn, group); err != nil {
+				if err := next.copyChunks(groupCtx, conn, group); errors.Is(err, errSnapshotExpired) {
+					isExpired.Store(true) // Returning it would cancel the deliveries.
+					break
+				} else if err != nil {
 					return fmt.Errorf("table %s: %w", next.table.QuotedName, err)
 				}
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || !isExpired.Load() {
+		return err
+	}
+	return errSnapshotExpired
 }
 
-// markComplete records the blocks after the end of the table as loaded, so that a resumed copy reads no newer row.
-func (c *tableCopy) markComplete(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
+// skipLaterBlocks records the blocks after the end of the table as loaded. The log has every
+// row that is written there, and a copy from later snapshots might never catch up with them.
+func (c *tableCopy) skipLaterBlocks(ctx context.Context, deliveries *errgroup.Group) {
 	for peerIndex, loaded := range c.planner.loaded {
-		if !isComplete(loaded) {
-			group.Go(func() error { return c.loadRows(ctx, peerIndex, c.planner.blockCount, math.MaxInt64, nil) })
+		var loadedEnd int64
+		if len(loaded) > 0 {
+			loadedEnd = loaded[len(loaded)-1].GetEnd()
+		}
+		if loadedEnd < math.MaxInt64 {
+			deliveries.Go(func() error {
+				return c.loadRows(ctx, peerIndex, max(loadedEnd, c.planner.blockCount), math.MaxInt64, nil)
+			})
 		}
 	}
-	return group.Wait()
 }
 
 func isComplete(loaded []*shufflepb.BlockInterval) bool {
@@ -110,8 +147,8 @@ func (c *tableCopy) loadRows(ctx context.Context, peerIndex int, firstBlock, end
 	return err
 }
 
-func (c *tableCopy) planChunks(ctx context.Context, copySnapshot *snapshot, states []*shufflepb.StreamState) error {
-	conn := copySnapshot.conns[0]
+func (c *tableCopy) planChunks(ctx context.Context, states []*shufflepb.StreamState) error {
+	conn := c.snapshot.conns[0]
 	// The lock keeps the table from being rewritten for the rest of the copy.
 	if _, err := conn.Exec(ctx, "LOCK TABLE ONLY "+c.table.QuotedName+" IN ACCESS SHARE MODE"); err != nil {
 		return err
@@ -133,7 +170,7 @@ func (c *tableCopy) planChunks(ctx context.Context, copySnapshot *snapshot, stat
 			return fmt.Errorf("%w: the table was rewritten during its copy", errGap)
 		}
 		// The log repairs a copy from two snapshots by row identity, which cannot tell identical rows apart.
-		if c.table.IsKeyless() && !copySnapshot.isSlotStart && !isComplete(loaded) {
+		if c.table.IsKeyless() && !c.snapshot.isSlotStart && !isComplete(loaded) {
 			return fmt.Errorf("%w: the table has no primary key, and its copy was interrupted", errGap)
 		}
 		c.planner.loaded = append(c.planner.loaded, loaded)
@@ -143,7 +180,7 @@ func (c *tableCopy) planChunks(ctx context.Context, copySnapshot *snapshot, stat
 
 func (c *tableCopy) copyChunks(ctx context.Context, conn *pgx.Conn, deliveries *errgroup.Group) error {
 	for {
-		if err := c.reader.WaitUntilResumed(ctx); err != nil {
+		if err := c.waitUntilResumed(ctx); err != nil {
 			return err
 		}
 		next, exists := c.planner.takeChunk()
@@ -154,6 +191,27 @@ func (c *tableCopy) copyChunks(ctx context.Context, conn *pgx.Conn, deliveries *
 			return err
 		}
 	}
+}
+
+// waitUntilResumed returns errSnapshotExpired once the snapshot is too old, unless the table can be read from no other.
+func (c *tableCopy) waitUntilResumed(ctx context.Context) error {
+	pacer := c.reader.Pacer
+	if c.table.IsKeyless() {
+		return pacer.WaitUntilResumed(ctx)
+	}
+	// The age is read again at intervals, since the operator can lower it.
+	for ctx.Err() == nil {
+		if time.Since(c.snapshot.openTime) >= pacer.GetMaxSnapshotAge() {
+			return errSnapshotExpired
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, time.Second)
+		err := pacer.WaitUntilResumed(waitCtx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // copyChunk reads a chunk and starts its deliveries.
@@ -192,7 +250,7 @@ func (c *tableCopy) deliverPieces(ctx context.Context, deliveries *errgroup.Grou
 		if !read.isNeeded[peerIndex] {
 			continue
 		}
-		if err := c.reader.WaitForBytes(ctx, len(rows)); err != nil {
+		if err := c.reader.Pacer.WaitForBytes(ctx, len(rows)); err != nil {
 			return err
 		}
 		share := int64(len(rows)) * chunkBytes / max(splitter.byteCount, chunkBytes)

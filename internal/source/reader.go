@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,15 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
+
+// Pacer tells the backfill when and how fast it may read.
+type Pacer interface {
+	// WaitForBytes blocks until the backfill may send byteCount more bytes.
+	WaitForBytes(ctx context.Context, byteCount int) error
+	// WaitUntilResumed blocks while the backfill is suspended.
+	WaitUntilResumed(ctx context.Context) error
+	GetMaxSnapshotAge() time.Duration
+}
 
 // Options configures a Reader.
 type Options struct {
@@ -41,11 +51,8 @@ type Options struct {
 	CopyBudget *semaphore.Weighted
 	// TailBudgetBytes bounds the decoded changes that are not yet acknowledged.
 	TailBudgetBytes int64
-	// WaitForBytes blocks until the backfill may send byteCount more bytes.
-	WaitForBytes func(ctx context.Context, byteCount int) error
-	// WaitUntilResumed blocks while the backfill is paused.
-	WaitUntilResumed func(context.Context) error
-	Logger           *slog.Logger
+	Pacer           Pacer
+	Logger          *slog.Logger
 }
 
 // Reader is one run of a shard's outgoing stream.
@@ -96,7 +103,7 @@ func (r *Reader) openStreams(ctx context.Context, conn *pgx.Conn) ([]*shufflepb.
 	if err := releaseSlots(ctx, conn, r.Schema); err != nil {
 		return nil, nil, err
 	}
-	states, err := callDestinations(ctx, r, shufflepb.ShuffleClient.OpenStream, func(stream *shufflepb.Stream) *shufflepb.Stream { return stream })
+	states, err := r.readDestinationStates(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -121,8 +128,12 @@ func (r *Reader) openStreams(ctx context.Context, conn *pgx.Conn) ([]*shufflepb.
 	}
 	// The copy continues from a newer snapshot. It is exact for the rows that did
 	// not change since the generation's start, and the log repairs all others.
-	copySnapshot, err := r.openDurableSnapshot(ctx, conn, "", copyWorkerCount)
+	copySnapshot, err := r.openDurableSnapshot(ctx, "", copyWorkerCount)
 	return states, copySnapshot, err
+}
+
+func (r *Reader) readDestinationStates(ctx context.Context) ([]*shufflepb.StreamState, error) {
+	return callDestinations(ctx, r, shufflepb.ShuffleClient.OpenStream, func(stream *shufflepb.Stream) *shufflepb.Stream { return stream })
 }
 
 func (r *Reader) beginGeneration(ctx context.Context, conn *pgx.Conn) ([]*shufflepb.StreamState, *snapshot, error) {
@@ -139,7 +150,7 @@ func (r *Reader) beginGeneration(ctx context.Context, conn *pgx.Conn) ([]*shuffl
 		return nil, nil, err
 	}
 	r.generation = max(r.generation+1, r.MinGeneration)
-	copySnapshot, err := r.openDurableSnapshot(ctx, conn, formatSlotName(r.Schema, r.generation), copyWorkerCount)
+	copySnapshot, err := r.openDurableSnapshot(ctx, formatSlotName(r.Schema, r.generation), copyWorkerCount)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -161,12 +172,12 @@ func (r *Reader) beginGeneration(ctx context.Context, conn *pgx.Conn) ([]*shuffl
 
 // openDurableSnapshot is openSnapshot, but returns only when the standbys have
 // every commit in the snapshot: decoding sees commits that a failover could lose.
-func (r *Reader) openDurableSnapshot(ctx context.Context, conn *pgx.Conn, slotName string, connCount int) (*snapshot, error) {
+func (r *Reader) openDurableSnapshot(ctx context.Context, slotName string, connCount int) (*snapshot, error) {
 	result, err := openSnapshot(ctx, r.Config, slotName, connCount)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := fence.EmitBarrier(ctx, conn); err != nil {
+	if _, err := r.EmitBarrier(ctx); err != nil {
 		result.close(ctx)
 		return nil, err
 	}
@@ -184,8 +195,7 @@ func (r *Reader) runStreams(ctx context.Context, states []*shufflepb.StreamState
 	}
 	if copySnapshot != nil {
 		group.Go(func() error {
-			defer copySnapshot.close(ctx)
-			if err := r.copyTables(ctx, copySnapshot, states); err != nil {
+			if err := r.runBackfill(ctx, copySnapshot, states); err != nil {
 				return fmt.Errorf("backfill: %w", err)
 			}
 			return nil

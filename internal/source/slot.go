@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -18,12 +19,10 @@ import (
 // slotTerminationTimeoutMilliseconds bounds the wait for a walsender that is told to exit.
 const slotTerminationTimeoutMilliseconds = 2000
 
-func formatSlotPrefix(schema *change.Schema) string {
-	return fmt.Sprintf("pgrekey_move%d_", schema.RangeLayout.ID)
-}
+func formatSlotPrefix(layoutID int) string { return fmt.Sprintf("pgrekey_move%d_", layoutID) }
 
 func formatSlotName(schema *change.Schema, generation int64) string {
-	return formatSlotPrefix(schema) + strconv.FormatInt(generation, 10)
+	return formatSlotPrefix(schema.RangeLayout.ID) + strconv.FormatInt(generation, 10)
 }
 
 func formatTemporarySlotName() string { return "pgrekey_snapshot_" + strings.ToLower(rand.Text()) }
@@ -38,9 +37,9 @@ func connectReplication(ctx context.Context, config *pgx.ConnConfig) (*pgconn.Pg
 func releaseSlots(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 	var isReleased bool
 	err := conn.QueryRow(ctx, `SELECT coalesce(bool_and(pg_terminate_backend(active_pid, $2)), true) FROM pg_replication_slots
-		WHERE starts_with(slot_name, $1) AND active_pid IS NOT NULL`, formatSlotPrefix(schema), slotTerminationTimeoutMilliseconds).Scan(&isReleased)
+		WHERE starts_with(slot_name, $1) AND active_pid IS NOT NULL`, formatSlotPrefix(schema.RangeLayout.ID), slotTerminationTimeoutMilliseconds).Scan(&isReleased)
 	if err == nil && !isReleased {
-		return fmt.Errorf("the previous walsender of slot %s* does not respond", formatSlotPrefix(schema))
+		return fmt.Errorf("the previous walsender of slot %s* does not respond", formatSlotPrefix(schema.RangeLayout.ID))
 	}
 	return err
 }
@@ -49,7 +48,7 @@ func dropSlots(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error
 	if err := releaseSlots(ctx, conn, schema); err != nil {
 		return err
 	}
-	_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, $1)", formatSlotPrefix(schema))
+	_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, $1)", formatSlotPrefix(schema.RangeLayout.ID))
 	return err
 }
 
@@ -60,12 +59,21 @@ func DropEndedSlots(ctx context.Context, conn *pgx.Conn, lastLayoutID int) error
 	return err
 }
 
+// DropLaggingSlots drops the slots of the move to layoutID that retain more than maxBytes
+// of WAL, and reports whether there were any. Their streams begin a new generation.
+func DropLaggingSlots(ctx context.Context, conn *pgx.Conn, layoutID int, maxBytes int64) (bool, error) {
+	tag, err := conn.Exec(ctx, `SELECT pg_terminate_backend(active_pid, $3), pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+		WHERE starts_with(slot_name, $1) AND pg_current_wal_lsn() - restart_lsn > $2`, formatSlotPrefix(layoutID), maxBytes, slotTerminationTimeoutMilliseconds)
+	return tag.RowsAffected() > 0, err
+}
+
 // snapshot is a set of connections that see exactly the transactions that committed before position.
 type snapshot struct {
 	position change.Position
 	conns    []*pgx.Conn
 	// isSlotStart is true if the stream's slot starts at position.
 	isSlotStart bool
+	openTime    time.Time
 }
 
 // openSnapshot creates a logical slot and imports its snapshot into connCount
@@ -87,7 +95,7 @@ func openSnapshot(ctx context.Context, config *pgx.ConnConfig, slotName string, 
 	if err != nil {
 		return nil, fmt.Errorf("create a replication slot: %w", err)
 	}
-	result := &snapshot{isSlotStart: slotName != ""}
+	result := &snapshot{isSlotStart: slotName != "", openTime: time.Now()}
 	if result.position.LSN, err = pglogrepl.ParseLSN(slot.ConsistentPoint); err != nil {
 		return nil, err
 	}

@@ -5,18 +5,16 @@ package throttle
 import (
 	"slices"
 	"time"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 const (
-	// MinRate is the floor in bytes per second, which keeps a busy shard from starving the backfill.
-	MinRate = 8 << 20
 	// initialRate doubles in every interval until the first slow one.
-	initialRate = 2 * MinRate
+	initialRate = 16 << 20
 
 	// Interval is the time between two calls of Controller.AdjustRate.
 	Interval = 100 * time.Millisecond
-	// latencyMargin is what the backfill may add to a commit.
-	latencyMargin = 6 * time.Millisecond
 	// historyLength is the number of intervals that the baseline latency is taken from.
 	historyLength = 100
 
@@ -28,6 +26,7 @@ const (
 
 // Controller raises the rate while commits are fast and lowers it while they are slow.
 type Controller struct {
+	limits       shardmap.Throttle
 	rate         float64
 	hasDecreased bool
 	// latencies has the latency of each recent interval, oldest first.
@@ -37,7 +36,15 @@ type Controller struct {
 }
 
 // NewController returns a Controller at the initial rate.
-func NewController() *Controller { return &Controller{rate: initialRate, achievedRate: initialRate} }
+func NewController() *Controller {
+	return &Controller{limits: shardmap.Throttle{}.WithDefaults(), rate: initialRate, achievedRate: initialRate}
+}
+
+// SetLimits takes effect at once. limits must have its defaults.
+func (c *Controller) SetLimits(limits shardmap.Throttle) {
+	c.limits = limits
+	c.rate = min(max(c.rate, float64(limits.MinRate)), float64(limits.MaxRate))
+}
 
 // GetRate returns the permitted bytes per second.
 func (c *Controller) GetRate() float64 { return c.rate }
@@ -50,7 +57,7 @@ func (c *Controller) AdjustRate(latency time.Duration, byteCount int64) {
 	c.achievedRate = (3*c.achievedRate + float64(byteCount)/Interval.Seconds()) / 4
 	// The best recent interval stands for the latency without a backfill, which slow disks or distant standbys raise.
 	switch baseline := slices.Min(c.latencies); {
-	case latency > baseline+max(latencyMargin, baseline):
+	case latency > baseline+max(c.limits.LatencyMargin, baseline):
 		c.rate, c.hasDecreased = c.rate*decreaseFactor, true
 	case c.rate > maxHeadroom*c.achievedRate:
 	case c.hasDecreased:
@@ -58,5 +65,5 @@ func (c *Controller) AdjustRate(latency time.Duration, byteCount int64) {
 	default:
 		c.rate *= 2
 	}
-	c.rate = max(c.rate, MinRate)
+	c.SetLimits(c.limits)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/throttle"
 )
 
@@ -54,6 +55,6 @@ func TestController_AdjustRate(t *testing.T) {
 			latency += latency / 32
 			return latency
 		})
-		require.InEpsilon(t, throttle.MinRate, rate, 0.01)
+		require.InEpsilon(t, shardmap.DefaultMinRate, rate, 0.01)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -186,7 +187,9 @@ func (f *fixture) startAgent(shard string) {
 		require.NoError(t, err)
 	}, waitTimeout, pollInterval)
 	server := rpc.NewServer(f.servers[shard].Credentials)
-	agent := mover.New(mover.Options{Host: shard, Store: f.store, Shuffle: f.workflow.Shuffle, Connector: f.workflow.Connector, Logger: f.workflow.Logger}, server)
+	agent := mover.New(mover.Options{
+		Host: shard, DataDirectory: os.TempDir(), Store: f.store, Shuffle: f.workflow.Shuffle, Connector: f.workflow.Connector, Logger: f.workflow.Logger,
+	}, server)
 	f.stopAgent[shard] = f.runInBackground(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		serving.Go(func() { _ = server.Serve(listener) })

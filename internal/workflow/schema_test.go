@@ -174,7 +174,7 @@ func TestWorkflow_KeepsACompleteKeylessCopyAfterARestart(t *testing.T) {
 	f.setPaused(false)
 	f.waitUntil("both copies of the keyless table are complete", func(*workflow.Status) bool {
 		return !slices.ContainsFunc(f.layouts[1], func(shard string) bool {
-			return len(f.queryTexts(f.conns[shard], "SELECT source FROM pgrekey.copy_progress WHERE upper(blocks) > 1000")) < oldShardCount
+			return len(f.queryTexts(f.conns[shard], "SELECT source FROM pgrekey.copy_progress WHERE table_index = 0 AND blocks @> int8range(0, 1000000)")) < oldShardCount
 		})
 	})
 	f.writeToOldShards("INSERT INTO history SELECT customer_id, tenant_id FROM invoices, generate_series(1, 20)")

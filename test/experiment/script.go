@@ -25,7 +25,7 @@ var NamedScripts = map[string]string{
 	"second-move": "start --wait; verify; cutover; retire --yes; cleanup --yes; run --key " + workload.OldKey,
 }
 
-var reshardCommands = []string{"plan", "start", "run", "pause", "resume", "verify", "cutover", "rollback", "abort", "retire", "cleanup"}
+var reshardCommands = []string{"plan", "start", "run", "pause", "resume", "throttle", "verify", "cutover", "rollback", "abort", "retire", "cleanup"}
 
 // Step is one `pgrekey reshard` command or, if Arguments is empty, a delay.
 type Step struct {
