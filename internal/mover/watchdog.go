@@ -11,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/source"
 )
 
 // The watchdogs keep a dead or paused process from holding a range. None of these
@@ -25,6 +26,7 @@ const (
 	thawDelay = cutover.Deadline + watchdogInterval
 	// maxBlockerIdleDuration is how long a silent client's transaction may block the move.
 	maxBlockerIdleDuration = 10 * time.Second
+	restartPointInterval   = time.Second
 )
 
 func getCut(state *shardmap.State) *shardmap.Cut {
@@ -73,9 +75,11 @@ type watchdog struct {
 	appliedCutID int64
 	// hasSeenThawed is true once this connection has found no frozen range. A server
 	// that restarted or was promoted with a frozen range waits for the map's decision.
-	hasSeenThawed bool
-	frozenCutID   int64
-	frozenTime    time.Time
+	hasSeenThawed           bool
+	frozenCutID             int64
+	frozenTime              time.Time
+	canAdvanceRestartPoints bool
+	advanceTime             time.Time
 }
 
 func (w *shardWorkers) runWatchdog(ctx context.Context) error {
@@ -94,6 +98,9 @@ func (w *shardWorkers) runWatchdog(ctx context.Context) error {
 	if err := d.terminateReplacedWorkers(ctx); err != nil {
 		return err
 	}
+	if d.canAdvanceRestartPoints, err = source.CanAdvanceRestartPoints(ctx, conn); err != nil {
+		return err
+	}
 	for ctx.Err() == nil {
 		if waitWithTimeout(ctx, view, watchdogInterval, d.hasDecisionToApply) {
 			if err := d.applyDecision(ctx); err != nil {
@@ -101,7 +108,7 @@ func (w *shardWorkers) runWatchdog(ctx context.Context) error {
 			}
 			continue
 		}
-		if err := errors.Join(d.thawOverdueRanges(ctx), d.terminateIdleBlockers(ctx), d.dropSlotsOnCriticalDisk(ctx, conn)); err != nil {
+		if err := errors.Join(d.thawOverdueRanges(ctx), d.terminateIdleBlockers(ctx), d.limitRetainedWAL(ctx)); err != nil {
 			return err
 		}
 	}
@@ -148,6 +155,16 @@ func (d *watchdog) thawOverdueRanges(ctx context.Context) error {
 		return fence.Thaw(ctx, d.conn, cut)
 	}
 	return nil
+}
+
+func (d *watchdog) limitRetainedWAL(ctx context.Context) error {
+	if d.canAdvanceRestartPoints && time.Since(d.advanceTime) >= restartPointInterval {
+		d.advanceTime = time.Now()
+		if err := source.AdvanceRestartPoints(ctx, d.conn, d.primary.layoutID); err != nil {
+			return err
+		}
+	}
+	return d.dropSlotsOnCriticalDisk(ctx, d.conn)
 }
 
 // terminateReplacedWorkers ends the sessions of an agent that has lost an attached shard. Those of a paused one would keep their snapshots and locks.

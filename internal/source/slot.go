@@ -59,6 +59,21 @@ func DropEndedSlots(ctx context.Context, conn *pgx.Conn, lastLayoutID int) error
 	return err
 }
 
+// CanAdvanceRestartPoints reports whether AdvanceRestartPoints works on conn, which needs version 16 and a privilege.
+func CanAdvanceRestartPoints(ctx context.Context, conn *pgx.Conn) (canAdvance bool, err error) {
+	err = conn.QueryRow(ctx, "SELECT coalesce(has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE'), false)").Scan(&canAdvance)
+	return canAdvance, err
+}
+
+// AdvanceRestartPoints lets a slot of the move to layoutID release the WAL that it has confirmed. It can
+// restart only at a record of the running transactions, which the server by itself writes every 15 s.
+func AdvanceRestartPoints(ctx context.Context, conn *pgx.Conn, layoutID int) error {
+	const minReleasedBytes = 1 << 20
+	_, err := conn.Exec(ctx, "SELECT pg_log_standby_snapshot() FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND confirmed_flush_lsn - restart_lsn > $2",
+		formatSlotPrefix(layoutID), minReleasedBytes)
+	return err
+}
+
 // DropLaggingSlots drops the slots of the move to layoutID that retain more than maxBytes
 // of WAL, and reports whether there were any. Their streams begin a new generation.
 func DropLaggingSlots(ctx context.Context, conn *pgx.Conn, layoutID int, maxBytes int64) (bool, error) {
