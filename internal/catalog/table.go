@@ -60,6 +60,10 @@ type Column struct {
 	HasDefault bool `json:"has_default,omitempty"`
 	// HasUniqueDefault is true if the default is a sequence value or a generated UUID.
 	HasUniqueDefault bool `json:"has_unique_default,omitempty"`
+	// IsAdded is true if a migration added the column during a move, so that earlier changes in the log lack it.
+	IsAdded bool `json:"is_added,omitempty"`
+	// InitialValue is what every row had when the column was added, in binary format. nil is NULL.
+	InitialValue []byte `json:"initial_value,omitzero"`
 }
 
 // UniqueIndex describes a unique index, including that of a primary key or unique constraint, or an exclusion constraint.

@@ -112,6 +112,9 @@ func (s *Schema) Decode(encoded []byte) (Change, error) {
 	}
 	values := make([]Value, len(s.Tables[tableIndex].Columns))
 	for columnIndex := range values {
+		if len(encoded) == 0 && s.Tables[tableIndex].FillAddedValues(values, columnIndex) {
+			break
+		}
 		tag := readVarint()
 		values[columnIndex].IsPresent = tag != tagAbsent
 		if tag < tagData {

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -12,6 +13,9 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
+// PublicationName is the publication of every table of a Schema.
+const PublicationName = "pgrekey_move"
+
 // Schema is what one shard's reader and applier know of a move. Forward and
 // reverse streams differ only in which layout is OwnLayout.
 type Schema struct {
@@ -22,6 +26,8 @@ type Schema struct {
 	RangeLayout *shardmap.Layout
 	// Tables has the tables that move, in the same order on every shard.
 	Tables []*Table
+	// Version is the shardmap.Map.SchemaVersion of Tables. A later version only appends tables and columns.
+	Version int64
 }
 
 // Table is a table or a leaf partition that moves.
@@ -77,6 +83,18 @@ func (s *Schema) IsForward() bool { return s.PeerLayout == s.RangeLayout }
 // FindColumnIndex returns the index in Columns of the column called name, or -1.
 func (t *Table) FindColumnIndex(name string) int {
 	return slices.IndexFunc(t.Columns, func(column catalog.Column) bool { return column.Name == name })
+}
+
+// FillAddedValues completes the values of a row that was logged when the table had only its first
+// loggedCount columns. It returns false unless a migration has added each of the others.
+func (t *Table) FillAddedValues(values []Value, loggedCount int) bool {
+	for columnIndex := loggedCount; columnIndex < len(t.Columns); columnIndex++ {
+		if !t.Columns[columnIndex].IsAdded {
+			return false
+		}
+		values[columnIndex] = Value{Data: t.Columns[columnIndex].InitialValue, IsPresent: true}
+	}
+	return true
 }
 
 func (t *Table) bindKey(layout *shardmap.Layout) boundKey {
@@ -176,6 +194,21 @@ func (t *Table) FormatColumnList() string {
 
 // FormatParkedName returns the name of the table that has the rows which a unique index refuses. Its columns are Columns.
 func (t *Table) FormatParkedName() string { return fmt.Sprintf("pgrekey.parked_%d", t.Index) }
+
+// FormatParkedDefinition returns the statements that create the table of FormatParkedName.
+func (t *Table) FormatParkedDefinition() string {
+	statements := fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA", t.FormatParkedName(), t.FormatColumnList(), t.QuotedName)
+	if !t.IsKeyless() {
+		statements += fmt.Sprintf(";\nCREATE INDEX ON %s (%s)", t.FormatParkedName(), postgres.FormatColumnList("", t.PrimaryKey))
+	}
+	return statements
+}
+
+// FormatIdentityIndexName returns the name of the index on Identity that a move creates if the table has none.
+func (t *Table) FormatIdentityIndexName() string {
+	nameDigest := sha256.Sum256([]byte(t.QuotedName))
+	return fmt.Sprintf("pgrekey_identity_%x", nameDigest[:8])
+}
 
 // FormatIdentityCondition returns the SQL condition that selects the row of relation, which is the table or
 // its parked table, whose identity equals the parameters from $1. Of identical rows it selects one.

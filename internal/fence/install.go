@@ -34,10 +34,7 @@ type installer struct {
 	rangeLayout *shardmap.Layout
 }
 
-// Install makes the fence of shard match shardMap: by range while a move may cut
-// ranges, else for the whole shard. It is idempotent, and changes nothing if the
-// shard has seen a later epoch, so a deposed controller cannot undo a cut.
-func Install(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+func newInstaller(conn *pgx.Conn, shardMap *shardmap.Map, shard string) *installer {
 	i := &installer{conn: conn, shardMap: shardMap, shard: shard, ownLayout: shardMap.GetServingLayout()}
 	if move := shardMap.Move; move.IsFencedByRange() || move != nil && move.Phase == shardmap.PhasePreparing {
 		i.rangeLayout = move.Target
@@ -45,6 +42,14 @@ func Install(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard 
 			i.ownLayout = move.Target
 		}
 	}
+	return i
+}
+
+// Install makes the fence of shard match shardMap: by range while a move may cut
+// ranges, else for the whole shard. It is idempotent, and changes nothing if the
+// shard has seen a later epoch, so a deposed controller cannot undo a cut.
+func Install(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+	i := newInstaller(conn, shardMap, shard)
 	if !i.ownLayout.HasShard(shard) {
 		return fmt.Errorf("cannot install the fence: shard %s is not in a serving layout at epoch %d", shard, shardMap.Epoch)
 	}
@@ -86,7 +91,7 @@ func createSchema(ctx context.Context, tx pgx.Tx) error {
 		return err
 	}
 	_, err := tx.Exec(ctx, fmt.Sprintf("%s; %s; INSERT INTO pgrekey.shard_state (format_version, epoch) VALUES (%d, 0)",
-		schemaSQL, keyspace.FunctionsSQL, FormatVersion))
+		schemaSQL+migrationSQL, keyspace.FunctionsSQL, FormatVersion))
 	return err
 }
 

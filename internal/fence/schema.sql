@@ -7,7 +7,7 @@
 --   3. at higher isolation levels, locks the row if its xmax is set, which
 --      raises 40001 if the snapshot is stale.
 -- A freeze takes the same advisory lock in exclusive mode. Lock class 1380339267
--- is reserved; its object -1 stands for the whole shard, and step.go uses -2.
+-- is reserved; its object -1 stands for the whole shard, step.go uses -2, and migrations use -3 and -4.
 --
 -- The SQLSTATE values are described in assertion.go.
 

@@ -37,6 +37,8 @@ type relation struct {
 	table *change.Table
 	// columnIndexes has the index in table.Columns of each column, or -1 for a generated column.
 	columnIndexes []int
+	// storedCount is the number of table.Columns that the relation has. A migration added the others later.
+	storedCount int
 }
 
 func newDecoder(schema *change.Schema, emitChange func(int, *change.Change) error, advance func(change.Position)) *decoder {
@@ -97,22 +99,24 @@ func (d *decoder) bindRelation(message *pglogrepl.RelationMessage) error {
 	if tableIndex < 0 {
 		return fmt.Errorf("table %q.%q is not part of the move; it was renamed; %w", message.Namespace, message.RelationName, errSchemaChanged)
 	}
-	bound, storedCount := relation{table: d.schema.Tables[tableIndex]}, 0
+	bound := relation{table: d.schema.Tables[tableIndex]}
 	for _, column := range message.Columns {
 		definition := bound.table.FindColumn(column.Name)
 		if definition == nil || definition.BuiltInTypeOID != 0 && definition.BuiltInTypeOID != column.DataType {
 			return fmt.Errorf("column %q of table %s was added or changed during the move; %w", column.Name, bound.table.QuotedName, errSchemaChanged)
 		}
-		if !definition.IsGenerated {
-			storedCount++
-		}
 		columnIndex := bound.table.FindColumnIndex(column.Name)
+		if !definition.IsGenerated {
+			bound.storedCount++
+		}
 		if column.Flags&relationKeyFlag == 0 && slices.Contains(bound.table.Identity, columnIndex) {
 			return fmt.Errorf("the replica identity of table %s lost column %q during the move; %w", bound.table.QuotedName, column.Name, errSchemaChanged)
 		}
 		bound.columnIndexes = append(bound.columnIndexes, columnIndex)
 	}
-	if storedCount != len(bound.table.Columns) {
+	lacksOnlyAddedColumns := slices.Max(append(bound.columnIndexes, -1)) < bound.storedCount &&
+		bound.table.FillAddedValues(make([]change.Value, len(bound.table.Columns)), bound.storedCount)
+	if bound.storedCount != len(bound.table.Columns) && !lacksOnlyAddedColumns {
 		return fmt.Errorf("a column of table %s was dropped during the move; %w", bound.table.QuotedName, errSchemaChanged)
 	}
 	d.relations[message.RelationID] = bound
@@ -166,6 +170,7 @@ func (d *decoder) decodeTuple(relationID uint32, tuple *pglogrepl.TupleData) (*c
 		return nil, nil, errors.New("a row change does not match its relation message")
 	}
 	values := make([]change.Value, len(bound.table.Columns))
+	bound.table.FillAddedValues(values, bound.storedCount)
 	for tupleIndex, column := range tuple.Columns {
 		columnIndex := bound.columnIndexes[tupleIndex]
 		if columnIndex < 0 {

@@ -2,7 +2,6 @@ package source
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -13,8 +12,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/drift"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 )
-
-const publicationName = "pgrekey_move"
 
 // identityStatus is the replica identity of a table, relative to the columns that a move needs.
 type identityStatus struct {
@@ -48,7 +45,7 @@ FROM pg_class t WHERE oid = $1::text::regclass`
 // publishes the tables. In the other order the application's updates could fail.
 func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 	var exists bool
-	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", publicationName).Scan(&exists); err != nil || exists {
+	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", change.PublicationName).Scan(&exists); err != nil || exists {
 		return err
 	}
 	if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS pgrekey.original_identity (table_name text PRIMARY KEY, clause text NOT NULL)"); err != nil {
@@ -66,7 +63,7 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 		tableNames[table.Index] = "ONLY " + table.QuotedName
 	}
 	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
-		statement := "CREATE PUBLICATION " + publicationName + " FOR TABLE " + strings.Join(tableNames, ", ")
+		statement := "CREATE PUBLICATION " + change.PublicationName + " FOR TABLE " + strings.Join(tableNames, ", ")
 		if postgres.GetMajorVersion(conn.PgConn()) >= 18 {
 			// Under REPLICA IDENTITY FULL, updates fail if a generated column is unpublished.
 			statement += " WITH (publish_generated_columns = stored)"
@@ -95,11 +92,11 @@ func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table
 			return err
 		}
 		_, err := conn.Exec(ctx, fmt.Sprintf("CREATE UNIQUE INDEX CONCURRENTLY %s ON %s (%s)",
-			formatIdentityIndexName(table), table.QuotedName, postgres.FormatColumnList("", table.ListIdentityNames())))
+			table.FormatIdentityIndexName(), table.QuotedName, postgres.FormatColumnList("", table.ListIdentityNames())))
 		if err != nil {
 			return err
 		}
-		clause = "USING INDEX " + formatIdentityIndexName(table)
+		clause = "USING INDEX " + table.FormatIdentityIndexName()
 	}
 	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "INSERT INTO pgrekey.original_identity VALUES ($1, $2) ON CONFLICT DO NOTHING", table.QuotedName, status.clause); err != nil {
@@ -110,13 +107,8 @@ func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table
 	})
 }
 
-func formatIdentityIndexName(table *change.Table) string {
-	nameDigest := sha256.Sum256([]byte(table.QuotedName))
-	return fmt.Sprintf("pgrekey_identity_%x", nameDigest[:8])
-}
-
 func dropIdentityIndex(ctx context.Context, conn *pgx.Conn, table *change.Table) error {
-	_, err := conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+pgx.Identifier{table.Schema, formatIdentityIndexName(table)}.Sanitize())
+	_, err := conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+pgx.Identifier{table.Schema, table.FormatIdentityIndexName()}.Sanitize())
 	return err
 }
 
@@ -131,7 +123,7 @@ func Remove(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 	if err != nil || !hasOriginalIdentities {
 		return err
 	}
-	if _, err := conn.Exec(ctx, "DROP PUBLICATION IF EXISTS "+publicationName); err != nil {
+	if _, err := conn.Exec(ctx, "DROP PUBLICATION IF EXISTS "+change.PublicationName); err != nil {
 		return err
 	}
 	for _, table := range schema.Tables {

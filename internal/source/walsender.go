@@ -34,7 +34,7 @@ func (t *tail) decodeLog(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	arguments := []string{"proto_version '1'", "publication_names '" + publicationName + "'", "binary 'true'", "messages 'true'"}
+	arguments := []string{"proto_version '1'", "publication_names '" + change.PublicationName + "'", "binary 'true'", "messages 'true'"}
 	if postgres.GetMajorVersion(conn) >= 16 {
 		arguments = append(arguments, "origin 'none'")
 	}

@@ -91,10 +91,10 @@ func (a *Applier) Run(ctx context.Context) (err error) {
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	defer a.closeSessions(ctx)
 	defer a.fail(errNotRunning)
-	if a.tailSession, err = openSession(ctx, a.Config, tailOrigin); err != nil {
+	if a.tailSession, err = a.openSession(ctx, tailOrigin); err != nil {
 		return err
 	}
-	if a.loadSession, err = openSession(ctx, a.Config, loadOrigin); err != nil {
+	if a.loadSession, err = a.openSession(ctx, loadOrigin); err != nil {
 		return err
 	}
 	if err := a.loadState(ctx); err != nil {

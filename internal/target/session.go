@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
@@ -27,7 +28,20 @@ type session struct {
 	statementNames map[rowStatement]string
 }
 
-func openSession(ctx context.Context, config *pgx.ConnConfig, origin string) (*session, error) {
+// openSession fails if the shard has a later schema than the Applier. A migration terminates the session.
+func (a *Applier) openSession(ctx context.Context, origin string) (*session, error) {
+	s, err := connectSession(ctx, a.Config, origin)
+	if err != nil {
+		return nil, err
+	}
+	if err := fence.HoldSchema(ctx, s.conn, a.Schema.Version); err != nil {
+		_ = s.conn.Close(ctx) // err is the cause.
+		return nil, err
+	}
+	return s, nil
+}
+
+func connectSession(ctx context.Context, config *pgx.ConnConfig, origin string) (*session, error) {
 	config = config.Copy()
 	config.RuntimeParams["application_name"] = origin
 	config.RuntimeParams["session_replication_role"] = "replica"
@@ -51,7 +65,7 @@ func openSession(ctx context.Context, config *pgx.ConnConfig, origin string) (*s
 
 // RunWithOrigin calls write with a session like an Applier's, for a shard whose Applier has not started.
 func RunWithOrigin(ctx context.Context, config *pgx.ConnConfig, write func(*pgx.Conn) error) error {
-	s, err := openSession(ctx, config, loadOrigin)
+	s, err := connectSession(ctx, config, loadOrigin)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package target
 import (
 	"context"
 	_ "embed"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -38,10 +37,7 @@ func Prepare(ctx context.Context, conn *pgx.Conn, schema *change.Schema, ddl *De
 	}
 	statements, tableNames := []string{schemaSQL}, []string{}
 	for _, table := range schema.Tables {
-		statements = append(statements, fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA", table.FormatParkedName(), table.FormatColumnList(), table.QuotedName))
-		if !table.IsKeyless() {
-			statements = append(statements, fmt.Sprintf("CREATE INDEX ON %s (%s)", table.FormatParkedName(), postgres.FormatColumnList("", table.PrimaryKey)))
-		}
+		statements = append(statements, table.FormatParkedDefinition())
 		if rootName := table.GetRootName(); !slices.Contains(tableNames, rootName) {
 			tableNames = append(tableNames, rootName)
 		}

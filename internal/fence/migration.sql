@@ -1,0 +1,25 @@
+-- The shard's side of migrations. migration.go describes the protocol.
+
+-- One row: the ID of the last migration that committed on this shard.
+CREATE TABLE pgrekey.schema_state (version bigint NOT NULL);
+INSERT INTO pgrekey.schema_state VALUES (0);
+
+-- The administrator's statements that one transaction of another role may run.
+CREATE UNLOGGED TABLE pgrekey.approved_script (transaction_id xid8 NOT NULL, script text NOT NULL);
+
+CREATE FUNCTION pgrekey.run_approved_script() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
+DECLARE
+    approved text := (SELECT script FROM pgrekey.approved_script WHERE transaction_id = pg_current_xact_id());
+BEGIN
+    IF approved IS NULL THEN
+        RAISE EXCEPTION 'no script is approved for this transaction' USING ERRCODE = 'insufficient_privilege';
+    END IF;
+    WHILE NOT pg_try_advisory_xact_lock(1380339267, -4) LOOP
+        PERFORM pg_terminate_backend(pid) FROM pg_locks
+        WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (1380339267, (-4)::oid, 2) AND granted
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+        PERFORM pg_sleep(0.002);
+    END LOOP;
+    EXECUTE approved;
+END $$;
