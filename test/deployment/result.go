@@ -51,10 +51,13 @@ type Latencies struct {
 // Result is the result of Run.
 type Result struct {
 	Timeline
-	Outages     []Outage        `json:"outages"`
-	WithoutMove Latencies       `json:"-"`
-	DuringMove  Latencies       `json:"-"`
-	Report      *checker.Report `json:"checker"`
+	Moves []*Move `json:"moves"`
+	// ClockUncertainty bounds the difference between the clocks of the load machines.
+	ClockUncertainty time.Duration   `json:"clock_uncertainty_ns"`
+	Outages          []Outage        `json:"outages"`
+	WithoutMove      Latencies       `json:"-"`
+	DuringMove       Latencies       `json:"-"`
+	Report           *checker.Report `json:"checker"`
 }
 
 // MeasureProbes returns the outages and latencies of probes, which it sorts.
@@ -126,8 +129,8 @@ func (r *Result) listDurations(cause Cause, isDuringMove bool) (durations []time
 	return durations
 }
 
-// WriteSummary writes the distributions and the checker's verdict.
-func (r *Result) WriteSummary(output io.Writer) error {
+// WriteOutages writes the distributions of the probes' waits.
+func (r *Result) WriteOutages(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, faults.DistributionHeader)
 	for _, isDuringMove := range []bool{false, true} {
@@ -141,6 +144,5 @@ func (r *Result) WriteSummary(output io.Writer) error {
 		faults.WriteDistribution(table, prefix+"each on other shards in a failover", latencies.DuringFailover, faults.OtherLatencyLimit)
 		faults.WriteDistribution(table, prefix+"each while no shard fails over", latencies.Otherwise, faults.OtherLatencyLimit)
 	}
-	fmt.Fprintf(table, "\n%d elections\nChecker: %s\n", len(r.Elections), r.Report)
 	return table.Flush()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sort"
+	"sync"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/test/faults"
@@ -42,23 +43,24 @@ func (t *Timeline) FindPhase(time history.Time) string {
 	return t.Phases[index-1].Phase
 }
 
-// recordTimeline follows view until getTimeline is called, which may happen once.
+// recordTimeline follows view until ctx ends. getTimeline returns what it has seen so far.
 func recordTimeline(ctx context.Context, view *shardmap.View, progress io.Writer) (getTimeline func() Timeline) {
-	ctx, cancel := context.WithCancel(ctx)
-	recorded := make(chan Timeline, 1)
+	var timeline Timeline
+	var mutex sync.Mutex
 	go func() {
-		var timeline Timeline
 		previous := view.GetState()
 		_, _ = view.WaitUntil(ctx, func(state *shardmap.State) bool { // It returns when ctx ends.
+			mutex.Lock()
+			defer mutex.Unlock()
 			timeline.recordState(previous, state, progress)
 			previous = state
 			return false
 		})
-		recorded <- timeline
 	}()
 	return func() Timeline {
-		cancel()
-		return <-recorded
+		mutex.Lock()
+		defer mutex.Unlock()
+		return timeline
 	}
 }
 

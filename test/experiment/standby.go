@@ -1,0 +1,4 @@
+package experiment
+
+// WaitForStandbys is waitForStandbys.
+var WaitForStandbys = waitForStandbys
