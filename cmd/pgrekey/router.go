@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ import (
 
 func newRouterCommand() *cobra.Command {
 	var address string
+	var options router.Options
 	command := newRoleCommand("router", "Run a router, which applications connect to", func(ctx context.Context, node *config.Node, logger *slog.Logger) error {
 		if address == "" {
 			entry, err := node.FindRouter()
@@ -25,13 +27,14 @@ func newRouterCommand() *cobra.Command {
 			}
 			address = entry.FormatAddress()
 		}
-		return runRouter(ctx, node, address, logger)
+		return runRouter(ctx, node, address, options, logger)
 	})
 	command.Flags().StringVar(&address, "listen", "", "host:port to listen on (default: that of the router --name in the configuration file)")
+	command.Flags().DurationVar(&options.DrainTimeout, "drain-timeout", 10*time.Second, "time that open sessions get to finish after SIGTERM or SIGINT")
 	return command
 }
 
-func runRouter(ctx context.Context, node *config.Node, address string, logger *slog.Logger) error {
+func runRouter(ctx context.Context, node *config.Node, address string, options router.Options, logger *slog.Logger) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("%w; free the port, or change the router's address", err)
@@ -46,7 +49,11 @@ func runRouter(ctx context.Context, node *config.Node, address string, logger *s
 		return err
 	}
 	defer store.Close()
-	view, err := store.Watch(ctx)
+	// Once the router serves, the view must follow cuts and failovers until the drain has ended.
+	watchCtx, stopWatch := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWatch()
+	detachWatch := context.AfterFunc(ctx, stopWatch)
+	view, err := store.Watch(watchCtx)
 	if err != nil {
 		return err
 	}
@@ -54,5 +61,7 @@ func runRouter(ctx context.Context, node *config.Node, address string, logger *s
 		return err
 	}
 	logger.Info("router is ready", "address", address)
-	return router.Run(ctx, router.Options{Listener: listener, View: view, Credentials: node.Credentials, Connector: connector, Logger: logger})
+	detachWatch()
+	options.Listener, options.View, options.Credentials, options.Connector, options.Logger = listener, view, node.Credentials, connector, logger
+	return router.Run(ctx, options)
 }

@@ -19,8 +19,7 @@ func (s *session) executeStatement(e *execution) error {
 	case e.portal.statement.runsOnShards():
 		return s.executeOnShards(e)
 	case plan.Kind == sqlroute.KindEmpty:
-		s.sendEmpty(pgwire.TypeEmptyQueryResponse)
-		return nil
+		return s.answerEmptyQuery()
 	}
 	tag, err := s.executeInRouter(plan, e.isLast)
 	if err == nil {

@@ -71,6 +71,8 @@ type Options struct {
 	MaxHeldRequestCount int
 	// HoldTimeout limits the wait of one request for a cut, a failover or a free connection.
 	HoldTimeout time.Duration
+	// DrainTimeout limits the time that sessions get to finish after the end of Run's context. With zero they get none.
+	DrainTimeout time.Duration
 }
 
 // router has the state that all sessions share.
@@ -87,20 +89,24 @@ type router struct {
 	oidMaps sync.Map
 
 	clientCount, heldRequestCount atomic.Int64
+	startTime                     time.Time
+	// drainStartTime is a value of readClock, or 0 before the shutdown.
+	drainStartTime atomic.Int64
 
 	mutex         sync.Mutex
 	sessions      map[uint32]*session
 	lastProcessID uint32
 }
 
-// Run serves clients until ctx ends. It closes options.Listener and every connection before it returns.
-func Run(ctx context.Context, options Options) error {
+// Run accepts clients until acceptCtx ends, and then drains them. options.View must stay
+// current until Run returns. It closes options.Listener and every connection before that.
+func Run(acceptCtx context.Context, options Options) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(acceptCtx))
 	defer cancel()
 	defer options.Listener.Close()
-	context.AfterFunc(ctx, func() { _ = options.Listener.Close() }) // Accept reports the result.
+	defer context.AfterFunc(acceptCtx, func() { _ = options.Listener.Close() })() // Accept reports the result.
 
 	r := newRouter(ctx, options)
 	goroutines.Go(func() { r.runBlockerRollback(ctx) })
@@ -109,8 +115,15 @@ func Run(ctx context.Context, options Options) error {
 		client, err := options.Listener.Accept()
 		switch {
 		case err == nil:
-			goroutines.Go(func() { r.serveClient(ctx, client) })
-		case ctx.Err() != nil:
+			isOverLimit := r.clientCount.Add(1) > int64(r.MaxClientCount)
+			goroutines.Go(func() {
+				defer r.clientCount.Add(-1)
+				r.serveClient(ctx, client, isOverLimit)
+			})
+		case acceptCtx.Err() != nil:
+			if r.DrainTimeout > 0 {
+				r.drainSessions()
+			}
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept a client on %s: %w", options.Listener.Addr(), err)
@@ -129,6 +142,7 @@ func newRouter(ctx context.Context, options Options) *router {
 	options.HoldTimeout = cmp.Or(options.HoldTimeout, defaultHoldTimeout)
 	r := &router{
 		Options:        options,
+		startTime:      time.Now(),
 		planner:        sqlroute.NewPlanner(),
 		verifiers:      newVerifierCache(options),
 		tlsConfig:      options.Credentials.BuildServerTLSConfig(),

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -50,7 +51,12 @@ type session struct {
 	shardArguments pgwire.Arguments
 	fenceArguments fenceArguments
 
+	// knowsOfDrain is true once the client has been sent drainingParameter.
+	knowsOfDrain bool
+
 	mutex sync.Mutex
+	// idleSince is the router's clock at which the session became idle outside a transaction, or sessionBusy, or sessionDrained.
+	idleSince atomic.Int64
 	// requestCtx ends with a CancelRequest. It is replaced, under mutex, before the next request.
 	requestCtx       context.Context
 	cancelRequestCtx context.CancelCauseFunc
@@ -103,8 +109,8 @@ func (s *session) flush() error {
 
 // serve handles messages until the connection is unusable.
 func (s *session) serve() error {
-	for isIdle := true; ; {
-		message, err := s.reader.ReadMessage()
+	for isIdle, endsRequest := true, true; ; {
+		message, err := s.readClientMessage(endsRequest)
 		if err != nil {
 			return err
 		}
@@ -121,7 +127,7 @@ func (s *session) serve() error {
 		if s.isSkippingToSync {
 			continue
 		}
-		endsRequest := messageType == pgwire.TypeSync || messageType == pgwire.TypeQuery || messageType == pgwire.TypeFunctionCall
+		endsRequest = messageType == pgwire.TypeSync || messageType == pgwire.TypeQuery || messageType == pgwire.TypeFunctionCall
 		isIdle = endsRequest || messageType == pgwire.TypeFlush
 		if err := s.finishMessage(s.handleMessage(message), endsRequest); err != nil {
 			return err
@@ -131,6 +137,10 @@ func (s *session) serve() error {
 
 // finishMessage reports the result of a message. With endsRequest, it ends the implicit transaction and sends ReadyForQuery.
 func (s *session) finishMessage(result error, endsRequest bool) error {
+	wasSingleRead := endsRequest && result == nil && s.execution.isSingleRead()
+	if endsRequest {
+		s.execution.portal = nil
+	}
 	if result == nil && endsRequest && !s.transaction.isExplicit {
 		result = s.commitTransaction()
 	}
@@ -144,6 +154,8 @@ func (s *session) finishMessage(result error, endsRequest bool) error {
 		s.isSkippingToSync = !endsRequest
 	}
 	switch {
+	case endsRequest && s.router.drainStartTime.Load() != 0:
+		return s.sendReadyWhileDraining(wasSingleRead)
 	case endsRequest:
 		return s.sendReady()
 	case result != nil || len(s.output) > flushThresholdBytes:
@@ -190,7 +202,7 @@ func (s *session) handleQuery(body []byte) error {
 		return err
 	}
 	if len(texts) == 0 {
-		s.sendEmpty(pgwire.TypeEmptyQueryResponse)
+		return s.answerEmptyQuery()
 	}
 	for index, text := range texts {
 		parsed, err := s.createStatement(text, nil)

@@ -34,11 +34,9 @@ var (
 )
 
 // serveClient runs one client connection to its end.
-func (r *router) serveClient(ctx context.Context, client net.Conn) {
+func (r *router) serveClient(ctx context.Context, client net.Conn, isOverLimit bool) {
 	defer client.Close()
 	defer context.AfterFunc(ctx, func() { _ = client.Close() })() // The session reports the failed read.
-	isOverLimit := r.clientCount.Add(1) > int64(r.MaxClientCount)
-	defer r.clientCount.Add(-1)
 
 	defer func() {
 		// A defect that one client triggers must not end the sessions of all others.
@@ -55,6 +53,9 @@ func (r *router) serveClient(ctx context.Context, client net.Conn) {
 	}
 	if errors.Is(err, pgwire.ErrMalformed) || errors.Is(err, scram.ErrMalformed) {
 		err = pgwire.NewError(codeProtocolViolation, "%v", err)
+	}
+	if errors.Is(err, errDrained) || s.idleSince.Load() == sessionDrained {
+		err = newDrainedError()
 	}
 	if fatalError := convertError(err, pgwire.SeverityFatal); fatalError != nil {
 		s.send(fatalError)
