@@ -11,6 +11,7 @@ import (
 func (c *controller) createWorkflow() *workflow.Workflow {
 	return &workflow.Workflow{
 		Store: c.store, Shuffle: &shuffle.Client{View: c.view, Dialer: c.dialer}, Connector: c.connector, Installation: c.installation, Logger: c.logger,
+		PostgresSettings: c.node.Postgres.Settings,
 		WaitUntilReady: func(ctx context.Context, shards []string) error {
 			return bootstrap.WaitUntilReady(ctx, c.view, c.connector, shards)
 		},

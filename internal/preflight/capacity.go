@@ -1,10 +1,13 @@
 package preflight
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -20,8 +23,8 @@ const (
 	// fixedSeconds covers starting the servers and the cuts.
 	fixedSeconds = 15
 
-	// maxWALBytes is the max_wal_size of a managed instance. A load fills it if it has that much data.
-	maxWALBytes = 4 << 30
+	// defaultMaxWALBytes is the max_wal_size of a managed instance. A load fills it if it has that much data.
+	defaultMaxWALBytes = 4 << 30
 	// emptyInstanceBytes is the size of an instance without rows.
 	emptyInstanceBytes = 64 << 20
 )
@@ -32,6 +35,37 @@ type HostCapacity struct {
 	MachineID, DiskID string
 	CoreCount         int
 	FreeDiskBytes     int64
+}
+
+// ParseMaxWALBytes returns the max_wal_size in settings, or 0 if there is no valid one.
+func ParseMaxWALBytes(settings map[string]string) float64 {
+	for name, value := range settings {
+		if !strings.EqualFold(name, "max_wal_size") {
+			continue
+		}
+		if !strings.HasSuffix(value, "B") {
+			value += "MB"
+		}
+		// PostgreSQL's units are binary.
+		byteCount, _ := humanize.ParseBytes(strings.NewReplacer("kB", "KiB", "MB", "MiB", "GB", "GiB", "TB", "TiB").Replace(value))
+		return float64(byteCount)
+	}
+	return 0
+}
+
+// ComputeReplicaLimits returns, for each of hosts, how many replicas of the largest new shard its share of its disk has space for.
+func (p *Plan) ComputeReplicaLimits(hosts map[string]HostCapacity) map[string]float64 {
+	p.EstimatedSeconds = p.estimateSeconds(hosts)
+	replicaBytes := p.estimateReplicaBytes(slices.MaxFunc(p.After, func(a, b ShardEstimate) int { return cmp.Compare(a.Bytes, b.Bytes) }))
+	hostCounts := map[string]float64{}
+	for _, host := range hosts {
+		hostCounts[host.DiskID]++
+	}
+	limits := map[string]float64{}
+	for name, host := range hosts {
+		limits[name] = float64(host.FreeDiskBytes) / hostCounts[host.DiskID] / replicaBytes
+	}
+	return limits
 }
 
 // CheckCapacity sets the estimates of duration and disk. It returns a *RefusalError if a disk is too small
@@ -94,7 +128,7 @@ func (p *Plan) estimateSeconds(hosts map[string]HostCapacity) float64 {
 func (p *Plan) estimateReplicaBytes(shard ShardEstimate) float64 {
 	share := float64(shard.Bytes) / float64(max(p.EstimatedBytes, 1))
 	dataBytes := share*(p.ShardedDiskBytes+p.WALBytesPerSecond*p.EstimatedSeconds*copyShare) + p.ReferenceDiskBytes
-	return emptyInstanceBytes + dataBytes + min(dataBytes, maxWALBytes)
+	return emptyInstanceBytes + dataBytes + min(dataBytes, cmp.Or(p.MaxWALBytes, defaultMaxWALBytes))
 }
 
 // addDiskUsage sets the inputs of estimateReplicaBytes.

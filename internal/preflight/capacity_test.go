@@ -36,4 +36,17 @@ func TestPlan_CheckCapacity(t *testing.T) {
 	requireProblems(t, err, "the disk of a, b has")
 	_, err = check("first", 0, true)
 	require.NoError(t, err)
+
+	limits := plan.ComputeReplicaLimits(map[string]preflight.HostCapacity{
+		"a": {DiskID: "shared", FreeDiskBytes: 1150e6}, "b": {DiskID: "shared", FreeDiskBytes: 1150e6}, "c": {FreeDiskBytes: 1150e6},
+	})
+	require.InEpsilon(t, 10, limits["c"], 0.2)
+	require.InEpsilon(t, limits["c"]/2, limits["a"], 0.001)
+}
+
+func TestParseMaxWALBytes(t *testing.T) {
+	t.Parallel()
+	for value, expected := range map[string]float64{"512MB": 512 << 20, "2 GB": 2 << 30, "1024": 1 << 30, "65536kB": 64 << 20, "much": 0} {
+		require.InDelta(t, expected, preflight.ParseMaxWALBytes(map[string]string{"Max_WAL_Size": value}), 0, value)
+	}
 }

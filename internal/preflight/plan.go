@@ -61,6 +61,10 @@ type Plan struct {
 	// SplitTenantCount is the number of values of the first key column that are in more than one range.
 	SplitTenantCount int      `json:"split_tenant_count"`
 	Warnings         []string `json:"warnings,omitempty"`
+	// MaxWALBytes is the max_wal_size of the new instances, or 0 for the default.
+	MaxWALBytes float64 `json:"-"`
+	// ReplicaLimits is a result of ComputeReplicaLimits.
+	ReplicaLimits map[string]float64 `json:"-"`
 	// AttachedGroups and Roles are set for Request.Targets. They contain passwords, so they stay in the controller.
 	AttachedGroups []*shardmap.Group `json:"-"`
 	Roles          []config.Role     `json:"-"`

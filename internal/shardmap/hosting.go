@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -13,22 +14,41 @@ import (
 type hostLoad struct {
 	host                                   *Host
 	layoutPrimaryCount, layoutReplicaCount int
-	replicaCount                           int
+	primaryCount, replicaCount             int
 	nextPort                               int
+	// replicaLimit is the number of the layout's replicas that the disk has space for.
+	replicaLimit float64
+}
+
+// computeOverflow returns by how much one more replica would exceed replicaLimit.
+func (l *hostLoad) computeOverflow() float64 {
+	return max(float64(l.layoutReplicaCount+1)-l.replicaLimit, 0)
 }
 
 // PlanGroups returns a new group for each shard of layout that has none. The
 // replicas of a group are in different failure domains, and primaries are spread evenly.
 func (s *State) PlanGroups(layout *Layout) ([]*Group, error) {
+	if s.Map == nil || s.Map.Move == nil || s.Map.Move.Target.ID != layout.ID {
+		return s.PlanLimitedGroups(layout, nil)
+	}
+	if s.Map.Move.AttachedGroups != nil {
+		return slices.DeleteFunc(slices.Clone(s.Map.Move.AttachedGroups), func(group *Group) bool { return s.Groups[group.Name] != nil }), nil
+	}
+	return s.PlanLimitedGroups(layout, s.Map.Move.ReplicaLimits)
+}
+
+// PlanLimitedGroups is PlanGroups for managed groups. A host in replicaLimits gets more
+// than that many replicas of layout only if every other candidate would exceed its own limit as much.
+func (s *State) PlanLimitedGroups(layout *Layout, replicaLimits map[string]float64) ([]*Group, error) {
 	if s.Settings == nil {
 		return nil, errors.New("the cluster is not initialized; run `pgrekey cluster init`")
 	}
-	if s.Map != nil && s.Map.Move != nil && s.Map.Move.Target.ID == layout.ID && s.Map.Move.AttachedGroups != nil {
-		return slices.DeleteFunc(slices.Clone(s.Map.Move.AttachedGroups), func(group *Group) bool { return s.Groups[group.Name] != nil }), nil
-	}
 	loads := map[string]*hostLoad{}
 	for name, host := range s.Hosts {
-		loads[name] = &hostLoad{host: host, nextPort: host.FirstPostgresPort}
+		loads[name] = &hostLoad{host: host, nextPort: host.FirstPostgresPort, replicaLimit: math.Inf(1)}
+		if limit, isLimited := replicaLimits[name]; isLimited {
+			loads[name].replicaLimit = limit
+		}
 	}
 	for _, group := range s.Groups {
 		for index, replica := range group.Replicas {
@@ -57,10 +77,11 @@ func chooseReplicas(candidates []*hostLoad, replicaCount int) ([]Replica, error)
 			return nil, fmt.Errorf("%d replicas need %[1]d failure domains, but the hosts are in %d; add hosts or lower --replicas", replicaCount, index)
 		}
 		chosen := slices.MinFunc(candidates, func(a, b *hostLoad) int {
-			if index == 0 && a.layoutPrimaryCount != b.layoutPrimaryCount {
-				return cmp.Compare(a.layoutPrimaryCount, b.layoutPrimaryCount)
+			order := cmp.Compare(a.computeOverflow(), b.computeOverflow())
+			if index == 0 {
+				order = cmp.Or(order, cmp.Compare(a.layoutPrimaryCount, b.layoutPrimaryCount), cmp.Compare(a.primaryCount, b.primaryCount))
 			}
-			return cmp.Or(cmp.Compare(a.layoutReplicaCount, b.layoutReplicaCount), cmp.Compare(a.replicaCount, b.replicaCount), cmp.Compare(a.host.Name, b.host.Name))
+			return cmp.Or(order, cmp.Compare(a.layoutReplicaCount, b.layoutReplicaCount), cmp.Compare(a.replicaCount, b.replicaCount), cmp.Compare(a.host.Name, b.host.Name))
 		})
 		replicas = append(replicas, Replica{Host: chosen.host.Name, Port: chosen.nextPort})
 		chosen.addReplica(chosen.nextPort, true, index == 0)
@@ -72,6 +93,9 @@ func chooseReplicas(candidates []*hostLoad, replicaCount int) ([]Replica, error)
 func (l *hostLoad) addReplica(port int, isInLayout, isPrimary bool) {
 	l.nextPort = max(l.nextPort, port+1)
 	l.replicaCount++
+	if isPrimary {
+		l.primaryCount++
+	}
 	if isInLayout {
 		l.layoutReplicaCount++
 		if isPrimary {

@@ -52,6 +52,31 @@ func TestState_PlanGroups(t *testing.T) {
 	})
 }
 
+func TestState_PlanLimitedGroups(t *testing.T) {
+	t.Parallel()
+	state := &shardmap.State{Settings: &shardmap.Settings{ReplicaCount: 3}, Hosts: map[string]*shardmap.Host{}}
+	layout := &shardmap.Layout{ID: 2}
+	for index := range 12 {
+		name := fmt.Sprint("host", index)
+		state.Hosts[name] = &shardmap.Host{Name: name, Domain: fmt.Sprint(index % 3)}
+		layout.Shards = append(layout.Shards, shardmap.FormatShardName(layout.ID, index))
+	}
+	// The disks of domain 2 together have space for only 8 of its 12 replicas.
+	limits := map[string]float64{"host0": 0.5, "host1": 1.9, "host2": 1, "host5": 1, "host8": 3, "host11": 3}
+	state.Map = &shardmap.Map{Move: &shardmap.Move{Target: layout, ReplicaLimits: limits}}
+	groups, err := state.PlanGroups(layout)
+	require.NoError(t, err)
+	counts := map[string]int{}
+	for _, group := range groups {
+		for _, replica := range group.Replicas {
+			counts[replica.Host]++
+		}
+	}
+	for name, expected := range map[string]int{"host0": 0, "host3": 4, "host6": 4, "host1": 1, "host2": 2, "host5": 2, "host8": 4, "host11": 4} {
+		require.Equal(t, expected, counts[name], name)
+	}
+}
+
 func TestState_WasGroupDeleted(t *testing.T) {
 	t.Parallel()
 	state := &shardmap.State{Groups: map[string]*shardmap.Group{"shard2_000": {}}}

@@ -36,6 +36,8 @@ type Move struct {
 	Phase  Phase   `json:"phase"`
 	// AttachedGroups has, in PhaseProvisioning, the groups of an attached Target.
 	AttachedGroups []*Group `json:"attached_groups,omitempty"`
+	// ReplicaLimits is, in PhaseProvisioning, the argument of State.PlanLimitedGroups.
+	ReplicaLimits map[string]float64 `json:"replica_limits,omitempty"`
 	// PhaseEpoch is the epoch at which Phase began.
 	PhaseEpoch int64 `json:"phase_epoch"`
 	// Moved has the ranges that Target owns. Map.Current owns the others.

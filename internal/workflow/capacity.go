@@ -14,10 +14,18 @@ func (w *Workflow) checkCapacity(ctx context.Context, state *shardmap.State, req
 	if request.Targets != nil { // No agent reports the machines of attached servers.
 		return plan.CheckCapacity(nil, nil, request.IgnoresDiskSpace)
 	}
-	groups, err := state.PlanGroups(plan.Target)
+	hosts := w.fetchCapacities(ctx, state)
+	plan.MaxWALBytes = preflight.ParseMaxWALBytes(w.PostgresSettings)
+	plan.ReplicaLimits = plan.ComputeReplicaLimits(hosts)
+	groups, err := state.PlanLimitedGroups(plan.Target, plan.ReplicaLimits)
 	if err != nil {
 		return RefusedError{err}
 	}
+	return plan.CheckCapacity(groups, hosts, request.IgnoresDiskSpace)
+}
+
+// fetchCapacities omits each host whose agent does not answer.
+func (w *Workflow) fetchCapacities(ctx context.Context, state *shardmap.State) map[string]preflight.HostCapacity {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	hosts := map[string]preflight.HostCapacity{}
@@ -41,5 +49,5 @@ func (w *Workflow) checkCapacity(ctx context.Context, state *shardmap.State, req
 		})
 	}
 	calls.Wait()
-	return plan.CheckCapacity(groups, hosts, request.IgnoresDiskSpace)
+	return hosts
 }

@@ -120,7 +120,8 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 		shardMap.LastLayoutID, shardMap.Tables, shardMap.Sequences = plan.Target.ID, plan.Tables, sequences
 		shardMap.Current.TableKeys = plan.CurrentTableKeys
 		shardMap.Move = &shardmap.Move{
-			Target: plan.Target, AttachedGroups: plan.AttachedGroups, Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
+			Target: plan.Target, AttachedGroups: plan.AttachedGroups, ReplicaLimits: plan.ReplicaLimits,
+			Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
 			SequenceGrants: grants, SchemaSum: plan.SchemaSum, EstimatedBytes: plan.EstimatedBytes, PhaseStartTimes: map[shardmap.Phase]time.Time{},
 		}
 		setPhase(shardMap, shardmap.PhaseProvisioning)

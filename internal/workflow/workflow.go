@@ -42,6 +42,8 @@ type Workflow struct {
 	Connector *postgres.Connector
 	// Installation has pg_dump.
 	Installation *postgres.Installation
+	// PostgresSettings has the configuration's overrides for managed instances.
+	PostgresSettings map[string]string
 	// WaitUntilReady returns when every replica of shards runs and their standbys stream.
 	WaitUntilReady func(ctx context.Context, shards []string) error
 	Logger         *slog.Logger
@@ -206,7 +208,7 @@ func setPhase(shardMap *shardmap.Map, phase shardmap.Phase) {
 	move := shardMap.Move
 	move.Phase, move.PhaseEpoch, move.PhaseStartTimes[phase] = phase, shardMap.Epoch, time.Now()
 	if phase != shardmap.PhaseProvisioning {
-		move.AttachedGroups = nil
+		move.AttachedGroups, move.ReplicaLimits = nil, nil
 	}
 }
 
