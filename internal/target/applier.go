@@ -53,10 +53,11 @@ type Applier struct {
 	// isDrainedForDDL is true if the inbox was empty at some time after the last index was built.
 	isDrainedForDDL bool
 
-	// writeMutex guards tailSession and mayHaveParkedRows, and is held by every
+	// writeMutex guards tailSession, workers and mayHaveParkedRows, and is held by every
 	// transaction that changes a stream's row, the inbox or applied rows.
 	writeMutex        sync.Mutex
 	tailSession       *session
+	workers           workerPool
 	mayHaveParkedRows bool
 
 	// stateMutex guards the fields below. They change only after the commit that they reflect.
@@ -97,6 +98,9 @@ func (a *Applier) Run(ctx context.Context) (err error) {
 	if a.loadSession, err = a.openSession(ctx, loadOrigin); err != nil {
 		return err
 	}
+	if err := a.terminateEarlierWorkers(ctx); err != nil {
+		return err
+	}
 	if err := a.loadState(ctx); err != nil {
 		return err
 	}
@@ -125,7 +129,7 @@ func (a *Applier) closeSessions(ctx context.Context) {
 	defer a.loadMutex.Unlock()
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
-	for _, s := range []*session{a.tailSession, a.loadSession} {
+	for _, s := range append([]*session{a.tailSession, a.loadSession}, a.workers.sessions...) {
 		if s != nil {
 			_ = s.conn.Close(ctx) // Nothing uncommitted was acknowledged.
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
-// The replication origins of an Applier's two sessions. PostgreSQL lends an
+// The replication origins of an Applier's two permanent sessions. PostgreSQL lends an
 // origin to one session at a time, so a server has at most one Applier.
 const (
 	tailOrigin = change.OriginPrefix + "tail"
@@ -19,6 +19,9 @@ const (
 )
 
 const sessionTerminationTimeoutMilliseconds = 2000
+
+// originSessionsSource selects the other sessions that have one of the origins in $1.
+const originSessionsSource = "FROM pg_stat_activity WHERE application_name = ANY ($1) AND usename = current_user AND pid <> pg_backend_pid()"
 
 // session is a connection whose writes carry an origin and fire no triggers, so
 // neither the fence nor the application's triggers and foreign keys see them.
@@ -74,9 +77,8 @@ func RunWithOrigin(ctx context.Context, config *pgx.ConnConfig, write func(*pgx.
 }
 
 // terminateSessions ends the sessions of an earlier Applier, which may still be running a statement.
-func terminateSessions(ctx context.Context, conn *pgx.Conn, origin string) error {
-	_, err := conn.Exec(ctx, `SELECT pg_terminate_backend(pid, $2) FROM pg_stat_activity
-		WHERE application_name = $1 AND usename = current_user AND pid <> pg_backend_pid()`, origin, sessionTerminationTimeoutMilliseconds)
+func terminateSessions(ctx context.Context, conn *pgx.Conn, origins ...string) error {
+	_, err := conn.Exec(ctx, "SELECT pg_terminate_backend(pid, $2) "+originSessionsSource, origins, sessionTerminationTimeoutMilliseconds)
 	return err
 }
 

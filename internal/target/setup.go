@@ -62,13 +62,12 @@ func Remove(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 	for _, table := range schema.Tables {
 		tableNames = append(tableNames, table.FormatParkedName())
 	}
-	for _, origin := range []string{tailOrigin, loadOrigin} {
-		if err := terminateSessions(ctx, conn, origin); err != nil {
-			return err
-		}
-		if _, err := conn.Exec(ctx, "SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE roname = $1", origin); err != nil {
-			return err
-		}
+	origins := append(listWorkerOrigins(), tailOrigin, loadOrigin)
+	if err := terminateSessions(ctx, conn, origins...); err != nil {
+		return err
+	}
+	if _, err := conn.Exec(ctx, "SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE roname = ANY ($1)", origins); err != nil {
+		return err
 	}
 	_, err := conn.Exec(ctx, "DROP TABLE IF EXISTS "+strings.Join(tableNames, ", "))
 	return err
