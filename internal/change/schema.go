@@ -54,7 +54,7 @@ type boundKey struct {
 // NewSchema returns the schema of shard in the running move of shardMap.
 func NewSchema(shardMap *shardmap.Map, shard string) (*Schema, error) {
 	target := shardMap.Move.Target
-	schema := &Schema{Shard: shard, OwnLayout: shardMap.Current, PeerLayout: target, RangeLayout: target}
+	schema := &Schema{Shard: shard, OwnLayout: shardMap.Current, PeerLayout: target, RangeLayout: target, Version: shardMap.SchemaVersion}
 	if target.HasShard(shard) {
 		schema.OwnLayout, schema.PeerLayout = target, shardMap.Current
 	}

@@ -1,4 +1,4 @@
-// Package drift detects DDL that reaches a shard during a move. The log does not
+// Package drift detects DDL that bypasses the routers during a move. The log does not
 // carry DDL, and event triggers need a superuser, so each shard records a digest
 // of every definition and later compares its catalogs with that record.
 package drift
@@ -83,13 +83,29 @@ func Record(ctx context.Context, conn *pgx.Conn, scope Scope) (Digests, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS pgrekey.recorded_schema (scope text PRIMARY KEY, digests jsonb NOT NULL)"); err != nil {
+	if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS pgrekey.recorded_schema (scope text PRIMARY KEY, digests jsonb NOT NULL, migration_id bigint)"); err != nil {
 		return nil, err
 	}
 	var recorded Digests
 	err = conn.QueryRow(ctx, `INSERT INTO pgrekey.recorded_schema AS recorded VALUES ($1, $2)
 		ON CONFLICT (scope) DO UPDATE SET digests = recorded.digests RETURNING digests`, scope, digests).Scan(&recorded)
 	return recorded, err
+}
+
+// Update replaces the records with the present digests, once for each migrationID, after that migration has committed.
+func Update(ctx context.Context, conn *pgx.Conn, migrationID int64) error {
+	for scope := range queries {
+		digests, err := ReadDigests(ctx, conn, scope)
+		if err != nil {
+			return err
+		}
+		_, err = conn.Exec(ctx, "UPDATE pgrekey.recorded_schema SET digests = $2, migration_id = $3 WHERE scope = $1 AND coalesce(migration_id < $3, true)",
+			scope, digests, migrationID)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Remove drops the records. It is idempotent.

@@ -122,7 +122,7 @@ func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
 			continue
 		}
 		next := assignment{
-			primary:   primaryKey{layoutID: move.Target.ID, term: group.Term, replicaIndex: group.PrimaryIndex},
+			primary:   primaryKey{layoutID: move.Target.ID, term: group.Term, replicaIndex: group.PrimaryIndex, schemaVersion: state.Map.SchemaVersion},
 			hasReader: hasForwardStreams, hasApplier: hasReverseStreams, minGeneration: move.MinGenerations[shard],
 		}
 		if !isOld {

@@ -32,11 +32,12 @@ const (
 	termNamePrefix = "pgrekey_term_"
 )
 
-// primaryKey identifies one primary's part in one move. The zero value is no part.
+// primaryKey identifies one primary's part in one move, under one schema. The zero value is no part.
 type primaryKey struct {
-	layoutID     int
-	term         int64
-	replicaIndex int
+	layoutID      int
+	term          int64
+	replicaIndex  int
+	schemaVersion int64
 }
 
 // assignment is what a host runs for one shard.
@@ -51,7 +52,7 @@ type shardWorkers struct {
 	mover   *Mover
 	shard   string
 	primary primaryKey
-	// shardMap is any version of the map during the move; its tables and layouts do not change.
+	// shardMap is any version of the map during the move that has primary.schemaVersion.
 	shardMap                *shardmap.Map
 	config                  *pgx.ConnConfig
 	synchronousStandbyCount int

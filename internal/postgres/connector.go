@@ -52,6 +52,15 @@ var valueSettings = map[string]string{
 	"lc_monetary": "C", "xmloption": "content", "quote_all_identifiers": "off", "array_nulls": "on", "transform_null_equals": "off",
 }
 
+// FormatValueSettings returns the statements that give a transaction of another role the valueSettings.
+func FormatValueSettings() string {
+	var statements strings.Builder
+	for name, value := range valueSettings {
+		fmt.Fprintf(&statements, "SET LOCAL %s = %s;", name, QuoteLiteral(value))
+	}
+	return statements.String()
+}
+
 // Connector opens administrator connections: to managed servers over TLS, verified
 // against the cluster's CA, or to attached servers as their login specifies.
 type Connector struct {

@@ -11,17 +11,18 @@ import (
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 )
 
-// assumptions is the constraint names of one flag.
+// assumptions is the constraint names of one flag or setting.
 type assumptions struct {
-	flag string
+	// remedyFormat says how to assume the constraint whose name is its argument.
+	remedyFormat string
 	// names is as the operator typed them.
 	names []string
 	// isMatched[i] is true if names[i] is the name of a constraint.
 	isMatched []bool
 }
 
-func newAssumptions(flag string, names []string) *assumptions {
-	return &assumptions{flag: flag, names: names, isMatched: make([]bool, len(names))}
+func newAssumptions(remedyFormat string, names []string) *assumptions {
+	return &assumptions{remedyFormat: remedyFormat, names: names, isMatched: make([]bool, len(names))}
 }
 
 // matchConstraint reports whether the operator named a constraint of table:
@@ -42,6 +43,8 @@ func (a *assumptions) matchConstraint(table *catalog.Table, constraint string) b
 // constraintChecker checks that PostgreSQL can enforce each constraint on one shard of the new layout.
 type constraintChecker struct {
 	*report
+	// keyName is how messages refer to the key of tableKeys.
+	keyName string
 	// tableKeys has no entry for a reference table.
 	tableKeys map[string]keyspace.Key
 	// currentKeys is nil if the current layout has one shard.
@@ -54,32 +57,37 @@ type constraintChecker struct {
 // returns whether they allow the rows of one tenant to be in several ranges.
 func (r *report) checkConstraints(tables []catalog.Table, triggers []trigger, currentKeys, tableKeys map[string]keyspace.Key, request Request) (canSplitTenants bool) {
 	checker := constraintChecker{
-		report: r, tableKeys: tableKeys, currentKeys: currentKeys, canSplitTenants: true,
-		unique:    newAssumptions("--assume-unique", request.AssumeUnique),
-		colocated: newAssumptions("--assume-colocated", request.AssumeColocated),
+		report: r, keyName: "the new key", tableKeys: tableKeys, currentKeys: currentKeys, canSplitTenants: true,
+		unique:    newAssumptions("pass --assume-unique %s", request.AssumeUnique),
+		colocated: newAssumptions("pass --assume-colocated %s", request.AssumeColocated),
 	}
-	for index := range tables {
-		table := &tables[index]
-		for _, uniqueIndex := range table.UniqueIndexes {
-			checker.checkUniqueness(table, &uniqueIndex)
-		}
-		for _, fired := range triggers {
-			if fired.Table == table.FormatName() {
-				checker.checkTrigger(tables, table, fired)
-			}
-		}
-		for _, foreignKey := range table.ForeignKeys {
-			checker.checkForeignKey(table, foreignKey)
-		}
-	}
+	checker.checkTables(tables, triggers)
 	for _, assumed := range []*assumptions{checker.unique, checker.colocated} {
+		flag := strings.Fields(assumed.remedyFormat)[1]
 		for index, name := range assumed.names {
 			if !assumed.isMatched[index] && !strings.EqualFold(name, AssumeAll) {
-				r.addProblem(fmt.Sprintf("%s %q names nothing of that kind", assumed.flag, name), "correct the name or remove the flag")
+				r.addProblem(fmt.Sprintf("%s %q names nothing of that kind", flag, name), "correct the name or remove the flag")
 			}
 		}
 	}
 	return checker.canSplitTenants
+}
+
+func (c *constraintChecker) checkTables(tables []catalog.Table, triggers []trigger) {
+	for index := range tables {
+		table := &tables[index]
+		for _, uniqueIndex := range table.UniqueIndexes {
+			c.checkUniqueness(table, &uniqueIndex)
+		}
+		for _, fired := range triggers {
+			if fired.Table == table.FormatName() {
+				c.checkTrigger(tables, table, fired)
+			}
+		}
+		for _, foreignKey := range table.ForeignKeys {
+			c.checkForeignKey(table, foreignKey)
+		}
+	}
 }
 
 func (c *constraintChecker) checkUniqueness(table *catalog.Table, index *catalog.UniqueIndex) {
@@ -99,8 +107,8 @@ func (c *constraintChecker) checkUniqueness(table *catalog.Table, index *catalog
 	case isAssumed:
 		c.addWarning("%s is enforced only within each new shard; the application must enforce it across shards", subject)
 	default:
-		c.addProblem(fmt.Sprintf("%s lacks (%s) of the new key, so conflicting rows could be on different shards", subject, missing),
-			fmt.Sprintf("add those columns to it or, if the application enforces it, pass --assume-unique %s", name))
+		c.addProblem(fmt.Sprintf("%s lacks (%s) of %s, so conflicting rows could be on different shards", subject, missing, c.keyName),
+			fmt.Sprintf("add those columns to it or, if the application enforces it, "+c.unique.remedyFormat, name))
 	}
 }
 
@@ -118,7 +126,7 @@ func (c *constraintChecker) checkForeignKey(table *catalog.Table, foreignKey cat
 	key := c.tableKeys[table.FormatName()]
 	if len(key.Columns) != len(referencedKey.Columns) {
 		if len(key.Columns) == 0 || len(referencedKey.Columns) == 0 {
-			c.addProblem(subject+" joins a table on one shard and a table on all shards", "drop the foreign key, or add the new key's columns to both tables")
+			c.addProblem(subject+" joins a table on one shard and a table on all shards", "drop the foreign key, or add the columns of "+c.keyName+" to both tables")
 			return
 		}
 		c.forbidSplitTenants(subject)
@@ -132,8 +140,8 @@ func (c *constraintChecker) checkForeignKey(table *catalog.Table, foreignKey cat
 	case isAssumed:
 		c.addWarning("%s is assumed to join rows with equal (%s); the move cannot finish if any differ", subject, missing)
 	default:
-		c.addProblem(fmt.Sprintf("%s does not pair (%s) of the new key, so its two rows could be on different shards", subject, missing),
-			fmt.Sprintf("add those columns to it or, if they are always equal in both rows, pass --assume-colocated %s", foreignKey.Name))
+		c.addProblem(fmt.Sprintf("%s does not pair (%s) of %s, so its two rows could be on different shards", subject, missing, c.keyName),
+			fmt.Sprintf("add those columns to it or, if they are always equal in both rows, "+c.colocated.remedyFormat, foreignKey.Name))
 	}
 }
 

@@ -43,7 +43,7 @@ func (r *report) checkTables(shardMap *shardmap.Map, plan *Plan, request Request
 		default:
 			r.checkCurrentKey(table, currentKey)
 			if len(currentKey.Columns) > 0 && len(newKey.Columns) == 0 && !hasOverride(tables, table, request.TableKeys) {
-				r.addProblem(fmt.Sprintf("table %s is sharded but has no column %q, so the new key cannot place its rows", table.FormatName(), request.KeyColumns[0]),
+				r.addProblem(formatMissingKey(table, request.KeyColumns),
 					fmt.Sprintf("pass --table-key '%s=COLUMNS' to place it by other columns, or --table-key '%[1]s=' to put all its rows on one shard", table.FormatName()))
 			}
 		}
@@ -54,6 +54,10 @@ func (r *report) checkTables(shardMap *shardmap.Map, plan *Plan, request Request
 		}
 	}
 	return tableKeys
+}
+
+func formatMissingKey(table *catalog.Table, keyColumns []string) string {
+	return fmt.Sprintf("table %s is sharded but has no column %q, so the new key cannot place its rows", table.FormatName(), keyColumns[0])
 }
 
 func hasOverride(tables []catalog.Table, table *catalog.Table, overrides []catalog.TableKey) bool {

@@ -49,7 +49,7 @@ func (c *constraintChecker) checkTrigger(tables []catalog.Table, table *catalog.
 	}
 	if len(reasons) > 0 {
 		c.addProblem(fmt.Sprintf("trigger %q of table %s %s", fired.Name, table.FormatName(), strings.Join(reasons, ", and ")),
-			"make it use only rows with the same new key as the row that fires it or, if it does, pass --assume-colocated "+fired.Name)
+			fmt.Sprintf("make it use only rows that equal the row that fires it in %s or, if it does, "+c.colocated.remedyFormat, c.keyName, fired.Name))
 	}
 }
 
@@ -75,7 +75,7 @@ func (c *constraintChecker) explainTableUse(table, used *catalog.Table, isWrite 
 	if missing == "" {
 		return ""
 	}
-	return fmt.Sprintf("uses table %s without (%s) of the new key, so the rows could be on another shard", used.FormatName(), missing)
+	return fmt.Sprintf("uses table %s without (%s) of %s, so the rows could be on another shard", used.FormatName(), missing, c.keyName)
 }
 
 func hasForeignKey(from, to *catalog.Table) bool {

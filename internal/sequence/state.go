@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -54,19 +55,23 @@ CROSS JOIN LATERAL (
     JOIN integer_type ON type_oid IN (atttypid, typbasetype)) AS filled_columns
 ORDER BY nspname, relname`
 
-// ReadStates returns the application's sequences on one shard, sorted by schema and name.
-func ReadStates(ctx context.Context, conn *pgx.Conn) ([]State, error) {
+// ReadStates returns the application's sequences on one shard, sorted by schema and name. If names has any, it returns only those.
+func ReadStates(ctx context.Context, conn *pgx.Conn, names ...string) ([]State, error) {
+	isOmitted := func(state State) bool { return len(names) > 0 && !slices.Contains(names, state.Name) }
 	batch := &pgx.Batch{}
 	states, err := catalog.Query(ctx, conn, definitionsQuery, func(row pgx.CollectableRow) (State, error) {
 		var state State
 		var maximumQueries string
 		err := row.Scan(&state.Name, &state.MinValue, &state.MaxValue, &state.StartValue, &state.Increment, &state.IsCyclic, &state.TypeMaxValue, &maximumQueries)
-		batch.Queue("SELECT last_value, is_called, greatest(NULL::bigint" + maximumQueries + ") FROM " + state.Name)
+		if !isOmitted(state) {
+			batch.Queue("SELECT last_value, is_called, greatest(NULL::bigint" + maximumQueries + ") FROM " + state.Name)
+		}
 		return state, err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read the sequence definitions: %w", err)
 	}
+	states = slices.DeleteFunc(states, isOmitted)
 	for index, query := range batch.QueuedQueries {
 		state := &states[index]
 		query.QueryRow(func(row pgx.Row) error { return row.Scan(&state.LastValue, &state.IsCalled, &state.MaxStoredValue) })
@@ -90,22 +95,27 @@ func Read(ctx context.Context, conn *pgx.Conn) ([]shardmap.Sequence, error) {
 			err = errors.Join(err, *definitionError)
 			continue
 		}
-		sequence := shardmap.Sequence{
-			Name: state.Name, NextValue: state.LastValue, Increment: state.Increment,
-			MaxValue: min(state.MaxValue, state.TypeMaxValue), TypeMaxValue: state.TypeMaxValue,
-		}
-		if state.IsCalled {
-			sequence = skipValues(sequence, state.LastValue)
-		}
-		if state.MaxStoredValue != nil && *state.MaxStoredValue <= sequence.MaxValue {
-			sequence = skipValues(sequence, *state.MaxStoredValue)
-		}
-		sequences = append(sequences, sequence)
+		sequences = append(sequences, state.buildRecord())
 	}
 	if err != nil {
 		return nil, err
 	}
 	return sequences, nil
+}
+
+// buildRecord returns the record of a sequence that has no grants yet.
+func (s *State) buildRecord() shardmap.Sequence {
+	sequence := shardmap.Sequence{
+		Name: s.Name, NextValue: s.LastValue, Increment: s.Increment,
+		MaxValue: min(s.MaxValue, s.TypeMaxValue), TypeMaxValue: s.TypeMaxValue,
+	}
+	if s.IsCalled {
+		sequence = skipValues(sequence, s.LastValue)
+	}
+	if s.MaxStoredValue != nil && *s.MaxStoredValue <= sequence.MaxValue {
+		sequence = skipValues(sequence, *s.MaxStoredValue)
+	}
+	return sequence
 }
 
 // findFirstValue returns the lowest value that the shard has issued or will issue.

@@ -23,7 +23,11 @@ type Map struct {
 	Roles []config.Role `json:"roles,omitempty"`
 	// IsDetached is true from the start of `cluster detach` of the current layout until the next `cluster attach`.
 	IsDetached bool `json:"is_detached,omitempty"`
-	// Tables is sorted by schema and name, and does not change while Move is set.
+	// SchemaVersion is the ID of the last migration that changed the schema, or 0.
+	SchemaVersion int64 `json:"schema_version,omitempty"`
+	// Migration is nil unless a migration is running.
+	Migration *Migration `json:"migration,omitempty"`
+	// Tables keeps its order while Move is set: a migration then only appends tables and columns.
 	Tables    []catalog.Table `json:"tables"`
 	Sequences []Sequence      `json:"sequences,omitempty"`
 	// Current is the layout that serves every range that has not moved.

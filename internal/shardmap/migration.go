@@ -13,6 +13,8 @@ type Migration struct {
 	User string `json:"user"`
 	// IndexBuild is nil unless the migration is a CREATE INDEX CONCURRENTLY.
 	IndexBuild *IndexBuild `json:"index_build,omitempty"`
+	// HasWaitedForLock is true once a statement has timed out behind another transaction, such as that of a verification.
+	HasWaitedForLock bool `json:"has_waited_for_lock,omitempty"`
 	// Proposal is set before the transaction commits on any shard. It excludes IsAborted.
 	Proposal *Schema `json:"proposal,omitempty"`
 	// IsAborted is true if the transaction must not commit.

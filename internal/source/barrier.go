@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/fence"
 )
 
 // statePollInterval is how often a barrier asks a destination that is loading or has parked rows.
@@ -128,7 +129,10 @@ func (r *Reader) Pin(ctx context.Context) (*Pin, error) {
 		return nil, errors.Join(err, pin.Release())
 	}
 	t.setHold(&pinned.position)
-	if err := t.waitUntilApplied(ctx, t.queues, pinned.position.LSN, nil); err != nil {
+	if err = fence.CheckSchemaVersion(ctx, pinned.conns[0], r.Schema.Version); err == nil {
+		err = t.waitUntilApplied(ctx, t.queues, pinned.position.LSN, nil)
+	}
+	if err != nil {
 		pinned.close(ctx)
 		return nil, errors.Join(err, pin.Release())
 	}

@@ -90,6 +90,12 @@ func (r *Reader) Run(ctx context.Context) error {
 		return err
 	}
 	err = r.runStreams(ctx, states, copySnapshot)
+	if errors.Is(err, errSchemaChanged) {
+		// The lock waits for a migration whose commit is decoded but not yet visible.
+		if err := fence.HoldSchema(ctx, conn, r.Schema.Version); err != nil {
+			return err
+		}
+	}
 	// The log keeps the rows of a change that was undone, so only a new copy gets past them.
 	if errors.Is(err, errGap) || errors.Is(err, errSchemaChanged) && drift.Check(ctx, conn) == nil {
 		return errors.Join(err, dropSlots(ctx, conn, r.Schema))
