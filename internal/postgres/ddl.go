@@ -24,11 +24,17 @@ const (
 // RunLiveDDL runs change in a transaction on a shard that serves traffic. It
 // waits only briefly for each lock, and repeats the transaction if a wait times out.
 func RunLiveDDL(ctx context.Context, conn *pgx.Conn, change func(pgx.Tx) error) error {
+	return RetryLockTimeouts(ctx, func(setLockTimeout string) error {
+		options := pgx.TxOptions{BeginQuery: fmt.Sprintf("BEGIN; %s; SET LOCAL idle_in_transaction_session_timeout = %d", setLockTimeout, ddlIdleTimeout.Milliseconds())}
+		return ExecuteDurably(conn.PgConn(), func() error { return pgx.BeginTxFunc(ctx, conn, options, change) })
+	})
+}
+
+// RetryLockTimeouts calls attempt, which must run the statement setLockTimeout first, until no lock wait times out or the timeout has reached its limit.
+func RetryLockTimeouts(ctx context.Context, attempt func(setLockTimeout string) error) error {
 	for lockTimeout := ddlLockTimeoutStep; ; lockTimeout += ddlLockTimeoutStep {
-		options := pgx.TxOptions{BeginQuery: fmt.Sprintf("BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d",
-			lockTimeout.Milliseconds(), ddlIdleTimeout.Milliseconds())}
-		err := ExecuteDurably(conn.PgConn(), func() error { return pgx.BeginTxFunc(ctx, conn, options, change) })
-		if GetSQLState(err) != codeLockUnavailable {
+		err := attempt(fmt.Sprintf("SET LOCAL lock_timeout = %d", lockTimeout.Milliseconds()))
+		if !IsLockTimeout(err) {
 			return err
 		}
 		if err := timeutil.Sleep(ctx, 2*lockTimeout); err != nil { // The statements that queued pass before the next attempt.
@@ -39,6 +45,9 @@ func RunLiveDDL(ctx context.Context, conn *pgx.Conn, change func(pgx.Tx) error) 
 		}
 	}
 }
+
+// IsLockTimeout reports whether err is the server's lock_not_available.
+func IsLockTimeout(err error) bool { return GetSQLState(err) == codeLockUnavailable }
 
 // QuoteIdentifier returns name as a quoted SQL identifier.
 func QuoteIdentifier(name string) string { return pgx.Identifier{name}.Sanitize() }
