@@ -20,13 +20,6 @@ func newVerifyCommand(newCommand reshardFactory) *cobra.Command {
 	return newRequestCommand(newCommand, "Compare row counts and checksums of both layouts, online", &shardmap.Request{Command: shardmap.CommandVerify})
 }
 
-func newCutoverCommand(newCommand reshardFactory) *cobra.Command {
-	request := &shardmap.Request{Command: shardmap.CommandCutover}
-	command := newRequestCommand(newCommand, "Move traffic to the new layout, range by range; verifies first unless that has been done", request)
-	command.Flags().IntVar(&request.Percent, "percent", 100, "stop when this share of all ranges has moved")
-	return command
-}
-
 func newRollbackCommand(newCommand reshardFactory) *cobra.Command {
 	return newRequestCommand(newCommand, "Move all traffic back to the old layout and keep the streams", &shardmap.Request{Command: shardmap.CommandRollback})
 }

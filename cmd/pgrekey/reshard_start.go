@@ -16,19 +16,28 @@ import (
 // newPlanningCommand returns a subcommand that has the flags which describe a move.
 func newPlanningCommand(newCommand reshardFactory, name, description string, run func(context.Context, *reshardInvocation, preflight.Request) error) *cobra.Command {
 	var request preflight.Request
-	var key string
+	var key, planPath string
 	var readTargets func() (*shardmap.ServerSet, error)
 	var readTableKeys func(...string) ([]catalog.TableKey, error)
 	command := newCommand(name, description, func(ctx context.Context, r *reshardInvocation) (err error) {
+		if request.Targets, err = readTargets(); err != nil {
+			return err
+		}
+		if planPath != "" {
+			ignoresDiskSpace := request.IgnoresDiskSpace
+			if request, err = preflight.LoadPlan(planPath, request.Targets); err != nil {
+				return fmt.Errorf("--plan: %w", err)
+			}
+			request.IgnoresDiskSpace = request.IgnoresDiskSpace || ignoresDiskSpace
+			return run(ctx, r, request)
+		}
 		if request.KeyColumns, err = catalog.ParseKey(key); err != nil {
 			return fmt.Errorf("--key: %w", err)
 		}
 		if request.TableKeys, err = readTableKeys(); err != nil {
 			return err
 		}
-		if request.Targets, err = readTargets(); err != nil {
-			return err
-		} else if request.Targets != nil && request.ShardCount == 0 {
+		if request.Targets != nil && request.ShardCount == 0 {
 			request.ShardCount = len(request.Targets.Attachments)
 		}
 		return run(ctx, r, request)
@@ -41,15 +50,23 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil, "a unique constraint without the new key that the application enforces, or all")
 	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key or trigger whose rows always have equal values of the new key, or all")
 	flags.BoolVar(&request.IgnoresDiskSpace, "ignore-disk-space", false, "accept a move whose estimated size exceeds the free space")
-	command.MarkFlagsOneRequired("shards", "targets", "target")
-	cobra.CheckErr(command.MarkFlagRequired("key"))
+	flags.StringVar(&planPath, "plan", "", "a file from 'plan --out', which replaces the flags that describe the move")
+	command.MarkFlagsOneRequired("shards", "targets", "target", "plan")
+	command.MarkFlagsOneRequired("key", "plan")
+	for _, name := range []string{"shards", "key", "table-key", "assume-unique", "assume-colocated"} {
+		command.MarkFlagsMutuallyExclusive(name, "plan")
+	}
 	return command
 }
 
 func newPlanCommand(newCommand reshardFactory) *cobra.Command {
-	return newPlanningCommand(newCommand, "plan", "Check a move and predict its result, without changing anything",
+	var outputPath string
+	command := newPlanningCommand(newCommand, "plan", "Check a move and predict its result, without changing anything",
 		func(ctx context.Context, r *reshardInvocation, request preflight.Request) error {
 			plan, err := r.client.CreatePlan(ctx, request)
+			if err == nil && outputPath != "" {
+				err = preflight.SavePlan(outputPath, request, plan)
+			}
 			switch {
 			case err != nil:
 				return err
@@ -58,6 +75,8 @@ func newPlanCommand(newCommand reshardFactory) *cobra.Command {
 			}
 			return plan.WriteText(r.stdout)
 		})
+	command.Flags().StringVar(&outputPath, "out", "", "save the plan in this file, for 'start --plan' or 'run --plan'")
+	return command
 }
 
 func newStartCommand(newCommand reshardFactory) *cobra.Command {

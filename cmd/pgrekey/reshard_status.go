@@ -38,7 +38,7 @@ func (r *reshardInvocation) printStatus(ctx context.Context) error {
 	fmt.Fprintf(table, "copied\t%s\n", formatByteCount(status.CopiedBytes))
 	fmt.Fprintf(table, "verified\t%t\n", status.IsVerified)
 	fmt.Fprintf(table, "moved ranges\t%d of %d\n", status.MovedRangeCount, status.RangeCount)
-	fmt.Fprintf(table, "longest write pause\t%.1f ms\n", status.MaxWritePauseMS)
+	fmt.Fprintf(table, "longest write pause\t%.1f ms (median %d ms)\n", status.MaxWritePauseMS, status.MedianWritePauseMS)
 	if len(status.Sources) > 0 {
 		fmt.Fprintf(table, "highest lag\t%.2f s\n", status.MaxLagSeconds)
 	}

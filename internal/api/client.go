@@ -87,6 +87,11 @@ func (c *Client) ListConflicts(ctx context.Context) ([]conflict.Conflict, error)
 	return sendCommand[[]conflict.Conflict](ctx, c, conflictsPath, planTimeout, struct{}{})
 }
 
+// LocateTenant is workflow.Workflow.LocateTenant.
+func (c *Client) LocateTenant(ctx context.Context, value string) (*workflow.TenantLocation, error) {
+	return sendCommand[*workflow.TenantLocation](ctx, c, tenantPath, planTimeout, value)
+}
+
 // ResolveConflict is workflow.Workflow.ResolveConflict.
 func (c *Client) ResolveConflict(ctx context.Context, rowID string) (*conflict.Row, error) {
 	return sendCommand[*conflict.Row](ctx, c, resolvePath, planTimeout, rowID)

@@ -23,6 +23,7 @@ const (
 	throttlePath  = pathPrefix + "throttle"
 	resyncPath    = pathPrefix + "resync"
 	conflictsPath = pathPrefix + "conflicts"
+	tenantPath    = pathPrefix + "tenant"
 	resolvePath   = pathPrefix + "resolve"
 	cleanupPath   = pathPrefix + "cleanup"
 
@@ -54,6 +55,9 @@ func Register(mux *http.ServeMux, w *workflow.Workflow) {
 	})
 	handleCommand(mux, conflictsPath, func(ctx context.Context, _ int64, _ struct{}) ([]conflict.Conflict, error) {
 		return w.ListConflicts(ctx)
+	})
+	handleCommand(mux, tenantPath, func(ctx context.Context, _ int64, value string) (*workflow.TenantLocation, error) {
+		return w.LocateTenant(ctx, value)
 	})
 	handleCommand(mux, resolvePath, func(ctx context.Context, _ int64, rowID string) (*conflict.Row, error) {
 		return w.ResolveConflict(ctx, rowID)

@@ -135,13 +135,23 @@ func removeCut(ctx context.Context, store MapStore, decidedMap *shardmap.Map, wr
 	return err
 }
 
-// RunOnShards calls run for all shards in parallel. The first error, which names its shard, cancels the others.
+// ShardError is the error of one shard in RunOnShards.
+type ShardError struct {
+	Shard string
+	Err   error
+}
+
+func (e *ShardError) Error() string { return fmt.Sprintf("shard %s: %v", e.Shard, e.Err) }
+
+func (e *ShardError) Unwrap() error { return e.Err }
+
+// RunOnShards calls run for all shards in parallel. The first error, a *ShardError, cancels the others.
 func RunOnShards(ctx context.Context, shards []string, run func(ctx context.Context, shard string) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, shard := range shards {
 		group.Go(func() error {
 			if err := run(ctx, shard); err != nil {
-				return fmt.Errorf("shard %s: %w", shard, err)
+				return &ShardError{shard, err}
 			}
 			return nil
 		})

@@ -221,23 +221,26 @@ func TestRun_KeepsOneHomeUnderAnyFaults(t *testing.T) {
 	})
 }
 
-func TestChooseForwardBatch(t *testing.T) {
+func TestScheduler_ChooseBatchReachesPercent(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		rangeShards := rapid.SliceOfN(rapid.IntRange(0, 7), 1, 200).Draw(t, "rangeShards")
 		rangeCount := len(rangeShards)
-		move := &shardmap.Move{Target: &shardmap.Layout{RangeShards: rangeShards, LowerBounds: []keyspace.ID{keyspace.FullInterval.First}}, Moved: shardmap.NewRangeSet(rangeCount)}
+		move := &shardmap.Move{Target: &shardmap.Layout{Shards: make([]string, 8), RangeShards: rangeShards, LowerBounds: []keyspace.ID{keyspace.FullInterval.First}}, Moved: shardmap.NewRangeSet(rangeCount)}
 		for bound := 1; bound < rangeCount; bound++ {
 			move.Target.LowerBounds = append(move.Target.LowerBounds, keyspace.ID(bound))
 		}
 		percent := rapid.IntRange(0, 100).Draw(t, "percent")
-		for batch := cutover.ChooseForwardBatch(move, percent); len(batch.Ranges) > 0; batch = cutover.ChooseForwardBatch(move, percent) {
+		var scheduler cutover.Scheduler
+		move.Request = &shardmap.Request{Percent: percent}
+		for batch := scheduler.ChooseBatch(move, false); len(batch.Ranges) > 0; batch = scheduler.ChooseBatch(move, false) {
 			for _, rangeIndex := range batch.Ranges {
 				require.False(t, move.Moved.Contains(rangeIndex))
 				move.Moved.Add(rangeIndex)
 			}
 		}
 		require.InDelta(t, float64(rangeCount*percent)/100+0.5, move.Moved.CountRanges(), 0.5)
-		require.Empty(t, cutover.ChooseForwardBatch(move, percent/2).Ranges)
+		move.Request.Percent /= 2
+		require.Empty(t, scheduler.ChooseBatch(move, false).Ranges)
 	})
 }

@@ -103,8 +103,12 @@ func decide(shardMap *shardmap.Map, cutID int64, decision shardmap.Decision) err
 
 // finish removes a cut whose decision every shard has applied.
 func finish(shardMap *shardmap.Map, cutID int64, writePause time.Duration) error {
-	if _, err := findCut(shardMap, cutID); err != nil {
+	cut, err := findCut(shardMap, cutID)
+	if err != nil {
 		return err
+	}
+	if writePause > 0 {
+		shardMap.Move.WritePauses.AddCut(len(cut.Ranges), writePause)
 	}
 	shardMap.Move.Cut, shardMap.Move.MaxWritePause = nil, max(shardMap.Move.MaxWritePause, writePause)
 	return nil

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"math"
+
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -22,6 +24,10 @@ func (w Weight) subtract(other Weight) Weight {
 	return Weight{w.Bytes - other.Bytes, w.Load - other.Load}
 }
 
+func (w Weight) computeMaximum(other Weight) Weight {
+	return Weight{max(w.Bytes, other.Bytes), max(w.Load, other.Load)}
+}
+
 func (w Weight) computeDotProduct(other Weight) float64 {
 	return w.Bytes*other.Bytes + w.Load*other.Load
 }
@@ -30,6 +36,8 @@ func (w Weight) computeDotProduct(other Weight) float64 {
 type Sample struct {
 	ID keyspace.ID
 	Weight
+	// Variance is the observation's part of the squared sampling error of any sum that includes it.
+	Variance Weight
 }
 
 // SumWeights returns the total weight of samples.
@@ -44,46 +52,34 @@ func SumWeights(samples []Sample) Weight {
 // Balance returns layout with new ranges, assigned so that its shards have about
 // equal bytes and about equal load. Every shard gets a range, even without samples.
 //
-// A tenant stays within one range unless canSplitTenants is true and it has more
-// than half of the mean shard's bytes or load.
+// A tenant stays within one range unless canSplitTenants is true and it has more than half of
+// the mean shard's bytes or load. What cannot be split and has more than the mean shard's load
+// gets one of the last shards to itself.
 func Balance(layout shardmap.Layout, samples []Sample, canSplitTenants bool) *shardmap.Layout {
-	shardCount := len(layout.Shards)
-	maxRangeCount := shardCount * RangesPerShard
-	segments := normalizeSamples(samples, shardCount)
-	segments = mergeTenants(segments, canSplitTenants)
-	ranges := createRanges(segments, maxRangeCount)
+	hotSpots, others := extractHotSpots(samples, len(layout.Shards), canSplitTenants)
+	sharedCount := len(layout.Shards) - len(hotSpots)
+	whaleLimit := Weight{math.Inf(1), math.Inf(1)}
+	if canSplitTenants {
+		// Segments are in units of the mean shared shard, and the limit refers to the mean of all shards.
+		total, sharedTotal, limit := SumWeights(samples), SumWeights(others), whaleWeight*float64(sharedCount)/float64(len(layout.Shards))
+		whaleLimit = Weight{limit * computeRatio(total.Bytes, sharedTotal.Bytes), limit * computeRatio(total.Load, sharedTotal.Load)}
+	}
+	ranges := createRanges(mergeTenants(normalizeSamples(others, sharedCount), whaleLimit), sharedCount*RangesPerShard)
 	layout.LowerBounds = make([]keyspace.ID, len(ranges))
 	for rangeIndex := range ranges {
 		layout.LowerBounds[rangeIndex] = ranges[rangeIndex].ID
 	}
-	layout.RangeShards = packRanges(ranges, shardCount)
+	layout.RangeShards = packRanges(ranges, sharedCount)
+	for index, hot := range hotSpots {
+		isolateInterval(&layout, hot.Interval, sharedCount+index)
+	}
 	return &layout
 }
 
-// Prediction is the distribution of samples over a layout.
-type Prediction struct {
-	// ShardWeights is in the order of the layout's shards.
-	ShardWeights []Weight
-	// SplitTenantCount is the number of tenants that are in more than one range.
-	SplitTenantCount int
-	// MaxKeyWeight has the most bytes, and separately the most load, of any one id. No layout can split that.
-	MaxKeyWeight Weight
-}
-
-// Predict returns the distribution of samples over layout.
-func Predict(layout *shardmap.Layout, samples []Sample) Prediction {
-	prediction := Prediction{ShardWeights: make([]Weight, len(layout.Shards))}
-	for _, sample := range mergeEqualIDs(samples) {
-		weight := &prediction.ShardWeights[layout.FindShardIndex(sample.ID)]
-		*weight = weight.Add(sample.Weight)
-		prediction.MaxKeyWeight = Weight{max(prediction.MaxKeyWeight.Bytes, sample.Bytes), max(prediction.MaxKeyWeight.Load, sample.Load)}
+// computeRatio returns total / part, or 1 if part is 0.
+func computeRatio(total, part float64) float64 {
+	if part == 0 {
+		return 1
 	}
-	splitTenants := make(map[keyspace.ID]bool)
-	for _, bound := range layout.LowerBounds {
-		if bound != getTenantStart(bound) {
-			splitTenants[getTenantStart(bound)] = true
-		}
-	}
-	prediction.SplitTenantCount = len(splitTenants)
-	return prediction
+	return total / part
 }

@@ -36,18 +36,34 @@ func EstimateLoad(writes []RecentWrite, rate float64, byteSamples []Sample) []Sa
 	observed := make([]Sample, len(writes))
 	for index, write := range writes {
 		ageWeight := 1 / (float64(write.Age) + float64(maxAge)/ageOffsetDivisor)
-		observed[index] = Sample{write.ID, Weight{Load: ageWeight / idCountsByAge[write.Age]}}
+		observed[index] = Sample{ID: write.ID, Weight: Weight{Load: ageWeight / idCountsByAge[write.Age]}}
 	}
+	return blendWithPrior(observed, len(idCountsByAge), rate, byteSamples)
+}
 
+// DistributeLoad is EstimateLoad for the ids of consecutive transactions, one each, which need no weights.
+func DistributeLoad(ids []keyspace.ID, rate float64, byteSamples []Sample) []Sample {
+	observed := make([]Sample, len(ids))
+	for index, id := range ids {
+		observed[index] = Sample{ID: id, Weight: Weight{Load: 1}}
+	}
+	return blendWithPrior(observed, len(ids), rate, byteSamples)
+}
+
+// blendWithPrior divides rate between the independent observations of transactionCount transactions and byteSamples.
+func blendWithPrior(observed []Sample, transactionCount int, rate float64, byteSamples []Sample) []Sample {
+	for index := range observed {
+		observed[index].Variance.Load = observed[index].Load * observed[index].Load
+	}
 	totalBytes := SumWeights(byteSamples).Bytes
 	if totalBytes == 0 {
 		return scaleLoad(observed, rate)
 	}
 	prior := make([]Sample, len(byteSamples))
 	for index, sample := range byteSamples {
-		prior[index] = Sample{sample.ID, Weight{Load: sample.Bytes}}
+		prior[index] = Sample{ID: sample.ID, Weight: Weight{Load: sample.Bytes}}
 	}
-	priorRate := rate * priorWriteCount / float64(priorWriteCount+len(idCountsByAge))
+	priorRate := rate * priorWriteCount / float64(priorWriteCount+transactionCount)
 	return append(scaleLoad(observed, rate-priorRate), scaleLoad(mergeEqualIDs(prior), priorRate)...)
 }
 
@@ -56,6 +72,7 @@ func scaleLoad(samples []Sample, totalLoad float64) []Sample {
 	factor := totalLoad / SumWeights(samples).Load
 	for index := range samples {
 		samples[index].Load *= factor
+		samples[index].Variance.Load *= factor * factor
 	}
 	return samples
 }

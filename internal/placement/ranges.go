@@ -18,7 +18,8 @@ const (
 	priorSegmentsPerRange = 4
 )
 
-func getTenantStart(id keyspace.ID) keyspace.ID { return id >> tenantShift << tenantShift }
+// GetTenantStart returns the first id of the tenant of id.
+func GetTenantStart(id keyspace.ID) keyspace.ID { return id >> tenantShift << tenantShift }
 
 // mergeEqualIDs returns one sample for each id, in ascending order.
 func mergeEqualIDs(samples []Sample) []Sample {
@@ -27,7 +28,7 @@ func mergeEqualIDs(samples []Sample) []Sample {
 	merged := sorted[:0]
 	for _, sample := range sorted {
 		if last := len(merged) - 1; last >= 0 && merged[last].ID == sample.ID {
-			merged[last].Weight = merged[last].Add(sample.Weight)
+			merged[last].Weight, merged[last].Variance = merged[last].Add(sample.Weight), merged[last].Variance.Add(sample.Variance)
 		} else {
 			merged = append(merged, sample)
 		}
@@ -53,30 +54,30 @@ func normalizeSamples(samples []Sample, shardCount int) []Sample {
 	priorCount := rangeCount * priorSegmentsPerRange
 	segments := make([]Sample, 0, len(samples)+priorCount)
 	for _, sample := range samples {
-		segments = append(segments, Sample{sample.ID, Weight{sample.Bytes * bytesScale, sample.Load * loadScale}})
+		segments = append(segments, Sample{ID: sample.ID, Weight: Weight{sample.Bytes * bytesScale, sample.Load * loadScale}})
 	}
 	for index := range priorCount {
-		segments = append(segments, Sample{computeUniformBound(index, priorCount), Weight{Bytes: priorShare / RangesPerShard / priorSegmentsPerRange}})
+		segments = append(segments, Sample{ID: computeUniformBound(index, priorCount), Weight: Weight{Bytes: priorShare / RangesPerShard / priorSegmentsPerRange}})
 	}
 	return mergeEqualIDs(segments)
 }
 
-// mergeTenants returns one segment for each tenant, except that a whale keeps one
+// mergeTenants returns one segment for each tenant, except that one above whaleLimit keeps one
 // for each id. Each tenant's first segment begins at the tenant's first possible id.
-func mergeTenants(segments []Sample, canSplitTenants bool) []Sample {
+func mergeTenants(segments []Sample, whaleLimit Weight) []Sample {
 	var merged []Sample
 	for len(segments) > 0 {
-		start := getTenantStart(segments[0].ID)
+		start := GetTenantStart(segments[0].ID)
 		count := 1
-		for count < len(segments) && getTenantStart(segments[count].ID) == start {
+		for count < len(segments) && GetTenantStart(segments[count].ID) == start {
 			count++
 		}
 		weight := SumWeights(segments[:count])
-		if canSplitTenants && max(weight.Bytes, weight.Load) > whaleWeight {
-			merged = append(merged, Sample{start, segments[0].Weight})
+		if weight.Bytes > whaleLimit.Bytes || weight.Load > whaleLimit.Load {
+			merged = append(merged, Sample{ID: start, Weight: segments[0].Weight})
 			merged = append(merged, segments[1:count]...)
 		} else {
-			merged = append(merged, Sample{start, weight})
+			merged = append(merged, Sample{ID: start, Weight: weight})
 		}
 		segments = segments[count:]
 	}

@@ -27,7 +27,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	}
 	sources := make([]*source, len(shardMap.Current.Shards))
 	for index, shard := range shardMap.Current.Shards {
-		sources[index] = &source{shard: shard}
+		sources[index] = &source{shard: shard, labels: newKeyLabels()}
 		defer sources[index].closeConnection(ctx)
 	}
 	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) error { return source.inspect(ctx, connector, state) })
@@ -51,6 +51,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		currentKeys = nil
 	}
 	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].triggers, currentKeys, tableKeys, request)
+	findings.checkSavedLayout(request, shardMap.Current, plan.SchemaSum, canSplitTenants)
 	plan.Sequences = findings.checkSequences(shardMap.Sequences, sources, request.ShardCount)
 	if err := findings.getRefusal(); err != nil {
 		return nil, err
@@ -65,13 +66,12 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	}
 	plan.addDiskUsage(sources)
 	samples := plan.addSourceEstimates(sources)
-	plan.Target = placement.Balance(*uniform, samples, canSplitTenants)
-	prediction := placement.Predict(plan.Target, samples)
-	plan.SplitTenantCount = prediction.SplitTenantCount
-	for index, weight := range prediction.ShardWeights {
-		plan.After = append(plan.After, newShardEstimate(plan.Target.Shards[index], weight))
+	if plan.Target = uniform; request.Saved != nil {
+		plan.Target.LowerBounds, plan.Target.RangeShards = request.Saved.LowerBounds, request.Saved.RangeShards
+	} else {
+		plan.Target = placement.Balance(*uniform, samples, canSplitTenants)
 	}
-	findings.checkBalance(prediction, placement.SumWeights(samples))
+	plan.addPrediction(&findings, sources, samples)
 	plan.Warnings = findings.warnings
 	return plan, nil
 }
@@ -100,19 +100,6 @@ func (r *report) checkSequences(recorded []shardmap.Sequence, sources []*source,
 	}
 	r.warnings = append(r.warnings, result.Warnings...)
 	return result.Sequences
-}
-
-// checkBalance warns about a key value that alone exceeds the mean shard.
-func (r *report) checkBalance(prediction placement.Prediction, total placement.Weight) {
-	shardCount := float64(len(prediction.ShardWeights))
-	warnIfIndivisible := func(quantity string, keyWeight, totalWeight float64) {
-		if keyWeight*shardCount > totalWeight && shardCount > 1 {
-			r.addWarning("one value of the new key has %.0f%% of the %s, %.1f times the mean shard, and cannot be split; to split it, add a column to the key",
-				100*keyWeight/totalWeight, quantity, keyWeight*shardCount/totalWeight)
-		}
-	}
-	warnIfIndivisible("bytes", prediction.MaxKeyWeight.Bytes, total.Bytes)
-	warnIfIndivisible("writes", prediction.MaxKeyWeight.Load, total.Load)
 }
 
 // addSourceEstimates sets Before and the totals, and returns the samples of all sources.

@@ -14,19 +14,22 @@ import (
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
-// The write load is measured without a change to the source. A shard's rate is the
-// rate at which it assigns transaction ids, and the rows with a recent xmin show
-// which keys those transactions wrote. journal/load-sampling.md has the accuracy.
+// The write load is measured without a change to the source, from the end of its physical log
+// (walsample.go). Where the log cannot be read, a shard's rate is the rate at which it assigns
+// transaction ids, and the rows with a recent xmin show which keys those transactions wrote.
+// journal/load-sampling.md has the accuracy of both.
 const (
 	// minRateInterval is the shortest time between the two readings of a transaction counter.
 	minRateInterval = 500 * time.Millisecond
-	// minTransactionCount is the number of transactions in the whole cluster, in that time, below which it is idle.
+	// minTransactionCount is the number of measured transactions in the whole cluster below which it is idle.
 	minTransactionCount = 64
-	// writesPerTargetShard is the number of recent transactions to observe.
+	// loggedWritesPerTargetShard gives a standard error of about 2% for a shard's load.
+	loggedWritesPerTargetShard = 2048
+	// writesPerTargetShard is the number of transactions to observe by xmin. More would hide hot rows.
 	writesPerTargetShard = 512
 	// loadPageCount is the number of pages that are searched for recent rows in the whole cluster.
 	loadPageCount = 256 << 10
-	// maxWritesPerSource bounds the result if single transactions wrote many rows.
+	// maxWritesPerSource bounds the sample of one source.
 	maxWritesPerSource = 64 << 10
 )
 
@@ -49,12 +52,10 @@ func readTransactionCounter(ctx context.Context, conn *pgx.Conn) (transactionCou
 
 // sampleLoad adds samples of the write load to each source, unless the cluster is idle. The samples of bytes must exist.
 func sampleLoad(ctx context.Context, sources []*source, target *shardmap.Layout) error {
-	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) (err error) {
-		if err := timeutil.Sleep(ctx, time.Until(source.firstCounter.readTime.Add(minRateInterval))); err != nil {
-			return err
-		}
-		source.lastCounter, err = readTransactionCounter(ctx, source.conn)
-		return err
+	loggedWriteCount := min(loggedWritesPerTargetShard*len(target.Shards)/len(sources), maxWritesPerSource)
+	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) error {
+		tables, _ := source.listSampledTables(target)
+		return source.measureRate(ctx, tables, loggedWriteCount)
 	})
 	if err != nil {
 		return err
@@ -76,6 +77,11 @@ func sampleLoad(ctx context.Context, sources []*source, target *shardmap.Layout)
 		if rate == 0 || len(tables) == 0 {
 			return nil
 		}
+		if source.canReadWAL {
+			source.sampledWriteCount = len(source.writtenIDs)
+			source.samples = append(source.samples, placement.DistributeLoad(source.writtenIDs, rate, source.samples)...)
+			return nil
+		}
 		pageFraction := min(1, loadPageCount/clusterPages, maxPagesPerSource/total.HeapPages)
 		writeCount := float64(writesPerTargetShard*len(target.Shards)) * rate / clusterRate
 		maxAge := int64(min(math.Ceil(writeCount/pageFraction), math.MaxInt32/2))
@@ -83,9 +89,28 @@ func sampleLoad(ctx context.Context, sources []*source, target *shardmap.Layout)
 		if err != nil {
 			return fmt.Errorf("sample the recent writes: %w", err)
 		}
+		source.sampledWriteCount = len(writes)
 		source.samples = append(source.samples, placement.EstimateLoad(writes, rate, source.samples)...)
 		return nil
 	})
+}
+
+// measureRate sets the counters, and writtenIDs if the log can be read.
+func (s *source) measureRate(ctx context.Context, tables []sampledTable, loggedWriteCount int) (err error) {
+	if s.canReadWAL, err = canReadWAL(ctx, s.conn); err != nil {
+		return err
+	}
+	if s.canReadWAL {
+		if s.writtenIDs, err = s.sampleWAL(ctx, tables, loggedWriteCount); err != nil {
+			return fmt.Errorf("sample the log: %w", err)
+		}
+		return nil
+	}
+	if err := timeutil.Sleep(ctx, time.Until(s.firstCounter.readTime.Add(minRateInterval))); err != nil {
+		return err
+	}
+	s.lastCounter, err = readTransactionCounter(ctx, s.conn)
+	return err
 }
 
 // computeWriteRate returns the write transactions per second between the two readings of the counter.
@@ -98,12 +123,17 @@ func (s *source) computeWriteRate() float64 {
 func (s *source) readRecentWrites(ctx context.Context, tables []sampledTable, pageFraction float64, maxAge int64) ([]placement.RecentWrite, error) {
 	scans := make([]string, len(tables))
 	for index, table := range tables {
-		scans[index] = fmt.Sprintf("SELECT %s, age(xmin) FROM %s TABLESAMPLE SYSTEM ($1) WHERE age(xmin) BETWEEN 1 AND $2", table.idExpression, table.Name)
+		scans[index] = fmt.Sprintf("SELECT %s, age(xmin), %s FROM %s TABLESAMPLE SYSTEM ($1) WHERE age(xmin) BETWEEN 1 AND $2", table.idExpression, table.valuesExpression, table.Name)
 	}
 	rows, err := s.conn.Query(ctx, "SELECT DISTINCT * FROM ("+strings.Join(scans, " UNION ALL ")+") AS writes ORDER BY 2 LIMIT $3",
 		100*pageFraction, maxAge, maxWritesPerSource)
 	if err != nil {
 		return nil, err
 	}
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[placement.RecentWrite])
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (write placement.RecentWrite, err error) {
+		var values []string
+		err = row.Scan(&write.ID, &write.Age, &values)
+		s.labels.addKey(write.ID, values)
+		return write, err
+	})
 }

@@ -30,6 +30,8 @@ type Request struct {
 	AssumeColocated []string `json:"assume_colocated,omitempty"`
 	// Targets has the empty databases that become the new shards. If it is nil, agents create the shards.
 	Targets *shardmap.ServerSet `json:"targets,omitempty"`
+	// Saved, unless nil, has the ranges to use instead of new ones. Every check still runs.
+	Saved *SavedLayout `json:"saved,omitempty"`
 }
 
 // Plan is a move that passed every check.
@@ -58,6 +60,13 @@ type Plan struct {
 	// Before and After are in the order of the shards of the current layout and of Target.
 	Before []ShardEstimate `json:"before"`
 	After  []ShardEstimate `json:"after"`
+	// The expected real maximum of the new shards exceeds that of After by the sampling error.
+	ExpectedMaxBytes           float64 `json:"expected_max_bytes"`
+	ExpectedMaxWritesPerSecond float64 `json:"expected_max_writes_per_second"`
+	// SampledWriteCount is the number of writes that the estimates of load rest on.
+	SampledWriteCount  int              `json:"sampled_write_count"`
+	SampledTenantCount int              `json:"sampled_tenant_count"`
+	HeaviestTenants    []TenantEstimate `json:"heaviest_tenants,omitempty"`
 	// SplitTenantCount is the number of values of the first key column that are in more than one range.
 	SplitTenantCount int      `json:"split_tenant_count"`
 	Warnings         []string `json:"warnings,omitempty"`
@@ -68,6 +77,18 @@ type Plan struct {
 	// AttachedGroups and Roles are set for Request.Targets. They contain passwords, so they stay in the controller.
 	AttachedGroups []*shardmap.Group `json:"-"`
 	Roles          []config.Role     `json:"-"`
+}
+
+// Summarize returns the part of p that a move records.
+func (p *Plan) Summarize() (prediction shardmap.Prediction) {
+	for _, shard := range p.After {
+		prediction.WritesPerSecond += shard.WritesPerSecond
+	}
+	if prediction.WritesPerSecond > 0 {
+		prediction.WriteRatio = p.ExpectedMaxWritesPerSecond * float64(len(p.After)) / prediction.WritesPerSecond
+	}
+	prediction.SizeRatio = p.ExpectedMaxBytes * float64(len(p.After)) / float64(max(p.EstimatedBytes, 1))
+	return prediction
 }
 
 // ShardEstimate is the estimated size and load of one shard.

@@ -43,12 +43,14 @@ type tableSize struct {
 	TotalPages float64
 	// DiskBytes also includes the indexes.
 	DiskBytes float64
+	FileNode  uint32
 }
 
 func readTableSizes(ctx context.Context, conn *pgx.Conn) (map[string]tableSize, error) {
 	sizes, err := catalog.Query(ctx, conn, `
 		SELECT formatted_name, pg_relation_size(oid) / page_bytes,
-			(pg_relation_size(oid) + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)) / page_bytes, pg_total_relation_size(oid)::float8
+			(pg_relation_size(oid) + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)) / page_bytes, pg_total_relation_size(oid)::float8,
+			pg_relation_filenode(oid)
 		FROM application_relation, CAST(current_setting('block_size') AS float8) AS page_bytes
 		WHERE relkind = 'r' AND pg_relation_size(oid) > 0`, pgx.RowToStructByPos[tableSize])
 	if err != nil {
@@ -67,12 +69,15 @@ type sampledTable struct {
 	columns []catalog.Column
 	// idExpression is the SQL of a row's id in the target layout.
 	idExpression string
+	// valuesExpression is a result of formatValuesExpression.
+	valuesExpression string
 }
 
 func (s *source) listSampledTables(target *shardmap.Layout) (tables []sampledTable, total tableSize) {
 	for _, table := range s.tables {
 		if size, hasPages := s.tableSizes[table.FormatName()]; hasPages && !table.IsReference {
-			tables = append(tables, sampledTable{size, table.ListStoredColumns(), target.TableKeys[size.Name].FormatIDExpression("")})
+			key := target.TableKeys[size.Name]
+			tables = append(tables, sampledTable{size, table.ListStoredColumns(), key.FormatIDExpression(""), formatValuesExpression(key)})
 			total.HeapPages += size.HeapPages
 			total.TotalPages += size.TotalPages
 		}
@@ -124,9 +129,11 @@ func (s *source) sampleBytes(ctx context.Context, table sampledTable, pageCount 
 	}
 	firstIndex := len(s.samples)
 	var id keyspace.ID
+	var values []string
 	var storedBytes, copyBytes, storedSum, copySum int64
-	_, err = pgx.ForEachRow(rows, []any{&id, &storedBytes, &copyBytes}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&id, &values, &storedBytes, &copyBytes}, func() error {
 		s.samples = append(s.samples, placement.Sample{ID: id, Weight: placement.Weight{Bytes: float64(storedBytes)}})
+		s.labels.addTenant(id, values)
 		if copyBytes > 0 {
 			storedSum, copySum = storedSum+storedBytes, copySum+copyBytes
 		}
@@ -141,13 +148,21 @@ func (s *source) sampleBytes(ctx context.Context, table sampledTable, pageCount 
 	if storedSum > 0 {
 		scale *= float64(copySum) / float64(storedSum)
 	}
+	// Adjacent rows of one tenant are usually on one page. They are sampled together, so their errors add up.
+	var runBytes float64
 	for index := firstIndex; index < len(s.samples); index++ {
-		s.samples[index].Bytes *= scale
+		sample := &s.samples[index]
+		if index > firstIndex && placement.GetTenantStart(sample.ID) != placement.GetTenantStart(s.samples[index-1].ID) || (index-firstIndex)%rowsPerSampledPage == 0 {
+			runBytes = 0
+		}
+		sample.Bytes *= scale
+		sample.Variance.Bytes = sample.Bytes * (sample.Bytes*(1-pageFraction*rowFraction) + 2*runBytes*(1-pageFraction))
+		runBytes += sample.Bytes
 	}
 	return nil
 }
 
-// formatSampleQuery returns a query for the id, the stored bytes and the binary
+// formatSampleQuery returns a query for the id, the key values, the stored bytes and the binary
 // COPY bytes (or 0) of a sample of rows. Its parameters are the percentage of the
 // pages, the fraction of their rows, and the fraction of those rows to encode.
 func formatSampleQuery(table sampledTable) string {
@@ -160,8 +175,8 @@ func formatSampleQuery(table sampledTable) string {
 		sizes[index] = "pg_column_size(" + names[index] + ")" // Does not read the TOAST table.
 	}
 	stored := fmt.Sprintf("(%d::bigint + coalesce(%s, 0))", copyOverhead, strings.Join(sizes, ", 0) + coalesce("))
-	return fmt.Sprintf(`SELECT %s, %s,
-		CASE WHEN random() < $3 AND %[2]s < %d THEN octet_length(record_send(ROW(%s))) - %d ELSE 0 END
-		FROM %s TABLESAMPLE SYSTEM ($1) WHERE random() < $2`,
-		table.idExpression, stored, maxEncodedRowBytes, strings.Join(names, ", "), copyOverhead, table.Name)
+	return fmt.Sprintf(`SELECT %s, %[6]s, %[2]s,
+		CASE WHEN random() < $3 AND %[2]s < %[3]d THEN octet_length(record_send(ROW(%s))) - %d ELSE 0 END
+		FROM %[7]s TABLESAMPLE SYSTEM ($1) WHERE random() < $2`,
+		table.idExpression, stored, maxEncodedRowBytes, strings.Join(names, ", "), copyOverhead, table.valuesExpression, table.Name)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/drift"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/placement"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/sequence"
@@ -45,11 +46,16 @@ type source struct {
 	schemaSum string
 	// tableSizes is by catalog.Table.FormatName.
 	tableSizes map[string]tableSize
-	// firstCounter is read when the connection opens, and lastCounter after the sample of bytes.
+	// firstCounter and lastCounter bound the interval in which the write rate was measured.
 	firstCounter, lastCounter transactionCounter
 
 	samples  []placement.Sample
+	labels   keyLabels
 	rowCount float64
+	// writtenIDs is the result of sampleWAL if canReadWAL.
+	canReadWAL        bool
+	writtenIDs        []keyspace.ID
+	sampledWriteCount int
 }
 
 // digestKey names what a digest covers.

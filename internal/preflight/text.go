@@ -2,8 +2,10 @@ package preflight
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 )
+
+const maxShardRowCount = 16
 
 // WriteText writes a summary of the plan for an operator. The JSON form has every shard and range.
 func (p *Plan) WriteText(writer io.Writer) error {
@@ -26,7 +30,8 @@ func (p *Plan) WriteText(writer io.Writer) error {
 		fmt.Fprintf(&text, "The new replicas need up to %s of disk in all.\n", formatBytes(float64(p.EstimatedDiskBytes)))
 	}
 	if p.SplitTenantCount > 0 {
-		fmt.Fprintf(&text, "Values of %s that are split over several ranges: %d.\n", p.Target.KeyColumns[0], p.SplitTenantCount)
+		fmt.Fprintf(&text, "Values of %s that are split over several ranges: %d of %s sampled.\n",
+			p.Target.KeyColumns[0], p.SplitTenantCount, humanize.Comma(int64(p.SampledTenantCount)))
 	}
 
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -38,17 +43,19 @@ func (p *Plan) WriteText(writer io.Writer) error {
 	}
 	fmt.Fprintln(columns, "\nPER SHARD\tMEAN\tMAXIMUM\tMAXIMUM/MEAN\tSHARD")
 	getBytes := func(shard ShardEstimate) float64 { return float64(shard.Bytes) }
-	writeBalance(columns, "size before", p.Before, getBytes, formatBytes)
-	writeBalance(columns, "size after", p.After, getBytes, formatBytes)
+	writeBalance(columns, "size before", p.Before, 0, getBytes, formatBytes)
+	writeBalance(columns, "size after", p.After, p.ExpectedMaxBytes, getBytes, formatBytes)
 	getWrites := func(shard ShardEstimate) float64 { return shard.WritesPerSecond }
-	formatWrites := func(rate float64) string { return fmt.Sprintf("%.0f/s", rate) }
-	writeBalance(columns, "writes before", p.Before, getWrites, formatWrites)
-	writeBalance(columns, "writes after", p.After, getWrites, formatWrites)
+	writeBalance(columns, "writes before", p.Before, 0, getWrites, formatWrites)
+	writeBalance(columns, "writes after", p.After, p.ExpectedMaxWritesPerSecond, getWrites, formatWrites)
+	p.writeTenants(columns)
+	p.writeShards(columns)
 	if err := columns.Flush(); err != nil {
 		return err
 	}
 
-	fmt.Fprintln(&text, "These figures come from samples. The real maximum after the move will be higher, especially for writes.")
+	fmt.Fprintf(&text, "\nThe figures come from samples, with %s recent writes. The maxima after the move include the sampling error.\n",
+		humanize.Comma(int64(p.SampledWriteCount)))
 	if len(p.Warnings) > 0 {
 		fmt.Fprintf(&text, "\nWarning: %s.\n", strings.Join(p.Warnings, ".\nWarning: "))
 	}
@@ -72,7 +79,8 @@ func (p *Plan) formatPlacement(table catalog.Table) string {
 }
 
 // writeBalance writes one tab-separated row with the mean and the maximum of getValue over shards.
-func writeBalance(writer io.Writer, label string, shards []ShardEstimate, getValue func(ShardEstimate) float64, formatValue func(float64) string) {
+// expectedMaximum replaces the maximum if it is higher.
+func writeBalance(writer io.Writer, label string, shards []ShardEstimate, expectedMaximum float64, getValue func(ShardEstimate) float64, formatValue func(float64) string) {
 	var mean float64
 	var largest ShardEstimate
 	for _, shard := range shards {
@@ -85,7 +93,37 @@ func writeBalance(writer io.Writer, label string, shards []ShardEstimate, getVal
 		fmt.Fprintf(writer, "%s\tnone\t-\t-\t-\n", label)
 		return
 	}
-	fmt.Fprintf(writer, "%s\t%s\t%s\t%.2f\t%s\n", label, formatValue(mean), formatValue(getValue(largest)), getValue(largest)/mean, largest.Shard)
+	maximum := max(getValue(largest), expectedMaximum)
+	fmt.Fprintf(writer, "%s\t%s\t%s\t%.2f\t%s\n", label, formatValue(mean), formatValue(maximum), maximum/mean, largest.Shard)
 }
+
+func (p *Plan) writeTenants(writer io.Writer) {
+	if len(p.HeaviestTenants) > 0 {
+		fmt.Fprintf(writer, "\nHEAVIEST %s\tSIZE\tWRITES\tPLACEMENT\n", p.Target.KeyColumns[0])
+	}
+	for _, tenant := range p.HeaviestTenants {
+		shards := tenant.Shards[0]
+		if len(tenant.Shards) > 1 {
+			shards = fmt.Sprintf("split over %d shards", len(tenant.Shards))
+		}
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", QuoteLabel(tenant.Value), formatBytes(float64(tenant.Bytes)), formatWrites(tenant.WritesPerSecond), shards)
+	}
+}
+
+// writeShards lists the busiest new shards.
+func (p *Plan) writeShards(writer io.Writer) {
+	shards := slices.SortedStableFunc(slices.Values(p.After), func(left, right ShardEstimate) int {
+		return cmp.Compare(right.WritesPerSecond, left.WritesPerSecond)
+	})
+	fmt.Fprintln(writer, "\nNEW SHARD\tSIZE\tWRITES\tRANGES")
+	for _, shard := range shards[:min(len(shards), maxShardRowCount)] {
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%d\n", shard.Shard, formatBytes(float64(shard.Bytes)), formatWrites(shard.WritesPerSecond), p.Target.GetShardRanges(shard.Shard).CountRanges())
+	}
+	if len(shards) > maxShardRowCount {
+		fmt.Fprintf(writer, "... and %d less busy shards; --json lists all.\n", len(shards)-maxShardRowCount)
+	}
+}
+
+func formatWrites(rate float64) string { return fmt.Sprintf("%.0f/s", rate) }
 
 func formatBytes(byteCount float64) string { return humanize.Bytes(uint64(byteCount)) }

@@ -47,6 +47,15 @@ func (l *Layout) FindRange(id keyspace.ID) int {
 	return index - 1
 }
 
+// GetInterval returns the ids of the range at rangeIndex.
+func (l *Layout) GetInterval(rangeIndex int) keyspace.Interval {
+	interval := keyspace.Interval{First: l.LowerBounds[rangeIndex], Last: keyspace.FullInterval.Last}
+	if rangeIndex+1 < l.CountRanges() {
+		interval.Last = l.LowerBounds[rangeIndex+1] - 1
+	}
+	return interval
+}
+
 // FindShardIndex returns the index in Shards of the shard that id is assigned to.
 func (l *Layout) FindShardIndex(id keyspace.ID) int { return l.RangeShards[l.FindRange(id)] }
 

@@ -68,12 +68,34 @@ type Move struct {
 
 	// EstimatedBytes is the planner's estimate of the binary COPY data.
 	EstimatedBytes int64 `json:"estimated_bytes"`
+	// Prediction is the planner's.
+	Prediction Prediction `json:"prediction"`
 	// CopiedBytes is the binary COPY data of the finished backfill.
 	CopiedBytes int64 `json:"copied_bytes,omitempty"`
 	// MaxWritePause is the longest time from the first freeze of a cut to its last open or thaw.
-	MaxWritePause time.Duration `json:"max_write_pause_ns,omitempty"`
+	MaxWritePause time.Duration  `json:"max_write_pause_ns,omitempty"`
+	WritePauses   PauseHistogram `json:"write_pauses,omitempty"`
 	// PhaseStartTimes has the wall-clock start of each phase, for reporting only.
 	PhaseStartTimes map[Phase]time.Time `json:"phase_start_times"`
+}
+
+// Prediction is the traffic that a plan measured, and the balance that it expects of the target layout.
+type Prediction struct {
+	WritesPerSecond float64 `json:"writes_per_second"`
+	// The ratios are the maximum over the mean of the shards, or 0 if the mean is 0.
+	WriteRatio float64 `json:"max_to_mean_writes"`
+	SizeRatio  float64 `json:"max_to_mean_bytes"`
+}
+
+// RangeSpan is Count consecutive ranges.
+type RangeSpan struct {
+	First int `json:"first"`
+	Count int `json:"count"`
+}
+
+// Contains reports whether rangeIndex is in s.
+func (s RangeSpan) Contains(rangeIndex int) bool {
+	return rangeIndex >= s.First && rangeIndex-s.First < s.Count
 }
 
 // SequenceGrant gives shard i of a layout the ValueCount values from FirstValue + i*ValueCount.
@@ -102,6 +124,8 @@ type Request struct {
 	Command Command `json:"command"`
 	// Percent is the cumulative share of ranges that CommandCutover moves.
 	Percent int `json:"percent,omitempty"`
+	// Span, unless empty, has the ranges that CommandCutover moves instead.
+	Span RangeSpan `json:"span,omitzero"`
 	// SkipVerification makes CommandAbort finish without comparing the layouts.
 	SkipVerification bool `json:"skip_verification,omitempty"`
 	IsDone           bool `json:"is_done,omitempty"`

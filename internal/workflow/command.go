@@ -96,6 +96,9 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 	}
 	if move := state.Map.Move; move != nil && !isEnding(move) &&
 		len(move.Target.Shards) == request.ShardCount && slices.Equal(move.Target.KeyColumns, request.KeyColumns) {
+		if request.Saved != nil && !request.Saved.HasRangesOf(move.Target) {
+			return nil, refuseSecondMove(move)
+		}
 		return nil, nil
 	}
 	plan, err := w.CreatePlan(ctx, request)
@@ -122,7 +125,8 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 		shardMap.Move = &shardmap.Move{
 			Target: plan.Target, AttachedGroups: plan.AttachedGroups, ReplicaLimits: plan.ReplicaLimits,
 			Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
-			SequenceGrants: grants, SchemaSum: plan.SchemaSum, EstimatedBytes: plan.EstimatedBytes, PhaseStartTimes: map[shardmap.Phase]time.Time{},
+			SequenceGrants: grants, SchemaSum: plan.SchemaSum, EstimatedBytes: plan.EstimatedBytes, Prediction: plan.Summarize(),
+			PhaseStartTimes: map[shardmap.Phase]time.Time{},
 		}
 		setPhase(shardMap, shardmap.PhaseProvisioning)
 		return nil
@@ -137,7 +141,7 @@ func isEnding(move *shardmap.Move) bool {
 // SubmitRequest records an operator's command in place of any other that is running,
 // and returns it with its ID. If the same command is running, it returns that one.
 func (w *Workflow) SubmitRequest(ctx context.Context, seenEpoch int64, request shardmap.Request) (accepted *shardmap.Request, err error) {
-	request = shardmap.Request{Command: request.Command, Percent: request.Percent, SkipVerification: request.SkipVerification}
+	request = shardmap.Request{Command: request.Command, Percent: request.Percent, Span: request.Span, SkipVerification: request.SkipVerification}
 	if commandSteps[request.Command] == nil && request.Command != shardmap.CommandAbort {
 		return nil, refuse("unknown command %q", request.Command)
 	}
@@ -159,6 +163,9 @@ func acceptRequest(shardMap *shardmap.Map, request shardmap.Request) (*shardmap.
 			return last.Request, errUnchanged
 		}
 		return nil, errNoMove
+	}
+	if span, rangeCount := request.Span, move.Target.CountRanges(); span.First < 0 || span.Count < 0 || span.Count > rangeCount-span.First {
+		return nil, refuse("%d ranges from %d are not within the %d ranges of the move", span.Count, span.First, rangeCount)
 	}
 	if running := move.Request; running != nil && !running.IsDone {
 		request.ID = running.ID

@@ -38,9 +38,8 @@ const (
 
 func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 	move := shardMap.Move
-	batch := cutover.ChooseForwardBatch(move, move.Request.Percent)
-	switch {
-	case len(batch.Ranges) == 0:
+	switch _, pendingCount := cutover.ListPendingRanges(move, move.Request, false); {
+	case pendingCount == 0:
 		return d.completeRequest(ctx, shardMap, nil)
 	case move.IsPaused:
 		return errors.New("the move is paused; run `pgrekey reshard resume`")
@@ -57,13 +56,15 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 		return newConflictError("old", parkedRanges)
 	}
 	parkedRanges := progress.listParkedRanges(move.Target)
-	if batch = cutover.ChooseForwardBatch(move, move.Request.Percent, parkedRanges...); len(batch.Ranges) == 0 {
+	batch := d.cuts.chooseBatch(move, progress, false, parkedRanges)
+	if len(batch.Ranges) == 0 {
 		return newConflictError("new", parkedRanges)
 	}
 	// DDL can change rows without a trace in the log, so it voids the verification even if it was undone.
 	owners, followers := cutover.ListParticipants(shardMap, batch.Ranges, false)
 	versions, err := d.readCatalogVersions(ctx, shardMap, slices.Concat(owners, followers))
 	if err != nil {
+		d.cuts.recordFailure(move, batch, err)
 		return d.failOnDrift(ctx, shardMap, err)
 	}
 	if !slices.Equal(versions, move.VerifiedCatalogVersions) {
@@ -75,8 +76,9 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 // runRollbackCut refuses to leave a new shard whose schema has changed, since the
 // change would be lost. A change of an old shard does not keep traffic from it.
 func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map) error {
-	parkedRanges := d.collectProgress(ctx, d.Shuffle.View.GetState()).listParkedRanges(shardMap.Current)
-	batch := cutover.ChooseRollbackBatch(shardMap.Move, parkedRanges...)
+	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	parkedRanges := progress.listParkedRanges(shardMap.Current)
+	batch := d.cuts.chooseBatch(shardMap.Move, progress, true, parkedRanges)
 	if len(batch.Ranges) == 0 {
 		return newConflictError("old", parkedRanges)
 	}
@@ -87,6 +89,7 @@ func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map) err
 			err = d.checkDrift(ctx, shardMap, versions)
 		}
 		if err != nil {
+			d.cuts.recordFailure(shardMap.Move, batch, err)
 			return d.failOnDrift(ctx, shardMap, err)
 		}
 	}
@@ -134,28 +137,16 @@ func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutov
 		err = d.probeStreams(ctx, owners, batch.Ranges, probeTimeout)
 	}
 	if err != nil {
+		d.cuts.recordFailure(shardMap.Move, batch, err)
 		return err
 	}
-	batch.BlockedCount = d.blockedCount
+	batch.BlockedCount = d.cuts.blockedCount
 	// A new command does not interrupt a cut, which would hold its writes for longer.
 	writePause, err := cutover.Run(context.WithoutCancel(ctx), d, batch)
-	if errors.Is(err, fence.ErrBlocked) {
-		d.blockedCount++
-	} else if err == nil {
-		d.blockedCount = 0
-	}
+	d.cuts.recordCut(shardMap.Move, batch, writePause, err)
 	d.Logger.Info("cut", "range_count", len(batch.Ranges), "is_rollback", batch.IsRollback, "write_pause", writePause, "error", err)
-	waitAfterCut(ctx, writePause, err != nil)
+	_ = timeutil.Sleep(ctx, time.Until(d.cuts.nextCutTime))
 	return err
-}
-
-// waitAfterCut bounds the share of time for which cuts hold writes. Held writes occupy the
-// application's connections, so without a delay its queue grows from one cut to the next.
-func waitAfterCut(ctx context.Context, writePause time.Duration, hasFailed bool) {
-	if hasFailed {
-		writePause *= failedCutDelayFactor
-	}
-	_ = timeutil.Sleep(ctx, writePause)
 }
 
 // probeStreams sends a barrier through the streams of sources. The error names a source that lags.

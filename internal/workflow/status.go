@@ -33,6 +33,9 @@ type Status struct {
 	IsVerified      bool           `json:"is_verified"`
 	BlockedReason   string         `json:"blocked_reason"`
 
+	MedianWritePauseMS int64               `json:"median_write_pause_ms"`
+	Prediction         shardmap.Prediction `json:"prediction"`
+
 	VerificationTotalBytes   int64 `json:"verification_total_bytes"`
 	VerificationScannedBytes int64 `json:"verification_scanned_bytes"`
 
@@ -92,6 +95,7 @@ func (s *Status) addMove(move *shardmap.Move) {
 	s.RangeCount, s.MovedRangeCount = move.Target.CountRanges(), move.Moved.CountRanges()
 	s.CopiedBytes, s.EstimatedBytes = move.CopiedBytes, move.EstimatedBytes
 	s.MaxWritePauseMS = float64(move.MaxWritePause.Microseconds()) / 1000
+	s.MedianWritePauseMS, s.Prediction = move.WritePauses.ComputeMedianMS(), move.Prediction
 	s.IsPaused, s.IsVerified, s.BlockedReason, s.Request = move.IsPaused, move.IsVerified, cmp.Or(describeFullDisks(move), move.BlockedReason), move.Request
 
 	startTimes := move.PhaseStartTimes

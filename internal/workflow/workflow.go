@@ -55,8 +55,7 @@ type driver struct {
 	connections connectionCache
 	// writtenEpoch is the epoch of this driver's last update of the map.
 	writtenEpoch int64
-	// blockedCount is the number of consecutive cuts that timed out behind a transaction.
-	blockedCount int
+	cuts         cutHistory
 }
 
 // step advances the move of a map by one unit.

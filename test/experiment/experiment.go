@@ -117,7 +117,8 @@ func (r *runner) runStages(ctx context.Context, steps []Step) error {
 	if err != nil {
 		return err
 	}
-	r.result.BalanceBefore, r.result.BalanceAfter = initialRows.computeBalance(r.testbed.History), finalRows.computeBalance(r.testbed.History)
+	// The plan has seen the earlier writes, so they would flatter its layout.
+	r.result.BalanceBefore, r.result.BalanceAfter = initialRows.computeBalance(r.testbed.History, 0), finalRows.computeBalance(r.testbed.History, r.provisioningEnd.time)
 	r.result.Report, err = r.testbed.CheckHistory(ctx, dsns)
 	return err
 }
@@ -193,6 +194,7 @@ func (r *runner) runScript(ctx context.Context, steps []Step) error {
 			return err
 		}
 		r.result.MaxWritePauseMS = max(r.result.MaxWritePauseMS, status.MaxWritePauseMS)
+		r.result.MedianWritePauseMS, r.result.Prediction = status.MedianWritePauseMS, status.Prediction
 		if r.moveEnd == nil && (status.IsCutOver() || index == len(steps)-1) {
 			r.provisioningEnd = cmp.Or(getProvisioningUsage(), r.moveStart)
 			if err := r.endMove(ctx, status); err != nil {
@@ -204,12 +206,12 @@ func (r *runner) runScript(ctx context.Context, steps []Step) error {
 }
 
 func (r *runner) runStep(ctx context.Context, step Step) error {
-	stepStart := time.Now()
+	stepStart := history.GetTime()
 	if len(step.Arguments) > 0 {
 		r.reportStage("pgrekey %s", strings.Join(step.Arguments, " "))
 	}
 	err := step.Run(ctx, r.testbed.Cluster)
-	r.result.Steps = append(r.result.Steps, StepResult{Text: step.Text, Seconds: time.Since(stepStart).Seconds()})
+	r.result.Steps = append(r.result.Steps, StepResult{Text: step.Text, Seconds: computeSeconds(stepStart, history.GetTime()), startTime: stepStart})
 	return err
 }
 

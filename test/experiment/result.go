@@ -28,6 +28,9 @@ const (
 type StepResult struct {
 	Text    string  `json:"text"`
 	Seconds float64 `json:"seconds"`
+	// SlowShare is the fraction of the requests during the step that took longer than the latency limit.
+	SlowShare float64 `json:"slow_share"`
+	startTime history.Time
 }
 
 // Result has the figures of one experiment. docs/testing.md defines them.
@@ -56,6 +59,7 @@ type Result struct {
 	WrittenBytesPerByte  float64            `json:"written_bytes_per_logical_byte"`
 	PeakMemoryMBByRole   map[string]float64 `json:"peak_memory_mb_by_role"`
 	MaxWritePauseMS      float64            `json:"max_write_pause_ms"`
+	MedianWritePauseMS   float64            `json:"median_write_pause_ms"`
 	LatencyBefore        checker.Latency    `json:"latency_before"`
 	LatencyProvisioning  checker.Latency    `json:"latency_provisioning"`
 	LatencyDuring        checker.Latency    `json:"latency_during"`
@@ -64,9 +68,10 @@ type Result struct {
 	LatencyBySecond      []checker.Latency  `json:"latency_by_second"`
 	IsWithinLatencyLimit bool               `json:"is_within_latency_limit"`
 
-	BalanceBefore Balance         `json:"balance_before"`
-	BalanceAfter  Balance         `json:"balance_after"`
-	Report        *checker.Report `json:"checker"`
+	BalanceBefore Balance            `json:"balance_before"`
+	BalanceAfter  Balance            `json:"balance_after"`
+	Prediction    harness.Prediction `json:"prediction"`
+	Report        *checker.Report    `json:"checker"`
 }
 
 func newResult(config Config, dataset *workload.Dataset) *Result {
@@ -115,7 +120,22 @@ func (r *runner) computeLatency() {
 	result.LatencyWorstWindow = checker.FindWorstWindows(checker.MeasureWindows(operations, start, end, latencyWindow))
 	result.LatencyAfter = checker.MeasureLatency(operations, end, history.GetTime())
 	result.LatencyBySecond = checker.MeasureWindows(operations, r.moveStart.time, end, time.Second)
+	for index := range result.Steps {
+		result.Steps[index].measureSlowShare(operations)
+	}
 	result.IsWithinLatencyLimit = max(result.LatencyDuring.Reads.P99, result.LatencyDuring.Writes.P99) < latencyLimitMS
+}
+
+func (s *StepResult) measureSlowShare(operations history.History) {
+	var requestCount, slowCount float64
+	for index := range operations {
+		if offset := computeSeconds(s.startTime, operations[index].IntendedTime); offset >= 0 && offset < s.Seconds {
+			if requestCount++; operations[index].GetLatency() > latencyLimitMS*time.Millisecond {
+				slowCount++
+			}
+		}
+	}
+	s.SlowShare = divide(slowCount, requestCount)
 }
 
 // WriteSummary prints the main figures and the checker's verdict.
@@ -128,7 +148,7 @@ func (r *Result) WriteSummary(output io.Writer) error {
 			float64(r.CopiedBytes)/bytesPerMB, r.MoveSeconds, r.GBPerHour, r.MBPerSecond, r.RowsPerSecond)
 	}
 	fmt.Fprintf(table, "Latency before\t%s\nLatency during\t%s\n", formatLatency(r.LatencyBefore), formatLatency(r.LatencyDuring))
-	fmt.Fprintf(table, "Longest pause\t%.0f ms for a range; the slowest write took %d ms\n", r.MaxWritePauseMS, r.Report.MaxWriteWait.Milliseconds())
+	fmt.Fprintf(table, "Longest pause\t%.0f ms for a range (median %.0f ms); the slowest write took %d ms\n", r.MaxWritePauseMS, r.MedianWritePauseMS, r.Report.MaxWriteWait.Milliseconds())
 	fmt.Fprintf(table, "Balance before\t%s\nBalance after\t%s\n", formatBalance(r.BalanceBefore), formatBalance(r.BalanceAfter))
 	fmt.Fprintf(table, "Checker\t%s\n", r.Report)
 	return table.Flush()
@@ -136,12 +156,17 @@ func (r *Result) WriteSummary(output io.Writer) error {
 
 // WriteDetails prints the figures that WriteSummary omits.
 func (r *Result) WriteDetails(output io.Writer) error {
-	var steps []string
+	var steps, slowShares []string
 	for _, step := range r.Steps {
-		steps = append(steps, fmt.Sprintf("%s %.1f", step.Text, step.Seconds))
+		steps = append(steps, fmt.Sprintf("%s %.2f", step.Text, step.Seconds))
+		slowShares = append(slowShares, fmt.Sprintf("%s %.2f%%", step.Text, 100*step.SlowShare))
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
 	fmt.Fprintf(table, "Step seconds\t%s\nPhase seconds\t%s\n", strings.Join(steps, ", "), formatMap(r.PhaseSeconds))
+	fmt.Fprintf(table, "Requests over %d ms\t%s\n", latencyLimitMS, strings.Join(slowShares, ", "))
+	fmt.Fprintf(table, "Balance predicted\t%.2fx the mean writes, measured %.2fx (%.2fx from counting alone); %.2fx the mean size, measured %.2fx\n",
+		r.Prediction.WriteRatio, r.BalanceAfter.WriteRatio, r.BalanceAfter.NoiseWriteRatio, r.Prediction.SizeRatio, r.BalanceAfter.RowRatio)
+	fmt.Fprintf(table, "Tenants on one shard\t%.1f%%\n", 100*r.BalanceAfter.SingleShardTenantShare)
 	fmt.Fprintf(table, "CPU-s per GB\t%.1f, or %.1f without the load's rate before the move\n", r.CPUSecondsPerGB, r.NetCPUSecondsPerGB)
 	fmt.Fprintf(table, "CPU-s by role\t%s\nPeak MB per process\t%s\n", formatMap(r.CPUSecondsByRole), formatMap(r.PeakMemoryMBByRole))
 	fmt.Fprintf(table, "Bytes written\t%.1f per logical byte\n", r.WrittenBytesPerByte)

@@ -2,6 +2,7 @@ package experiment
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ type Balance struct {
 	RowRatio      float64 `json:"max_to_mean_rows"`
 	WriteRatio    float64 `json:"max_to_mean_writes"`
 	MaxWriteShare float64 `json:"max_write_share"`
+	// NoiseWriteRatio is the expected WriteRatio of a perfect layout, with as many writes.
+	NoiseWriteRatio        float64 `json:"noise_max_to_mean_writes"`
+	SingleShardTenantShare float64 `json:"single_shard_tenant_share"`
 }
 
 // keyGroup is the invoices that have equal values of both shard keys.
@@ -59,11 +63,11 @@ func readDistribution(ctx context.Context, dsns []string) (distribution, error) 
 	})
 }
 
-// computeBalance attributes every write in operations to the shard that stores its keys.
-func (d distribution) computeBalance(operations history.History) Balance {
+// computeBalance attributes every write in operations from startTime on to the shard that stores its keys.
+func (d distribution) computeBalance(operations history.History, startTime history.Time) Balance {
 	writeCounts := map[keyGroup]int64{}
 	for index := range operations {
-		if key := operations[index].Key; operations[index].Kind.IsWrite() {
+		if key := operations[index].Key; operations[index].Kind.IsWrite() && operations[index].IntendedTime >= startTime {
 			writeCounts[keyGroup{key.CustomerID, key.TenantID, key.AccountID}]++
 		}
 	}
@@ -76,7 +80,36 @@ func (d distribution) computeBalance(operations history.History) Balance {
 	}
 	balance.MaxWriteShare = computeMaxShare(balance.WriteCounts)
 	balance.RowRatio, balance.WriteRatio = computeMaxShare(balance.RowCounts)*float64(len(d)), balance.MaxWriteShare*float64(len(d))
+	balance.NoiseWriteRatio, balance.SingleShardTenantShare = simulateUniformRatio(balance.WriteCounts), d.computeSingleShardTenantShare()
 	return balance
+}
+
+// simulateUniformRatio returns the mean ratio of maximum to mean if the sum of counts falls uniformly on as many shards.
+func simulateUniformRatio(counts []int64) (ratio float64) {
+	const trialCount = 16
+	for range trialCount {
+		simulated := make([]int64, len(counts))
+		for _, count := range counts {
+			for range count {
+				simulated[rand.IntN(len(counts))]++
+			}
+		}
+		ratio += computeMaxShare(simulated) * float64(len(counts)) / trialCount
+	}
+	return ratio
+}
+
+func (d distribution) computeSingleShardTenantShare() float64 {
+	shardIndexes, isSplit := map[int64]int{}, map[int64]bool{}
+	for shardIndex, rowCounts := range d {
+		for key := range rowCounts {
+			if previous, isKnown := shardIndexes[key.tenantID]; isKnown && previous != shardIndex {
+				isSplit[key.tenantID] = true
+			}
+			shardIndexes[key.tenantID] = shardIndex
+		}
+	}
+	return 1 - divide(float64(len(isSplit)), float64(len(shardIndexes)))
 }
 
 func computeMaxShare(counts []int64) float64 {

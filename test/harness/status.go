@@ -54,17 +54,25 @@ type ClusterStatus struct {
 
 // MoveStatus is the output of `reshard status --json`.
 type MoveStatus struct {
-	Phase           string             `json:"phase"`
-	Epoch           int64              `json:"epoch"`
-	RangeCount      int                `json:"range_count"`
-	MovedRangeCount int                `json:"moved_range_count"`
-	CopiedBytes     int64              `json:"copied_bytes"`
-	MaxLagSeconds   float64            `json:"max_lag_seconds"`
-	MaxWritePauseMS float64            `json:"max_write_pause_ms"`
-	IsVerified      bool               `json:"is_verified"`
-	BlockedReason   string             `json:"blocked_reason"`
-	PhaseSeconds    map[string]float64 `json:"phase_seconds"`
-	Sources         []SourceStatus     `json:"sources"`
+	Phase              string             `json:"phase"`
+	Epoch              int64              `json:"epoch"`
+	RangeCount         int                `json:"range_count"`
+	MovedRangeCount    int                `json:"moved_range_count"`
+	CopiedBytes        int64              `json:"copied_bytes"`
+	MaxLagSeconds      float64            `json:"max_lag_seconds"`
+	MaxWritePauseMS    float64            `json:"max_write_pause_ms"`
+	MedianWritePauseMS float64            `json:"median_write_pause_ms"`
+	Prediction         Prediction         `json:"prediction"`
+	IsVerified         bool               `json:"is_verified"`
+	BlockedReason      string             `json:"blocked_reason"`
+	PhaseSeconds       map[string]float64 `json:"phase_seconds"`
+	Sources            []SourceStatus     `json:"sources"`
+}
+
+// Prediction is the balance that the plan expected: the maximum of the new shards over their mean.
+type Prediction struct {
+	WriteRatio float64 `json:"max_to_mean_writes"`
+	SizeRatio  float64 `json:"max_to_mean_bytes"`
 }
 
 // SourceStatus describes the stream of one shard.

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/workflow"
+)
+
+// maxPrintedNeighborCount bounds the values in the text form of a workflow.TenantLocation.
+const maxPrintedNeighborCount = 20
+
+func newCutoverCommand(newCommand reshardFactory) *cobra.Command {
+	var command *cobra.Command
+	var percent int
+	var tenant string
+	var isDryRun bool
+	command = newCommand("cutover", "Move traffic to the new layout, range by range; verifies first unless that has been done",
+		func(ctx context.Context, r *reshardInvocation) error {
+			switch {
+			case command.Flags().Changed("tenant"):
+				return r.cutOverTenant(ctx, tenant, isDryRun)
+			case isDryRun:
+				return errors.New("--dry-run needs --tenant")
+			}
+			return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Percent: percent})
+		})
+	flags := command.Flags()
+	flags.IntVar(&percent, "percent", 100, "stop when this share of all ranges has moved")
+	flags.StringVar(&tenant, "tenant", "", "move only the ranges that hold this value of the first key column")
+	flags.BoolVar(&isDryRun, "dry-run", false, "with --tenant, only show the ranges and the other values in them")
+	command.MarkFlagsMutuallyExclusive("percent", "tenant")
+	return command
+}
+
+func (r *reshardInvocation) cutOverTenant(ctx context.Context, value string, isDryRun bool) error {
+	location, err := r.client.LocateTenant(ctx, value)
+	switch {
+	case err != nil:
+		return err
+	case isDryRun && r.isJSON:
+		return r.printJSON(location)
+	case isDryRun:
+		_, err := fmt.Fprint(r.stdout, formatTenantLocation(location))
+		return err
+	case location.IsSearched && !location.IsSampled && !location.HasRows:
+		return fmt.Errorf("no row has %s = %s, so nothing was moved; check the value, or use --percent", location.Column, preflight.QuoteLabel(value))
+	}
+	fmt.Fprint(r.stderr, formatTenantLocation(location))
+	return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Span: location.Span})
+}
+
+func formatTenantLocation(location *workflow.TenantLocation) string {
+	ranges := fmt.Sprintf("range %d, on %s", location.Span.First, location.Shards[0])
+	if location.Span.Count > 1 {
+		ranges = fmt.Sprintf("ranges %d to %d, on %s", location.Span.First, location.Span.First+location.Span.Count-1, strings.Join(location.Shards, ", "))
+	}
+	text := fmt.Sprintf("%s = %s is in %s.\n", location.Column, preflight.QuoteLabel(location.Value), ranges)
+	if !location.IsSearched {
+		return text + "The other values that move with it are not known until the copy has finished.\n"
+	}
+	if !location.HasRows {
+		text += "No row with that value was found.\n"
+	}
+	var labels []string
+	for _, neighbor := range location.Neighbors[:min(len(location.Neighbors), maxPrintedNeighborCount)] {
+		labels = append(labels, preflight.QuoteLabel(neighbor))
+	}
+	if omittedCount := len(location.Neighbors) - len(labels); omittedCount > 0 {
+		labels = append(labels, fmt.Sprintf("and %d more (--dry-run --json lists them)", omittedCount))
+	} else if len(labels) == 0 {
+		labels = []string{"none"}
+	}
+	method := ""
+	if location.IsSampled {
+		method = ", in a sample of the rows"
+	}
+	return text + fmt.Sprintf("Other values that move with it%s: %s.\n", method, strings.Join(labels, ", "))
+}

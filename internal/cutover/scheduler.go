@@ -1,0 +1,91 @@
+package cutover
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// A batch has a fixed share of the ranges, which the planner made about equal in traffic. A rollback is urgent, so its batches are larger.
+const (
+	maxForwardBatchCount  = 32
+	maxRollbackBatchCount = 8
+)
+
+// CountRangesAtPercent returns how many of rangeCount ranges a cumulative percent stands for, rounded up.
+func CountRangesAtPercent(rangeCount, percent int) int {
+	return (rangeCount*percent + 99) / 100
+}
+
+// ListPendingRanges returns the ranges from which request, in the given direction, still has to move count.
+func ListPendingRanges(move *shardmap.Move, request *shardmap.Request, isRollback bool) (ranges []int, count int) {
+	ranges = slices.DeleteFunc(move.Target.ListAllRanges(), func(rangeIndex int) bool {
+		return move.Moved.Contains(rangeIndex) != isRollback || !isRollback && request.Span.Count > 0 && !request.Span.Contains(rangeIndex)
+	})
+	if isRollback || request.Span.Count > 0 {
+		return ranges, len(ranges)
+	}
+	return ranges, max(0, CountRangesAtPercent(move.Target.CountRanges(), request.Percent)-move.Moved.CountRanges())
+}
+
+// Scheduler chooses the order and the size of the batches of one request, from the outcomes of its
+// cuts. Its state affects only speed, so a new leader starts with a new one. The zero value is ready.
+type Scheduler struct {
+	// failureNumbers has, by new shard, the value of failureCount at its last failure.
+	failureNumbers map[string]int
+	failureCount   int
+	// isIsolating limits a batch to one new shard, after a failure that names none.
+	isIsolating bool
+}
+
+// ChooseBatch returns the next ranges for move.Request. It is empty if none is pending but blockedRanges.
+//
+// Ranges are in the order of their new shards, so that a cut depends on few of them. The shards
+// that have failed come last, the least recent failure first, and share no batch with the others.
+func (s *Scheduler) ChooseBatch(move *shardmap.Move, isRollback bool, blockedRanges ...int) Batch {
+	target := move.Target
+	ranges, count := ListPendingRanges(move, move.Request, isRollback)
+	ranges = slices.DeleteFunc(ranges, shardmap.NewRangeSet(target.CountRanges(), blockedRanges...).Contains)
+	getFailureNumber := func(rangeIndex int) int { return s.failureNumbers[target.Shards[target.RangeShards[rangeIndex]]] }
+	slices.SortStableFunc(ranges, func(a, b int) int {
+		return cmp.Or(cmp.Compare(getFailureNumber(a), getFailureNumber(b)), cmp.Compare(target.RangeShards[a], target.RangeShards[b]))
+	})
+	ranges = ranges[:min(count, s.computeBatchSize(target.CountRanges(), isRollback), len(ranges))]
+	if end := slices.IndexFunc(ranges, func(rangeIndex int) bool {
+		return getFailureNumber(rangeIndex) != getFailureNumber(ranges[0]) || s.isIsolating && target.RangeShards[rangeIndex] != target.RangeShards[ranges[0]]
+	}); end >= 0 {
+		ranges = ranges[:end]
+	}
+	return Batch{LayoutID: target.ID, Ranges: ranges, IsRollback: isRollback}
+}
+
+func (s *Scheduler) computeBatchSize(rangeCount int, isRollback bool) int {
+	batchCount := maxForwardBatchCount
+	if isRollback {
+		batchCount = maxRollbackBatchCount
+	}
+	return (rangeCount + batchCount - 1) / batchCount
+}
+
+// RecordCut records a committed cut.
+func (s *Scheduler) RecordCut() { s.isIsolating = false }
+
+// RecordFailure defers suspects: new shards, of which at least one may be unhealthy.
+func (s *Scheduler) RecordFailure(suspects ...string) {
+	if s.failureNumbers == nil {
+		s.failureNumbers = map[string]int{}
+	}
+	s.failureCount++
+	for _, shard := range suspects {
+		s.failureNumbers[shard] = s.failureCount
+	}
+	s.isIsolating = len(suspects) > 1
+}
+
+// DeferShard makes a new shard that reports a problem come last, unless it has failed before.
+func (s *Scheduler) DeferShard(shard string) {
+	if s.failureNumbers[shard] == 0 {
+		s.RecordFailure(shard)
+	}
+}
