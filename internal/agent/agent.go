@@ -18,6 +18,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/replica"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/twophase"
 )
 
 // agent has what the agent's services share. node.Name is the name of the host.
@@ -75,6 +76,10 @@ func Run(ctx context.Context, node *config.Node, logger *slog.Logger) error {
 func (a *agent) startServices(ctx context.Context, group *errgroup.Group, server *grpc.Server) {
 	a.startReplicaManager(ctx, group, server)
 	a.startMover(ctx, group, server)
+	group.Go(func() error {
+		(&twophase.Resolver{Host: a.node.Name, View: a.view, Connector: a.connector, Logger: a.logger}).Run(ctx)
+		return nil
+	})
 }
 
 func (a *agent) startReplicaManager(ctx context.Context, group *errgroup.Group, server *grpc.Server) {

@@ -3,25 +3,15 @@ package pool
 import (
 	"fmt"
 	"time"
+
+	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
-const (
-	// commitLockClass is the class of the advisory locks of CommitGuard. The object is the backend's process ID.
-	commitLockClass = "1380339268"
-	// cancelInterval spaces repeated signals: the server ignores one that arrives between two messages.
-	cancelInterval = 100 * time.Millisecond
-)
-
-// CommitGuard must be the last statement of a batch that commits a write at its Sync.
-//
-// A cancel signal that reaches the wait for synchronous replication exposes a
-// commit that a failover can lose. The guard's lock is held from before the
-// commit until after that wait, and CancelStatement signals only while it holds
-// the same lock. So the batch stays cancelable without a second round trip.
-const CommitGuard = "SELECT pg_catalog.pg_advisory_xact_lock_shared(" + commitLockClass + ", pg_catalog.pg_backend_pid())"
+// cancelInterval spaces repeated signals: the server ignores one that arrives between two messages.
+const cancelInterval = 100 * time.Millisecond
 
 // CancelStatement cancels the running batch, repeatedly until isFinished is
-// closed, unless the batch has passed CommitGuard. The holder must not send
+// closed, unless the batch has passed postgres.CommitGuard. The holder must not send
 // another batch before this call returns. If a signal may still arrive after
 // that, the connection is closed.
 func (c *Connection) CancelStatement(isFinished <-chan struct{}) error {
@@ -30,7 +20,7 @@ func (c *Connection) CancelStatement(isFinished <-chan struct{}) error {
 		return err
 	}
 	defer control.close()
-	sql := fmt.Sprintf("SELECT CASE WHEN pg_catalog.pg_try_advisory_xact_lock(%s, %d) THEN pg_catalog.pg_cancel_backend(%[2]d) END", commitLockClass, c.processID)
+	sql := fmt.Sprintf("SELECT CASE WHEN pg_catalog.pg_try_advisory_xact_lock(%s, %d) THEN pg_catalog.pg_cancel_backend(%[2]d) END", postgres.CommitLockClass, c.processID)
 	for delay := time.Duration(0); ; delay = cancelInterval {
 		select {
 		case <-isFinished:

@@ -19,7 +19,8 @@ func (i *Installation) BuildDefaultSettings(sharedBufferBytes int64) map[string]
 		"dynamic_shared_memory_type": "mmap",
 		"huge_pages":                 "off",
 		"max_connections":            "300",
-		// The lock table is shared, so one transaction can take thousands of its 21,000 entries.
+		"max_prepared_transactions":  "100",
+		// The lock table is shared, so one transaction can take thousands of its 27,000 entries.
 		"max_locks_per_transaction":       "64",
 		"max_wal_senders":                 "24",
 		"max_replication_slots":           "320", // Before version 18, this also limits the replication origins.

@@ -14,7 +14,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/router"
 )
@@ -162,9 +161,8 @@ func TestRun_Refusals(t *testing.T) {
 
 	t.Run("statements without effect", func(t *testing.T) {
 		for _, sql := range []string{
-			"UPDATE items SET total = 1 WHERE id = 1",
-			increment(first) + increment(second),
-			increment(first) + "UPDATE items SET total = 1 WHERE customer_id + 0 = " + fmt.Sprint(second),
+			"BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE items SET total = 1 WHERE id = 1",
+			"BEGIN ISOLATION LEVEL REPEATABLE READ;" + increment(first) + increment(second),
 			fmt.Sprintf("UPDATE items SET total = 1, customer_id = %d WHERE customer_id = %d", second, first),
 			"BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM items",
 			"COPY items TO '/file'",
@@ -186,22 +184,6 @@ func TestRun_Refusals(t *testing.T) {
 
 	t.Run("parameter in a simple query", func(t *testing.T) {
 		requireCode(t, "42P02", conn.PgConn().Exec(t.Context(), "SELECT $1").Close())
-	})
-
-	t.Run("deadlock across shards", func(t *testing.T) {
-		address := c.startRouter(c.view, router.Options{HoldTimeout: heldDuration})
-		holders := [2]*pgx.Conn{c.connectTo(address), c.connectTo(address)}
-		execute(t, holders[0], "BEGIN;"+increment(first))
-		execute(t, holders[1], "BEGIN;"+increment(second))
-		var results []<-chan error
-		for _, holder := range holders {
-			results = append(results, executeAsync(t, holder, "UPDATE items SET total = 1 WHERE id = 1"))
-		}
-		for _, result := range results {
-			// One times out. The other may then find the second row.
-			require.Contains(t, []string{"40001", "0A000"}, postgres.GetSQLState(<-result))
-		}
-		require.Equal(t, []int{0, 0}, queryColumn[int](t, conn, "SELECT total FROM items"))
 	})
 
 	t.Run("limits", func(t *testing.T) {

@@ -32,8 +32,7 @@ func (s *session) classifyConflict(e *execution, err error) error {
 	if !isFound || serverError.Code != codeUniqueViolation && serverError.Code != codeExclusionViolation {
 		return err
 	}
-	pinned := s.transaction.pinned
-	isRepeatable := !e.isStreamed && (pinned == nil || pinned.hasRetrySavepoint)
+	isRepeatable := !e.isStreamed && !slices.ContainsFunc(e.participants, func(p *participant) bool { return p.isPinned() && !p.hasRetrySavepoint })
 	if !isRepeatable || e.hasConflicted || !canInvolveFollowerRow(e.shardMap, serverError) {
 		return err
 	}

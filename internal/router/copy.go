@@ -15,7 +15,7 @@ import (
 )
 
 // COPY TO runs as a SELECT whose reply is converted. COPY FROM runs as INSERT
-// statements in the client's transaction, which refuses a second shard.
+// statements in the client's transaction.
 
 // One INSERT of a COPY FROM has at most this many values, unless one row has more, and about this many bytes.
 const (
@@ -107,9 +107,7 @@ func (s *session) convertCopyReply(e *execution) (err error) {
 			data = e.copy.writer.AppendRow(data[:0], row.Values)
 			s.sendCopyData(data)
 		case pgwire.TypeCommandComplete:
-			tag := bytes.TrimSuffix(message.GetBody(), []byte{0})
-			rowCount, _ := strconv.Atoi(string(tag[bytes.LastIndexByte(tag, ' ')+1:])) // SELECT and INSERT end with a count.
-			e.copy.rowCount += rowCount
+			e.copy.rowCount += parseRowCount(message)
 		default:
 			s.output = append(s.output, message...)
 		}

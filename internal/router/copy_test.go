@@ -35,8 +35,12 @@ func TestRun_CopyFrom(t *testing.T) {
 
 	// The second shard's rows start inside a batch, and at the start of one.
 	for _, firstRowCount := range []int{1, rowCount, 2666} {
-		requireCode(t, "0A000", tryCopy(formatRows(0, firstRowCount, first)+formatRows(0, 1, second)))
+		rows := formatRows(0, firstRowCount, first) + formatRows(0, 1, second)
+		requireCode(t, "23505", tryCopy(rows+formatRows(0, 1, second)))
 		requireRowCount(0)
+		require.NoError(t, tryCopy(rows))
+		requireRowCount(firstRowCount + 1)
+		execute(t, conn, "DELETE FROM items")
 	}
 	requireCode(t, "22P04", tryCopy(formatRows(0, rowCount, first)+"1\n"))
 	requireRowCount(0)

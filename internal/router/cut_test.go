@@ -60,16 +60,16 @@ func TestRun_Cut(t *testing.T) {
 			execute(t, conn, "COMMIT")
 			require.Equal(t, []int64{1, 1}, queryColumn[int64](t, conn, "SELECT total FROM items WHERE tenant_id IN ($1, $2)", first, second))
 		},
-		"later write whose range leaves the shard fails without effect": func(t *testing.T, conn *pgx.Conn, first, second int64) {
+		"later write whose range leaves the shard follows it": func(t *testing.T, conn *pgx.Conn, first, second int64) {
 			execute(t, conn, "BEGIN")
 			execute(t, conn, incrementSQL, 1, 1, first)
 			frozen := c.freezeTenant(second)
 			result := executeAsync(t, conn, incrementSQL, 1, 1, second)
 			requireHeld(t, result)
 			frozen.commit()
-			requireCode(t, "40001", <-result)
+			require.NoError(t, <-result)
 			execute(t, conn, "COMMIT")
-			require.Equal(t, []int64{0, 0}, queryColumn[int64](t, conn, "SELECT total FROM items WHERE tenant_id IN ($1, $2)", first, second))
+			require.Equal(t, []int64{1, 1}, queryColumn[int64](t, conn, "SELECT total FROM items WHERE tenant_id IN ($1, $2)", first, second))
 		},
 		"repeatable read locks its range at the first read": func(t *testing.T, conn *pgx.Conn, first, _ int64) {
 			execute(t, conn, "BEGIN ISOLATION LEVEL REPEATABLE READ")

@@ -110,19 +110,18 @@ func (s *session) attemptExecution(e *execution, shardMap *shardmap.Map) error {
 		return err
 	}
 	e.participants = e.participantArray[:0]
-	var holder *participant
 	var err error
 	if len(s.route.Targets) == 1 {
-		holder, err = s.runOnSingleShard(e)
+		err = s.runOnSingleShard(e)
 	} else {
-		holder, err = s.runOnMultipleShards(e)
+		err = s.runOnMultipleShards(e)
 	}
 	if err != nil {
 		err = s.classifyConflict(e, err)
 		s.undoAttempt(e, err)
 		return err
 	}
-	s.finishAttempt(e, holder)
+	s.finishAttempt(e)
 	return nil
 }
 
@@ -144,7 +143,7 @@ func (s *session) routeExecution(e *execution) error {
 	return st.plan.Route(e.shardMap, &request, &s.route)
 }
 
-// selectMode decides in which transaction the statement runs on the shards other than the pinned one.
+// selectMode decides in which transaction the statement runs on the shards other than the pinned ones.
 func (s *session) selectMode(e *execution) error {
 	tx, targets := &s.transaction, s.route.Targets
 	isSingleShard, isAlone := len(targets) == 1, e.isLast && tx.isEmpty()
@@ -157,8 +156,8 @@ func (s *session) selectMode(e *execution) error {
 		return pgwire.NewError(codeNotSupported, "a %s transaction must stay on one shard, but the statement addresses %d shards",
 			strings.ToUpper(tx.isolationLevel), len(targets)).AddHint("Restrict the statement by its shard key, or use READ COMMITTED.")
 	case e.takesLock || needsSnapshot:
-		if isSingleShard && tx.pinned != nil && tx.pinned.shard != targets[0].Shard {
-			return newSpanError(e, tx.pinned.shard, targets[0].Shard)
+		if needsSnapshot && tx.pinned != nil && tx.pinned[0].shard != targets[0].Shard {
+			return tx.newSpanError(e, tx.pinned[0].shard, targets[0].Shard)
 		}
 		// The early lock makes a cut wait for the transaction. A later write with a stale snapshot would fail.
 		e.mode, e.takesLock = modeJoin, e.takesLock || tx.pinned == nil && !tx.isReadOnly
@@ -170,26 +169,25 @@ func (s *session) selectMode(e *execution) error {
 	return nil
 }
 
-// newSpanError refuses a transaction that needs two shards.
-func newSpanError(e *execution, firstShard, secondShard string) error {
+// newSpanError refuses a second shard in a transaction that keeps one snapshot.
+func (tx *transaction) newSpanError(e *execution, firstShard, secondShard string) error {
 	if e.wasHeld {
 		return newRetryableError("a cutover moved rows while the transaction ran, so it would span shards %s and %s", firstShard, secondShard)
 	}
-	return pgwire.NewError(codeNotSupported, "the transaction would span shards %s and %s", firstShard, secondShard).
-		AddHint("Writes, row locks and REPEATABLE READ or SERIALIZABLE reads of one transaction must stay on one shard. Use one transaction for each shard key.")
+	return pgwire.NewError(codeNotSupported, "the transaction would span shards %s and %s, which %s does not allow", firstShard, secondShard, strings.ToUpper(tx.isolationLevel)).
+		AddHint("Use READ COMMITTED, or one transaction for each shard key.")
 }
 
-// runOnSingleShard returns the participant that a modeJoin pins.
-func (s *session) runOnSingleShard(e *execution) (*participant, error) {
+func (s *session) runOnSingleShard(e *execution) error {
 	e.portal.cursorName = ""
 	if e.rowLimit > 0 && e.mode != modeAutocommit {
 		s.lastCursorIndex++
 		e.portal.cursorName = "pgrekey_" + strconv.Itoa(s.lastCursorIndex)
 	}
 	if err := s.sendToTarget(e, &s.route.Targets[0]); err != nil {
-		return nil, err
+		return err
 	}
-	return e.participants[0], s.relayReply(e, e.participants[0])
+	return s.relayReply(e, e.participants[0])
 }
 
 // relayReply copies the reply of one shard to the output.
@@ -240,15 +238,15 @@ func (s *session) limitOutput(e *execution) error {
 	return s.flush()
 }
 
-// finishAttempt pins holder, which may be nil, if the mode requires it, and releases what is no longer needed.
-func (s *session) finishAttempt(e *execution, holder *participant) {
+// finishAttempt pins the participants that the transaction needs from now on, and releases the others.
+func (s *session) finishAttempt(e *execution) {
 	tx := &s.transaction
-	if e.mode == modeJoin && tx.pinned == nil && holder != nil {
-		if tx.pinned = holder; tx.keepsSnapshot() {
-			tx.snapshotMap = e.shardMap
-		}
-	}
 	for _, p := range e.participants {
+		if e.mode == modeJoin && !p.isPinned() && (len(e.participants) == 1 || p.hasMatchedRows()) {
+			if tx.pinned = append(tx.pinned, p); tx.keepsSnapshot() {
+				tx.snapshotMap = e.shardMap
+			}
+		}
 		if target := s.findTarget(p.shard); e.takesLock && p.isPinned() && target.Ranges == nil && !p.holdsLock(target) {
 			p.lockedRanges = append(p.lockedRanges, target.Range)
 		}
@@ -264,7 +262,7 @@ func (s *session) findTarget(shard string) *sqlroute.Target {
 	return &s.route.Targets[slices.IndexFunc(s.route.Targets, func(target sqlroute.Target) bool { return target.Shard == shard })]
 }
 
-// undoAttempt releases the connections of a failed attempt and, before a retry, restores the pinned one.
+// undoAttempt releases the connections of a failed attempt and, before a retry, restores the pinned ones.
 func (s *session) undoAttempt(e *execution, cause error) {
 	isClientLost := !isTransient(cause) && convertError(cause, pgwire.SeverityError) == nil
 	for _, p := range e.participants {

@@ -52,7 +52,7 @@ func (s *session) retry(attempt func(*shardmap.Map) error) error {
 // is held or the shard stops answering, which must not delay the statements of other shards.
 func (s *session) selectAnyShard(shardMap *shardmap.Map) string {
 	if pinned := s.transaction.pinned; pinned != nil {
-		return pinned.shard
+		return pinned[0].shard
 	}
 	if layout := shardMap.GetServingLayout(); !layout.HasShard(s.preferredShard) || s.router.pool.IsUnresponsive(s.preferredShard) {
 		candidates := slices.DeleteFunc(slices.Clone(layout.Shards), s.router.pool.IsUnresponsive)

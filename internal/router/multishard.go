@@ -16,43 +16,38 @@ import (
 
 const selectCommandTag = "SELECT"
 
-// runOnMultipleShards sends the statement to every target before it reads any
-// reply. It returns the only participant that wrote or locked rows, or nil.
-func (s *session) runOnMultipleShards(e *execution) (*participant, error) {
+// runOnMultipleShards sends the statement to every target before it reads any reply.
+func (s *session) runOnMultipleShards(e *execution) error {
 	sources, err := s.sendToAllTargets(e)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// Whether a write may stand is unknown until every shard has replied.
 	e.isBuffered = e.takesLock || e.rowLimit > 0
 	rowCount, err := s.mergeRows(e, s.route.NewMerger(sources, e.portal.arguments.ResultFormats, e.participants[0].rankText))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, p := range e.participants {
 		p.drainBatch()
 		if err := p.confirmResult(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	holder, err := s.findLockHolder(e)
-	if err != nil {
-		return nil, err
+	if err := s.checkSingleHolder(e); err != nil {
+		return err
 	}
-	switch {
-	case e.portal.statement.plan.CommandTag == selectCommandTag:
-		s.sendCommandTag(selectCommandTag + " " + strconv.Itoa(rowCount))
-	case holder != nil:
-		s.output = append(s.output, holder.completion...)
-	default:
-		s.output = append(s.output, e.participants[0].completion...)
+	if tag := e.portal.statement.plan.CommandTag; tag == selectCommandTag {
+		s.sendCommandTag(formatCommandTag(tag, rowCount))
+	} else {
+		s.sendCommandTag(formatCommandTag(tag, e.countWrittenRows()))
 	}
 	if e.rowLimit > 0 {
 		e.portal.bufferedReply = bytes.Clone(s.output[e.outputStart:])
 		s.output = s.output[:e.outputStart]
 		s.sendBufferedRows(e.portal, e.rowLimit)
 	}
-	return holder, nil
+	return nil
 }
 
 // sendToAllTargets returns one source for each target, in the route's order.
@@ -89,20 +84,39 @@ func (s *session) mergeRows(e *execution, merger *sqlroute.Merger) (rowCount int
 	}
 }
 
-// findLockHolder returns the participant that wrote or locked rows, or nil. It refuses a second shard.
-func (s *session) findLockHolder(e *execution) (holder *participant, err error) {
-	for _, p := range e.participants {
-		if !e.takesLock || bytes.HasSuffix(p.completion, []byte(" 0\x00")) {
-			continue
-		}
-		for _, other := range []*participant{s.transaction.pinned, holder} {
-			if other != nil && other != p {
-				return nil, newSpanError(e, other.shard, p.shard)
-			}
-		}
-		holder = p
+// checkSingleHolder refuses writes or row locks on two shards in a transaction that keeps one snapshot.
+func (s *session) checkSingleHolder(e *execution) error {
+	if !e.takesLock || !s.transaction.keepsSnapshot() {
+		return nil
 	}
-	return holder, nil
+	holders := slices.DeleteFunc(slices.Clone(e.participants), func(p *participant) bool { return !p.hasMatchedRows() })
+	if len(holders) > 1 {
+		return s.transaction.newSpanError(e, holders[0].shard, holders[1].shard)
+	}
+	return nil
+}
+
+func (p *participant) hasMatchedRows() bool { return parseRowCount(p.completion) > 0 }
+
+func (e *execution) countWrittenRows() (rowCount int) {
+	for _, p := range e.participants {
+		rowCount += parseRowCount(p.completion)
+	}
+	return rowCount
+}
+
+// parseRowCount returns the count at the end of the CommandComplete of a SELECT, INSERT, UPDATE, DELETE or COPY.
+func parseRowCount(completion pgwire.Message) int {
+	tag := bytes.TrimSuffix(completion.GetBody(), []byte{0})
+	rowCount, _ := strconv.Atoi(string(tag[bytes.LastIndexByte(tag, ' ')+1:]))
+	return rowCount
+}
+
+func formatCommandTag(tag string, rowCount int) string {
+	if tag == "INSERT" {
+		tag = "INSERT 0"
+	}
+	return tag + " " + strconv.Itoa(rowCount)
 }
 
 // rowSource yields the rows of one participant, and copies its other messages to the output.

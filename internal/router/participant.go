@@ -82,8 +82,8 @@ type batch struct {
 // getParticipant returns the pinned participant if it is on shard, or else acquires one for st in mode.
 func (s *session) getParticipant(shard string, st *statement, mode participantMode, mayHoldLocks bool) (*participant, error) {
 	tx := &s.transaction
-	if tx.pinned != nil && tx.pinned.shard == shard {
-		return tx.pinned, nil
+	if pinned := tx.findPinned(shard); pinned != nil {
+		return pinned, nil
 	}
 	settings := tx.effective
 	if mode == modeJoin {
@@ -109,7 +109,7 @@ func (s *session) getParticipant(shard string, st *statement, mode participantMo
 	return p, nil
 }
 
-func (p *participant) isPinned() bool { return p.session.transaction.pinned == p }
+func (p *participant) isPinned() bool { return slices.Contains(p.session.transaction.pinned, p) }
 
 func (p *participant) isSuspended() bool {
 	return p.completion != nil && p.completion.GetType() == pgwire.TypePortalSuspended
@@ -230,28 +230,26 @@ func (p *participant) drainBatch() {
 
 // runCommands runs statements that neither read nor commit, in one batch.
 func (p *participant) runCommands(statements ...string) error {
+	p.sendCommands(statements...)
+	return p.receiveCommands()
+}
+
+func (p *participant) sendCommands(statements ...string) {
 	p.beginBatch()
 	for _, sql := range statements {
 		p.queueSingleUseCommand(sql)
 	}
 	p.sendBatch()
+}
+
+func (p *participant) receiveCommands() error {
 	p.drainBatch()
 	return refuseRetry(p.getResult())
 }
 
-// commit ends the pinned transaction. Neither a CancelRequest nor a cut interrupts it.
+// commit ends a transaction that has no other participant.
 func (p *participant) commit() error {
 	s := p.session
-	s.mutex.Lock()
-	isAborted := p.isAborted
-	p.isCommitting = true
-	s.mutex.Unlock()
-	switch {
-	case isAborted:
-		return errBlockedCut
-	case !s.transaction.canContinue():
-		return errTransactionLost
-	}
 	p.hasRetrySavepoint = false
 	p.beginBatch()
 	p.statementStep, p.commitsWrite = p.stepCount, true

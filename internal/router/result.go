@@ -57,8 +57,12 @@ func (p *participant) classifyServerError() error {
 	err := p.serverError
 	switch code := err.Code; {
 	case code == fence.CodeNotOwner, code == fence.CodeFrozen,
-		code == codeSerializationFailure && strings.Contains(err.Where, "pgrekey."),
-		code == codeLockNotAvailable && p.hasOwnLockTimeout && err.Routine == "ProcessInterrupts":
+		code == codeSerializationFailure && strings.Contains(err.Where, "pgrekey."):
+		return &transientError{cause: err}
+	case code == codeLockNotAvailable && p.hasOwnLockTimeout && err.Routine == "ProcessInterrupts":
+		if p.session.transaction.pinned != nil { // A retry would keep the locks that the other transaction waits for.
+			return errSuspectedDeadlock
+		}
 		return &transientError{cause: err}
 	case code == codeQueryCanceled && p.wasAborted():
 		return errBlockedCut

@@ -88,6 +88,8 @@ type router struct {
 	// oidMaps has a *cachedOIDMap for each shard.
 	oidMaps sync.Map
 
+	finishedCommits finishedCommits
+
 	clientCount, heldRequestCount atomic.Int64
 	startTime                     time.Time
 	// drainStartTime is a value of readClock, or 0 before the shutdown.

@@ -2,22 +2,13 @@ package router
 
 import (
 	"encoding/binary"
-	"fmt"
-	"math/rand/v2"
 
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
-)
-
-// Two multi-shard writes can each hold a row on one shard and wait for the other's
-// row on another, which no server detects. A lock timeout in this interval, at
-// random so that only one of them times out, ends the attempt instead.
-const (
-	minLockTimeoutMilliseconds = 500
-	maxLockTimeoutMilliseconds = 1500
 )
 
 // fenceArguments has the three fence parameters of one target, in binary format.
@@ -96,9 +87,9 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 	if !e.takesLock {
 		return
 	}
-	if p.hasOwnLockTimeout = isMultiShardLock && !tx.effective.hasLockTimeout; p.hasOwnLockTimeout {
-		timeout := minLockTimeoutMilliseconds + rand.IntN(maxLockTimeoutMilliseconds-minLockTimeoutMilliseconds)
-		p.queueSingleUseCommand(fmt.Sprintf("SET LOCAL lock_timeout = %d", timeout))
+	locksOtherShard := isMultiShardLock || len(tx.pinned) > 1 || len(tx.pinned) == 1 && tx.pinned[0] != p
+	if p.hasOwnLockTimeout = locksOtherShard && !tx.effective.hasLockTimeout; p.hasOwnLockTimeout {
+		p.queueSingleUseCommand(tx.formatLockTimeout())
 	}
 	s.queueFollowerRefresh(e, p)
 	p.recordLockRequest(target.Range)
@@ -115,7 +106,8 @@ func (tx *transaction) queueOpening(p *participant) {
 }
 
 func (s *session) queueStatement(e *execution, p *participant, target *sqlroute.Target) {
-	clientArguments, arguments := &e.portal.arguments, &s.shardArguments
+	st, clientArguments := e.portal.selectPart(target)
+	arguments := &s.shardArguments
 	arguments.Values = append(append(arguments.Values, clientArguments.Values...), s.fenceArguments.Values...)
 	arguments.Formats = append(append(arguments.Formats, clientArguments.Formats...), s.fenceArguments.Formats...)
 	arguments.ResultFormats = append(arguments.ResultFormats, clientArguments.ResultFormats...)
@@ -126,7 +118,6 @@ func (s *session) queueStatement(e *execution, p *participant, target *sqlroute.
 	if len(s.route.Targets) > 1 {
 		portalName, rowLimit = "", 0
 	}
-	st := e.portal.statement
 	p.translateArguments(st, arguments)
 	p.connection.QueueBind(portalName, p.translateStatement(st, s.buildShardStatement(st, target)), arguments)
 	arguments.Reset()
@@ -141,7 +132,7 @@ func (s *session) queueStatement(e *execution, p *participant, target *sqlroute.
 func queueEpilogue(p *participant) {
 	switch {
 	case p.commitsWrite:
-		p.queueCommand(pool.CommitGuard)
+		p.queueCommand(postgres.CommitGuard)
 	case p.hasOwnLockTimeout:
 		p.queueCommand("SET LOCAL lock_timeout = 0")
 	case p.mode == modeRead:

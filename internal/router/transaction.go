@@ -15,6 +15,7 @@ import (
 // It exists only in the router until a statement needs a lock or a lasting
 // snapshot. That statement replays opening and commands on its shard and, if it
 // succeeds, pins the connection. So a refusal before then leaves nothing behind.
+// Each further shard joins in the same way, and commit.go commits them atomically.
 type transaction struct {
 	isExplicit, isFailed bool
 	// isolationLevel and isReadOnly include the session's defaults.
@@ -25,17 +26,18 @@ type transaction struct {
 
 	// opening has the BEGIN and SET TRANSACTION statements, which must precede the first snapshot.
 	opening []string
-	// commands has the open savepoints, and the other commands from before the pin.
+	// commands has the open savepoints, and the other commands that are still in effect.
 	commands []command
 
-	// pinned is the only connection on which the transaction has locks or writes, or nil.
-	pinned *participant
+	// pinned has the connections on which the transaction has locks or writes, in the order
+	// in which they joined, or is nil. A transaction that keeps one snapshot has at most one.
+	pinned []*participant
 	// snapshotMap routes the statements of a pinned transaction that keeps one snapshot, or is nil.
 	// In that snapshot the shard still owns what it owned then.
 	snapshotMap *shardmap.Map
 }
 
-// command is a statement that is replayed when the transaction is pinned.
+// command is a statement that is replayed on each connection that joins the transaction.
 type command struct {
 	sql string
 	// savepoint is nil unless sql is a SAVEPOINT.
@@ -46,7 +48,7 @@ type command struct {
 type savepoint struct {
 	name                   string
 	effective, afterCommit *environment
-	wasPinned              bool
+	pinnedCount            int
 }
 
 func (tx *transaction) getStatus() byte {
@@ -69,9 +71,32 @@ func (tx *transaction) isEmpty() bool {
 	return !tx.isExplicit && tx.pinned == nil && len(tx.opening) == 0 && len(tx.commands) == 0
 }
 
-// canContinue reports whether the transaction is still open and unfailed on its shard, if it has one.
+// canContinue reports whether the transaction is still open and unfailed on each of its shards.
 func (tx *transaction) canContinue() bool {
-	return tx.pinned == nil || tx.pinned.connection.GetStatus() == pool.StatusInTransaction && tx.pinned.connection.IsAlive()
+	return !slices.ContainsFunc(tx.pinned, func(p *participant) bool {
+		return p.connection.GetStatus() != pool.StatusInTransaction || !p.connection.IsAlive()
+	})
+}
+
+// findPinned returns the transaction's connection to shard, or nil.
+func (tx *transaction) findPinned(shard string) *participant {
+	for _, p := range tx.pinned {
+		if p.shard == shard {
+			return p
+		}
+	}
+	return nil
+}
+
+// runOnPinned runs a statement that neither reads nor commits on every pinned connection.
+func (tx *transaction) runOnPinned(sql string) (err error) {
+	for _, p := range tx.pinned {
+		p.sendCommands(sql)
+	}
+	for _, p := range tx.pinned {
+		err = cmp.Or(err, p.receiveCommands())
+	}
+	return err
 }
 
 func (tx *transaction) hasSavepoint() bool {
@@ -86,10 +111,12 @@ func (tx *transaction) checkAllowed(plan *sqlroute.Plan) error {
 	return nil
 }
 
-// unpin releases the pinned connection, which rolls back whatever is still open on it.
-func (tx *transaction) unpin() {
-	if tx.pinned != nil {
-		tx.pinned.release()
+// unpin releases the pinned connections after the first keptCount, which rolls back whatever is still open on them.
+func (tx *transaction) unpin(keptCount int) {
+	for _, p := range tx.pinned[keptCount:] {
+		p.release()
+	}
+	if tx.pinned = tx.pinned[:keptCount]; keptCount == 0 {
 		tx.pinned, tx.snapshotMap = nil, nil
 	}
 }
@@ -98,7 +125,7 @@ func (tx *transaction) unpin() {
 func (s *session) resetTransaction() {
 	s.closePortals()
 	tx := &s.transaction
-	tx.unpin()
+	tx.unpin(0)
 	*tx = transaction{
 		isolationLevel: s.environment.isolationLevel, isReadOnly: s.environment.isReadOnly,
 		effective: s.environment, afterCommit: s.environment,
@@ -114,14 +141,14 @@ func (s *session) failTransaction() {
 	}
 	tx.isFailed = true
 	if !tx.hasSavepoint() {
-		tx.unpin()
+		tx.unpin(0)
 	}
 }
 
 func (s *session) commitTransaction() error {
 	defer s.resetTransaction()
-	if pinned := s.transaction.pinned; pinned != nil {
-		if err := pinned.commit(); err != nil {
+	if s.transaction.pinned != nil {
+		if err := s.commitPinned(); err != nil {
 			return err
 		}
 	}
@@ -130,9 +157,7 @@ func (s *session) commitTransaction() error {
 }
 
 func (s *session) rollBackTransaction() {
-	if pinned := s.transaction.pinned; pinned != nil {
-		_ = pinned.runCommands("ROLLBACK") // After a failure the connection is closed, which also rolls back.
-	}
+	_ = s.transaction.runOnPinned("ROLLBACK") // After a failure the connection is closed, which also rolls back.
 	s.resetTransaction()
 }
 
@@ -186,18 +211,18 @@ func (s *session) setTransactionModes(plan *sqlroute.Plan) error {
 	return tx.checkReplayLimit()
 }
 
-// runTransactionCommand runs sql on the pinned connection, or records it for the replay.
+// runTransactionCommand runs sql on the pinned connections, and records it for the replay.
 func (s *session) runTransactionCommand(sql string) error {
 	tx := &s.transaction
-	if tx.pinned != nil {
-		return tx.pinned.runCommands(sql)
+	if err := tx.runOnPinned(sql); err != nil {
+		return err
 	}
 	tx.commands = append(tx.commands, command{sql: sql})
 	return tx.checkReplayLimit()
 }
 
 func (tx *transaction) checkReplayLimit() error {
-	if len(tx.opening)+len(tx.commands) > maxReplayedCommandCount {
+	if tx.pinned == nil && len(tx.opening)+len(tx.commands) > maxReplayedCommandCount {
 		return pgwire.NewError(codeLimitExceeded, "the transaction has more than %d settings and open savepoints before its first write", maxReplayedCommandCount)
 	}
 	return nil
@@ -208,12 +233,9 @@ func (s *session) createSavepoint(plan *sqlroute.Plan) error {
 	if !tx.isExplicit {
 		return newNoTransactionError("SAVEPOINT")
 	}
-	created := &savepoint{name: plan.Name, effective: tx.effective, afterCommit: tx.afterCommit, wasPinned: tx.pinned != nil}
+	created := &savepoint{name: plan.Name, effective: tx.effective, afterCommit: tx.afterCommit, pinnedCount: len(tx.pinned)}
 	if err := s.runTransactionCommand(plan.SQL); err != nil {
 		return err
-	}
-	if created.wasPinned {
-		tx.commands = append(tx.commands, command{})
 	}
 	tx.commands[len(tx.commands)-1].savepoint = created
 	return nil
@@ -234,8 +256,8 @@ func (tx *transaction) findSavepoint(commandName, name string) (int, error) {
 
 func (tx *transaction) releaseSavepoint(plan *sqlroute.Plan) error {
 	index, err := tx.findSavepoint("RELEASE SAVEPOINT", plan.Name)
-	if err == nil && tx.pinned != nil {
-		err = tx.pinned.runCommands(plan.SQL)
+	if err == nil {
+		err = tx.runOnPinned(plan.SQL)
 	}
 	if err != nil {
 		return err
@@ -251,16 +273,24 @@ func (tx *transaction) rollBackToSavepoint(plan *sqlroute.Plan) error {
 		return err
 	}
 	restored := tx.commands[index].savepoint
-	if tx.pinned != nil {
-		// The rollback releases the range locks that were taken after the savepoint.
-		tx.pinned.lockedRanges = nil
-		err := tx.pinned.runCommands(plan.SQL)
-		if !restored.wasPinned && !tx.keepsSnapshot() {
-			tx.unpin()
-		} else if err != nil {
-			return err
+	// Connections that joined after the savepoint release their locks before the client continues.
+	keptCount := restored.pinnedCount
+	if tx.keepsSnapshot() {
+		keptCount = len(tx.pinned)
+	}
+	for _, p := range tx.pinned {
+		p.lockedRanges = nil // The rollback releases the range locks that were taken after the savepoint.
+		p.sendCommands(plan.SQL)
+	}
+	for index, p := range tx.pinned {
+		if rollbackErr := p.receiveCommands(); index < keptCount {
+			err = cmp.Or(err, rollbackErr)
 		}
 	}
+	if err != nil {
+		return err
+	}
+	tx.unpin(keptCount)
 	tx.commands, tx.effective, tx.afterCommit, tx.isFailed = tx.commands[:index+1], restored.effective, restored.afterCommit, false
 	return nil
 }

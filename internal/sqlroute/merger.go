@@ -43,6 +43,7 @@ type Merger struct {
 	sources       []RowSource
 	resultFormats []int16
 	ranker        TextRanker
+	rowTargets    []int
 	// rows is nil before the first call of ReadRow.
 	rows RowSource
 	// remainingLimit is negative if there is no limit.
@@ -58,12 +59,15 @@ type Merger struct {
 func (r *Route) NewMerger(sources []RowSource, resultFormats []int16, ranker TextRanker) *Merger {
 	return &Merger{
 		plan: cmp.Or(r.merge, &mergePlan{}), sources: slices.Clone(sources), resultFormats: slices.Clone(resultFormats), ranker: ranker,
-		remainingLimit: r.limit, remainingOffset: r.offset,
+		remainingLimit: r.limit, remainingOffset: r.offset, rowTargets: r.RowTargets,
 	}
 }
 
 func (m *Merger) openRows() (rows RowSource, err error) {
 	plan := m.plan
+	if m.rowTargets != nil {
+		return newInterleavedReader(m.sources, m.rowTargets), nil
+	}
 	if plan.fieldCount > 0 && plan.defaultCollationField != noField {
 		if plan, err = plan.rankText(m.sources, m.ranker); err != nil {
 			return nil, err

@@ -25,8 +25,7 @@ const (
 	// KindLockingRead has FOR UPDATE, FOR SHARE or the like. fence.WriteAssertion must precede it.
 	KindLockingRead
 	// KindWrite is INSERT, UPDATE or DELETE, also inside WITH. fence.WriteAssertion
-	// must precede it. With several Targets it may commit only if at most one of
-	// them reports a row count above zero.
+	// must precede it. The Targets that report a row count above zero must commit atomically.
 	KindWrite
 	// KindAnyShard reads no sharded table and has exactly one Target. Target.SQL
 	// contains the read assertion if it reads a reference table.
@@ -143,6 +142,9 @@ type Target struct {
 	// declare their types (bigint, integer, varbit) after one type, possibly
 	// zero, for each of Request.Values. Error positions refer to this text.
 	SQL string
+	// ParameterIndexes is nil unless SQL is a part of a split INSERT. It then has
+	// the index in Request.Values of each parameter that precedes the fence's.
+	ParameterIndexes []int
 }
 
 // Route is the result of Plan.Route. A session reuses one Route, so that
@@ -157,6 +159,8 @@ type Route struct {
 	// columns from a RowDescription; the Merger removes them from the rows.
 	HiddenColumnCount int
 	ConflictRisk      ConflictRisk
+	// RowTargets is nil unless an INSERT is split. It then has the index in Targets of each VALUES row.
+	RowTargets []int
 
 	// merge is nil if the rows are concatenated.
 	merge *mergePlan

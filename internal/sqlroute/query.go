@@ -18,7 +18,9 @@ type query struct {
 	indexedWrites []indexedWrite
 	// fanOutRefusal says why the statement cannot run on several shards, or is nil.
 	fanOutRefusal *Error
-	drivers       []driver
+	// canSplit is true for an INSERT that avoids fanOutRefusal by giving each shard its own rows.
+	canSplit bool
+	drivers  []driver
 	// merge is nil if the shards' rows are concatenated.
 	merge *mergePlan
 	// settingCalls has the arguments of each set_config call.
@@ -99,6 +101,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	p.query.addReferences(a.relations, false)
 	p.query.addReferences(a.insertedRows, true)
 	p.query.merge, p.query.fanOutRefusal = a.planFanOut(statement, top)
+	p.query.canSplit = a.canSplitInsert(statement)
 	if p.query.fanOutRefusal == nil {
 		p.query.addDrivers(a.relations, top.scope.relations, p.Kind == KindWrite)
 	}
@@ -133,7 +136,7 @@ func (a *analyzer) planFanOut(statement *pg.Node, top queryLevel) (*mergePlan, *
 	case statement.GetExplainStmt() != nil:
 		return nil, refuseFanOut("EXPLAIN")
 	case statement.GetInsertStmt() != nil:
-		return nil, newRefusal("Insert the rows of each shard separately. INSERT ... SELECT must read the shard that it writes.",
+		return nil, newRefusal("Use a plain VALUES list. An INSERT with a query or WITH must read only the shard that it writes.",
 			"the INSERT uses rows of several shards")
 	case a.writeCount > 1, a.writeCount == 1 && selection != nil:
 		return nil, refuseFanOut("a data-modifying WITH query")

@@ -36,6 +36,9 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 		route.destinations = append(route.destinations, selectAnyShard(shardMap, in.request.PreferredShard, p.query.readsReferenceTable))
 	default:
 		if route.destinations, err = p.query.appendDestinations(route.destinations, shardMap, in); err != nil {
+			if err == p.query.fanOutRefusal && p.query.canSplit {
+				return p.splitInsert(shardMap, in, route)
+			}
 			return err
 		}
 	}

@@ -1,0 +1,145 @@
+package sqlroute
+
+import (
+	"errors"
+	"io"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// An INSERT whose VALUES rows belong to several shards becomes one INSERT for each shard. It is
+// cut out of the client's text, so that the cost is linear and nothing is parsed again.
+
+// canSplitInsert reports whether each VALUES row of statement can be inserted without the others.
+func (a *analyzer) canSplitInsert(statement *pg.Node) bool {
+	insert := statement.GetInsertStmt()
+	values := insert.GetSelectStmt().GetSelectStmt()
+	return len(values.GetValuesLists()) > 1 && len(a.relations) == 0 && insert.WithClause == nil &&
+		values.WithClause == nil && values.LimitCount == nil && values.LimitOffset == nil && len(values.SortClause) == 0
+}
+
+// textSpan is sql[start:end].
+type textSpan struct{ start, end int }
+
+// findValuesRows returns the rowCount parenthesized rows of the top-level VALUES list, or nil.
+func findValuesRows(sql string, rowCount int) []textSpan {
+	var rows []textSpan
+	tokens, depth, isInList := lexer{sql: sql}, 0, false
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		switch {
+		case current.isSymbol("("):
+			if depth++; depth == 1 && isInList {
+				rows = append(rows, textSpan{start: current.start})
+			}
+		case current.isSymbol(")"):
+			if depth--; depth == 0 && isInList {
+				if rows[len(rows)-1].end = tokens.offset; len(rows) == rowCount {
+					return rows
+				}
+			}
+		case depth == 0 && !current.isSymbol(","):
+			rows, isInList = nil, current.isWord("values") // A table can have that name too.
+		}
+	}
+	return nil
+}
+
+// splitInsert fills route with one Target for each shard that owns a row.
+func (p *Plan) splitInsert(shardMap *shardmap.Map, in inputs, route *Route) *Error {
+	references, union := p.query.references, destinationUnion{shardMap: shardMap}
+	route.RowTargets = make([]int, len(references))
+	for index := range references {
+		if route.destinations = references[index].appendDestinations(route.destinations[:0], shardMap, in); len(route.destinations) > 1 {
+			return p.query.explainFanOutRefusal(shardMap, in)
+		}
+		union.addDestinations(route.destinations)
+		route.RowTargets[index] = union.indexes[route.destinations[0].Shard]
+	}
+	rows := findValuesRows(p.SQL, len(references))
+	if rows == nil {
+		return p.query.fanOutRefusal
+	}
+	parts := make([]insertPart, len(union.destinations))
+	for rowIndex, targetIndex := range route.RowTargets {
+		part := &parts[targetIndex]
+		if part.sql == nil {
+			part.appendText(p.SQL[:rows[0].start])
+		} else {
+			part.sql = append(part.sql, ',')
+		}
+		part.appendText(p.SQL[rows[rowIndex].start:rows[rowIndex].end])
+	}
+	for index, destination := range union.destinations {
+		parts[index].appendText(p.SQL[rows[len(rows)-1].end:])
+		route.Targets = append(route.Targets, Target{Destination: destination, SQL: string(parts[index].sql), ParameterIndexes: parts[index].parameterIndexes})
+	}
+	route.ConflictRisk = p.query.assessConflictRisk(shardMap.Move)
+	return nil
+}
+
+// insertPart is the INSERT of one shard. Its parameters are numbered in the order of their first use.
+type insertPart struct {
+	sql              []byte
+	parameterIndexes []int
+	// numbers maps the client's parameter numbers to the part's.
+	numbers map[int]int
+}
+
+func (p *insertPart) appendText(sql string) {
+	if p.numbers == nil {
+		p.numbers, p.parameterIndexes = map[int]int{}, []int{}
+	}
+	tokens, copiedLength := lexer{sql: sql}, 0
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		if current.kind != tokenParameter {
+			continue
+		}
+		number, _ := strconv.Atoi(current.text[1:]) // The parser has accepted it.
+		if p.numbers[number] == 0 {
+			p.parameterIndexes = append(p.parameterIndexes, number-1)
+			p.numbers[number] = len(p.parameterIndexes)
+		}
+		p.sql = strconv.AppendInt(append(p.sql, sql[copiedLength:current.start+1]...), int64(p.numbers[number]), 10)
+		copiedLength = tokens.offset
+	}
+	p.sql = append(p.sql, sql[copiedLength:]...)
+}
+
+// interleavedReader returns the RETURNING rows of a split INSERT in the order of VALUES, on which ORMs rely.
+type interleavedReader struct {
+	sources []RowSource
+	// order has the source of each remaining row.
+	order []int
+	// rows has the current row of each source, or nil after its last one.
+	rows [][][]byte
+	// staleIndexes has the sources whose current row is missing or was returned.
+	staleIndexes []int
+}
+
+func newInterleavedReader(sources []RowSource, rowTargets []int) *interleavedReader {
+	r := &interleavedReader{sources: sources, order: rowTargets, rows: make([][][]byte, len(sources))}
+	for index := range sources {
+		r.staleIndexes = append(r.staleIndexes, index)
+	}
+	return r
+}
+
+// ReadRow implements RowSource.
+func (r *interleavedReader) ReadRow() (row [][]byte, err error) {
+	for _, index := range r.staleIndexes {
+		if r.rows[index], err = r.sources[index].ReadRow(); err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+	}
+	for r.staleIndexes = r.staleIndexes[:0]; len(r.order) > 0; {
+		index := r.order[0]
+		if r.order = r.order[1:]; r.rows[index] != nil {
+			r.staleIndexes = append(r.staleIndexes, index)
+			return r.rows[index], nil
+		}
+	}
+	return nil, io.EOF
+}
