@@ -27,6 +27,8 @@ type Seed interface {
 type Options struct {
 	History history.History
 	Seed    Seed
+	// Transfers is used only by CheckTransfers.
+	Transfers []history.Transfer
 	// Storage has the rows after the last operation. If it is nil, only the replies are checked.
 	Storage Storage
 	// WriteWaitLimit is the maximum latency of a write, or 0 for no limit.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,14 +45,14 @@ type fixture struct {
 
 // startFixture marks t as parallel and returns a seeded cluster without load. If the test
 // fails and $PGREKEY_TEST_KEEP is set, the cluster keeps running.
-func startFixture(t *testing.T, shardCount int, shape workload.Shape) *fixture {
+func startFixture(t *testing.T, shardCount int, shape workload.Shape, extraSchemas ...string) *fixture {
 	t.Helper()
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	ctx, cancel := context.WithTimeout(interruptContext, testTimeout)
 
-	options := harness.ClusterOptions{Binary: binaryPath, ShardCount: shardCount, ExtraSchema: documentSchema}
+	options := harness.ClusterOptions{Binary: binaryPath, ShardCount: shardCount, ExtraSchema: documentSchema + strings.Join(extraSchemas, "")}
 	byteCount := min(datasetBytes, 20_000*shape.GetRowBytes())
 	testbed, err := harness.CreateTestbed(options, shape, byteCount)
 	t.Cleanup(cancel)

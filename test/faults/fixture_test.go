@@ -70,7 +70,7 @@ func runScenario(t *testing.T, options faults.ClusterOptions, scenario func(*fix
 		}
 		ctx, cancel := context.WithTimeout(interruptContext, timeout)
 		defer cancel()
-		options.Binary, options.ExtraSchema, options.DatasetBytes = os.Getenv(binaryVariable), recordSchema, cmp.Or(options.DatasetBytes, 20e6)
+		options.Binary, options.ExtraSchema, options.DatasetBytes = os.Getenv(binaryVariable), recordSchema+options.ExtraSchema, cmp.Or(options.DatasetBytes, 20e6)
 		outputDirectory := createOutputDirectory(t)
 		cluster, err := faults.StartCluster(ctx, options)
 		if cluster != nil {

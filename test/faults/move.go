@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	moveDatasetBytes = 10e6
+	moveDatasetBytes   = 10e6
+	routerTransferRate = 15
 	// stepTimeout bounds a step with its faults and the recovery from them.
 	stepTimeout = 2 * time.Minute
 	moveTimeout = 10 * time.Minute
@@ -50,7 +51,7 @@ func RunMove(ctx context.Context, options MoveOptions) *MoveResult {
 	startTime, steps := time.Now(), planMove(options.Seed, options.Kinds)
 	result := &MoveResult{Seed: options.Seed}
 	cluster, err := StartCluster(ctx, ClusterOptions{
-		Binary: options.Binary, DatasetBytes: moveDatasetBytes, HasHostDisks: needsHostDisks(steps),
+		Binary: options.Binary, DatasetBytes: moveDatasetBytes, ExtraSchema: workload.AccountSchema, HasHostDisks: needsHostDisks(steps),
 	})
 	if err == nil {
 		err = (&moveRunner{cluster: cluster, result: result}).runMove(ctx, steps)
@@ -81,9 +82,15 @@ func saveEvidence(cluster *Cluster, result *MoveResult, outputDirectory string) 
 }
 
 // StartLoads starts one generator for each router, so that a failed router blocks only its own clients.
-func (c *Cluster) StartLoads(ctx context.Context) error {
+func (c *Cluster) StartLoads(ctx context.Context) error { return c.startOnEachRouter(ctx, routerLoad) }
+
+// StartTransfers is StartLoads for transfers, which need workload.AccountSchema and workload.SeedAccounts.
+func (c *Cluster) StartTransfers(ctx context.Context) error {
+	return c.startOnEachRouter(ctx, workload.Config{TransferRate: routerTransferRate})
+}
+
+func (c *Cluster) startOnEachRouter(ctx context.Context, load workload.Config) error {
 	for _, dsn := range c.RouterDSNs {
-		load := routerLoad
 		load.DSNs = []string{dsn}
 		if err := c.StartLoad(ctx, load); err != nil {
 			return err
@@ -104,13 +111,13 @@ func CheckRows(ctx context.Context, testbed *harness.Testbed, probes []Probe) (*
 	if err != nil {
 		return nil, err
 	}
-	report, err := checker.Check(ctx, checker.Options{History: testbed.History, Seed: testbed.Dataset, Storage: checker.Shards(dsns), AllowErrors: true})
+	report, err := testbed.CheckWithOptions(ctx, dsns, checker.Options{AllowErrors: true})
 	return report, errors.Join(err, CheckProbes(ctx, probes, dsns))
 }
 
 func (r *moveRunner) runMove(ctx context.Context, steps []*step) (err error) {
 	c := r.cluster
-	if err := c.StartLoads(ctx); err != nil {
+	if err := errors.Join(workload.SeedAccounts(ctx, c.RouterDSNs[0]), c.StartLoads(ctx), c.StartTransfers(ctx)); err != nil {
 		return err
 	}
 	prober := c.StartProber(ctx)

@@ -18,6 +18,8 @@ type Testbed struct {
 	Dataset *workload.Dataset
 	// History has the operations of every load that was stopped.
 	History history.History
+	// Transfers has their transfers.
+	Transfers []history.Transfer
 
 	generators  []*workload.Generator
 	clientCount int64
@@ -70,6 +72,7 @@ func (b *Testbed) StartLoad(ctx context.Context, config workload.Config) error {
 func (b *Testbed) StopLoad() {
 	for _, generator := range b.generators {
 		b.History = append(b.History, generator.Stop()...)
+		b.Transfers = append(b.Transfers, generator.ListTransfers()...)
 	}
 	b.generators = nil
 }
@@ -77,8 +80,25 @@ func (b *Testbed) StopLoad() {
 // CheckHistory stops the load and checks History against the primaries at dsns.
 // Any client error, and any write that waited over WriteWaitLimit, is a violation.
 func (b *Testbed) CheckHistory(ctx context.Context, dsns []string) (*checker.Report, error) {
+	return b.CheckWithOptions(ctx, dsns, checker.Options{WriteWaitLimit: WriteWaitLimit})
+}
+
+// CheckWithOptions is CheckHistory with the limits of options.
+func (b *Testbed) CheckWithOptions(ctx context.Context, dsns []string, options checker.Options) (*checker.Report, error) {
 	b.StopLoad()
-	return checker.Check(ctx, checker.Options{History: b.History, Seed: b.Dataset, Storage: checker.Shards(dsns), WriteWaitLimit: WriteWaitLimit})
+	options.History, options.Transfers, options.Seed, options.Storage = b.History, b.Transfers, b.Dataset, checker.Shards(dsns)
+	if len(b.Transfers) == 0 {
+		return checker.Check(ctx, options)
+	}
+	ledger, err := checker.Shards(dsns).ReadLedger(ctx) // It waits for the prepared transactions.
+	if err != nil {
+		return nil, err
+	}
+	report, err := checker.Check(ctx, options)
+	if err == nil {
+		report.Merge(checker.CheckTransfers(options, ledger))
+	}
+	return report, err
 }
 
 // Destroy destroys the cluster and stops the load, in that order, which ends any blocked request.

@@ -40,6 +40,10 @@ type Config struct {
 	WriteRate, ReadRate float64
 	// The shares of reads, lists, updates and deletes that carry only the old key, only the new key, or neither.
 	OldKeyShare, NewKeyShare, NoKeyShare float64
+	// IsOldKeyOnly overrides the shares: no WHERE clause has the new key, as in an application that predates the move.
+	IsOldKeyOnly bool
+	// TransferRate is transfers per second between the accounts of one customer. It needs AccountSchema and SeedAccounts.
+	TransferRate float64
 	// ConnectionCount is the number of connections for reads, and again for writes. 0 derives it from the rate.
 	ConnectionCount int
 	// RequestTimeout is the time after which a request's outcome is unknown. 0 means 30 s.
@@ -70,6 +74,7 @@ type worker struct {
 	conn      *pgx.Conn
 	payload   []byte
 	chunks    []history.History
+	transfers []history.Transfer
 }
 
 // Start opens all connections and starts the load. Cancelling ctx abandons the
@@ -83,6 +88,7 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	g := &Generator{config: config}
 	g.mix.config = &g.config
 	writers, readers := g.addWorkers(true, config.WriteRate), g.addWorkers(false, config.ReadRate)
+	transferrers := g.addWorkers(true, config.TransferRate)
 
 	var group errgroup.Group
 	group.SetLimit(16)
@@ -96,8 +102,9 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 
 	var scheduleCtx context.Context
 	scheduleCtx, g.cancel = context.WithCancel(ctx)
-	g.startWorkers(ctx, scheduleCtx, writers, config.WriteRate)
-	g.startWorkers(ctx, scheduleCtx, readers, config.ReadRate)
+	g.startWorkers(ctx, scheduleCtx, writers, config.WriteRate, (*worker).sendRequest)
+	g.startWorkers(ctx, scheduleCtx, readers, config.ReadRate, (*worker).sendRequest)
+	g.startWorkers(ctx, scheduleCtx, transferrers, config.TransferRate, (*worker).sendTransfer)
 	return g, nil
 }
 
@@ -132,7 +139,7 @@ func (g *Generator) addWorkers(isWriter bool, rate float64) []*worker {
 
 // startWorkers hands each arrival to the next idle worker. If none is idle the arrivals
 // fall behind, but keep their intended times, so that the delay counts as latency.
-func (g *Generator) startWorkers(ctx, scheduleCtx context.Context, workers []*worker, rate float64) {
+func (g *Generator) startWorkers(ctx, scheduleCtx context.Context, workers []*worker, rate float64, send func(*worker, context.Context, history.Time)) {
 	if len(workers) == 0 {
 		return
 	}
@@ -157,7 +164,7 @@ func (g *Generator) startWorkers(ctx, scheduleCtx context.Context, workers []*wo
 	for _, w := range workers {
 		g.running.Go(func() {
 			for intendedTime := range arrivals {
-				w.sendRequest(ctx, min(intendedTime, history.GetTime()))
+				send(w, ctx, min(intendedTime, history.GetTime()))
 			}
 		})
 	}

@@ -54,8 +54,7 @@ func (m *mix) chooseOperation(random *rand.Rand, isWrite bool, buffer []byte) (h
 		return operation, buffer
 	}
 
-	// Above every seeded total, and unique among all clients.
-	token := (m.config.ClientIndex+1)<<tokenBits + m.writeCount.Add(1)
+	token := m.issueToken()
 	operation.Written.Total = token
 	switch kind {
 	case history.KindInsert:
@@ -71,7 +70,13 @@ func (m *mix) chooseOperation(random *rand.Rand, isWrite bool, buffer []byte) (h
 	return operation, buffer
 }
 
+// issueToken returns a value above every seeded total that is unique among all clients.
+func (m *mix) issueToken() int64 { return (m.config.ClientIndex+1)<<tokenBits + m.writeCount.Add(1) }
+
 func (m *mix) chooseScope(random *rand.Rand, kind history.Kind) history.Scope {
+	if m.config.IsOldKeyOnly && kind != history.KindInsert {
+		return history.ScopeOldKey
+	}
 	if kind == history.KindInsert || kind == history.KindTransaction || kind == history.KindJoin {
 		return history.ScopeBothKeys
 	}

@@ -23,8 +23,8 @@ const (
 		VALUES ($1, $2, $3, $4, $5, 1, $6, $7)` + returning
 	selectWithLines = `SELECT i.number, i.id, i.version, i.total, l.amount FROM invoices i
 		LEFT JOIN invoice_lines l ON l.invoice_id = i.id AND l.customer_id = i.customer_id AND l.tenant_id = i.tenant_id AND l.account_id = i.account_id
-		WHERE i.id = $1 AND i.customer_id = $2 AND i.tenant_id = $3 AND i.account_id = $4`
-	deleteLines = "DELETE FROM invoice_lines WHERE invoice_id = $1 AND customer_id = $2 AND tenant_id = $3 AND account_id = $4"
+		WHERE i.id = $1 AND i.customer_id = $2`
+	deleteLines = "DELETE FROM invoice_lines WHERE invoice_id = $1 AND customer_id = $2"
 	insertLines = `INSERT INTO invoice_lines (invoice_id, customer_id, tenant_id, account_id, amount)
 		VALUES ($1, $2, $3, $4, $5), ($1, $2, $3, $4, $6)`
 )
@@ -98,6 +98,15 @@ func (e executor) queryScoped(ctx context.Context, operation *history.Operation,
 	return e.query(ctx, operation, prefix+suffix, arguments...)
 }
 
+// addNewKey completes sql, which ends in conditions on the id and the old key, for the scope of operation.
+func addNewKey(operation *history.Operation, sql, qualifier string) (string, []any) {
+	key := operation.Key
+	if !operation.Scope.HasNewKey() {
+		return sql, []any{key.ID, key.CustomerID}
+	}
+	return sql + " AND " + qualifier + "tenant_id = $3 AND " + qualifier + "account_id = $4", []any{key.ID, key.CustomerID, key.TenantID, key.AccountID}
+}
+
 func (e executor) query(ctx context.Context, operation *history.Operation, sql string, arguments ...any) error {
 	var row history.Observation
 	var body, details []byte
@@ -122,8 +131,8 @@ func (e executor) readWithLines(ctx context.Context, operation *history.Operatio
 		amount               *int64
 		lineCount, amountSum int64
 	)
-	key := operation.Key
-	rows, _ := e.conn.Query(ctx, selectWithLines, key.ID, key.CustomerID, key.TenantID, key.AccountID) // ForEachRow returns the error.
+	sql, arguments := addNewKey(operation, selectWithLines, "i.")
+	rows, _ := e.conn.Query(ctx, sql, arguments...) // ForEachRow returns the error.
 	_, err := pgx.ForEachRow(rows, []any{&row.Number, &row.ID, &row.Version, &row.Total, &amount}, func() error {
 		if amount != nil {
 			lineCount, amountSum = lineCount+1, amountSum+*amount
@@ -146,7 +155,8 @@ func (e executor) replaceLines(ctx context.Context, operation *history.Operation
 	key, total := operation.Key, operation.Written.Total
 	err = e.queryScoped(ctx, operation, incrementVersion+", status = 'paid' WHERE id = $2", returning, total, key.ID)
 	if err == nil && len(operation.Rows) > 0 {
-		if _, err = transaction.Exec(ctx, deleteLines, key.ID, key.CustomerID, key.TenantID, key.AccountID); err == nil {
+		sql, arguments := addNewKey(operation, deleteLines, "")
+		if _, err = transaction.Exec(ctx, sql, arguments...); err == nil {
 			amounts := splitTotal(total)
 			_, err = transaction.Exec(ctx, insertLines, key.ID, key.CustomerID, key.TenantID, key.AccountID, amounts[0], amounts[1])
 		}
