@@ -113,6 +113,9 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 		if shardMap.LastLayoutID+1 != plan.Target.ID {
 			return errors.New("another move was started during the planning")
 		}
+		if err := checkNoMigrationSince(state.Map, shardMap); err != nil {
+			return err
+		}
 		if shardMap.IsDetached {
 			return errDetached
 		}

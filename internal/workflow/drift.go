@@ -50,6 +50,9 @@ func (d *driver) readCatalogVersions(ctx context.Context, shardMap *shardmap.Map
 // checkDrift returns an error that wraps a *drift.Error if the definitions of one of shards
 // have changed. It skips the shards whose element of versions was verified.
 func (d *driver) checkDrift(ctx context.Context, shardMap *shardmap.Map, versions []int32) error {
+	if shardMap.Migration != nil { // It passed this check when it began, and its own DDL is not recorded yet.
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, driftCheckTimeout)
 	defer cancel()
 	var changedShards []string

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/cutover"
@@ -71,10 +72,13 @@ var (
 // waitingError is the reason for a wait that belongs to normal progress.
 type waitingError struct{ error }
 
-// Run drives moves until ctx ends.
+// Run drives moves and ends migrations until ctx ends.
 func (w *Workflow) Run(ctx context.Context) {
 	d := &driver{Workflow: w}
 	defer d.connections.closeAll(ctx)
+	var resolver sync.WaitGroup
+	defer resolver.Wait()
+	resolver.Go(func() { w.resolveMigrations(ctx) })
 	for {
 		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
 			return state.Map != nil && state.Map.Epoch >= d.writtenEpoch && (state.Map.Move == nil && d.connections.isInUse() || chooseStep(state.Map.Move) != nil)
@@ -138,10 +142,16 @@ func (d *driver) runStep(ctx context.Context, shardMap *shardmap.Map) {
 	stepCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		_, _ = d.Shuffle.View.WaitUntil(stepCtx, func(state *shardmap.State) bool { return getRequestID(state.Map.Move) != getRequestID(shardMap.Move) })
+		_, _ = d.Shuffle.View.WaitUntil(stepCtx, func(state *shardmap.State) bool {
+			return getRequestID(state.Map.Move) != getRequestID(shardMap.Move) || isInterruptedByMigration(shardMap, state.Map)
+		})
 		cancel(errSuperseded)
 	}()
-	err := chooseStep(shardMap.Move)(d, stepCtx, shardMap)
+	next := chooseStep(shardMap.Move)
+	if isHeldByMigration(shardMap) {
+		next = (*driver).waitForMigration
+	}
+	err := next(d, stepCtx, shardMap)
 	if stepCtx.Err() != nil {
 		return
 	}
@@ -195,7 +205,7 @@ func (d *driver) updateMove(ctx context.Context, expected *shardmap.Map, update 
 		}
 		move.BlockedReason = ""
 		update(newest)
-		return nil
+		return checkUpdateDuringMigration(expected, newest)
 	})
 	if err != nil {
 		return fmt.Errorf("update the map: %w", err)

@@ -1,0 +1,76 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/failpoint"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+// CREATE INDEX CONCURRENTLY cannot run in a transaction. So the migration builds the index first and then
+// commits a transaction as for any other DDL. Unless that commits, Resolver drops the index on every shard.
+
+// buildLockClass is the class of the advisory lock that marks a session which builds an index. Its object is the migration's ID.
+const buildLockClass = 1380339277
+
+// listIndexes returns the qualified names of the application's indexes on table.
+func listIndexes(ctx context.Context, conn *pgx.Conn, table string) ([]string, error) {
+	rows, _ := conn.Query(ctx, `SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid
+		WHERE indrelid = to_regclass($1) AND NOT starts_with(relname, 'pgrekey_')`, table)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
+// BuildIndex runs a CREATE INDEX CONCURRENTLY on every shard. The connections of builder are outside
+// a transaction, and must be closed afterwards. transaction is the one that the caller then commits.
+func (m *Migration) BuildIndex(ctx context.Context, builder, transaction Client, statement *sqlroute.DDL) error {
+	if err := m.executeOnAll(builder, fmt.Sprintf("SELECT pg_catalog.pg_advisory_lock_shared(%d, %d)", buildLockClass, m.id)); err != nil {
+		return err
+	}
+	build, indexes := &shardmap.IndexBuild{Table: statement.Table}, make([][]string, len(m.shards))
+	err := m.admins.runOnAll(ctx, func(ctx context.Context, conn *pgx.Conn, shardIndex int) (err error) {
+		indexes[shardIndex], err = listIndexes(ctx, conn, build.Table)
+		return err
+	})
+	build.EarlierIndexes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(indexes...))))
+	if err == nil {
+		// The build also waits for the snapshots of a verification.
+		err = m.updateRecord(ctx, func(record *shardmap.Migration) { record.IndexBuild, record.HasWaitedForLock = build, true })
+	}
+	if err == nil {
+		err = m.executeOnAll(builder, statement.SQL)
+	}
+	if err != nil {
+		return err
+	}
+	failpoint.Reach("migration-index-built")
+	return m.executeOnAll(transaction, "SET LOCAL "+dirtySetting+" = on")
+}
+
+// dropBuiltIndex removes what the index build of an aborted migration has left on one shard.
+func dropBuiltIndex(ctx context.Context, conn *pgx.Conn, record *shardmap.Migration) error {
+	var builderCount int
+	err := conn.QueryRow(ctx, `SELECT count(pg_terminate_backend(pid)) FROM pg_locks
+		WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ($1, $2, 2) AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`,
+		buildLockClass, record.ID).Scan(&builderCount)
+	if err != nil || builderCount > 0 {
+		return cmp.Or(err, errPending)
+	}
+	// A deposed controller must not drop the index of a later migration.
+	if err := fence.CheckSchemaVersion(ctx, conn, record.ID); err != nil {
+		return err
+	}
+	names, err := listIndexes(ctx, conn, record.IndexBuild.Table)
+	for _, name := range names {
+		if err == nil && !slices.Contains(record.IndexBuild.EarlierIndexes, name) {
+			_, err = conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+name)
+		}
+	}
+	return err
+}

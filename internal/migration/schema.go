@@ -1,0 +1,134 @@
+package migration
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/placement"
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/sequence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// difference is the DDL between two states. It does no I/O.
+type difference struct {
+	// shardMap has the layouts. Its schema is that of the migration's start.
+	shardMap       *shardmap.Map
+	previous, next *state
+	// earlierTables has the element of previous.schema.Tables of each table that still exists, by its present name.
+	earlierTables map[string]*catalog.Table
+	problems      []preflight.Problem
+}
+
+// findPresent returns the relation of the first shard that had earlierName in the previous state, or nil.
+func (d *difference) findPresent(earlierName string) *relation {
+	if earlier := d.previous.shards[0].byName[earlierName]; earlier != nil {
+		return d.next.shards[0].byOID[earlier.OID]
+	}
+	return nil
+}
+
+// deriveSchema sets next.schema, and returns the statements that give each shard its intervals of the new sequences.
+func (d *difference) deriveSchema() ([]string, error) {
+	d.next.schema = &shardmap.Schema{}
+	d.deriveTables()
+	for layoutIndex, layout := range d.shardMap.WithSchema(d.previous.schema).ListLayouts() {
+		d.next.schema.TableKeys = append(d.next.schema.TableKeys, d.deriveKeys(layout))
+		d.checkReusedNames(layoutIndex)
+	}
+	for _, recorded := range d.previous.schema.Sequences {
+		if present := d.findPresent(recorded.Name); present != nil {
+			recorded.Name = present.Name
+			d.next.schema.Sequences = append(d.next.schema.Sequences, recorded)
+		}
+	}
+	states := make([][]sequence.State, len(d.next.shards))
+	for shardIndex, shard := range d.next.shards {
+		states[shardIndex] = shard.createdSequences
+	}
+	created, scripts, err := sequence.GrantCreated(states)
+	if problem, isProblem := errors.AsType[sequence.Error](err); isProblem {
+		return nil, newRefusal([]preflight.Problem{preflight.Problem(problem)})
+	}
+	d.next.schema.Sequences = append(d.next.schema.Sequences, created...)
+	return scripts, err
+}
+
+// deriveTables keeps the order of the earlier tables and appends the created ones. A table
+// that was created without a router stays out of the map, since its rows were not placed.
+func (d *difference) deriveTables() {
+	first, presentTables := d.next.shards[0], map[string]catalog.Table{}
+	for _, table := range first.tables {
+		presentTables[table.FormatName()] = table
+	}
+	d.earlierTables = map[string]*catalog.Table{}
+	for index := range d.previous.schema.Tables {
+		earlier := &d.previous.schema.Tables[index]
+		present := d.findPresent(earlier.FormatName())
+		if present == nil {
+			continue
+		}
+		table := presentTables[present.Name]
+		table.IsReference, d.earlierTables[present.Name] = earlier.IsReference, earlier
+		for columnIndex := range table.Columns {
+			column := &table.Columns[columnIndex]
+			if earlierColumn := earlier.FindColumn(column.Name); earlierColumn != nil {
+				column.IsAdded, column.InitialValue = earlierColumn.IsAdded, earlierColumn.InitialValue
+			}
+		}
+		d.next.schema.Tables = append(d.next.schema.Tables, table)
+	}
+	for _, table := range first.tables {
+		if d.previous.shards[0].byOID[first.byName[table.FormatName()].OID] == nil {
+			root := d.earlierTables[table.Root]
+			table.IsReference = root != nil && root.IsReference
+			d.next.schema.Tables = append(d.next.schema.Tables, table)
+		}
+	}
+}
+
+// deriveKeys returns the TableKeys of layout, which has the previous ones. A table keeps its key, and a partition has that of its root.
+func (d *difference) deriveKeys(layout *shardmap.Layout) map[string]keyspace.Key {
+	keys, tables := map[string]keyspace.Key{}, d.next.schema.Tables
+	for index := range tables {
+		table := &tables[index]
+		switch earlier := d.earlierTables[table.FormatName()]; {
+		case table.IsReference:
+		case earlier != nil:
+			keys[table.FormatName()] = layout.TableKeys[earlier.FormatName()]
+		case table.Root == "":
+			key, keyErrors := placement.ChooseTableKey(layout, d.previous.schema.Tables, table)
+			for _, keyError := range keyErrors {
+				d.problems = append(d.problems, preflight.Problem(keyError))
+			}
+			keys[table.FormatName()] = key
+		}
+	}
+	for _, table := range tables {
+		key, hasKey := keys[table.FormatName()]
+		rootKey, hasRootKey := keys[table.GetRootName()]
+		switch {
+		case d.earlierTables[table.FormatName()] == nil && hasRootKey:
+			keys[table.FormatName()] = rootKey
+		case hasKey != hasRootKey || !reflect.DeepEqual(key, rootKey) || !hasKey && !table.IsReference:
+			d.addProblem("create it as a partition, and insert its rows through a router", "table %s is not placed like table %s, so it cannot be its partition", table.FormatName(), table.Root)
+		}
+	}
+	return keys
+}
+
+// checkReusedNames refuses a name that stands for rows with another placement after the
+// commit. Until the map has the new schema, routers would look for them on the wrong shards.
+func (d *difference) checkReusedNames(layoutIndex int) {
+	initialKeys := d.shardMap.GetSchema().TableKeys[layoutIndex]
+	for _, table := range d.next.schema.Tables {
+		name := table.FormatName()
+		wasUsed := slices.ContainsFunc(d.shardMap.Tables, func(initial catalog.Table) bool { return initial.Name == table.Name && initial.Schema == table.Schema })
+		if wasUsed && !reflect.DeepEqual(initialKeys[name], d.next.schema.TableKeys[layoutIndex][name]) {
+			d.addProblem("drop or rename the earlier table in a transaction of its own", "table %s replaces a table of that name that has other key columns", name)
+		}
+	}
+}

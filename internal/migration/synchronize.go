@@ -1,0 +1,118 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// Synchronize must precede every statement of the transaction that uses a table or a
+// sequence. It checks the DDL so far, and makes its objects ready for rows.
+func (m *Migration) Synchronize(ctx context.Context, client Client) error {
+	if isDirty, err := m.readProgress(client); err != nil || !isDirty {
+		return err
+	}
+	return m.runStep(ctx, client, func() error { return m.synchronize(client, false) })
+}
+
+// ApplySchema returns shardMap with the schema of the last Synchronize.
+func (m *Migration) ApplySchema(shardMap *shardmap.Map) *shardmap.Map {
+	if findMigration(shardMap, m.id) == nil { // The layouts can differ now, and Propose will fail.
+		shardMap = m.shardMap
+	}
+	return shardMap.WithSchema(m.getState().schema)
+}
+
+// GetDefinitions returns the views and functions of the last Synchronize.
+func (m *Migration) GetDefinitions() *catalog.Definitions { return m.getState().shards[0].definitions }
+
+// synchronize appends a state if the DDL since the last one has changed anything. With isFinal it also sets the shards' schema version.
+func (m *Migration) synchronize(client Client, isFinal bool) error {
+	isDirty, err := m.readProgress(client)
+	if err != nil {
+		return err
+	}
+	states, scripts := m.states, make([][]string, len(m.shards))
+	if isDirty {
+		next, err := m.readState(client)
+		if err != nil {
+			return err
+		}
+		if !next.isEqual(m.getState()) {
+			if scripts, err = m.completeState(next); err != nil {
+				return err
+			}
+			states = append(states, next)
+		}
+	}
+	if isFinal && len(states) > 1 {
+		for shardIndex := range scripts {
+			scripts[shardIndex] = append(scripts[shardIndex], m.listFinalStatements(states[len(states)-1])...)
+		}
+	}
+	err = client.RunOnShards(m.shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
+		statements := fmt.Sprintf("SET LOCAL %s = %d; SET LOCAL %s = off;", stepSetting, len(states)-1, dirtySetting)
+		if len(scripts[shardIndex]) > 0 {
+			var transactionID uint64
+			if err := conn.QueryRow(ctx, "SELECT pg_catalog.pg_current_xact_id()").Scan(&transactionID); err != nil {
+				return err
+			}
+			if err := fence.ApproveScript(ctx, m.admins[shardIndex], transactionID, strings.Join(scripts[shardIndex], ";\n")); err != nil {
+				return fmt.Errorf("%w: %s", ErrAborted, err.Error())
+			}
+			statements += fence.RunApprovedScript
+		}
+		return conn.PgConn().Exec(ctx, statements).Close()
+	})
+	if err == nil {
+		m.states = states
+	}
+	return err
+}
+
+// readState reads the inventories in the client's transaction, and leaves that transaction's settings as they were.
+func (m *Migration) readState(client Client) (*state, error) {
+	next := &state{shards: make([]*inventory, len(m.shards))}
+	return next, client.RunOnShards(m.shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
+		err := conn.PgConn().Exec(ctx, "SAVEPOINT pgrekey_inventory;"+postgres.FormatValueSettings()).Close()
+		if err == nil {
+			next.shards[shardIndex], err = m.readInventory(ctx, conn, shardIndex, m.getState())
+		}
+		if err == nil {
+			err = m.readInitialValues(ctx, conn, next.shards[shardIndex])
+		}
+		if err != nil {
+			return err
+		}
+		return conn.PgConn().Exec(ctx, "ROLLBACK TO pgrekey_inventory; RELEASE pgrekey_inventory").Close()
+	})
+}
+
+// completeState derives and checks the schema of next, and returns the statements of each shard's script.
+func (m *Migration) completeState(next *state) ([][]string, error) {
+	d := &difference{shardMap: m.shardMap, previous: m.getState(), next: next}
+	sequenceScripts, err := d.deriveSchema()
+	if err == nil {
+		err = d.check()
+	}
+	if err != nil {
+		return nil, err
+	}
+	scripts := make([][]string, len(m.shards))
+	for shardIndex, shard := range m.shards {
+		if scripts[shardIndex], err = d.listStatements(shard); err != nil {
+			return nil, err
+		}
+		if script := sequenceScripts[shardIndex]; script != "" {
+			scripts[shardIndex] = append(scripts[shardIndex], script)
+		}
+	}
+	return scripts, nil
+}
