@@ -49,11 +49,13 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 	flags.StringVar(&key, "key", "", "comma-separated columns of the new shard key")
 	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil, "a unique constraint without the new key that the application enforces, or all")
 	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key or trigger whose rows always have equal values of the new key, or all")
+	flags.StringArrayVar(&request.Lookups.Columns, "lookup", nil, "[TABLE.]COLUMN that gets a lookup index, so that statements by it do not run on every shard")
+	flags.BoolVar(&request.Lookups.OmitsDefaults, "no-default-lookups", false, "build no lookup index on the current key, and keep none of the current layout")
 	flags.BoolVar(&request.IgnoresDiskSpace, "ignore-disk-space", false, "accept a move whose estimated size exceeds the free space")
 	flags.StringVar(&planPath, "plan", "", "a file from 'plan --out', which replaces the flags that describe the move")
 	command.MarkFlagsOneRequired("shards", "targets", "target", "plan")
 	command.MarkFlagsOneRequired("key", "plan")
-	for _, name := range []string{"shards", "key", "table-key", "assume-unique", "assume-colocated"} {
+	for _, name := range []string{"shards", "key", "table-key", "assume-unique", "assume-colocated", "lookup", "no-default-lookups"} {
 		command.MarkFlagsMutuallyExclusive(name, "plan")
 	}
 	return command

@@ -25,6 +25,8 @@ type Cluster interface {
 	Freeze(ctx context.Context, shard string, cut *shardmap.Cut) (pglogrepl.LSN, error)
 	// WaitForBarrier returns when the followers of ranges have applied the log of shard up to barrier.
 	WaitForBarrier(ctx context.Context, shard string, barrier pglogrepl.LSN, ranges []int) error
+	// PrepareFollowers completes what the followers need besides their rows, once the pending cut of shardMap is drained.
+	PrepareFollowers(ctx context.Context, shardMap *shardmap.Map) error
 	// Close refuses reads of the ranges on an owner. It fails if the owner has thawed them.
 	Close(ctx context.Context, shard string, cut *shardmap.Cut) error
 	// ApplyDecision makes shard serve the ranges, unless a later cut has reached it.
@@ -81,6 +83,9 @@ func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map) er
 		return err
 	}
 	failpoint.Reach("cut-drained")
+	if err := cluster.PrepareFollowers(ctx, shardMap); err != nil {
+		return err
+	}
 	err = RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
 		if err := cluster.Close(ctx, shard, cut); err != nil {
 			return fmt.Errorf("close: %w", err)

@@ -142,6 +142,8 @@ func (c *cluster) WaitForBarrier(ctx context.Context, shard string, barrier pglo
 	})
 }
 
+func (c *cluster) PrepareFollowers(context.Context, *shardmap.Map) error { return nil }
+
 func (c *cluster) Close(ctx context.Context, shard string, cut *shardmap.Cut) error {
 	return c.runStep(ctx, "close", shard, cut.ID, func() error { return c.setMode(shard, "closed", 4*cut.ID+1, 4*cut.ID) })
 }

@@ -12,4 +12,4 @@ FROM pg_sequence JOIN application_relation ON application_relation.oid = seqreli
 UNION ALL
 SELECT format('trigger "%s" of %s', tgname, formatted_name), md5(pg_get_triggerdef(pg_trigger.oid) || tgenabled::text)
 FROM pg_trigger JOIN application_relation ON application_relation.oid = tgrelid
-WHERE tgname ~ '^~?pgrekey_'
+WHERE tgname ~ '^~?pgrekey_(?!lookup)'

@@ -9,6 +9,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/lookup"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -28,6 +29,8 @@ type Request struct {
 	AssumeUnique []string `json:"assume_unique,omitempty"`
 	// AssumeColocated names the foreign keys and triggers whose rows always have equal values of the new key.
 	AssumeColocated []string `json:"assume_colocated,omitempty"`
+	// Lookups selects the lookup indexes of the new layout.
+	Lookups lookup.Request `json:"lookups,omitzero"`
 	// Targets has the empty databases that become the new shards. If it is nil, agents create the shards.
 	Targets *shardmap.ServerSet `json:"targets,omitempty"`
 	// Saved, unless nil, has the ranges to use instead of new ones. Every check still runs.

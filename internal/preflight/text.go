@@ -41,6 +41,7 @@ func (p *Plan) WriteText(writer io.Writer) error {
 			fmt.Fprintf(columns, "%s\t%s\n", table.FormatName(), p.formatPlacement(table))
 		}
 	}
+	p.writeLookups(columns)
 	fmt.Fprintln(columns, "\nPER SHARD\tMEAN\tMAXIMUM\tMAXIMUM/MEAN\tSHARD")
 	getBytes := func(shard ShardEstimate) float64 { return float64(shard.Bytes) }
 	writeBalance(columns, "size before", p.Before, 0, getBytes, formatBytes)

@@ -28,6 +28,8 @@ type Layout struct {
 	LowerBounds []keyspace.ID `json:"lower_bounds"`
 	// RangeShards[r] is the index in Shards of the shard of range r.
 	RangeShards []int `json:"range_shards"`
+	// Lookups has the lookup indexes, which the move to this layout builds.
+	Lookups []LookupIndex `json:"lookups,omitempty"`
 }
 
 // FormatShardName returns the name of the shard at shardIndex of a layout.

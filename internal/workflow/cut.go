@@ -119,6 +119,10 @@ func (d *driver) resolveCut(ctx context.Context, shardMap *shardmap.Map) error {
 
 // runCut freezes nothing unless a probe has just passed through every stream that the cut will drain.
 func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) error {
+	if err := d.flushLookupQueues(ctx, shardMap, batch.Ranges, batch.IsRollback); err != nil {
+		d.cuts.recordFailure(shardMap.Move, batch, err)
+		return err
+	}
 	owners, followers := cutover.ListParticipants(shardMap, batch.Ranges, batch.IsRollback)
 	var err error
 	if batch.IsRollback {

@@ -13,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/change"
 	"github.com/pgrekey/pgrekey/internal/drift"
 	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/lookup"
 	"github.com/pgrekey/pgrekey/internal/schemacopy"
 	"github.com/pgrekey/pgrekey/internal/sequence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -106,7 +107,7 @@ func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *sh
 			return err
 		}
 	}
-	ddl := &target.DeferredDDL{}
+	ddl := &target.DeferredDDL{Others: lookup.FormatBuildScripts(shardMap.Move.Target, shardMap.Tables)}
 	for _, statement := range postData {
 		if statement.Kind == schemacopy.KindIndex {
 			ddl.Indexes = append(ddl.Indexes, statement.SQL)
@@ -125,6 +126,11 @@ func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, sh
 	}
 	if err := fence.Install(ctx, conn, shardMap, shard); err != nil {
 		return err
+	}
+	if shardMap.Move.Target.HasShard(shard) {
+		if err := lookup.Install(ctx, conn, shardMap.Move.Target); err != nil {
+			return err
+		}
 	}
 	if _, err := drift.Record(ctx, conn, drift.ScopeShard); err != nil {
 		return err

@@ -1,0 +1,113 @@
+package lookup
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+//go:embed schema.sql
+var schemaSQL string
+
+// Install creates the tables and functions of the indexes on a shard of layout that has the fence. It is idempotent.
+func Install(ctx context.Context, conn *pgx.Conn, layout *shardmap.Layout) error {
+	if len(layout.Lookups) == 0 {
+		return nil
+	}
+	if _, err := conn.Exec(ctx, schemaSQL); err != nil {
+		return fmt.Errorf("create the tables of the lookup indexes: %w", err)
+	}
+	return nil
+}
+
+// FormatBuildScripts returns a script for each indexed table, which a shard of layout
+// runs in one transaction. It creates the triggers, and queues the entries of the existing rows.
+func FormatBuildScripts(layout *shardmap.Layout, tables []catalog.Table) []string {
+	var scripts []string
+	for _, table := range tables {
+		// A partition inherits the triggers of its root, also if it is created later.
+		if indexes := listTableIndexes(layout, table.FormatName()); len(indexes) > 0 && table.Root == "" {
+			scripts = append(scripts, formatTriggers(layout, table.FormatName(), indexes)+formatScan(layout, table.FormatName(), indexes))
+		}
+	}
+	return scripts
+}
+
+// tableIndex is one index as it applies to one table.
+type tableIndex struct {
+	// position is that in Layout.Lookups.
+	position int
+	*shardmap.LookupIndex
+}
+
+func listTableIndexes(layout *shardmap.Layout, tableName string) (indexes []tableIndex) {
+	for position := range layout.Lookups {
+		if _, isIndexed := layout.Lookups[position].TableKeys[tableName]; isIndexed {
+			indexes = append(indexes, tableIndex{position, &layout.Lookups[position]})
+		}
+	}
+	return indexes
+}
+
+// formatEntry returns the SQL of a row's value_hash, range_index and needs_receipt.
+func (i tableIndex) formatEntry(layout *shardmap.Layout, tableName, qualifier string) string {
+	return fmt.Sprintf("%s # (%d)::bigint, %s, %t", i.TableKeys[tableName].FormatIDExpression(qualifier), ComputeHash(i.position, 0),
+		fence.FormatRangeExpression(layout, layout.TableKeys[tableName].FormatIDExpression(qualifier)), !i.IsUnique)
+}
+
+// formatTriggers creates an AFTER trigger, which sees the final values. Its name sorts after that of the fence's, whose refusal comes first.
+// A second trigger never fires. It makes PostgreSQL refuse to drop an indexed column or to change its type, which would change the hashes.
+func formatTriggers(layout *shardmap.Layout, tableName string, indexes []tableIndex) string {
+	var checks strings.Builder
+	var indexedColumns []string
+	for _, index := range indexes {
+		condition := "TG_OP = 'INSERT'"
+		for _, column := range slices.Concat(index.TableKeys[tableName].Columns, layout.TableKeys[tableName].Columns) {
+			condition += fmt.Sprintf(" OR NEW.%s IS DISTINCT FROM OLD.%[1]s", postgres.QuoteIdentifier(column.Name))
+		}
+		fmt.Fprintf(&checks, "IF %s THEN is_indexed := pgrekey.require_lookup_entry(%s); END IF;\n", condition, index.formatEntry(layout, tableName, "NEW."))
+		for _, column := range index.TableKeys[tableName].Columns {
+			indexedColumns = append(indexedColumns, column.Name)
+		}
+	}
+	slices.Sort(indexedColumns)
+	nameDigest := sha256.Sum256([]byte(tableName))
+	return fmt.Sprintf(`CREATE FUNCTION %[1]s RETURNS trigger LANGUAGE plpgsql AS %[2]s;
+		CREATE TRIGGER pgrekey_lookup AFTER INSERT OR UPDATE ON %[3]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
+		ALTER TABLE %[3]s ENABLE ALWAYS TRIGGER pgrekey_lookup;
+		CREATE TRIGGER pgrekey_lookup_columns AFTER UPDATE OF %[4]s ON %[3]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
+		ALTER TABLE %[3]s DISABLE TRIGGER pgrekey_lookup_columns;`,
+		fmt.Sprintf("pgrekey.index_row_%x()", nameDigest[:8]),
+		postgres.QuoteLiteral("DECLARE is_indexed boolean;\nBEGIN\n"+checks.String()+"RETURN NULL;\nEND"),
+		tableName, postgres.FormatColumnList("", slices.Compact(indexedColumns)))
+}
+
+// formatScan hashes only the distinct combinations of the columns, which an index can often supply.
+func formatScan(layout *shardmap.Layout, tableName string, indexes []tableIndex) string {
+	var script strings.Builder
+	for _, index := range indexes {
+		var columns []string
+		for _, column := range slices.Concat(index.TableKeys[tableName].Columns, layout.TableKeys[tableName].Columns) {
+			if !slices.Contains(columns, column.Name) {
+				columns = append(columns, column.Name)
+			}
+		}
+		distinct := "DISTINCT"
+		if index.IsUnique {
+			distinct = ""
+		}
+		fmt.Fprintf(&script, "\nINSERT INTO pgrekey.lookup_queue SELECT %[1]s %s FROM (SELECT %[1]s %[3]s FROM %s) AS indexed;",
+			distinct, index.formatEntry(layout, tableName, ""), postgres.FormatColumnList("", columns), tableName)
+	}
+	return script.String()
+}

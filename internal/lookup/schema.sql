@@ -1,0 +1,66 @@
+-- The lookup indexes of one layout. An entry says that a range can have a row
+-- whose indexed value has some hash. The package comment has the invariant.
+
+-- The entries that FindIndexShard assigns to this shard. They are never deleted.
+CREATE TABLE IF NOT EXISTS pgrekey.lookup_entry (
+    value_hash bigint,
+    range_index integer,
+    PRIMARY KEY (value_hash, range_index)
+);
+
+-- The entries for this shard's rows that are known to be durable on their index shard.
+-- Neither this table nor the next has a unique index, so that no writer waits for another.
+CREATE TABLE IF NOT EXISTS pgrekey.lookup_receipt (value_hash bigint NOT NULL, range_index integer NOT NULL);
+CREATE INDEX IF NOT EXISTS lookup_receipt_index ON pgrekey.lookup_receipt (value_hash, range_index);
+
+-- The entries for this shard's follower rows that their index shard may lack.
+CREATE TABLE IF NOT EXISTS pgrekey.lookup_queue (value_hash bigint NOT NULL, range_index integer NOT NULL, needs_receipt boolean NOT NULL);
+CREATE INDEX IF NOT EXISTS lookup_queue_index ON pgrekey.lookup_queue (value_hash, range_index);
+
+-- Returns true, or raises unless the entry of a written row will be durable before the row is served.
+-- Sequential scans are disabled because a plan for an empty table would be cached.
+CREATE OR REPLACE FUNCTION pgrekey.require_lookup_entry(entry_hash bigint, entry_range integer, uses_receipt boolean) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    IF uses_receipt THEN
+        PERFORM FROM pgrekey.lookup_receipt WHERE value_hash = entry_hash AND range_index = entry_range LIMIT 1;
+        IF FOUND THEN
+            RETURN true;
+        END IF;
+    END IF;
+    IF current_setting('pgrekey.reports_lookup_entries', true) = 'on' THEN
+        -- The router stores the entry before it commits this transaction. client_min_messages cannot hide INFO.
+        RAISE INFO '% %', entry_hash, entry_range USING ERRCODE = 'PR010';
+        IF uses_receipt THEN
+            INSERT INTO pgrekey.lookup_receipt VALUES (entry_hash, entry_range);
+        END IF;
+    ELSIF current_setting('session_replication_role') = 'replica' AND EXISTS (SELECT FROM pgrekey.shard_state WHERE range_layout_id IS NOT NULL) THEN
+        -- An applier writes only follower rows. The cut that opens their range first flushes the queue.
+        INSERT INTO pgrekey.lookup_queue SELECT entry_hash, entry_range, uses_receipt
+        WHERE NOT EXISTS (SELECT FROM pgrekey.lookup_queue WHERE value_hash = entry_hash AND range_index = entry_range);
+    ELSE
+        RAISE EXCEPTION 'the written row needs a new entry in a lookup index, which only a statement through a pgrekey router can create'
+            USING ERRCODE = 'PR010', HINT = 'Connect to a router, and do not write the row from a deferred trigger.';
+    END IF;
+    RETURN true;
+END $$;
+
+-- Returns the ranges of the entries with hashes. The other arguments are those of assert_readable,
+-- which refuses a router that does not know the latest change of ownership. STABLE, so that both use one snapshot.
+CREATE OR REPLACE FUNCTION pgrekey.find_lookup_ranges(router_epoch bigint, asserted_ranges varbit, hashes bigint[]) RETURNS SETOF integer
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    IF pgrekey.assert_readable(router_epoch, NULL, asserted_ranges) THEN
+        RETURN QUERY SELECT range_index FROM pgrekey.lookup_entry WHERE value_hash = ANY (hashes);
+    END IF;
+END $$;
+
+-- Adds entries in a fixed order, which prevents deadlocks. The message makes the commit wait for the
+-- standbys even if every entry exists: one can be visible without being replicated.
+CREATE OR REPLACE FUNCTION pgrekey.add_lookup_entries(hashes bigint[], ranges integer[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    INSERT INTO pgrekey.lookup_entry SELECT * FROM unnest(hashes, ranges) ORDER BY 1, 2 ON CONFLICT DO NOTHING;
+    PERFORM pg_logical_emit_message(true, 'pgrekey', 'lookup');
+END $$;
