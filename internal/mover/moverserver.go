@@ -100,7 +100,7 @@ func (s *moverServer) Verify(stream moverpb.Mover_VerifyServer) error {
 	if err != nil {
 		return err
 	}
-	session := &verify.Session{Schema: reader.Schema, Tables: workers.shardMap.Tables, Config: workers.config, Reader: reader}
+	session := &verify.Session{Schema: reader.Schema, Tables: workers.shardMap.Tables, Config: workers.config, Reader: reader, WaitForBytes: workers.waitForScan}
 	workers.verification.Store(session)
 	defer workers.verification.CompareAndSwap(session, nil)
 	defer session.Close(stream.Context())

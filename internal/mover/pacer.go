@@ -2,7 +2,6 @@ package mover
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,33 +12,125 @@ import (
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/throttle"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
-	// burstBytes is small, since a reservation at a low rate is not shortened when the operator raises the rate.
-	burstBytes    = 256 << 10
-	probeInterval = throttle.Interval / 4
-	// probeLinger is how long after its last chunk a shard is still probed.
-	probeLinger = 2 * time.Second
+	// burstDuration is the unused rate that a reader may catch up on, as after a late timer.
+	burstDuration = 5 * time.Millisecond
+	// stepBytes is the most that one reservation takes, since a reservation is not shortened when the rate rises.
+	stepBytes     = 128 << 10
+	probeInterval = throttle.Interval / 10
+	// probeLinger is how long after the last step the probes continue.
+	probeLinger = 3 * throttle.Interval
+	// scanCostDivisor is the cost of copying a byte to three replicas over that of checksumming it.
+	scanCostDivisor = 16
 )
 
-// pacer limits the backfill of all readers of a host. It times commits on the shards
-// that are being read, which queue for the same disks and cores as the application's.
+// pacer limits the backfill and the verification of all shards of a host. It times commits
+// on a shard that is being read, which queue for the same disks and cores as the application's.
 type pacer struct {
 	limiter   *rate.Limiter
 	sentBytes atomic.Int64
+	stepTime  atomic.Pointer[time.Time]
+	// turn is held while a reservation waits, so that all later ones get the newest rate.
+	turn chan struct{}
 
 	mutex      sync.Mutex
 	controller *throttle.Controller
+	isProbing  bool
 	// latencies has the probes since adjustTime.
 	latencies  []time.Duration
 	adjustTime time.Time
-	// prober is the shard that is probed, or nil.
-	prober *shardWorkers
 }
 
 func newPacer() *pacer {
-	return &pacer{controller: throttle.NewController(), limiter: rate.NewLimiter(0, burstBytes)}
+	return &pacer{controller: throttle.NewController(), limiter: rate.NewLimiter(0, stepBytes), turn: make(chan struct{}, 1)}
+}
+
+// waitForBytes returns when w may process byteCount more bytes.
+func (p *pacer) waitForBytes(ctx context.Context, w *shardWorkers, byteCount int) error {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for ; byteCount > 0; byteCount -= stepBytes {
+		p.prepareStep(ctx, w)
+		if err := p.limiter.WaitN(ctx, min(byteCount, stepBytes)); err != nil {
+			return err
+		}
+		p.sentBytes.Add(int64(min(byteCount, stepBytes)))
+	}
+	return nil
+}
+
+// prepareStep applies the newest limits and rate, and makes sure that a shard is probed.
+func (p *pacer) prepareStep(ctx context.Context, w *shardWorkers) {
+	limits := w.mover.getThrottle()
+	p.stepTime.Store(new(time.Now()))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isProbing && limits.MinRate < limits.MaxRate {
+		p.isProbing = true
+		p.restartIfIdle()
+		go p.probeCommits(context.WithoutCancel(ctx), w)
+	}
+	p.controller.SetLimits(limits)
+	p.limiter.SetLimit(rate.Limit(p.controller.GetRate()))
+	p.limiter.SetBurst(max(stepBytes, int(p.controller.GetRate()*burstDuration.Seconds())))
+}
+
+// restartIfIdle discards the rate of work that has ended. The caller holds p.mutex.
+func (p *pacer) restartIfIdle() {
+	if time.Since(p.adjustTime) > probeLinger {
+		p.controller.Restart()
+		p.latencies, p.adjustTime = nil, time.Now()
+	}
+}
+
+// probeCommits ends when the host is idle or w fails. The next step then picks its own shard.
+func (p *pacer) probeCommits(ctx context.Context, w *shardWorkers) {
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.isProbing = false
+	}()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for time.Since(*p.stepTime.Load()) < probeLinger && timeutil.Sleep(ctx, throttle.Interval) == nil {
+			continue
+		}
+		cancel()
+	}()
+	conn, err := pgx.ConnectConfig(ctx, w.config)
+	if err != nil {
+		_ = timeutil.Sleep(ctx, throttle.Interval) // The reader reports the failure of its own connections.
+		return
+	}
+	defer conn.Close(ctx)
+	for startTime := time.Now(); ; startTime = time.Now() {
+		if _, err := fence.EmitBarrier(ctx, conn); err != nil {
+			return
+		}
+		p.recordLatency(time.Since(startTime))
+		if timeutil.Sleep(ctx, time.Until(startTime.Add(probeInterval))) != nil {
+			return
+		}
+	}
+}
+
+func (p *pacer) recordLatency(latency time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	p.latencies = append(p.latencies, latency)
+	if elapsed := now.Sub(p.adjustTime); elapsed >= throttle.Interval {
+		p.controller.AdjustRate(now, p.latencies, p.sentBytes.Swap(0)*int64(throttle.Interval)/int64(elapsed))
+		p.latencies, p.adjustTime = p.latencies[:0], now
+	}
 }
 
 // readerPacer implements source.Pacer for one shard.
@@ -65,68 +156,11 @@ func (r *readerPacer) GetMaxSnapshotAge() time.Duration {
 	return r.workers.mover.getThrottle().MaxSnapshotAge
 }
 
+// waitForScan is verify.Session.WaitForBytes.
+func (w *shardWorkers) waitForScan(ctx context.Context, byteCount int64) error {
+	return w.mover.pacer.waitForBytes(ctx, w, int(byteCount/scanCostDivisor))
+}
+
 func (m *Mover) getThrottle() shardmap.Throttle {
 	return m.Shuffle.View.GetState().Map.Throttle.WithDefaults()
-}
-
-// waitForBytes returns when the reader of w may send byteCount more bytes.
-func (p *pacer) waitForBytes(ctx context.Context, w *shardWorkers, byteCount int) error {
-	w.paceTime.Store(new(time.Now()))
-	p.mutex.Lock()
-	if p.prober == nil {
-		p.prober = w
-		go p.probeCommits(ctx, w)
-	}
-	p.mutex.Unlock()
-	for ; byteCount > 0; byteCount -= burstBytes {
-		p.applyLimits(w.mover.getThrottle())
-		if err := p.limiter.WaitN(ctx, min(byteCount, burstBytes)); err != nil {
-			return err
-		}
-		p.sentBytes.Add(int64(min(byteCount, burstBytes)))
-	}
-	return nil
-}
-
-func (p *pacer) applyLimits(limits shardmap.Throttle) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.controller.SetLimits(limits)
-	p.limiter.SetLimit(rate.Limit(p.controller.GetRate()))
-}
-
-// probeCommits ends when the shard's backfill does, and the next call of waitForBytes picks another shard.
-func (p *pacer) probeCommits(ctx context.Context, w *shardWorkers) {
-	defer func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.prober = nil
-	}()
-	conn, err := pgx.ConnectConfig(ctx, w.config)
-	if err != nil {
-		time.Sleep(throttle.Interval) // The reader reports the failure of its own connections.
-		return
-	}
-	defer conn.Close(ctx)
-	for time.Since(*w.paceTime.Load()) < probeLinger {
-		startTime := time.Now()
-		if _, err := fence.EmitBarrier(ctx, conn); err != nil {
-			return
-		}
-		p.recordLatency(time.Since(startTime))
-		time.Sleep(time.Until(startTime.Add(probeInterval)))
-	}
-}
-
-func (p *pacer) recordLatency(latency time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.latencies = append(p.latencies, latency)
-	elapsed := time.Since(p.adjustTime)
-	if elapsed < throttle.Interval {
-		return
-	}
-	p.controller.AdjustRate(slices.Max(p.latencies), p.sentBytes.Swap(0)*int64(throttle.Interval)/int64(elapsed))
-	p.limiter.SetLimit(rate.Limit(p.controller.GetRate()))
-	p.latencies, p.adjustTime = p.latencies[:0], time.Now()
 }

@@ -67,8 +67,6 @@ type shardWorkers struct {
 	verification atomic.Pointer[verify.Session]
 	// readerSeenTime is when the outgoing stream was last known to be open, or was first required.
 	readerSeenTime atomic.Pointer[time.Time]
-	// paceTime is when the backfill last asked the pacer for bytes.
-	paceTime atomic.Pointer[time.Time]
 }
 
 func newShardWorkers(m *Mover, state *shardmap.State, shard string, primary primaryKey) *shardWorkers {

@@ -15,7 +15,7 @@ const UnlimitedRate = 1_000_000_000_000
 // The defaults of Throttle.
 const (
 	DefaultMinRate        = 8_000_000
-	DefaultLatencyMargin  = 6 * time.Millisecond
+	DefaultLatencyMargin  = time.Millisecond
 	DefaultMaxSnapshotAge = 5 * time.Minute
 )
 

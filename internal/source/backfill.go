@@ -22,13 +22,12 @@ import (
 const CopyBudgetBytes = 128 << 20
 
 const (
-	// copyWorkerCount is the number of parallel COPY statements on one source.
-	copyWorkerCount = 2
-	// chunkBytes is the intended COPY data of one chunk.
-	chunkBytes = 8 << 20
-	// maxChunkBytes is the size from which a chunk of several blocks is read again in halves.
-	maxChunkBytes = 4 * chunkBytes
-	blockBytes    = 8192
+	// A chunk gives each destination about pieceBytes, within the bounds. A large piece becomes a burst of WAL that the application's commits queue behind.
+	pieceBytes                   = 256 << 10
+	minChunkBytes, maxChunkBytes = 1 << 20, 8 << 20
+	// oversizedChunkBytes is the size from which a chunk of several blocks is read again in halves.
+	oversizedChunkBytes = 4 * maxChunkBytes
+	blockBytes          = 8192
 )
 
 // tableCopy is the backfill of one table.
@@ -59,7 +58,7 @@ func (r *Reader) runBackfill(ctx context.Context, copySnapshot *snapshot, states
 		if states, err = r.readDestinationStates(ctx); err != nil {
 			return err
 		}
-		if copySnapshot, err = r.openDurableSnapshot(ctx, "", copyWorkerCount); err != nil {
+		if copySnapshot, err = r.openDurableSnapshot(ctx, ""); err != nil {
 			return err
 		}
 	}
@@ -153,7 +152,7 @@ func (c *tableCopy) planChunks(ctx context.Context, states []*shufflepb.StreamSt
 	if _, err := conn.Exec(ctx, "LOCK TABLE ONLY "+c.table.QuotedName+" IN ACCESS SHARE MODE"); err != nil {
 		return err
 	}
-	c.planner = &chunkPlanner{targetBytes: chunkBytes}
+	c.planner = &chunkPlanner{targetBytes: min(max(pieceBytes*int64(len(states)), minChunkBytes), maxChunkBytes)}
 	var diskBytes int64
 	err := conn.QueryRow(ctx, `SELECT pg_relation_filenode(t), pg_relation_size(t) / current_setting('block_size')::bigint, pg_table_size(t)
 		FROM CAST($1::text AS regclass) AS t`, c.table.QuotedName).Scan(&c.fileNode, &c.planner.blockCount, &diskBytes)
@@ -216,7 +215,7 @@ func (c *tableCopy) waitUntilResumed(ctx context.Context) error {
 
 // copyChunk reads a chunk and starts its deliveries.
 func (c *tableCopy) copyChunk(ctx context.Context, conn *pgx.Conn, deliveries *errgroup.Group, next chunk) error {
-	budget := c.reader.CopyBudget
+	budget, chunkBytes := c.reader.CopyBudget, c.planner.targetBytes
 	if err := budget.Acquire(ctx, chunkBytes); err != nil {
 		return err
 	}
@@ -244,7 +243,8 @@ func (c *tableCopy) copyChunk(ctx context.Context, conn *pgx.Conn, deliveries *e
 // deliverPieces starts the deliveries of a chunk at the permitted rate. It takes
 // over the chunk's budget, of which each delivery returns its share.
 func (c *tableCopy) deliverPieces(ctx context.Context, deliveries *errgroup.Group, splitter *rowSplitter) error {
-	budget, read, unusedBytes := c.reader.CopyBudget, splitter.chunk, int64(chunkBytes)
+	budget, read, chunkBytes := c.reader.CopyBudget, splitter.chunk, c.planner.targetBytes
+	unusedBytes := chunkBytes
 	defer func() { budget.Release(unusedBytes) }()
 	for peerIndex, rows := range splitter.pieces {
 		if !read.isNeeded[peerIndex] {
@@ -273,7 +273,7 @@ type rowSplitter struct {
 }
 
 func (s *rowSplitter) isOversized() bool {
-	return s.byteCount > maxChunkBytes && s.chunk.endBlock-s.chunk.firstBlock > 1
+	return s.byteCount > oversizedChunkBytes && s.chunk.endBlock-s.chunk.firstBlock > 1
 }
 
 func (s *rowSplitter) Write(message []byte) (int, error) {
@@ -297,7 +297,7 @@ func (s *rowSplitter) Write(message []byte) (int, error) {
 	if s.copy.ranges.Contains(location.Range) && s.chunk.isNeeded[location.PeerIndex] {
 		piece := &s.pieces[location.PeerIndex]
 		if *piece == nil {
-			*piece = make([]byte, 0, chunkBytes/len(s.pieces))
+			*piece = make([]byte, 0, int(s.copy.planner.targetBytes)/len(s.pieces))
 		}
 		*piece = append(*piece, row...)
 	}

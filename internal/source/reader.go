@@ -22,6 +22,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/drift"
 	"github.com/pgrekey/pgrekey/internal/failpoint"
 	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
@@ -62,6 +63,8 @@ type Reader struct {
 	// history and generation are constant once tail is set.
 	history    *logHistory
 	generation int64
+	// copyWorkerCount is the number of parallel COPY statements.
+	copyWorkerCount int
 	// tail is nil until the stream is open.
 	tail atomic.Pointer[tail]
 	// readBytes is the COPY data that this Reader has read.
@@ -85,6 +88,11 @@ func (r *Reader) Run(ctx context.Context) error {
 	if err := createPublication(ctx, conn, r.Schema); err != nil {
 		return err
 	}
+	var databaseBytes int64
+	if err := conn.QueryRow(ctx, "SELECT pg_database_size(current_database())").Scan(&databaseBytes); err != nil {
+		return err
+	}
+	r.copyWorkerCount = postgres.ChooseScanWorkerCount(databaseBytes)
 	states, copySnapshot, err := r.openStreams(ctx, conn)
 	if err != nil {
 		return err
@@ -134,7 +142,7 @@ func (r *Reader) openStreams(ctx context.Context, conn *pgx.Conn) ([]*shufflepb.
 	}
 	// The copy continues from a newer snapshot. It is exact for the rows that did
 	// not change since the generation's start, and the log repairs all others.
-	copySnapshot, err := r.openDurableSnapshot(ctx, "", copyWorkerCount)
+	copySnapshot, err := r.openDurableSnapshot(ctx, "")
 	return states, copySnapshot, err
 }
 
@@ -156,7 +164,7 @@ func (r *Reader) beginGeneration(ctx context.Context, conn *pgx.Conn) ([]*shuffl
 		return nil, nil, err
 	}
 	r.generation = max(r.generation+1, r.MinGeneration)
-	copySnapshot, err := r.openDurableSnapshot(ctx, formatSlotName(r.Schema, r.generation), copyWorkerCount)
+	copySnapshot, err := r.openDurableSnapshot(ctx, formatSlotName(r.Schema, r.generation))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -178,8 +186,8 @@ func (r *Reader) beginGeneration(ctx context.Context, conn *pgx.Conn) ([]*shuffl
 
 // openDurableSnapshot is openSnapshot, but returns only when the standbys have
 // every commit in the snapshot: decoding sees commits that a failover could lose.
-func (r *Reader) openDurableSnapshot(ctx context.Context, slotName string, connCount int) (*snapshot, error) {
-	result, err := openSnapshot(ctx, r.Config, slotName, connCount)
+func (r *Reader) openDurableSnapshot(ctx context.Context, slotName string) (*snapshot, error) {
+	result, err := openSnapshot(ctx, r.Config, slotName, r.copyWorkerCount)
 	if err != nil {
 		return nil, err
 	}

@@ -114,22 +114,10 @@ func openSnapshot(ctx context.Context, config *pgx.ConnConfig, slotName string, 
 	if result.position.LSN, err = pglogrepl.ParseLSN(slot.ConsistentPoint); err != nil {
 		return nil, err
 	}
-	for range connCount {
-		conn, err := pgx.ConnectConfig(ctx, config)
-		if err == nil {
-			result.conns = append(result.conns, conn)
-			_, err = conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+postgres.QuoteLiteral(slot.SnapshotName))
-		}
-		if err != nil {
-			result.close(ctx)
-			return nil, fmt.Errorf("import a snapshot: %w", err)
-		}
+	if result.conns, err = postgres.ImportSnapshot(ctx, config, slot.SnapshotName, connCount); err != nil {
+		return nil, err
 	}
 	return result, nil
 }
 
-func (s *snapshot) close(ctx context.Context) {
-	for _, conn := range s.conns {
-		_ = conn.Close(ctx) // A read-only transaction has nothing to lose.
-	}
-}
+func (s *snapshot) close(ctx context.Context) { postgres.CloseReaders(ctx, s.conns...) }

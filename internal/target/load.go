@@ -18,10 +18,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
 
-// Every commit flushes three disks, so the loader waits up to maxLoadDelay for loadBytes of rows.
+// Every commit flushes three disks, so the loader waits up to maxLoadDelay for minLoadBytes of rows.
+// It commits at most about maxLoadBytes at once, because the application's commits queue behind each flush.
 const (
-	loadBytes    = 4 << 20
-	maxLoadDelay = 200 * time.Millisecond
+	minLoadBytes = 192 << 10
+	maxLoadBytes = 2 << 20
+	maxLoadDelay = 30 * time.Millisecond
 )
 
 // LoadRows implements shufflepb.ShuffleServer.
@@ -35,6 +37,7 @@ func (a *Applier) LoadRows(ctx context.Context, request *shufflepb.LoadRowsReque
 // runLoader merges the waiting rows of all sources into large COPY statements,
 // and between them takes the streams whose copy is complete toward streaming.
 func (a *Applier) runLoader(ctx context.Context) error {
+	hintedBlocks := map[int]uint32{}
 	for {
 		hasMoreSteps, err := a.runCatchUpStep(ctx)
 		if err != nil {
@@ -53,6 +56,9 @@ func (a *Applier) runLoader(ctx context.Context) error {
 			}
 			failpoint.Reach("chunk-committed")
 			completeCalls(calls)
+			if err := a.setHintBits(ctx, int(first.request.GetTableIndex()), hintedBlocks); err != nil {
+				return fmt.Errorf("read the loaded rows: %w", err)
+			}
 		case <-wake:
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -62,15 +68,23 @@ func (a *Applier) runLoader(ctx context.Context) error {
 
 func (a *Applier) collectPieces(first *call[*shufflepb.LoadRowsRequest]) []*call[*shufflepb.LoadRowsRequest] {
 	calls, timeout := []*call[*shufflepb.LoadRowsRequest]{first}, time.After(maxLoadDelay)
-	for byteCount := len(first.request.GetRows()); byteCount < loadBytes; {
+	for byteCount := len(first.request.GetRows()); byteCount < maxLoadBytes; {
+		var next *call[*shufflepb.LoadRowsRequest]
 		select {
-		case next := <-a.pieces:
-			calls, byteCount = append(calls, next), byteCount+len(next.request.GetRows())
-		case <-timeout:
-			return calls
+		case next = <-a.pieces:
+		default:
+			if byteCount >= minLoadBytes {
+				return calls
+			}
+			select {
+			case next = <-a.pieces:
+			case <-timeout:
+				return calls
+			}
 		}
+		calls, byteCount = append(calls, next), byteCount+len(next.request.GetRows())
 	}
-	return appendWaitingCalls(calls, a.pieces)
+	return calls
 }
 
 func (a *Applier) commitPieces(ctx context.Context, calls []*call[*shufflepb.LoadRowsRequest]) error {

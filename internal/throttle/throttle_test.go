@@ -1,6 +1,7 @@
 package throttle_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,14 +11,17 @@ import (
 	"github.com/pgrekey/pgrekey/internal/throttle"
 )
 
-// simulateDisk returns the mean achieved rate over the second half of a minute, on a host
+// simulateHost returns the mean achieved rate over the second half of ten minutes, on a host
 // whose reader achieves at most maxRate and whose commits take getLatency(achieved rate).
-func simulateDisk(controller *throttle.Controller, maxRate float64, getLatency func(rate float64) time.Duration) float64 {
-	const intervalCount = int(time.Minute / throttle.Interval)
+func simulateHost(controller *throttle.Controller, maxRate float64, getLatency func(rate float64) time.Duration) float64 {
+	const intervalCount = int(10 * time.Minute / throttle.Interval)
 	var rateSum float64
 	for intervalIndex := range intervalCount {
-		rate := min(controller.GetRate(), maxRate)
-		controller.AdjustRate(getLatency(rate), int64(rate*throttle.Interval.Seconds()))
+		rate, latencies := min(controller.GetRate(), maxRate), make([]time.Duration, 10)
+		for probeIndex := range latencies {
+			latencies[probeIndex] = getLatency(rate)
+		}
+		controller.AdjustRate(time.Unix(0, 0).Add(time.Duration(intervalIndex)*throttle.Interval), latencies, int64(rate*throttle.Interval.Seconds()))
 		if intervalIndex >= intervalCount/2 {
 			rateSum += rate
 		}
@@ -25,36 +29,48 @@ func simulateDisk(controller *throttle.Controller, maxRate float64, getLatency f
 	return rateSum / float64(intervalCount/2)
 }
 
+const capacity = 200e6
+
+// createQueue returns the latency of a server that takes baseline when idle and saturates at capacity.
+func createQueue(baseline time.Duration) func(float64) time.Duration {
+	return func(rate float64) time.Duration { return time.Duration(float64(baseline) / max(1-rate/capacity, 0.01)) }
+}
+
 func TestController_AdjustRate(t *testing.T) {
 	t.Parallel()
-	const capacity = 200e6
-	createDisk := func(baseline time.Duration) func(float64) time.Duration {
-		return func(rate float64) time.Duration {
-			if rate > capacity {
-				return 5 * max(baseline, 10*time.Millisecond)
-			}
-			return baseline
-		}
-	}
-	t.Run("stays near the rate at which commits slow down", func(t *testing.T) {
+	t.Run("adds the margin to the latency and does not drift", func(t *testing.T) {
 		t.Parallel()
-		for _, baseline := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
-			require.InEpsilon(t, capacity, simulateDisk(throttle.NewController(), 10*capacity, createDisk(baseline)), 0.15, "baseline %s", baseline)
-		}
+		getLatency := createQueue(time.Millisecond)
+		rate := simulateHost(throttle.NewController(), 10*capacity, getLatency)
+		require.InEpsilon(t, shardmap.DefaultLatencyMargin, getLatency(rate)-getLatency(shardmap.DefaultMinRate), 0.2)
+	})
+	t.Run("is not held at the floor by stalls that it does not cause", func(t *testing.T) {
+		t.Parallel()
+		random := rand.New(rand.NewPCG(1, 0))
+		rate := simulateHost(throttle.NewController(), capacity, func(float64) time.Duration {
+			return 4*time.Millisecond + time.Duration(random.ExpFloat64()*random.ExpFloat64()*float64(3*time.Millisecond))
+		})
+		require.Greater(t, rate, capacity/2)
 	})
 	t.Run("does not limit a reader that does no harm, but stays close to it", func(t *testing.T) {
 		t.Parallel()
 		controller := throttle.NewController()
-		require.InEpsilon(t, capacity/2, simulateDisk(controller, capacity/2, createDisk(time.Millisecond)), 0.01)
-		require.Less(t, controller.GetRate(), 2*capacity)
+		require.InEpsilon(t, capacity, simulateHost(controller, capacity, func(float64) time.Duration { return time.Millisecond }), 0.05)
+		require.Less(t, controller.GetRate(), 4*capacity)
 	})
-	t.Run("keeps the floor however slow commits get", func(t *testing.T) {
+	t.Run("keeps the operator's bounds", func(t *testing.T) {
 		t.Parallel()
-		latency := time.Millisecond
-		rate := simulateDisk(throttle.NewController(), capacity, func(float64) time.Duration {
-			latency += latency / 32
-			return latency
+		for _, limits := range []shardmap.Throttle{{MinRate: 0.9 * capacity, MaxRate: 0.9 * capacity}, {MaxRate: 0.1 * capacity}} {
+			controller := throttle.NewController()
+			controller.SetLimits(limits.WithDefaults())
+			require.InEpsilon(t, limits.MaxRate, simulateHost(controller, capacity, createQueue(time.Millisecond)), 0.05)
+		}
+	})
+	t.Run("keeps the floor if anything above it slows the commits", func(t *testing.T) {
+		t.Parallel()
+		rate := simulateHost(throttle.NewController(), capacity, func(rate float64) time.Duration {
+			return time.Duration(rate/shardmap.DefaultMinRate*rate/shardmap.DefaultMinRate*100) * time.Millisecond
 		})
-		require.InEpsilon(t, shardmap.DefaultMinRate, rate, 0.01)
+		require.InEpsilon(t, 1.1*shardmap.DefaultMinRate, rate, 0.1)
 	})
 }

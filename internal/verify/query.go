@@ -15,15 +15,10 @@ import (
 // bucketCount divides a differing range, so that only a few rows' identities have to be listed.
 const bucketCount = 16384
 
-// formatScanQuery returns a query for (key, row count, checksum) of the rows of table in ranges.
-func formatScanQuery(schema *change.Schema, table *catalog.Table, scan *moverpb.Scan, ranges shardmap.RangeSet) string {
+// formatScanQuery returns a query for (key, row count, checksum) of the rows in
+// ranges whose ctid is from $1 to before $2. relation is table or its parked rows.
+func formatScanQuery(schema *change.Schema, table *catalog.Table, relation string, scan *moverpb.Scan, ranges shardmap.RangeSet) string {
 	name := table.FormatName()
-	rows := "ONLY " + name
-	for _, moving := range schema.Tables {
-		if moving.QuotedName == name { // A real duplicate is parked, and keeps only its own range from being cut.
-			rows = fmt.Sprintf("(SELECT %s FROM %s UNION ALL SELECT * FROM %s) AS scanned", moving.FormatColumnList(), rows, moving.FormatParkedName())
-		}
-	}
 	hash := formatRowHash(table, int(scan.GetOldestServerVersion()))
 	rangeIndex, condition := "0", "true"
 	if !table.IsReference {
@@ -46,7 +41,8 @@ func formatScanQuery(schema *change.Schema, table *catalog.Table, scan *moverpb.
 	case moverpb.Scan_GROUPING_RANGE:
 	}
 	return fmt.Sprintf(`SELECT key::text, row_count, ((total %% 18446744073709551616 + 18446744073709551616) %% 18446744073709551616)::text
-		FROM (SELECT %s, count(*), sum(%s) FROM %s WHERE %s GROUP BY 1) AS grouped (key, row_count, total)`, key, hash, rows, condition)
+		FROM (SELECT %s, count(*), sum(%s) FROM ONLY %s WHERE ctid >= $1 AND ctid < $2 AND %s GROUP BY 1) AS grouped (key, row_count, total)`,
+		key, hash, relation, condition)
 }
 
 // formatRowHash hashes the binary form of a row, which unlike the text form does

@@ -2,9 +2,9 @@ package verify
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strconv"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -24,30 +24,32 @@ type Session struct {
 	Tables []catalog.Table
 	Config *pgx.ConnConfig
 	Reader *source.Reader
+	// WaitForBytes blocks until a scan may read byteCount more bytes.
+	WaitForBytes func(ctx context.Context, byteCount int64) error
 
 	// TotalBytes and ScannedBytes are sizes on disk, for progress reports.
 	TotalBytes, ScannedBytes atomic.Int64
 
 	// pin is nil before STEP_PIN and after STEP_RELEASE.
-	pin                     *source.Pin
-	ownerConn, followerConn *pgx.Conn
-	tableBytes              []int64
+	pin *source.Pin
+	// owner and follower are nil before STEP_PIN.
+	owner, follower *snapshot
 }
 
 // RunStep handles one request. Steps must arrive in the order of their values.
 func (s *Session) RunStep(ctx context.Context, request *moverpb.VerifyRequest) (*moverpb.VerifyResponse, error) {
 	switch step := request.GetStep(); {
-	case step == moverpb.VerifyRequest_STEP_PIN && s.followerConn == nil:
+	case step == moverpb.VerifyRequest_STEP_PIN && s.follower == nil:
 		return s.pinStream(ctx)
 	case step == moverpb.VerifyRequest_STEP_SNAPSHOT && s.pin != nil:
 		// The first query of a transaction takes its snapshot.
-		_, err := s.followerConn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT")
+		_, err := s.follower.conns[0].Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT")
 		return &moverpb.VerifyResponse{}, err
 	case step == moverpb.VerifyRequest_STEP_RELEASE && s.pin != nil:
 		pin := s.pin
 		s.pin = nil
 		return &moverpb.VerifyResponse{}, pin.Release()
-	case step == moverpb.VerifyRequest_STEP_SCAN && s.ownerConn != nil && int(request.GetScan().GetTableIndex()) < len(s.Tables):
+	case step == moverpb.VerifyRequest_STEP_SCAN && s.owner != nil && int(request.GetScan().GetTableIndex()) < len(s.Tables):
 		return s.scanTable(ctx, request.GetScan())
 	}
 	return nil, fmt.Errorf("verification step %s is out of order", request.GetStep())
@@ -58,53 +60,62 @@ func (s *Session) Close(ctx context.Context) {
 	if s.pin != nil {
 		_ = s.pin.Release() // The verification has already failed.
 	}
-	for _, conn := range []*pgx.Conn{s.ownerConn, s.followerConn} {
-		if conn != nil {
-			_ = conn.Close(ctx) // A read-only transaction has nothing to lose.
+	for _, opened := range []*snapshot{s.owner, s.follower} {
+		if opened != nil {
+			postgres.CloseReaders(ctx, opened.conns...)
 		}
 	}
 }
 
-func (s *Session) pinStream(ctx context.Context) (_ *moverpb.VerifyResponse, err error) {
-	if s.followerConn, err = pgx.ConnectConfig(ctx, s.Config); err != nil {
+func (s *Session) pinStream(ctx context.Context) (*moverpb.VerifyResponse, error) {
+	conn, err := pgx.ConnectConfig(ctx, s.Config)
+	if err != nil {
 		return nil, err
 	}
-	s.tableBytes = make([]int64, len(s.Tables))
+	s.follower = &snapshot{config: s.Config, conns: []*pgx.Conn{conn}}
+	names := make([]string, len(s.Tables))
 	for tableIndex := range s.Tables {
-		if err := s.followerConn.QueryRow(ctx, "SELECT pg_table_size($1::text::regclass)", s.Tables[tableIndex].FormatName()).Scan(&s.tableBytes[tableIndex]); err != nil {
-			return nil, err
-		}
-		s.TotalBytes.Add(s.tableBytes[tableIndex])
+		names[tableIndex] = s.Tables[tableIndex].FormatName()
 	}
+	var totalBytes int64
+	if err := conn.QueryRow(ctx, "SELECT coalesce(sum(pg_table_size(name::regclass)), 0) FROM unnest($1::text[]) AS name", names).Scan(&totalBytes); err != nil {
+		return nil, err
+	}
+	s.TotalBytes.Store(totalBytes)
 	if s.pin, err = s.Reader.Pin(ctx); err != nil {
 		return nil, err
 	}
-	s.ownerConn = s.pin.Conn
-	return &moverpb.VerifyResponse{ServerVersion: int32(postgres.GetMajorVersion(s.ownerConn.PgConn()))}, nil //nolint:gosec // A version is small.
+	s.owner = &snapshot{config: s.Config, conns: []*pgx.Conn{s.pin.Conn}}
+	return &moverpb.VerifyResponse{ServerVersion: int32(postgres.GetMajorVersion(conn.PgConn()))}, nil //nolint:gosec // A version is small.
 }
 
 func (s *Session) scanTable(ctx context.Context, scan *moverpb.Scan) (*moverpb.VerifyResponse, error) {
-	table, response := &s.Tables[scan.GetTableIndex()], &moverpb.VerifyResponse{}
-	scanSnapshot := func(conn *pgx.Conn, ranges shardmap.RangeSet) error {
-		rows, _ := conn.Query(ctx, formatScanQuery(s.Schema, table, scan, ranges), pgx.QueryExecModeExec)
-		var key, checksum string
-		var rowCount int64
-		_, err := pgx.ForEachRow(rows, []any{&key, &rowCount, &checksum}, func() error {
-			value, err := strconv.ParseUint(checksum, 10, 64)
-			response.Groups = append(response.Groups, &moverpb.GroupChecksum{Key: key, RowCount: rowCount, Checksum: value})
-			return err
-		})
-		return err
+	table, totals := &s.Tables[scan.GetTableIndex()], &checksums{groups: map[string]*moverpb.GroupChecksum{}}
+	relations := []string{table.FormatName()}
+	for _, moving := range s.Schema.Tables {
+		if moving.QuotedName == relations[0] { // A real duplicate is parked, and keeps only its own range from being cut.
+			relations = append(relations, moving.FormatParkedName())
+		}
 	}
-	var ownerErr, followerErr error
+	scannedRanges := map[*snapshot]shardmap.RangeSet{}
 	if ranges := shardmap.RangeSet(scan.GetOwnerRanges()); table.IsReference || ranges.CountRanges() > 0 {
-		ownerErr = scanSnapshot(s.ownerConn, ranges)
+		scannedRanges[s.owner] = ranges
 	}
 	if ranges := shardmap.RangeSet(scan.GetFollowerRanges()); !table.IsReference && ranges.CountRanges() > 0 {
-		followerErr = scanSnapshot(s.followerConn, ranges)
+		scannedRanges[s.follower] = ranges
 	}
-	if scan.GetGrouping() == moverpb.Scan_GROUPING_RANGE {
-		s.ScannedBytes.Add(s.tableBytes[scan.GetTableIndex()])
+	beforeChunk := func(ctx context.Context, byteCount int64) error {
+		if scan.GetGrouping() == moverpb.Scan_GROUPING_RANGE && s.ScannedBytes.Add(byteCount/int64(len(scannedRanges))) > s.TotalBytes.Load() {
+			s.TotalBytes.Store(s.ScannedBytes.Load()) // The table has grown.
+		}
+		return s.WaitForBytes(ctx, byteCount)
 	}
-	return response, errors.Join(ownerErr, followerErr)
+	for scanned, ranges := range scannedRanges {
+		for _, relation := range relations {
+			if err := scanned.scanRelation(ctx, relation, formatScanQuery(s.Schema, table, relation, scan, ranges), totals, beforeChunk); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &moverpb.VerifyResponse{Groups: slices.Collect(maps.Values(totals.groups))}, nil
 }
