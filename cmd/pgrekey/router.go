@@ -63,5 +63,6 @@ func runRouter(ctx context.Context, node *config.Node, address string, options r
 	logger.Info("router is ready", "address", address)
 	detachWatch()
 	options.Listener, options.View, options.Credentials, options.Connector, options.Logger = listener, view, node.Credentials, connector, logger
+	options.Store = store
 	return router.Run(ctx, options)
 }

@@ -34,10 +34,20 @@ var ErrAlreadyInitialized = errors.New("the cluster is already initialized; chan
 
 // grantsQuery returns the statements that give the role $1 the application's tables and sequences.
 const grantsQuery = `
-SELECT string_agg(format('GRANT USAGE ON SCHEMA %1$I TO %2$I;
+SELECT string_agg(format('GRANT USAGE, CREATE ON SCHEMA %1$I TO %2$I;
     GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON ALL TABLES IN SCHEMA %1$I TO %2$I;
     GRANT USAGE, SELECT ON ALL SEQUENCES IN SCHEMA %1$I TO %2$I;', nspname, $1::text), '')
 FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'`
+
+// ownersQuery returns the statements that let the role $1 migrate what the schema has left to the administrator.
+// A table with row-level security stays the administrator's, because its policies would not apply to its owner.
+const ownersQuery = `
+SELECT string_agg(format('ALTER %s %s OWNER TO %I;', kind, name, $1::text), '')
+FROM (SELECT 'TABLE', oid::regclass::text, 'pg_class'::regclass, oid, relowner, relnamespace FROM pg_class WHERE relkind IN ('r', 'p') AND NOT relrowsecurity
+      UNION ALL SELECT 'TYPE', oid::regtype::text, 'pg_type'::regclass, oid, typowner, typnamespace FROM pg_type WHERE typtype = 'e'
+) AS owned (kind, name, class_oid, object_oid, owner_oid, schema_oid)
+WHERE pg_get_userbyid(owner_oid) = current_user AND schema_oid::regnamespace::text !~ '^(pg_|information_schema$)'
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e'))`
 
 // rolesQuery returns the statements that create the missing roles of $1.
 const rolesQuery = `
@@ -209,8 +219,10 @@ func (s *Session) applySchema(ctx context.Context, conn *pgx.Conn, address strin
 		message := strings.ReplaceAll(strings.TrimSpace(standardError.String()), "psql:<stdin>:", "line ")
 		return fmt.Errorf("the schema failed (%w); correct it and run the command again: %s", err, message)
 	}
-	if err := executeGenerated(ctx, conn, grantsQuery, s.node.Credentials.ApplicationUser); err != nil {
-		return fmt.Errorf("grant the tables to the application role: %w", err)
+	for _, query := range []string{grantsQuery, ownersQuery} {
+		if err := executeGenerated(ctx, conn, query, s.node.Credentials.ApplicationUser); err != nil {
+			return fmt.Errorf("give the tables to the application role: %w", err)
+		}
 	}
 	return nil
 }

@@ -44,6 +44,8 @@ type Statement struct {
 	ParameterTypes string
 	// ParserSettings has the values of the settings that affect the meaning of constants in SQL.
 	ParserSettings string
+	// SchemaVersion keeps a statement from being reused after a migration, which can change its result type.
+	SchemaVersion int64
 	// IsSingleUse keeps the statement out of the cache.
 	IsSingleUse bool
 }

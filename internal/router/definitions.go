@@ -7,11 +7,12 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
-	// definitionsInterval is how long a changed view, function or policy goes unnoticed.
+	// definitionsInterval is how long a view, function or policy that was changed without a router goes unnoticed.
 	definitionsInterval    = 5 * time.Second
 	definitionsReadTimeout = 5 * time.Second
 	definitionsRetryDelay  = 100 * time.Millisecond
@@ -21,20 +22,42 @@ const (
 func (r *router) runDefinitionsRefresh(ctx context.Context) {
 	markLoaded := sync.OnceFunc(func() { close(r.hasDefinitions) })
 	for ctx.Err() == nil {
-		delay := definitionsRetryDelay
-		if r.View.GetState().Map != nil {
-			if err := r.refreshDefinitions(ctx); err == nil {
-				markLoaded()
-				delay = definitionsInterval
-			} else {
-				r.Logger.Debug("cannot read the views and functions", "error", err)
-			}
+		shardMap := r.View.GetState().Map
+		if shardMap == nil || r.refreshDefinitions(ctx) != nil {
+			_ = timeutil.Sleep(ctx, definitionsRetryDelay)
+			continue
 		}
-		_ = timeutil.Sleep(ctx, delay)
+		if shardMap.SchemaVersion != r.definitionsVersion.Load() {
+			r.oidMaps.Clear()
+			r.definitionsVersion.Store(shardMap.SchemaVersion)
+		}
+		markLoaded()
+		waitCtx, cancel := context.WithTimeout(ctx, definitionsInterval)
+		_, _ = r.View.WaitUntil(waitCtx, func(state *shardmap.State) bool { return state.Map.SchemaVersion != shardMap.SchemaVersion })
+		cancel()
 	}
 }
 
-func (r *router) refreshDefinitions(ctx context.Context) error {
+// hasCurrentSchema reports whether the planner has every object that a committed migration can have made, as of shardMap.
+func (r *router) hasCurrentSchema(shardMap *shardmap.Map) bool {
+	return !shardMap.IsSchemaChanging() && r.definitionsVersion.Load() >= shardMap.SchemaVersion
+}
+
+// waitForSchema returns when hasCurrentSchema is true, or after HoldTimeout.
+func (r *router) waitForSchema(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, r.HoldTimeout)
+	defer cancel()
+	for ctx.Err() == nil && !r.hasCurrentSchema(r.View.GetState().Map) {
+		_ = timeutil.Sleep(ctx, minRetryDelay)
+	}
+}
+
+func (r *router) refreshDefinitions(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil {
+			r.Logger.Debug("cannot read the views and functions", "error", err)
+		}
+	}()
 	groups := r.View.GetState().Groups
 	for shard := range r.oidMaps.Range {
 		if groups[shard.(string)] == nil {

@@ -13,7 +13,19 @@ func (s *session) executeStatement(e *execution) error {
 	if err := s.transaction.checkAllowed(plan); err != nil {
 		return err
 	}
+	if s.lockHolder != nil {
+		if err := s.checkAdvisoryLocks(); err != nil {
+			return err
+		}
+	}
+	if s.migration != nil {
+		if err := s.prepareMigrationFor(plan); err != nil {
+			return err
+		}
+	}
 	switch {
+	case plan.Kind == sqlroute.KindAdvisoryCall:
+		return s.executeAdvisoryCall(e)
 	case plan.ChangesSettings():
 		return s.executeSetConfig(e)
 	case e.portal.statement.runsOnShards():
@@ -21,7 +33,7 @@ func (s *session) executeStatement(e *execution) error {
 	case plan.Kind == sqlroute.KindEmpty:
 		return s.answerEmptyQuery()
 	}
-	tag, err := s.executeInRouter(plan, e.isLast)
+	tag, err := s.executeInRouter(e.portal.statement, e.isLast)
 	if err == nil {
 		s.sendCommandTag(tag)
 	}
@@ -29,8 +41,11 @@ func (s *session) executeStatement(e *execution) error {
 }
 
 // executeInRouter runs a statement that no shard receives as it is, and returns its command tag.
-func (s *session) executeInRouter(plan *sqlroute.Plan, isLast bool) (tag string, err error) {
+func (s *session) executeInRouter(st *statement, isLast bool) (tag string, err error) {
+	plan := st.plan
 	switch plan.Kind {
+	case sqlroute.KindDDL:
+		return s.executeDDL(st, isLast)
 	case sqlroute.KindCommit, sqlroute.KindRollback:
 		return s.endTransaction(plan)
 	case sqlroute.KindCopyIn, sqlroute.KindCopyOut:
@@ -70,6 +85,7 @@ func (s *session) discardSessionState() error {
 	if err := s.commitTransaction(); err != nil {
 		return err
 	}
+	s.dropAdvisoryLocks()
 	return s.deallocateStatement("")
 }
 

@@ -10,6 +10,7 @@ import (
 
 // The SQLSTATE values that the router raises or inspects.
 const (
+	codeWarning              = "01000"
 	codeOutcomeUnknown       = "08007"
 	codeProtocolViolation    = "08P01"
 	codeNotSupported         = "0A000"

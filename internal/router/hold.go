@@ -18,7 +18,7 @@ const (
 // retry calls attempt with the newest map until it returns something other than a transientError.
 func (s *session) retry(attempt func(*shardmap.Map) error) error {
 	state, replaced := s.router.View.WatchState()
-	err := attempt(state.Map)
+	err := attempt(s.applyMigration(state.Map))
 	if !isTransient(err) {
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *session) retry(attempt func(*shardmap.Map) error) error {
 		}
 		s.preferredShard = ""
 		state, replaced = s.router.View.WatchState()
-		err = attempt(state.Map)
+		err = attempt(s.applyMigration(state.Map))
 	}
 	return err
 }

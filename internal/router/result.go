@@ -72,8 +72,10 @@ func (p *participant) classifyServerError() error {
 	case code == fence.CodeRefusedStatement:
 		return pgwire.NewError(codeNotSupported, "%s", err.Message)
 	case err.Routine == "RevalidateCachedQuery":
-		// The schema has changed. The client prepares its statement again, and so must the connection.
+		// The schema has changed. The next attempt finds out whether the client must prepare its statement again too.
 		p.connection.ClearStatementCache()
+		p.session.forgetDescribedVersion()
+		return &transientError{cause: err}
 	}
 	return err
 }

@@ -23,6 +23,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/pool"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -57,8 +58,10 @@ const warmUpSQL = "SELECT pgrekey.assert_readable(NULL, 0, NULL)"
 
 // Options configures a router. A limit that is zero has its default value.
 type Options struct {
-	Listener    net.Listener
-	View        *shardmap.View
+	Listener net.Listener
+	View     *shardmap.View
+	// Store records migrations. Nothing else waits for it.
+	Store       cutover.MapStore
 	Credentials *config.Credentials
 	Connector   *postgres.Connector
 	Logger      *slog.Logger
@@ -85,6 +88,8 @@ type router struct {
 	tlsConfig    *tls.Config
 	// hasDefinitions is closed once the planner knows the views and functions.
 	hasDefinitions chan struct{}
+	// definitionsVersion is the shardmap.Map.SchemaVersion that they have at least.
+	definitionsVersion atomic.Int64
 	// oidMaps has a *cachedOIDMap for each shard.
 	oidMaps sync.Map
 

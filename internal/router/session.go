@@ -35,6 +35,10 @@ type session struct {
 	// reportedEnvironment is the one that the client's ParameterStatus values came from.
 	reportedEnvironment *environment
 	transaction         transaction
+	// migration is nil unless the transaction has run DDL.
+	migration *sessionMigration
+	// lockHolder is nil unless the session holds an advisory lock.
+	lockHolder *participant
 
 	statements      map[string]*statement
 	unnamedPortal   portal
@@ -72,9 +76,11 @@ func newSession(ctx context.Context, r *router, client net.Conn) *session {
 
 func (s *session) close() {
 	s.router.unregisterSession(s)
+	s.dropAdvisoryLocks()
 	for len(s.participants) > 0 {
 		s.participants[0].release()
 	}
+	s.closeMigration()
 	s.cancelRequestCtx(nil)
 }
 

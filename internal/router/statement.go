@@ -26,7 +26,8 @@ var relativeTimePattern = regexp.MustCompile(`(?i)'\s*(?:now|today|tomorrow|yest
 // statement is a prepared statement of the client.
 type statement struct {
 	plan *sqlroute.Plan
-	// searchPath is the one that plan was made with.
+	// planner and searchPath are those that plan was made with.
+	planner        *sqlroute.Planner
 	searchPath     sqlroute.SearchPath
 	parameterCount int
 	// parameterTypes has parameterCount elements. Zero lets the shard infer the type.
@@ -39,6 +40,8 @@ type statement struct {
 	isSingleUse bool
 	// parameterDescription and rowDescription are complete messages, or nil until describeStatement.
 	parameterDescription, rowDescription pgwire.Message
+	// describedVersion is the shardmap.Map.SchemaVersion at which rowDescription was last right, or unknownVersion.
+	describedVersion int64
 	// canReturnEmbeddedOIDs is true if a binary value of a column of rowDescription can contain an OID.
 	canReturnEmbeddedOIDs bool
 	// tenant is the pool.Request.Tenant of the latest execution.
@@ -48,11 +51,11 @@ type statement struct {
 // createStatement plans sql. declaredTypes has four bytes for each OID.
 func (s *session) createStatement(sql string, declaredTypes []byte) (*statement, error) {
 	searchPath := s.transaction.effective.searchPath
-	plan, err := s.router.planner.GetPlan(s.router.View.GetState().Map, searchPath, sql)
+	plan, err := s.planStatement(searchPath, sql)
 	if err != nil {
 		return nil, err
 	}
-	created := &statement{plan: plan, searchPath: searchPath, parameterCount: max(plan.ParameterCount, len(declaredTypes)/4)}
+	created := &statement{plan: plan, planner: s.getPlanner(), searchPath: searchPath, parameterCount: max(plan.ParameterCount, len(declaredTypes)/4)}
 	if limit := pgwire.MaxParameterCount - len(fenceParameterTypes); created.parameterCount > limit {
 		return nil, pgwire.NewError(codeLimitExceeded, "the statement has %d parameters, but the limit is %d", created.parameterCount, limit)
 	}
@@ -81,20 +84,23 @@ func (st *statement) encodeShardParameterTypes() {
 
 // refreshPlan plans the statement again if the tables or the search path have changed.
 func (s *session) refreshPlan(st *statement, shardMap *shardmap.Map) error {
-	searchPath := s.transaction.effective.searchPath
-	if st.searchPath == searchPath && st.plan.IsCurrent(shardMap) {
-		return nil
+	planner, searchPath := s.getPlanner(), s.transaction.effective.searchPath
+	if st.planner != planner || st.searchPath != searchPath || !st.plan.IsCurrent(shardMap) {
+		plan, err := planner.GetPlan(shardMap, searchPath, st.plan.SQL)
+		if err != nil {
+			return err
+		}
+		st.plan, st.planner, st.searchPath = plan, planner, searchPath
 	}
-	plan, err := s.router.planner.GetPlan(shardMap, searchPath, st.plan.SQL)
-	if err == nil {
-		st.plan, st.searchPath = plan, searchPath
+	if st.rowDescription != nil && (st.describedVersion != shardMap.SchemaVersion || shardMap.IsSchemaChanging() || s.migration != nil) {
+		return s.checkDescription(st, shardMap)
 	}
-	return err
+	return nil
 }
 
 // runsOnShards reports whether the statement's reply comes from a shard, not from the router.
 func (st *statement) runsOnShards() bool {
-	return st.plan.Kind.IsRouted() || st.plan.Kind == sqlroute.KindShow
+	return st.plan.Kind.IsRouted() || st.plan.Kind == sqlroute.KindShow || st.plan.Kind == sqlroute.KindAdvisoryCall
 }
 
 // describeStatement validates the client's text on any shard and stores its description.
@@ -109,7 +115,10 @@ func (s *session) describeStatement(st *statement) error {
 	case s.transaction.isFailed:
 		return errFailedTransaction
 	}
-	if err := s.retry(func(shardMap *shardmap.Map) error { return s.readDescription(st, s.selectAnyShard(shardMap)) }); err != nil {
+	if err := s.retry(func(shardMap *shardmap.Map) error {
+		st.describedVersion = s.getDescribedVersion(shardMap)
+		return s.readDescription(st, s.selectAnyShard(shardMap))
+	}); err != nil {
 		st.rowDescription = nil
 		return err
 	}

@@ -126,6 +126,8 @@ func (s *session) resetTransaction() {
 	s.closePortals()
 	tx := &s.transaction
 	tx.unpin(0)
+	s.closeMigration()
+	s.endAdvisoryTransaction()
 	*tx = transaction{
 		isolationLevel: s.environment.isolationLevel, isReadOnly: s.environment.isReadOnly,
 		effective: s.environment, afterCommit: s.environment,
@@ -146,6 +148,9 @@ func (s *session) failTransaction() {
 }
 
 func (s *session) commitTransaction() error {
+	if s.migration != nil {
+		return s.commitMigration()
+	}
 	defer s.resetTransaction()
 	if s.transaction.pinned != nil {
 		if err := s.commitPinned(); err != nil {

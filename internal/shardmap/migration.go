@@ -37,6 +37,9 @@ type Schema struct {
 	TableKeys []map[string]keyspace.Key `json:"table_keys"`
 }
 
+// IsSchemaChanging reports whether the shards may already have the schema of a migration that m lacks.
+func (m *Map) IsSchemaChanging() bool { return m.Migration != nil && m.Migration.Proposal != nil }
+
 // ListLayouts returns Current and, during a move, its target.
 func (m *Map) ListLayouts() []*Layout {
 	if m.Move == nil {

@@ -161,7 +161,7 @@ func (a *analyzer) analyzeWith(clause *pg.WithClause, outer *scope) *scope {
 
 func (a *analyzer) analyzeSelect(statement *pg.SelectStmt, outer *scope) queryLevel {
 	if statement.IntoClause != nil {
-		a.refuse(newRefusal("Remove INTO.", "SELECT INTO is not supported: the router runs no DDL"))
+		a.refuse(newRefusal("Use CREATE TABLE and INSERT.", "SELECT INTO is not supported: the rows would not be placed by the shard key"))
 	}
 	outer = a.analyzeWith(statement.WithClause, outer)
 	modifiers := append(slices.Clone(statement.SortClause), statement.LimitCount, statement.LimitOffset)

@@ -64,6 +64,10 @@ const (
 	// KindNoOperation concerns state that no session can have, as do UNLISTEN,
 	// CLOSE ALL and DISCARD TEMP. The reply is Plan.CommandTag.
 	KindNoOperation
+	// KindDDL changes the schema, or is TRUNCATE. See Plan.DDL.
+	KindDDL
+	// KindAdvisoryCall is a SELECT of one advisory lock function. See Plan.AdvisoryScope.
+	KindAdvisoryCall
 )
 
 // IsRouted reports whether Plan.Route applies to the kind.
@@ -99,6 +103,9 @@ type Plan struct {
 	Settings []Setting
 	// Copy is nil unless the statement is a COPY.
 	Copy *Copy
+	// DDL is nil unless Kind is KindDDL.
+	DDL           *DDL
+	AdvisoryScope AdvisoryScope
 
 	planner *Planner
 	schema  *schema

@@ -60,7 +60,7 @@ func refuseUtility(statement *pg.Node, sql string) *Error {
 	}
 	tokens := lexer{sql: sql}
 	return newRefusal("Run it on every shard as the administrator, while no move is running.",
-		"%s is not supported: the router runs no DDL or maintenance command", strings.ToUpper(tokens.readToken().text))
+		"this %s statement is not supported: it is a maintenance command, stores a query's rows, or concerns more than the schema", strings.ToUpper(tokens.readToken().text))
 }
 
 var transactionCommands = map[pg.TransactionStmtKind]struct {
