@@ -29,6 +29,7 @@ const unreadDataTimeout = "30s"
 func (t *tail) decodeLog(ctx context.Context) error {
 	config := t.reader.Config.Copy()
 	config.RuntimeParams["tcp_user_timeout"] = unreadDataTimeout
+	postgres.BatchReads(&config.Config)
 	conn, err := connectReplication(ctx, config)
 	if err != nil {
 		return err

@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
 // bareSlotName is the slot from which a walsender decodes the same log as the move's, for a client that does no work.
@@ -36,6 +38,7 @@ func createBareSlot(ctx context.Context, conn *pgx.Conn, _ int) error {
 func discardBareSlot(ctx context.Context, conn *pgx.Conn, end pglogrepl.LSN) (changeCount int64, err error) {
 	config := conn.Config().Config
 	config.RuntimeParams["replication"] = "database"
+	postgres.BatchReads(&config)
 	replication, err := pgconn.ConnectConfig(ctx, &config)
 	if err != nil {
 		return 0, err
