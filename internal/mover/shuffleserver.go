@@ -55,11 +55,11 @@ func (s *shuffleServer) ApplyChanges(ctx context.Context, request *shufflepb.App
 	return callApplier(ctx, s.mover, request.GetStream(), (*target.Applier).ApplyChanges, request)
 }
 
-func (s *shuffleServer) FetchRow(ctx context.Context, request *shufflepb.FetchRowRequest) (*shufflepb.FetchRowResponse, error) {
-	response := &shufflepb.FetchRowResponse{}
+func (s *shuffleServer) FetchRows(ctx context.Context, request *shufflepb.FetchRowsRequest) (*shufflepb.FetchRowsResponse, error) {
+	response := &shufflepb.FetchRowsResponse{}
 	_, reader, err := s.mover.findReader(request.GetSource())
 	if err == nil {
-		response.Change, err = reader.FetchRow(ctx, request.GetChange())
+		response.Changes, err = reader.FetchRows(ctx, request.GetChanges())
 	}
 	return response, shuffle.EncodeError(err)
 }

@@ -37,10 +37,8 @@ func (r *Reader) WaitForBarrier(ctx context.Context, barrier pglogrepl.LSN, rang
 }
 
 func (t *tail) waitUntilApplied(ctx context.Context, queues []*queue, barrier pglogrepl.LSN, ranges []int) error {
-	t.addWaiters(1)
-	defer t.addWaiters(-1)
-	t.releaseSignal.notify()
-	t.waiterSignal.notify()
+	t.addBarrier(barrier)
+	defer t.removeBarrier(barrier)
 	pollTicker := time.NewTicker(statePollInterval)
 	defer pollTicker.Stop()
 	for isPollDue := true; ; {
@@ -63,10 +61,24 @@ func (t *tail) waitUntilApplied(ctx context.Context, queues []*queue, barrier pg
 	}
 }
 
-func (t *tail) addWaiters(count int) {
+// addBarrier ends the delays of the stages that barrier has reached. The others see it when they pass it.
+func (t *tail) addBarrier(barrier pglogrepl.LSN) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.waiterCount += count
+	t.barriers = append(t.barriers, barrier)
+	if barrier <= t.released.LSN {
+		t.wakeSenders(true)
+	} else if barrier <= t.decoded.LSN {
+		t.flushSignal.notify()
+		t.releaseSignal.notify()
+	}
+}
+
+func (t *tail) removeBarrier(barrier pglogrepl.LSN) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := slices.Index(t.barriers, barrier)
+	t.barriers = slices.Delete(t.barriers, index, index+1)
 }
 
 // findObstacle returns why the barrier has not passed, or nil. The caller holds t.mutex.

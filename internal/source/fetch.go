@@ -3,16 +3,18 @@ package source
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"sync"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/pgrekey/pgrekey/internal/change"
 	"github.com/pgrekey/pgrekey/internal/fence"
 )
 
-// rowFetcher holds the connection of FetchRow and EmitBarrier, which most Readers never open.
+// rowFetcher holds the connection of FetchRows and EmitBarrier, which most Readers never open.
 type rowFetcher struct {
 	mutex    sync.Mutex
 	conn     *pgx.Conn
@@ -49,33 +51,46 @@ func (r *Reader) EmitBarrier(ctx context.Context) (pglogrepl.LSN, error) {
 	return fence.EmitBarrier(ctx, f.conn)
 }
 
-// FetchRow returns an encoded insert of the current version of the row that an
-// encoded change identifies, or nil if the row no longer exists. The version may
+// FetchRows returns, for each encoded change, an encoded insert of the current version of
+// the row that it identifies, or nil if the row no longer exists. The version may
 // be newer than the stream's position; the changes in between then apply harmlessly.
-func (r *Reader) FetchRow(ctx context.Context, encoded []byte) ([]byte, error) {
-	row, err := r.Schema.Decode(encoded)
-	if err != nil {
-		return nil, err
-	}
+func (r *Reader) FetchRows(ctx context.Context, encodedChanges [][]byte) (encodedRows [][]byte, err error) {
 	f := &r.fetcher
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if err := f.connect(ctx, r.Config); err != nil {
 		return nil, err
 	}
-	table, binaryFormat := r.Schema.Tables[row.TableIndex], []int16{pgx.BinaryFormatCode}
-	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", table.FormatColumnList(), table.QuotedName, table.FormatIdentityCondition(table.QuotedName))
-	result := f.conn.PgConn().ExecParams(ctx, query, table.ListIdentityValues(row.Values), nil, binaryFormat, binaryFormat).Read()
-	if result.Err != nil {
-		return nil, result.Err
+	rows, batch, binaryFormat := make([]change.Change, len(encodedChanges)), &pgconn.Batch{}, []int16{pgx.BinaryFormatCode}
+	for index, encoded := range encodedChanges {
+		if rows[index], err = r.Schema.Decode(encoded); err != nil {
+			return nil, err
+		}
+		table := r.Schema.Tables[rows[index].TableIndex]
+		name := "fetch_" + strconv.Itoa(table.Index)
+		query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", table.FormatColumnList(), table.QuotedName, table.FormatIdentityCondition(table.QuotedName))
+		if _, err := f.conn.Prepare(ctx, name, query); err != nil {
+			return nil, err
+		}
+		batch.ExecPrepared(name, table.ListIdentityValues(rows[index].Values), binaryFormat, binaryFormat)
 	}
-	// Absence is an answer too, and must also survive a failover.
-	if _, err := fence.EmitBarrier(ctx, f.conn); err != nil || len(result.Rows) == 0 {
+	results, err := f.conn.PgConn().ExecBatch(ctx, batch).ReadAll()
+	if err != nil {
 		return nil, err
 	}
-	row.Kind = change.KindInsert
-	for columnIndex, data := range result.Rows[0] {
-		row.Values[columnIndex] = change.Value{Data: data, IsPresent: true}
+	// Absence is an answer too, and must also survive a failover.
+	if _, err := fence.EmitBarrier(ctx, f.conn); err != nil {
+		return nil, err
 	}
-	return row.Encode(), nil
+	encodedRows = make([][]byte, len(results))
+	for index, result := range results {
+		if row := &rows[index]; len(result.Rows) > 0 {
+			for columnIndex, data := range result.Rows[0] {
+				row.Values[columnIndex] = change.Value{Data: data, IsPresent: true}
+			}
+			row.Kind = change.KindInsert
+			encodedRows[index] = row.Encode()
+		}
+	}
+	return encodedRows, nil
 }

@@ -17,6 +17,7 @@ type Progress struct {
 	RetainedWALBytes int64
 	// ReadBytes is the COPY data that this Reader has read.
 	ReadBytes int64
+	Convergence
 }
 
 // GetProgress returns nil while the stream is not open.
@@ -29,22 +30,13 @@ func (r *Reader) GetProgress() *Progress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	progress := &Progress{
-		Generation: r.generation, Stage: shufflepb.StreamState_STAGE_STREAMING, ReadBytes: r.readBytes.Load(),
+		Generation: r.generation, Stage: shufflepb.StreamState_STAGE_STREAMING, ReadBytes: r.readBytes.Load(), Lag: t.measureLag(),
 		RetainedWALBytes: int64(max(t.logEnd, confirmed) - confirmed), //nolint:gosec // A difference of positions is small.
 	}
-	delivered := t.released.LSN
 	for _, q := range t.queues {
 		progress.Stage = min(progress.Stage, q.state.GetStage())
-		delivered = min(delivered, t.findDeliveredLSN(q))
 	}
-	for _, sample := range t.logSamples {
-		if sample.end > delivered {
-			progress.Lag = time.Since(sample.time)
-			return progress
-		}
-	}
-	// Sampling stops while the standbys confirm nothing. Unknown lag is not zero lag.
-	progress.Lag = max(0, time.Since(t.sampleTime)-2*sampleInterval)
+	progress.Convergence = t.measureConvergence(progress.Lag)
 	return progress
 }
 

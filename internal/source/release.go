@@ -3,7 +3,6 @@ package source
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -13,17 +12,15 @@ import (
 )
 
 const (
-	// batchInterval spaces releases while no barrier waits, so that changes share requests and commits.
+	// batchInterval spaces releases unless a barrier or a backlog waits.
 	batchInterval = 10 * time.Millisecond
 	// The standbys' positions are polled at an interval that doubles between these limits.
 	minQuorumPollInterval = 200 * time.Microsecond
 	maxQuorumPollInterval = 20 * time.Millisecond
-	// sampleInterval is the resolution of the reported lag.
+	// sampleInterval spaces the samples of the rates, and the releases of a stream without changes.
 	sampleInterval = 250 * time.Millisecond
-	// samplesPerPoll is the number of samples between empty requests to one destination.
-	samplesPerPoll = 4
-	// maxLogSampleCount bounds tail.logSamples. Beyond it the lag is overestimated.
-	maxLogSampleCount = 4096
+	// pollInterval spaces the empty requests to one destination.
+	pollInterval = time.Second - sampleInterval/2
 	// idleAdvanceBytes is how far the log may pass a destination's watermark before an
 	// empty request advances it. It bounds the WAL that the slot retains for idle
 	// destinations, and it exceeds the WAL that such requests themselves cause, so
@@ -47,36 +44,34 @@ func (t *tail) releaseChanges(ctx context.Context) error {
 	sampleTicker := time.NewTicker(sampleInterval)
 	defer sampleTicker.Stop()
 	for {
-		isSampleDue := false
+		if err := t.releaseDecoded(ctx, conn); err != nil {
+			return fmt.Errorf("read the positions of the standbys: %w", err)
+		}
+		t.flushSignal.waitUntil(ctx, time.Now().Add(batchInterval))
 		select {
 		case <-t.releaseSignal:
 		case <-sampleTicker.C:
-			isSampleDue = true
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		logEnd, err := t.releaseDecoded(ctx, conn)
-		if err != nil {
-			return fmt.Errorf("read the positions of the standbys: %w", err)
-		}
-		if isSampleDue {
-			t.recordSample(logEnd)
-		}
-		t.waitForBatch(ctx)
 	}
 }
 
-// releaseDecoded waits until everything decoded so far is durable, releases it, and returns the end of the log.
-func (t *tail) releaseDecoded(ctx context.Context, conn *pgx.Conn) (pglogrepl.LSN, error) {
+// releaseDecoded waits until everything decoded so far is durable, and releases it.
+func (t *tail) releaseDecoded(ctx context.Context, conn *pgx.Conn) error {
 	t.mutex.Lock()
-	candidate := t.decoded
+	candidate, isBacklogged := t.decoded, t.isBacklogged()
+	t.unreleasedBytes = 0
+	t.flushSignal.consume()
+	t.releaseSignal.consume()
 	t.mutex.Unlock()
 	var required pglogrepl.LSN
 	for interval := minQuorumPollInterval; ; interval = min(2*interval, maxQuorumPollInterval) {
 		var logEnd, durableEnd pglogrepl.LSN
 		if err := conn.QueryRow(ctx, logEndsQuery, t.reader.SynchronousStandbyCount).Scan(&logEnd, &durableEnd); err != nil {
-			return 0, err
+			return err
 		}
+		t.recordLogEnd(logEnd)
 		if required == 0 {
 			// Inside a transaction only the start of its commit record is known; logEnd is past its end.
 			if required = candidate.LSN; candidate.Ordinal > 0 {
@@ -84,64 +79,58 @@ func (t *tail) releaseDecoded(ctx context.Context, conn *pgx.Conn) (pglogrepl.LS
 			}
 		}
 		if durableEnd >= required {
-			t.advanceReleased(candidate)
-			return logEnd, nil
+			t.advanceReleased(candidate, isBacklogged)
+			return nil
 		}
 		time.Sleep(interval)
 	}
 }
 
-func (t *tail) advanceReleased(position change.Position) {
+func (t *tail) advanceReleased(position change.Position, isBacklogged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.releaseTime = time.Now()
 	if t.hold != nil && position.IsAfter(*t.hold) {
 		position = *t.hold
 	}
 	if !position.IsAfter(t.released) {
 		return
 	}
+	isUrgent := isBacklogged || t.hasBarrierBetween(t.released, position)
 	t.released = position
-	for _, q := range t.queues {
-		if len(q.entries) > 0 {
-			q.sendSignal.notify()
-		}
-	}
+	t.wakeSenders(isUrgent)
 	t.announceProgress()
 }
 
-// waitForBatch sleeps for batchInterval, or until a barrier waits.
-func (t *tail) waitForBatch(ctx context.Context) {
-	t.mutex.Lock()
-	isUrgent := t.waiterCount > 0
-	t.mutex.Unlock()
-	if isUrgent {
-		return
-	}
-	select {
-	case <-time.After(batchInterval):
-	case <-t.waiterSignal:
-	case <-ctx.Done():
+// wakeSenders signals the queues that have changes. The caller holds t.mutex.
+func (t *tail) wakeSenders(isUrgent bool) {
+	for _, q := range t.queues {
+		if len(q.entries) > 0 && isUrgent {
+			q.flush()
+		} else if len(q.entries) > 0 {
+			q.sendSignal.notify()
+		}
 	}
 }
 
-// recordSample updates the lag, and polls the destinations that would otherwise not be called.
-func (t *tail) recordSample(logEnd pglogrepl.LSN) {
+// recordLogEnd updates the lag and the rates, and polls the destinations that would otherwise not be called.
+func (t *tail) recordLogEnd(logEnd pglogrepl.LSN) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delivered := t.released.LSN
+	_, delivered := t.findSlowestQueue()
+	t.logEnd = logEnd
+	t.clock.record(time.Now(), logEnd, delivered)
+	if count := len(t.rateSamples); count == 0 || time.Since(t.rateSamples[count-1].time) >= sampleInterval {
+		t.recordRates()
+	}
+	if time.Since(t.pollTime) < pollInterval {
+		return
+	}
+	t.pollTime = time.Now()
 	for _, q := range t.queues {
-		delivered = min(delivered, t.findDeliveredLSN(q))
 		isBehind := q.state.GetWatermark().GetPosition().Decode().LSN+idleAdvanceBytes <= t.released.LSN
-		if t.sampleCount%samplesPerPoll == 0 && (isBehind || !q.isStreaming() || len(q.state.GetParkedRanges()) > 0) {
+		if len(q.entries) == 0 && (isBehind || !q.isStreaming() || len(q.state.GetParkedRanges()) > 0) {
 			q.requestPoll()
 		}
-	}
-	t.sampleCount++
-	t.sampleTime, t.logEnd = time.Now(), logEnd
-	t.logSamples = slices.DeleteFunc(t.logSamples, func(sample logSample) bool { return sample.end <= delivered })
-	if len(t.logSamples) == maxLogSampleCount {
-		t.logSamples[maxLogSampleCount-1].end = logEnd
-	} else if logEnd > delivered {
-		t.logSamples = append(t.logSamples, logSample{time: time.Now(), end: logEnd})
 	}
 }

@@ -10,12 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pgrekey/pgrekey/internal/change"
-	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
 
-// maxBatchBytes bounds one ApplyChanges request, unless a single change is larger.
-const maxBatchBytes = 2 << 20
+// flushDivisor is the fraction of the budget from which unreleased changes are sent without delay.
+const flushDivisor = 8
 
 // tail carries decoded changes to the destinations in three stages: decodeLog
 // appends them to one queue per destination, releaseChanges advances the position
@@ -26,8 +25,8 @@ type tail struct {
 	budget  *semaphore.Weighted
 	// queues is in the order of the peer layout's shards.
 	queues []*queue
-	// releaseSignal wakes releaseChanges, and waiterSignal ends its pause between releases.
-	releaseSignal, waiterSignal signal
+	// releaseSignal wakes releaseChanges, and flushSignal ends its pause between releases.
+	releaseSignal, flushSignal signal
 
 	mutex sync.Mutex
 	// decoded is the position up to which every change is in a queue or acknowledged.
@@ -38,21 +37,25 @@ type tail struct {
 	lastQueued change.Position
 	// hold is set while a verification pins the stream.
 	hold *change.Position
-	// waiterCount is the number of running calls of waitUntilApplied.
-	waiterCount int
+	// barriers has the barrier of each running call of waitUntilApplied.
+	barriers []pglogrepl.LSN
+	// queuedBytes is the used part of budget, and unreleasedBytes what was queued since the last release began.
+	queuedBytes, unreleasedBytes int64
+	// pollTime is when idle destinations were last polled.
+	pollTime time.Time
 	// progressed is closed and replaced when released or a queue's state changes.
 	progressed chan struct{}
-	// logSamples has the ends of the log that were not yet applied everywhere at the last sample, oldest first.
-	logSamples  []logSample
-	sampleCount int
-	sampleTime  time.Time
-	// logEnd is the end of the log at the last sample.
-	logEnd pglogrepl.LSN
-}
 
-type logSample struct {
-	time time.Time
-	end  pglogrepl.LSN
+	// The remaining fields serve GetProgress.
+	clock logClock
+	// logEnd is the end of the log at the last sample, and releaseTime the end of the last release.
+	logEnd      pglogrepl.LSN
+	releaseTime time.Time
+	// decodedCount and acknowledgedCount are numbers of changes.
+	decodedCount, acknowledgedCount int64
+	// rateSamples covers rateWindow, oldest first.
+	rateSamples       []rateSample
+	changesPerLogByte float64
 }
 
 // queue has the changes of one destination that it has not acknowledged. tail.mutex guards it.
@@ -65,7 +68,10 @@ type queue struct {
 	state *shufflepb.StreamState
 	// shouldPoll requests a call even without changes, to advance the watermark or refresh state.
 	shouldPoll bool
-	sendSignal signal
+	// sendSignal wakes sendChanges, and flushSignal ends its wait for a send time.
+	sendSignal, flushSignal signal
+	// sendOffset shifts the send times of the destination.
+	sendOffset time.Duration
 }
 
 type queueEntry struct {
@@ -73,26 +79,15 @@ type queueEntry struct {
 	encoded  []byte
 }
 
-// signal wakes one goroutine, and remembers a notification that arrives early.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 func newTail(ctx context.Context, reader *Reader, states []*shufflepb.StreamState) *tail {
 	t := &tail{
 		reader: reader, stopped: ctx.Done(), budget: semaphore.NewWeighted(reader.TailBudgetBytes),
-		releaseSignal: newSignal(), waiterSignal: newSignal(), progressed: make(chan struct{}), sampleTime: time.Now(),
+		releaseSignal: newSignal(), flushSignal: newSignal(), progressed: make(chan struct{}), releaseTime: time.Now(),
 	}
 	for peerIndex, state := range states {
 		t.queues = append(t.queues, &queue{
-			stream: reader.createStream(peerIndex), acknowledged: state.GetWatermark().GetPosition().Decode(), state: state, sendSignal: newSignal(),
+			stream: reader.createStream(peerIndex), acknowledged: state.GetWatermark().GetPosition().Decode(), state: state,
+			sendSignal: newSignal(), flushSignal: newSignal(), sendOffset: sendInterval * time.Duration(peerIndex) / time.Duration(len(states)),
 		})
 	}
 	t.decoded = change.Position{LSN: t.findConfirmedLSN()}
@@ -127,96 +122,60 @@ func (t *tail) computeCost(encoded []byte) int64 {
 // enqueueChange appends a change to the queue at peerIndex. It blocks while the budget is exhausted.
 func (t *tail) enqueueChange(ctx context.Context, peerIndex int, next *change.Change) error {
 	encoded := next.Encode()
-	if err := t.budget.Acquire(ctx, t.computeCost(encoded)); err != nil {
+	cost := t.computeCost(encoded)
+	if err := t.budget.Acquire(ctx, cost); err != nil {
 		return err
 	}
 	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if q := t.queues[peerIndex]; next.Position.IsAfter(q.acknowledged) {
 		q.entries = append(q.entries, queueEntry{position: next.Position, encoded: encoded})
 		t.lastQueued = next.Position
+		if t.queuedBytes, t.unreleasedBytes = t.queuedBytes+cost, t.unreleasedBytes+cost; t.isBacklogged() {
+			t.flushSignal.notify()
+		}
 	} else {
-		t.budget.Release(t.computeCost(encoded)) // The slot was behind this destination.
+		t.budget.Release(cost) // The slot was behind this destination.
 	}
-	t.mutex.Unlock()
-	t.advanceDecoded(next.Position)
+	t.decodedCount++
+	t.setDecoded(next.Position)
 	return nil
 }
+
+// isBacklogged reports whether the budget would run out before the next release and send times. The caller holds t.mutex.
+func (t *tail) isBacklogged() bool { return t.unreleasedBytes >= t.reader.TailBudgetBytes/flushDivisor }
 
 func (t *tail) advanceDecoded(position change.Position) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if position.IsAfter(t.decoded) {
-		t.decoded = position
-		if t.waiterCount > 0 || t.lastQueued.IsAfter(t.released) {
-			t.releaseSignal.notify()
-		}
+	t.setDecoded(position)
+}
+
+// setDecoded ignores an earlier position. The caller holds t.mutex.
+func (t *tail) setDecoded(position change.Position) {
+	if !position.IsAfter(t.decoded) {
+		return
 	}
+	if t.hasBarrierBetween(t.decoded, position) {
+		t.flushSignal.notify()
+		t.releaseSignal.notify()
+	} else if t.lastQueued.IsAfter(t.released) {
+		t.releaseSignal.notify()
+	}
+	t.decoded = position
+}
+
+// hasBarrierBetween reports whether advancing from start to end passes a barrier that a caller waits for. The caller holds t.mutex.
+func (t *tail) hasBarrierBetween(start, end change.Position) bool {
+	return slices.ContainsFunc(t.barriers, func(barrier pglogrepl.LSN) bool { return start.LSN < barrier && barrier <= end.LSN })
 }
 
 // announceProgress wakes the calls of waitUntilApplied. The caller holds t.mutex.
 func (t *tail) announceProgress() {
-	if t.waiterCount > 0 {
+	if len(t.barriers) > 0 {
 		close(t.progressed)
 		t.progressed = make(chan struct{})
 	}
-}
-
-// sendChanges keeps one request in flight, so batches grow with the destination's latency.
-func (t *tail) sendChanges(ctx context.Context, q *queue) error {
-	for {
-		request := t.createRequest(q)
-		if request == nil {
-			select {
-			case <-q.sendSignal:
-				continue
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}
-		state, err := shuffle.Call(ctx, t.reader.Shuffle, q.stream.GetDestination(), shufflepb.ShuffleClient.ApplyChanges, request)
-		if err != nil {
-			return err
-		}
-		t.acknowledgeRequest(q, request, state)
-	}
-}
-
-// createRequest returns the next request for q, or nil if there is nothing to send.
-func (t *tail) createRequest(q *queue) *shufflepb.ApplyChangesRequest {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var changes [][]byte
-	end, byteCount := t.released, 0
-	for index, entry := range q.entries {
-		if entry.position.IsAfter(t.released) {
-			break
-		}
-		if byteCount >= maxBatchBytes {
-			end = q.entries[index-1].position
-			break
-		}
-		changes = append(changes, entry.encoded)
-		byteCount += len(entry.encoded)
-	}
-	if len(changes) == 0 && !q.shouldPoll {
-		return nil
-	}
-	q.shouldPoll = false
-	return &shufflepb.ApplyChangesRequest{Stream: q.stream, From: shufflepb.EncodePosition(q.acknowledged), To: t.reader.createWatermark(end), Changes: changes}
-}
-
-func (t *tail) acknowledgeRequest(q *queue, request *shufflepb.ApplyChangesRequest, state *shufflepb.StreamState) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if changes := request.GetChanges(); len(changes) > 0 {
-		for _, encoded := range changes {
-			t.budget.Release(t.computeCost(encoded))
-		}
-		q.entries = slices.Delete(q.entries, 0, len(changes))
-		q.acknowledged = request.GetTo().GetPosition().Decode()
-	}
-	q.state = state
-	t.announceProgress()
 }
 
 // findDeliveredLSN returns the position before which the destination of q has every change. The caller holds t.mutex.
@@ -229,9 +188,4 @@ func (t *tail) findDeliveredLSN(q *queue) pglogrepl.LSN {
 
 func (q *queue) isStreaming() bool {
 	return q.state.GetStage() == shufflepb.StreamState_STAGE_STREAMING
-}
-
-func (q *queue) requestPoll() {
-	q.shouldPoll = true
-	q.sendSignal.notify()
 }

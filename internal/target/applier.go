@@ -46,6 +46,8 @@ type Applier struct {
 	// copyFinished wakes the loader.
 	copyFinished chan struct{}
 	copiedBytes  atomic.Int64
+	// isDraining is true from the first transaction that drains the inbox until one finds it empty.
+	isDraining atomic.Bool
 
 	// loadMutex guards loadSession and isDrainedForDDL.
 	loadMutex   sync.Mutex

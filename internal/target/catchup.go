@@ -117,28 +117,38 @@ func (a *Applier) drainInbox(ctx context.Context, sources []string, canStream bo
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
 	const streaming = shufflepb.StreamState_STAGE_STREAMING
+	var drainedCounts map[string]int64
+	a.isDraining.Store(true)
 	err = a.commitChanges(ctx, a.loadSession, true, func(batch *pgx.Batch, coalescer *change.Coalescer) error {
-		batch.Queue(drainQuery, sources, maxDrainBatchCount, maxDrainBytes).Query(func(rows pgx.Rows) error { return a.addInboxRows(rows, coalescer) })
+		drainedCounts = map[string]int64{}
+		batch.Queue(drainQuery, sources, maxDrainBatchCount, maxDrainBytes).Query(func(rows pgx.Rows) error { return a.addInboxRows(rows, coalescer, drainedCounts) })
 		batch.Queue(`WITH inbox AS (SELECT NOT EXISTS (SELECT FROM pgrekey.inbox WHERE source = ANY ($1)) AS is_empty),
 			updated AS (UPDATE pgrekey.stream SET stage = $2 FROM inbox WHERE source = ANY ($1) AND is_empty AND $3)
 			SELECT is_empty FROM inbox`, sources, int32(streaming), canStream).QueryRow(func(row pgx.Row) error { return row.Scan(&isEmpty) })
 		return nil
 	})
-	if err == nil && isEmpty && canStream {
-		for _, source := range sources {
-			a.updateStream(source, func(s *stream) { s.stage = streaming })
-		}
+	if err != nil {
+		return false, err
 	}
-	return isEmpty, err
+	a.isDraining.Store(!isEmpty)
+	for _, source := range sources {
+		a.updateStream(source, func(s *stream) {
+			if s.inboxChangeCount -= drainedCounts[source]; isEmpty && canStream {
+				s.stage = streaming
+			}
+		})
+	}
+	return isEmpty, nil
 }
 
-func (a *Applier) addInboxRows(rows pgx.Rows, coalescer *change.Coalescer) error {
+func (a *Applier) addInboxRows(rows pgx.Rows, coalescer *change.Coalescer, drainedCounts map[string]int64) error {
 	for rows.Next() {
 		var source string
 		var changes [][]byte
 		if err := rows.Scan(&source, &changes); err != nil {
 			return err
 		}
+		drainedCounts[source] += int64(len(changes))
 		for _, encoded := range changes {
 			decoded, err := a.Schema.Decode(encoded)
 			if err != nil {

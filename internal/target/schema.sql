@@ -34,6 +34,7 @@ CREATE TABLE pgrekey.inbox (
     id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     source text NOT NULL,
     byte_count bigint NOT NULL,
+    change_count integer NOT NULL,
     changes bytea[] NOT NULL
 );
 

@@ -23,6 +23,8 @@ type stream struct {
 	watermark        *shufflepb.Watermark
 	// idleWatermark is a later watermark with no change in between, which the next commit records, or nil.
 	idleWatermark *shufflepb.Watermark
+	// inboxChangeCount is the number of the source's changes in the inbox.
+	inboxChangeCount int64
 }
 
 func (s *stream) getPosition() change.Position { return s.watermark.GetPosition().Decode() }
@@ -33,13 +35,14 @@ func (a *Applier) loadState(ctx context.Context) error {
 	var pendingDDL []pendingStatement
 	var copiedBytes int64
 	batch := &pgx.Batch{}
-	batch.Queue("SELECT source, term, generation, stage, start_lsn, copied_ranges, system_id, timeline, lsn, ordinal FROM pgrekey.stream").
+	batch.Queue(`SELECT source, term, generation, stage, start_lsn, copied_ranges, system_id, timeline, lsn, ordinal, coalesce(change_count, 0)
+		FROM pgrekey.stream LEFT JOIN (SELECT source, sum(change_count) AS change_count FROM pgrekey.inbox GROUP BY 1) AS stored USING (source)`).
 		Query(func(rows pgx.Rows) error {
 			for rows.Next() {
 				var source string
 				s := &stream{watermark: &shufflepb.Watermark{Position: &shufflepb.Position{}}}
 				if err := rows.Scan(&source, &s.term, &s.generation, (*int32)(&s.stage), &s.startLSN, &s.copiedRanges,
-					&s.watermark.SystemId, &s.watermark.Timeline, &s.watermark.Position.Lsn, &s.watermark.Position.Ordinal); err != nil {
+					&s.watermark.SystemId, &s.watermark.Timeline, &s.watermark.Position.Lsn, &s.watermark.Position.Ordinal, &s.inboxChangeCount); err != nil {
 					return err
 				}
 				streams[source] = s
@@ -95,7 +98,18 @@ func (a *Applier) describeStream(source string) *shufflepb.StreamState {
 	a.stateMutex.Lock()
 	defer a.stateMutex.Unlock()
 	s := a.streams[source]
-	return &shufflepb.StreamState{Generation: s.generation, Stage: s.stage, Watermark: s.watermark, CopiedRanges: s.copiedRanges, ParkedRanges: a.parkedRanges}
+	state := &shufflepb.StreamState{
+		Generation: s.generation, Stage: s.stage, Watermark: s.watermark, CopiedRanges: s.copiedRanges,
+		ParkedRanges: a.parkedRanges, InboxChangeCount: s.inboxChangeCount,
+	}
+	if s.stage == shufflepb.StreamState_STAGE_DRAINING && a.isDraining.Load() {
+		for _, other := range a.streams {
+			if other.stage == s.stage {
+				state.DrainingChangeCount += other.inboxChangeCount
+			}
+		}
+	}
+	return state
 }
 
 // changeStream runs one of the rare requests that change a stream, on the tail

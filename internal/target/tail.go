@@ -12,8 +12,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
 
-// idleCommitInterval is how often idle watermarks are recorded and parked rows retried without other work.
-const idleCommitInterval = 500 * time.Millisecond
+const (
+	// idleCommitInterval is how often idle watermarks are recorded and parked rows retried without other work.
+	idleCommitInterval = 500 * time.Millisecond
+	// groupDelay is how long a request waits for those of other sources, which send at the same times.
+	groupDelay = 3 * time.Millisecond
+)
 
 // ApplyChanges implements shufflepb.ShuffleServer. A request without changes
 // returns at once, and a later reply has its watermark.
@@ -63,7 +67,7 @@ func (a *Applier) runTail(ctx context.Context) error {
 		var calls []*call[*shufflepb.ApplyChangesRequest]
 		select {
 		case first := <-a.batches:
-			calls = appendWaitingCalls(append(calls, first), a.batches)
+			calls = a.collectBatches(first)
 		case <-ticker.C:
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -75,6 +79,26 @@ func (a *Applier) runTail(ctx context.Context) error {
 	}
 }
 
+func (a *Applier) collectBatches(first *call[*shufflepb.ApplyChangesRequest]) []*call[*shufflepb.ApplyChangesRequest] {
+	calls, timeout := []*call[*shufflepb.ApplyChangesRequest]{first}, time.After(groupDelay)
+	for len(calls) < len(a.Schema.PeerLayout.Shards) && !calls[len(calls)-1].request.GetIsUrgent() {
+		select {
+		case next := <-a.batches:
+			calls = append(calls, next)
+		case <-timeout:
+			return calls
+		}
+	}
+	return appendWaitingCalls(calls, a.batches)
+}
+
+// tailCommit is what one transaction of the tail changes in the streams, by source.
+type tailCommit struct {
+	watermarks map[string]*shufflepb.Watermark
+	// storedCounts has the number of changes that go to the inbox.
+	storedCounts map[string]int64
+}
+
 // commitBatches applies the new changes of calls, or stores them in the inbox, and advances the watermarks.
 func (a *Applier) commitBatches(ctx context.Context, calls []*call[*shufflepb.ApplyChangesRequest]) error {
 	a.writeMutex.Lock()
@@ -84,22 +108,24 @@ func (a *Applier) commitBatches(ctx context.Context, calls []*call[*shufflepb.Ap
 	if len(calls) == 0 && len(a.getIdleWatermarks()) == 0 && (hasPendingDDL || !a.mayHaveParkedRows) {
 		return nil
 	}
-	var watermarks map[string]*shufflepb.Watermark
+	var commit tailCommit
 	err := a.commitChanges(ctx, a.tailSession, !hasPendingDDL, func(batch *pgx.Batch, coalescer *change.Coalescer) error {
-		watermarks = a.getIdleWatermarks()
+		commit = tailCommit{watermarks: a.getIdleWatermarks(), storedCounts: map[string]int64{}}
 		for _, next := range calls {
-			if err := a.addBatch(next, watermarks, batch, coalescer); err != nil {
+			if err := a.addBatch(next, commit, batch, coalescer); err != nil {
 				return err
 			}
 		}
-		queueWatermarks(batch, watermarks)
+		queueWatermarks(batch, commit.watermarks)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	for source, watermark := range watermarks {
-		a.updateStream(source, func(s *stream) { s.watermark = watermark })
+	for source, watermark := range commit.watermarks {
+		a.updateStream(source, func(s *stream) {
+			s.watermark, s.inboxChangeCount = watermark, s.inboxChangeCount+commit.storedCounts[source]
+		})
 	}
 	return nil
 }
@@ -116,15 +142,15 @@ func (a *Applier) getIdleWatermarks() map[string]*shufflepb.Watermark {
 	return watermarks
 }
 
-// addBatch adds the changes of one call that are after its source's element of watermarks, and advances that element.
-func (a *Applier) addBatch(next *call[*shufflepb.ApplyChangesRequest], watermarks map[string]*shufflepb.Watermark, batch *pgx.Batch, coalescer *change.Coalescer) error {
+// addBatch adds the changes of one call that are after its source's watermark in commit, and advances that watermark.
+func (a *Applier) addBatch(next *call[*shufflepb.ApplyChangesRequest], commit tailCommit, batch *pgx.Batch, coalescer *change.Coalescer) error {
 	request := next.request
 	source := request.GetStream().GetSource()
 	var s stream
 	if s, next.err = a.checkContinuity(request); next.err != nil {
 		return nil //nolint:nilerr // The refusal concerns this call alone.
 	}
-	if watermark := watermarks[source]; watermark != nil {
+	if watermark := commit.watermarks[source]; watermark != nil {
 		s.watermark = watermark
 	}
 	var deferred [][]byte
@@ -142,10 +168,11 @@ func (a *Applier) addBatch(next *call[*shufflepb.ApplyChangesRequest], watermark
 		}
 	}
 	if len(deferred) > 0 {
-		batch.Queue("INSERT INTO pgrekey.inbox (source, byte_count, changes) VALUES ($1, $2, $3)", source, deferredBytes, deferred)
+		batch.Queue("INSERT INTO pgrekey.inbox (source, byte_count, change_count, changes) VALUES ($1, $2, $3, $4)", source, deferredBytes, len(deferred), deferred)
+		commit.storedCounts[source] += int64(len(deferred))
 	}
 	if request.GetTo().GetPosition().Decode().IsAfter(s.getPosition()) {
-		watermarks[source] = request.GetTo()
+		commit.watermarks[source] = request.GetTo()
 	}
 	return nil
 }

@@ -4,18 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgrekey/pgrekey/internal/change"
-	"github.com/pgrekey/pgrekey/internal/shuffle"
-	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
-
-// fetchTimeout bounds how long an unreachable source delays the changes of the others.
-const fetchTimeout = 2 * time.Second
 
 // rowWriter pipelines one prepared statement per row.
 type rowWriter struct {
@@ -66,36 +60,17 @@ func (w *rowWriter) queueRemoval(ctx context.Context, net *change.NetChange) {
 
 // insertMissingRows repairs rows that moved to an already copied block before a resumed copy reached them.
 func (w *rowWriter) insertMissingRows(ctx context.Context, missing []*change.NetChange) error {
+	if err := w.applier.completeRows(ctx, missing); err != nil {
+		return err
+	}
 	for _, net := range missing {
-		exists, err := w.completeRow(ctx, net)
-		if err != nil {
-			return fmt.Errorf("fetch a row from shard %s: %w", net.Source, err)
-		}
 		w.queueStatement(ctx, operationDelete, net)
-		if exists { // Otherwise a later change deletes it.
+		if isComplete(net.Values) { // Otherwise a later change deletes it.
 			w.queueStatement(ctx, operationInsert, net)
 		}
 	}
 	_, err := w.flush(ctx)
 	return err
-}
-
-// completeRow fills the absent values of net from its source, and reports whether the row still exists there.
-func (w *rowWriter) completeRow(ctx context.Context, net *change.NetChange) (bool, error) {
-	if isComplete(net.Values) {
-		return true, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	response, err := shuffle.Call(ctx, w.applier.Shuffle, net.Source, shufflepb.ShuffleClient.FetchRow, &shufflepb.FetchRowRequest{Source: net.Source, Change: net.Encode()})
-	if err != nil || len(response.GetChange()) == 0 {
-		return false, err
-	}
-	current, err := w.applier.Schema.Decode(response.GetChange())
-	if err == nil {
-		change.FillAbsentValues(net.Values, current.Values)
-	}
-	return true, err
 }
 
 func isComplete(values []change.Value) bool {

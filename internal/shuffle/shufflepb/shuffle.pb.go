@@ -269,9 +269,13 @@ type StreamState struct {
 	// By table index. Set by OpenStream only.
 	Tables map[int32]*TableProgress `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The ranges in which the destination has rows, of any source, that violate a unique index.
-	ParkedRanges  []int32 `protobuf:"varint,6,rep,packed,name=parked_ranges,json=parkedRanges,proto3" json:"parked_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ParkedRanges []int32 `protobuf:"varint,6,rep,packed,name=parked_ranges,json=parkedRanges,proto3" json:"parked_ranges,omitempty"`
+	// The source's changes in the inbox.
+	InboxChangeCount int64 `protobuf:"varint,7,opt,name=inbox_change_count,json=inboxChangeCount,proto3" json:"inbox_change_count,omitempty"`
+	// The changes of all sources that the destination is draining from its inbox. 0 while it loads rows or runs DDL.
+	DrainingChangeCount int64 `protobuf:"varint,8,opt,name=draining_change_count,json=drainingChangeCount,proto3" json:"draining_change_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -344,6 +348,20 @@ func (x *StreamState) GetParkedRanges() []int32 {
 		return x.ParkedRanges
 	}
 	return nil
+}
+
+func (x *StreamState) GetInboxChangeCount() int64 {
+	if x != nil {
+		return x.InboxChangeCount
+	}
+	return 0
+}
+
+func (x *StreamState) GetDrainingChangeCount() int64 {
+	if x != nil {
+		return x.DrainingChangeCount
+	}
+	return 0
 }
 
 type TableProgress struct {
@@ -629,9 +647,11 @@ type ApplyChangesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream *Stream                `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// changes has all of the destination's changes after from, up to to.
-	From          *Position  `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            *Watermark `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	Changes       [][]byte   `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	From    *Position  `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To      *Watermark `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Changes [][]byte   `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Otherwise the destination waits briefly for the requests of other sources, to commit them together.
+	IsUrgent      bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,29 +714,36 @@ func (x *ApplyChangesRequest) GetChanges() [][]byte {
 	return nil
 }
 
-type FetchRowRequest struct {
+func (x *ApplyChangesRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
+type FetchRowsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	// An encoded change that has the row's identity.
-	Change        []byte `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	// Encoded changes that have the rows' identities.
+	Changes       [][]byte `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FetchRowRequest) Reset() {
-	*x = FetchRowRequest{}
+func (x *FetchRowsRequest) Reset() {
+	*x = FetchRowsRequest{}
 	mi := &file_shuffle_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FetchRowRequest) String() string {
+func (x *FetchRowsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FetchRowRequest) ProtoMessage() {}
+func (*FetchRowsRequest) ProtoMessage() {}
 
-func (x *FetchRowRequest) ProtoReflect() protoreflect.Message {
+func (x *FetchRowsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_shuffle_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -728,47 +755,47 @@ func (x *FetchRowRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FetchRowRequest.ProtoReflect.Descriptor instead.
-func (*FetchRowRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use FetchRowsRequest.ProtoReflect.Descriptor instead.
+func (*FetchRowsRequest) Descriptor() ([]byte, []int) {
 	return file_shuffle_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *FetchRowRequest) GetSource() string {
+func (x *FetchRowsRequest) GetSource() string {
 	if x != nil {
 		return x.Source
 	}
 	return ""
 }
 
-func (x *FetchRowRequest) GetChange() []byte {
+func (x *FetchRowsRequest) GetChanges() [][]byte {
 	if x != nil {
-		return x.Change
+		return x.Changes
 	}
 	return nil
 }
 
-type FetchRowResponse struct {
+type FetchRowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded insert of the current row, or empty if the row does not exist.
-	Change        []byte `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// For each change of the request, an encoded insert of the current row, or nothing if the row does not exist.
+	Changes       [][]byte `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FetchRowResponse) Reset() {
-	*x = FetchRowResponse{}
+func (x *FetchRowsResponse) Reset() {
+	*x = FetchRowsResponse{}
 	mi := &file_shuffle_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FetchRowResponse) String() string {
+func (x *FetchRowsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FetchRowResponse) ProtoMessage() {}
+func (*FetchRowsResponse) ProtoMessage() {}
 
-func (x *FetchRowResponse) ProtoReflect() protoreflect.Message {
+func (x *FetchRowsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_shuffle_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -780,14 +807,14 @@ func (x *FetchRowResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FetchRowResponse.ProtoReflect.Descriptor instead.
-func (*FetchRowResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use FetchRowsResponse.ProtoReflect.Descriptor instead.
+func (*FetchRowsResponse) Descriptor() ([]byte, []int) {
 	return file_shuffle_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *FetchRowResponse) GetChange() []byte {
+func (x *FetchRowsResponse) GetChanges() [][]byte {
 	if x != nil {
-		return x.Change
+		return x.Changes
 	}
 	return nil
 }
@@ -810,7 +837,7 @@ const file_shuffle_proto_rawDesc = "" +
 	"\tWatermark\x12\x1b\n" +
 	"\tsystem_id\x18\x01 \x01(\tR\bsystemId\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x05R\btimeline\x128\n" +
-	"\bposition\x18\x03 \x01(\v2\x1c.pgrekey.shuffle.v1.PositionR\bposition\"\xd9\x03\n" +
+	"\bposition\x18\x03 \x01(\v2\x1c.pgrekey.shuffle.v1.PositionR\bposition\"\xbb\x04\n" +
 	"\vStreamState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x03R\n" +
@@ -819,7 +846,9 @@ const file_shuffle_proto_rawDesc = "" +
 	"\twatermark\x18\x03 \x01(\v2\x1d.pgrekey.shuffle.v1.WatermarkR\twatermark\x12#\n" +
 	"\rcopied_ranges\x18\x04 \x01(\fR\fcopiedRanges\x12C\n" +
 	"\x06tables\x18\x05 \x03(\v2+.pgrekey.shuffle.v1.StreamState.TablesEntryR\x06tables\x12#\n" +
-	"\rparked_ranges\x18\x06 \x03(\x05R\fparkedRanges\x1a\\\n" +
+	"\rparked_ranges\x18\x06 \x03(\x05R\fparkedRanges\x12,\n" +
+	"\x12inbox_change_count\x18\a \x01(\x03R\x10inboxChangeCount\x122\n" +
+	"\x15draining_change_count\x18\b \x01(\x03R\x13drainingChangeCount\x1a\\\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x127\n" +
 	"\x05value\x18\x02 \x01(\v2!.pgrekey.shuffle.v1.TableProgressR\x05value:\x028\x01\"C\n" +
@@ -844,17 +873,18 @@ const file_shuffle_proto_rawDesc = "" +
 	"\tfile_node\x18\x03 \x01(\rR\bfileNode\x129\n" +
 	"\x06blocks\x18\x04 \x01(\v2!.pgrekey.shuffle.v1.BlockIntervalR\x06blocks\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\"\x12\n" +
-	"\x10LoadRowsResponse\"\xc4\x01\n" +
+	"\x10LoadRowsResponse\"\xe1\x01\n" +
 	"\x13ApplyChangesRequest\x122\n" +
 	"\x06stream\x18\x01 \x01(\v2\x1a.pgrekey.shuffle.v1.StreamR\x06stream\x120\n" +
 	"\x04from\x18\x02 \x01(\v2\x1c.pgrekey.shuffle.v1.PositionR\x04from\x12-\n" +
 	"\x02to\x18\x03 \x01(\v2\x1d.pgrekey.shuffle.v1.WatermarkR\x02to\x12\x18\n" +
-	"\achanges\x18\x04 \x03(\fR\achanges\"A\n" +
-	"\x0fFetchRowRequest\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
-	"\x06change\x18\x02 \x01(\fR\x06change\"*\n" +
-	"\x10FetchRowResponse\x12\x16\n" +
-	"\x06change\x18\x01 \x01(\fR\x06change2\x87\x04\n" +
+	"\achanges\x18\x04 \x03(\fR\achanges\x12\x1b\n" +
+	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\"D\n" +
+	"\x10FetchRowsRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
+	"\achanges\x18\x02 \x03(\fR\achanges\"-\n" +
+	"\x11FetchRowsResponse\x12\x18\n" +
+	"\achanges\x18\x01 \x03(\fR\achanges2\x8a\x04\n" +
 	"\aShuffle\x12I\n" +
 	"\n" +
 	"OpenStream\x12\x1a.pgrekey.shuffle.v1.Stream\x1a\x1f.pgrekey.shuffle.v1.StreamState\x12^\n" +
@@ -862,8 +892,8 @@ const file_shuffle_proto_rawDesc = "" +
 	"\bLoadRows\x12#.pgrekey.shuffle.v1.LoadRowsRequest\x1a$.pgrekey.shuffle.v1.LoadRowsResponse\x12I\n" +
 	"\n" +
 	"FinishCopy\x12\x1a.pgrekey.shuffle.v1.Stream\x1a\x1f.pgrekey.shuffle.v1.StreamState\x12X\n" +
-	"\fApplyChanges\x12'.pgrekey.shuffle.v1.ApplyChangesRequest\x1a\x1f.pgrekey.shuffle.v1.StreamState\x12U\n" +
-	"\bFetchRow\x12#.pgrekey.shuffle.v1.FetchRowRequest\x1a$.pgrekey.shuffle.v1.FetchRowResponseB7Z5github.com/pgrekey/pgrekey/internal/shuffle/shufflepbb\x06proto3"
+	"\fApplyChanges\x12'.pgrekey.shuffle.v1.ApplyChangesRequest\x1a\x1f.pgrekey.shuffle.v1.StreamState\x12X\n" +
+	"\tFetchRows\x12$.pgrekey.shuffle.v1.FetchRowsRequest\x1a%.pgrekey.shuffle.v1.FetchRowsResponseB7Z5github.com/pgrekey/pgrekey/internal/shuffle/shufflepbb\x06proto3"
 
 var (
 	file_shuffle_proto_rawDescOnce sync.Once
@@ -891,8 +921,8 @@ var file_shuffle_proto_goTypes = []any{
 	(*LoadRowsRequest)(nil),        // 8: pgrekey.shuffle.v1.LoadRowsRequest
 	(*LoadRowsResponse)(nil),       // 9: pgrekey.shuffle.v1.LoadRowsResponse
 	(*ApplyChangesRequest)(nil),    // 10: pgrekey.shuffle.v1.ApplyChangesRequest
-	(*FetchRowRequest)(nil),        // 11: pgrekey.shuffle.v1.FetchRowRequest
-	(*FetchRowResponse)(nil),       // 12: pgrekey.shuffle.v1.FetchRowResponse
+	(*FetchRowsRequest)(nil),       // 11: pgrekey.shuffle.v1.FetchRowsRequest
+	(*FetchRowsResponse)(nil),      // 12: pgrekey.shuffle.v1.FetchRowsResponse
 	nil,                            // 13: pgrekey.shuffle.v1.StreamState.TablesEntry
 }
 var file_shuffle_proto_depIdxs = []int32{
@@ -914,13 +944,13 @@ var file_shuffle_proto_depIdxs = []int32{
 	8,  // 15: pgrekey.shuffle.v1.Shuffle.LoadRows:input_type -> pgrekey.shuffle.v1.LoadRowsRequest
 	1,  // 16: pgrekey.shuffle.v1.Shuffle.FinishCopy:input_type -> pgrekey.shuffle.v1.Stream
 	10, // 17: pgrekey.shuffle.v1.Shuffle.ApplyChanges:input_type -> pgrekey.shuffle.v1.ApplyChangesRequest
-	11, // 18: pgrekey.shuffle.v1.Shuffle.FetchRow:input_type -> pgrekey.shuffle.v1.FetchRowRequest
+	11, // 18: pgrekey.shuffle.v1.Shuffle.FetchRows:input_type -> pgrekey.shuffle.v1.FetchRowsRequest
 	4,  // 19: pgrekey.shuffle.v1.Shuffle.OpenStream:output_type -> pgrekey.shuffle.v1.StreamState
 	4,  // 20: pgrekey.shuffle.v1.Shuffle.BeginGeneration:output_type -> pgrekey.shuffle.v1.StreamState
 	9,  // 21: pgrekey.shuffle.v1.Shuffle.LoadRows:output_type -> pgrekey.shuffle.v1.LoadRowsResponse
 	4,  // 22: pgrekey.shuffle.v1.Shuffle.FinishCopy:output_type -> pgrekey.shuffle.v1.StreamState
 	4,  // 23: pgrekey.shuffle.v1.Shuffle.ApplyChanges:output_type -> pgrekey.shuffle.v1.StreamState
-	12, // 24: pgrekey.shuffle.v1.Shuffle.FetchRow:output_type -> pgrekey.shuffle.v1.FetchRowResponse
+	12, // 24: pgrekey.shuffle.v1.Shuffle.FetchRows:output_type -> pgrekey.shuffle.v1.FetchRowsResponse
 	19, // [19:25] is the sub-list for method output_type
 	13, // [13:19] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name

@@ -24,7 +24,7 @@ const (
 	Shuffle_LoadRows_FullMethodName        = "/pgrekey.shuffle.v1.Shuffle/LoadRows"
 	Shuffle_FinishCopy_FullMethodName      = "/pgrekey.shuffle.v1.Shuffle/FinishCopy"
 	Shuffle_ApplyChanges_FullMethodName    = "/pgrekey.shuffle.v1.Shuffle/ApplyChanges"
-	Shuffle_FetchRow_FullMethodName        = "/pgrekey.shuffle.v1.Shuffle/FetchRow"
+	Shuffle_FetchRows_FullMethodName       = "/pgrekey.shuffle.v1.Shuffle/FetchRows"
 )
 
 // ShuffleClient is the client API for Shuffle service.
@@ -46,8 +46,8 @@ type ShuffleClient interface {
 	// FinishCopy states that every LoadRows call of the generation has returned.
 	FinishCopy(ctx context.Context, in *Stream, opts ...grpc.CallOption) (*StreamState, error)
 	ApplyChanges(ctx context.Context, in *ApplyChangesRequest, opts ...grpc.CallOption) (*StreamState, error)
-	// FetchRow goes from a destination to a source, for a row that a resumed copy missed.
-	FetchRow(ctx context.Context, in *FetchRowRequest, opts ...grpc.CallOption) (*FetchRowResponse, error)
+	// FetchRows goes from a destination to a source, for rows that a resumed copy missed.
+	FetchRows(ctx context.Context, in *FetchRowsRequest, opts ...grpc.CallOption) (*FetchRowsResponse, error)
 }
 
 type shuffleClient struct {
@@ -108,10 +108,10 @@ func (c *shuffleClient) ApplyChanges(ctx context.Context, in *ApplyChangesReques
 	return out, nil
 }
 
-func (c *shuffleClient) FetchRow(ctx context.Context, in *FetchRowRequest, opts ...grpc.CallOption) (*FetchRowResponse, error) {
+func (c *shuffleClient) FetchRows(ctx context.Context, in *FetchRowsRequest, opts ...grpc.CallOption) (*FetchRowsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FetchRowResponse)
-	err := c.cc.Invoke(ctx, Shuffle_FetchRow_FullMethodName, in, out, cOpts...)
+	out := new(FetchRowsResponse)
+	err := c.cc.Invoke(ctx, Shuffle_FetchRows_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -137,8 +137,8 @@ type ShuffleServer interface {
 	// FinishCopy states that every LoadRows call of the generation has returned.
 	FinishCopy(context.Context, *Stream) (*StreamState, error)
 	ApplyChanges(context.Context, *ApplyChangesRequest) (*StreamState, error)
-	// FetchRow goes from a destination to a source, for a row that a resumed copy missed.
-	FetchRow(context.Context, *FetchRowRequest) (*FetchRowResponse, error)
+	// FetchRows goes from a destination to a source, for rows that a resumed copy missed.
+	FetchRows(context.Context, *FetchRowsRequest) (*FetchRowsResponse, error)
 	mustEmbedUnimplementedShuffleServer()
 }
 
@@ -164,8 +164,8 @@ func (UnimplementedShuffleServer) FinishCopy(context.Context, *Stream) (*StreamS
 func (UnimplementedShuffleServer) ApplyChanges(context.Context, *ApplyChangesRequest) (*StreamState, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyChanges not implemented")
 }
-func (UnimplementedShuffleServer) FetchRow(context.Context, *FetchRowRequest) (*FetchRowResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method FetchRow not implemented")
+func (UnimplementedShuffleServer) FetchRows(context.Context, *FetchRowsRequest) (*FetchRowsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchRows not implemented")
 }
 func (UnimplementedShuffleServer) mustEmbedUnimplementedShuffleServer() {}
 func (UnimplementedShuffleServer) testEmbeddedByValue()                 {}
@@ -278,20 +278,20 @@ func _Shuffle_ApplyChanges_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Shuffle_FetchRow_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FetchRowRequest)
+func _Shuffle_FetchRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FetchRowsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ShuffleServer).FetchRow(ctx, in)
+		return srv.(ShuffleServer).FetchRows(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Shuffle_FetchRow_FullMethodName,
+		FullMethod: Shuffle_FetchRows_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ShuffleServer).FetchRow(ctx, req.(*FetchRowRequest))
+		return srv.(ShuffleServer).FetchRows(ctx, req.(*FetchRowsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -324,8 +324,8 @@ var Shuffle_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Shuffle_ApplyChanges_Handler,
 		},
 		{
-			MethodName: "FetchRow",
-			Handler:    _Shuffle_FetchRow_Handler,
+			MethodName: "FetchRows",
+			Handler:    _Shuffle_FetchRows_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
