@@ -30,9 +30,10 @@ type Move struct {
 	WriteRate float64 `json:"write_rate"`
 	ReadRate  float64 `json:"read_rate"`
 	// IsCutOver is false if the script ended without cutting over every range. During then covers the whole script.
-	IsCutOver       bool    `json:"is_cut_over"`
-	CopiedBytes     int64   `json:"copied_bytes"`
-	MaxWritePauseMS float64 `json:"max_write_pause_ms"`
+	IsCutOver          bool    `json:"is_cut_over"`
+	CopiedBytes        int64   `json:"copied_bytes"`
+	MaxWritePauseMS    float64 `json:"max_write_pause_ms"`
+	MedianWritePauseMS float64 `json:"median_write_pause_ms"`
 	// PredictedSeconds is the estimate of `reshard plan`.
 	PredictedSeconds float64 `json:"predicted_seconds"`
 	// Bare is the same load sent straight to the primaries, and Before is the load through the routers without a move.
@@ -80,11 +81,12 @@ func (m *Move) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Load\t%g writes/s + %g reads/s; latencies are p50/p99/max and the p99 of all in ms, rates are mean/max of a machine\n", m.WriteRate, m.ReadRate)
 	for _, phase := range append([]Phase{{"bare", m.Bare}, {"no move", m.Before}}, append(m.Phases, Phase{"whole move", m.During})...) {
-		if phase.Latency.All.Count > 0 {
+		if phase.Seconds >= 1 {
 			fmt.Fprintf(table, "%s, %.1f s\t%s\n", phase.Name, phase.Seconds, phase.formatLine())
 		}
 	}
-	fmt.Fprintf(table, "Worst 10 s\t%s\nWithin the latency limit\t%t\nLongest pause\t%.0f ms\n", formatLatency(m.WorstWindow), m.IsWithinLatencyLimit(), m.MaxWritePauseMS)
+	fmt.Fprintf(table, "Worst 10 s\t%s\nWithin the latency limit\t%t\nWrite pause\tmedian %.0f ms, longest %.0f ms\n",
+		formatLatency(m.WorstWindow), m.IsWithinLatencyLimit(), m.MedianWritePauseMS, m.MaxWritePauseMS)
 	for _, kind := range slices.Sorted(maps.Keys(m.During.Machines)) {
 		usage := m.During.Machines[kind]
 		fmt.Fprintf(table, "%d %s machines\t%d cores, %d TCP sockets, %s\n", usage.MachineCount, kind, usage.CoreCount, usage.TCPConnectionCount, usage.formatRates())

@@ -128,7 +128,8 @@ func (r *runner) updateMove(ctx context.Context, move *Move) error {
 	if err != nil {
 		return err
 	}
-	move.IsCutOver, move.CopiedBytes, move.MaxWritePauseMS = status.IsCutOver(), status.CopiedBytes, status.MaxWritePauseMS
+	move.IsCutOver, move.CopiedBytes = status.IsCutOver(), status.CopiedBytes
+	move.MedianWritePauseMS, move.MaxWritePauseMS = status.MedianWritePauseMS, status.MaxWritePauseMS
 	if !move.IsCutOver || r.ExpectsFaults {
 		return nil
 	}

@@ -204,7 +204,7 @@ func (r *drainRunner) markBacklogEnds(ctx context.Context, sourceLayout string, 
 	if err != nil {
 		return nil, err
 	}
-	return ends, waitForStandbys(ctx, sourceDSNs, r.Cluster.ReplicaCount-1)
+	return ends, WaitForStandbys(ctx, sourceDSNs, r.Cluster.ReplicaCount-1)
 }
 
 // drainBacklog resumes the walsenders, and measures until every destination's watermarks have passed ends.
@@ -221,7 +221,7 @@ func (r *drainRunner) drainBacklog(ctx context.Context, sourceDSNs, destinationD
 		return err
 	}
 	result.ChangesPerSecond = float64(result.ChangeCount) / time.Since(startTime).Seconds()
-	if err := waitForStandbys(ctx, destinationDSNs, r.Cluster.ReplicaCount-1); err != nil {
+	if err := WaitForStandbys(ctx, destinationDSNs, r.Cluster.ReplicaCount-1); err != nil {
 		return err
 	}
 	after, err := measureUsage(ctx, r.testbed.Cluster)

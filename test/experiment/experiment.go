@@ -136,7 +136,7 @@ func (r *runner) prepareCluster(ctx context.Context) (distribution, error) {
 	if err := r.testbed.Dataset.Seed(ctx, dsns); err != nil {
 		return nil, err
 	}
-	if err := waitForStandbys(ctx, dsns, r.Cluster.ReplicaCount-1); err != nil {
+	if err := WaitForStandbys(ctx, dsns, r.Cluster.ReplicaCount-1); err != nil {
 		return nil, err
 	}
 	return readDistribution(ctx, dsns)
@@ -220,7 +220,7 @@ func (r *runner) endMove(ctx context.Context, status *harness.MoveStatus) error 
 	if err != nil {
 		return err
 	}
-	if err := waitForStandbys(ctx, dsns, r.Cluster.ReplicaCount-1); err != nil {
+	if err := WaitForStandbys(ctx, dsns, r.Cluster.ReplicaCount-1); err != nil {
 		return err
 	}
 	r.moveEndTime = history.GetTime()

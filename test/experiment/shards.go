@@ -120,8 +120,8 @@ func computeMaxShare(counts []int64) float64 {
 	return float64(slices.Max(counts)) / float64(max(sum, 1))
 }
 
-// waitForStandbys waits until standbyCount standbys of each primary have flushed and replayed its present WAL.
-func waitForStandbys(ctx context.Context, dsns []string, standbyCount int) error {
+// WaitForStandbys waits until standbyCount standbys of each primary have flushed and replayed its present WAL.
+func WaitForStandbys(ctx context.Context, dsns []string, standbyCount int) error {
 	return queryShards(ctx, dsns, func(ctx context.Context, conn *pgx.Conn, _ int) error {
 		var position string
 		if err := conn.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&position); err != nil {

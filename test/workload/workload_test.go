@@ -83,6 +83,55 @@ func TestGenerator_PassesTheCheckerOnOneServer(t *testing.T) {
 	}
 }
 
+func TestCheck_PartitionsFindWhatOneCheckerFinds(t *testing.T) {
+	t.Parallel()
+	d := startDatabase(t, workload.ShapeNarrow, 2)
+	operations := d.runLoad(t, 150, func() {})
+	checkPartitions := func() *checker.Report {
+		merged := &checker.Report{}
+		for index := range 3 {
+			partition := checker.Partition{Index: index, Count: 3}
+			report, err := checker.Check(t.Context(), checker.Options{
+				History: partition.SelectOperations(operations), Seed: d.dataset, Partition: partition,
+				Storage: checker.PartitionedShards{Shards: checker.Shards{d.dsn}, Partition: partition},
+			})
+			require.NoError(t, err)
+			merged.Merge(report)
+		}
+		return merged
+	}
+	// A list query for both sides of the boundary between two partitions, before the load.
+	list := history.Operation{Kind: history.KindList, Scope: history.ScopeNoKey, Key: d.dataset.GetKey(-4091), SendTime: 1, ReplyTime: 2, IntendedTime: 1}
+	for id := list.Key.ID; len(list.Rows) < history.ListLimit; id-- {
+		list.Rows = append(list.Rows, history.Observation{Number: id, ID: id, Value: history.Value{Version: 1, Total: -id}})
+	}
+	operations = append(operations, list)
+	require.Equal(t, d.checkHistory(t, operations, false).String(), checkPartitions().String())
+	require.True(t, checkPartitions().HasPassed())
+
+	operations[len(operations)-1].Rows = slices.Concat(list.Rows[1:8], list.Rows[9:])
+	_, err := d.conn.Exec(t.Context(), "UPDATE invoices SET total = -total WHERE id % 100 = 0; DELETE FROM invoices WHERE id % 100 IN (1, -1)")
+	require.NoError(t, err)
+	expected, merged := d.checkHistory(t, operations, false), checkPartitions()
+	require.Subset(t, merged.ListViolationKinds(), []checker.ViolationKind{checker.CorruptRow, checker.LostRow, checker.NotLinearizable})
+	for kind, finding := range expected.Violations {
+		require.Equal(t, finding.Count, merged.Violations[kind].Count, kind)
+	}
+}
+
+func TestDatasetOptions_CreateDataset(t *testing.T) {
+	t.Parallel()
+	dataset, err := workload.DatasetOptions{Shape: workload.ShapeText, ByteCount: 1e9, ShardCount: 4, LargestShardFactor: 5}.CreateDataset()
+	require.NoError(t, err)
+	var rowCounts [4]float64
+	for id := -dataset.CountRows(); id < 0; id++ {
+		rowCounts[dataset.FindShardIndex(dataset.GetKey(id).CustomerID)]++
+	}
+	for _, rowCount := range rowCounts[1:] {
+		require.InEpsilon(t, 5, rowCounts[0]/rowCount, 0.1)
+	}
+}
+
 func TestGenerator_RecordsUnknownOutcomesAndReconnects(t *testing.T) {
 	t.Parallel()
 	d := startDatabase(t, workload.ShapeNarrow, 1)

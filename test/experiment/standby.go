@@ -1,4 +1,0 @@
-package experiment
-
-// WaitForStandbys is waitForStandbys.
-var WaitForStandbys = waitForStandbys
