@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
+	"math"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -12,9 +15,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
-
-// laggingSeconds is the lag from which the text status lists a stream.
-const laggingSeconds = 1
 
 func newReshardStatusCommand(newCommand reshardFactory) *cobra.Command {
 	return newCommand("status", "Show the running move, or the last one", func(ctx context.Context, r *reshardInvocation) error { return r.printStatus(ctx) })
@@ -43,9 +43,8 @@ func (r *reshardInvocation) printStatus(ctx context.Context) error {
 		fmt.Fprintf(table, "highest lag\t%.2f s\n", status.MaxLagSeconds)
 	}
 	for _, source := range status.Sources {
-		if source.LagSeconds >= laggingSeconds || source.State != workflow.StateStreaming && status.Phase == shardmap.PhaseStreaming {
-			fmt.Fprintf(table, "%s stream of %s\t%s, lag %.1f s, %s of WAL retained\n",
-				source.Direction, source.Shard, source.State, source.LagSeconds, formatByteCount(source.RetainedWALBytes))
+		if source.DivergenceReason != "" {
+			fmt.Fprintf(table, "not converging\t%s stream of %s: %s\n", source.Direction, source.Shard, source.DivergenceReason)
 		}
 	}
 	if status.BlockedReason != "" {
@@ -57,7 +56,42 @@ func (r *reshardInvocation) printStatus(ctx context.Context) error {
 	if next := describeNextStep(status); next != "" {
 		fmt.Fprintf(table, "next\t%s\n", next)
 	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return printStreams(r.stdout, status.Sources)
+}
+
+// printStreams prints a table of the streams. It omits the reverse streams that are idle and caught up.
+func printStreams(output io.Writer, sources []workflow.SourceStatus) error {
+	if len(sources) == 0 {
+		return nil
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nSOURCE\tDIRECTION\tSTATE\tLAG\tWRITES/S\tAPPLIED/S\tINBOX\tRETAINED WAL\tCONVERGES")
+	for _, source := range sources {
+		convergence := describeConvergence(&source)
+		if source.Direction == "reverse" && source.WriteRate == 0 && convergence == caughtUp {
+			continue
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.2f s\t%.0f\t%.0f\t%d\t%s\t%s\n", source.Shard, source.Direction, source.State, source.LagSeconds,
+			source.WriteRate, source.ApplyRate, source.InboxChangeCount, formatByteCount(source.RetainedWALBytes), convergence)
+	}
 	return table.Flush()
+}
+
+const caughtUp = "caught up"
+
+func describeConvergence(source *workflow.SourceStatus) string {
+	switch {
+	case source.DivergenceReason != "":
+		return "no"
+	case source.ConvergeSeconds == nil:
+		return "unknown"
+	case *source.ConvergeSeconds == 0:
+		return caughtUp
+	}
+	return "in " + (time.Duration(math.Ceil(*source.ConvergeSeconds)) * time.Second).String()
 }
 
 func formatByteCount(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) }

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/verify"
 )
 
@@ -41,10 +42,7 @@ func (w *shardWorkers) getProgress() *moverpb.ShardProgress {
 	addError("applier", w.applierWorker.getError())
 	if reader := w.reader.Load(); reader != nil {
 		if stream := reader.GetProgress(); stream != nil {
-			progress.Reader = &moverpb.ReaderProgress{
-				Generation: stream.Generation, Stage: int32(stream.Stage), LagNanoseconds: int64(stream.Lag),
-				RetainedWalBytes: stream.RetainedWALBytes, ReadBytes: stream.ReadBytes,
-			}
+			progress.Reader = encodeReaderProgress(stream)
 		} else {
 			progress.ReaderDowntimeNanoseconds = int64(time.Since(*w.readerSeenTime.Load()))
 		}
@@ -61,6 +59,18 @@ func (w *shardWorkers) getProgress() *moverpb.ShardProgress {
 		progress.VerificationTotalBytes, progress.VerificationScannedBytes = session.TotalBytes.Load(), session.ScannedBytes.Load()
 	}
 	return progress
+}
+
+func encodeReaderProgress(stream *source.Progress) *moverpb.ReaderProgress {
+	encoded := &moverpb.ReaderProgress{
+		Generation: stream.Generation, Stage: int32(stream.Stage), LagNanoseconds: int64(stream.Lag),
+		RetainedWalBytes: stream.RetainedWALBytes, ReadBytes: stream.ReadBytes,
+		WriteRate: stream.WriteRate, ApplyRate: stream.ApplyRate, InboxChangeCount: stream.InboxChangeCount, DivergenceReason: stream.DivergenceReason,
+	}
+	if stream.RemainingTime != nil {
+		encoded.ConvergeSeconds = new(stream.RemainingTime.Seconds())
+	}
+	return encoded
 }
 
 func (s *moverServer) WaitForBarrier(ctx context.Context, request *moverpb.WaitForBarrierRequest) (*moverpb.WaitForBarrierResponse, error) {

@@ -10,8 +10,8 @@ import (
 const (
 	// rateWindow is the time over which rates are measured.
 	rateWindow = 5 * time.Second
-	// LaggingThreshold is the lag from which a stream has not converged.
-	LaggingThreshold = time.Second
+	// laggingThreshold is the lag from which a stream has not converged.
+	laggingThreshold = time.Second
 )
 
 // Convergence says whether and when a stream catches up with its source.
@@ -48,8 +48,10 @@ func (t *tail) recordRates() {
 	for len(t.rateSamples) > 2 && sample.time.Sub(t.rateSamples[1].time) >= rateWindow {
 		t.rateSamples = t.rateSamples[1:]
 	}
+	first := t.rateSamples[0]
+	t.isBusy.Store(float64(sample.decodedCount-first.decodedCount) >= busyChangeRate*rateWindow.Seconds()*float64(len(t.queues)))
 	// While decoding is blocked, the last density remains.
-	if first := t.rateSamples[0]; sample.decoded > first.decoded {
+	if sample.decoded > first.decoded {
 		t.changesPerLogByte = float64(sample.decodedCount-first.decodedCount) / float64(sample.decoded-first.decoded)
 	}
 }
@@ -69,7 +71,7 @@ func (t *tail) measureConvergence(lag time.Duration) Convergence {
 		result.ApplyRate = float64(max(0, last.appliedCount-first.appliedCount)) / seconds
 	}
 	var remainingTime time.Duration
-	if lag >= LaggingThreshold {
+	if lag >= laggingThreshold {
 		var isShrinking bool
 		if remainingTime, isShrinking = t.predictDelivery(); !isShrinking {
 			result.DivergenceReason = t.describeBottleneck(lag)
@@ -107,7 +109,7 @@ func (t *tail) predictDelivery() (remainingTime time.Duration, isShrinking bool)
 			first = sample
 		}
 	}
-	if computeBacklog(last) >= computeBacklog(first) || t.measureReleaseStall() >= LaggingThreshold {
+	if computeBacklog(last) >= computeBacklog(first) || t.measureReleaseStall() >= laggingThreshold {
 		return 0, false
 	}
 	return extrapolateToZero(computeBacklog(first), computeBacklog(last), last.time.Sub(first.time)), true

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// batchInterval spaces releases unless a barrier or a backlog waits.
-	batchInterval = 10 * time.Millisecond
+	// releasesPerSend is the number of releases in a send interval, unless a barrier or a backlog waits.
+	releasesPerSend = 3
 	// The standbys' positions are polled at an interval that doubles between these limits.
 	minQuorumPollInterval = 200 * time.Microsecond
 	maxQuorumPollInterval = 20 * time.Millisecond
@@ -47,7 +47,7 @@ func (t *tail) releaseChanges(ctx context.Context) error {
 		if err := t.releaseDecoded(ctx, conn); err != nil {
 			return fmt.Errorf("read the positions of the standbys: %w", err)
 		}
-		t.flushSignal.waitUntil(ctx, time.Now().Add(batchInterval))
+		t.flushSignal.waitUntil(ctx, time.Now().Add(t.getSendInterval()/releasesPerSend))
 		select {
 		case <-t.releaseSignal:
 		case <-sampleTicker.C:

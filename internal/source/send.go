@@ -12,8 +12,12 @@ import (
 const (
 	// maxBatchBytes bounds one ApplyChanges request, unless a single change is larger.
 	maxBatchBytes = 8 << 20
-	// sendInterval spaces the requests to one destination that nothing waits for. Each costs it a quorum commit.
-	sendInterval = 30 * time.Millisecond
+	// The requests to one destination that nothing waits for are spaced, because each costs it a quorum commit.
+	// The second interval is a multiple of the first, so that the send times of all sources coincide.
+	busySendInterval  = 30 * time.Millisecond
+	quietSendInterval = 8 * busySendInterval
+	// busyChangeRate is the changes per second and destination from which busySendInterval yields useful batches.
+	busyChangeRate = 100
 )
 
 // sendChanges keeps one request in flight, so batches grow with the destination's latency.
@@ -29,7 +33,7 @@ func (t *tail) sendChanges(ctx context.Context, q *queue) error {
 				return context.Cause(ctx)
 			}
 		}
-		isUrgent := q.flushSignal.waitUntil(ctx, q.findNextSendTime(sendTime))
+		isUrgent := q.flushSignal.waitUntil(ctx, t.findNextSendTime(q, sendTime))
 		sendTime = time.Now()
 		request := t.createRequest(q)
 		if request == nil {
@@ -46,9 +50,21 @@ func (t *tail) sendChanges(ctx context.Context, q *queue) error {
 
 // findNextSendTime returns the same times on every source, so that the destination commits their requests
 // together, and different ones for each destination. Clocks that disagree only cost more commits.
-func (q *queue) findNextSendTime(after time.Time) time.Time {
-	shifted := after.Add(-q.sendOffset)
-	return after.Add(sendInterval - shifted.Sub(shifted.Truncate(sendInterval)))
+func (t *tail) findNextSendTime(q *queue, after time.Time) time.Time {
+	interval, shifted := t.getSendInterval(), after.Add(-q.sendOffset)
+	return after.Add(interval - shifted.Sub(shifted.Truncate(interval)))
+}
+
+func (t *tail) getSendInterval() time.Duration {
+	if t.isBusy.Load() {
+		return busySendInterval
+	}
+	return quietSendInterval
+}
+
+// computeSendOffset spreads the send times of the destinations over both intervals.
+func computeSendOffset(peerIndex, peerCount int) time.Duration {
+	return busySendInterval*time.Duration(peerIndex) + busySendInterval*time.Duration(peerIndex)/time.Duration(peerCount)
 }
 
 // createRequest returns the next request for q, or nil if there is nothing to send.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -27,6 +28,8 @@ type tail struct {
 	queues []*queue
 	// releaseSignal wakes releaseChanges, and flushSignal ends its pause between releases.
 	releaseSignal, flushSignal signal
+	// isBusy is true if the changes of the last rateWindow reach busyChangeRate.
+	isBusy atomic.Bool
 
 	mutex sync.Mutex
 	// decoded is the position up to which every change is in a queue or acknowledged.
@@ -87,7 +90,7 @@ func newTail(ctx context.Context, reader *Reader, states []*shufflepb.StreamStat
 	for peerIndex, state := range states {
 		t.queues = append(t.queues, &queue{
 			stream: reader.createStream(peerIndex), acknowledged: state.GetWatermark().GetPosition().Decode(), state: state,
-			sendSignal: newSignal(), flushSignal: newSignal(), sendOffset: sendInterval * time.Duration(peerIndex) / time.Duration(len(states)),
+			sendSignal: newSignal(), flushSignal: newSignal(), sendOffset: computeSendOffset(peerIndex, len(states)),
 		})
 	}
 	t.decoded = change.Position{LSN: t.findConfirmedLSN()}

@@ -33,7 +33,7 @@ func TestWorkflow_VerifiesAValueThatMovesBetweenSnapshots(t *testing.T) {
 	inserter := connectAsApplication(t, f.servers[f.layouts[0][1]])
 	f.execute(inserter, "BEGIN; SELECT pg_current_xact_id()")
 	f.submitRequest(shardmap.CommandVerify, 0)
-	f.waitForRowCount(f.conns[f.layouts[0][0]], "SELECT query FROM pg_stat_activity WHERE query LIKE 'BEGIN%SET TRANSACTION SNAPSHOT%'", 1)
+	f.waitForRowCount(f.conns[f.layouts[0][0]], "SELECT query FROM pg_stat_activity WHERE state = 'idle in transaction' AND backend_xmin IS NOT NULL", 1)
 	f.write(first, 7, "DELETE FROM invoices WHERE id = 100")
 	f.execute(inserter, fmt.Sprintf("INSERT INTO invoices VALUES (100, %d, 7, 500, 1, 'second'); COMMIT", second))
 	require.Empty(t, f.waitForRequest())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -55,6 +56,15 @@ type SourceStatus struct {
 	RetainedWALBytes int64   `json:"retained_wal_bytes"`
 	// ReadBytes is the COPY data that the source has read since its reader last started.
 	ReadBytes int64 `json:"read_bytes"`
+
+	// WriteRate and ApplyRate are row changes per second.
+	WriteRate        float64 `json:"write_rate"`
+	ApplyRate        float64 `json:"apply_rate"`
+	InboxChangeCount int64   `json:"inbox_change_count"`
+	// ConvergeSeconds is 0 if the stream has caught up, and nil if the time until then is unknown or infinite.
+	ConvergeSeconds *float64 `json:"converge_seconds"`
+	// DivergenceReason is empty unless the stream does not converge at the present rates.
+	DivergenceReason string `json:"divergence_reason"`
 }
 
 // The values of SourceStatus.State.
@@ -141,10 +151,16 @@ func (s *SourceStatus) addReport(report *moverpb.ShardProgress, move *shardmap.M
 	switch reader := report.GetReader(); {
 	case report == nil:
 		s.State, s.LagSeconds = StateUnreachable, time.Since(move.PhaseStartTimes[move.Phase]).Seconds()
+		s.DivergenceReason = "its agent does not answer"
 	case reader == nil, reader.GetGeneration() < move.MinGenerations[s.Shard]:
 		s.State, s.LagSeconds = StateStarting, time.Duration(report.GetReaderDowntimeNanoseconds()).Seconds()
+		if messages := report.GetErrors(); len(messages) > 0 {
+			s.DivergenceReason = messages[0]
+		}
 	default:
 		s.State, s.LagSeconds = stageNames[shufflepb.StreamState_Stage(reader.GetStage())], time.Duration(reader.GetLagNanoseconds()).Seconds()
 		s.Generation, s.RetainedWALBytes, s.ReadBytes = reader.GetGeneration(), reader.GetRetainedWalBytes(), reader.GetReadBytes()
+		s.WriteRate, s.ApplyRate, s.InboxChangeCount = math.Round(reader.GetWriteRate()), math.Round(reader.GetApplyRate()), reader.GetInboxChangeCount()
+		s.ConvergeSeconds, s.DivergenceReason = reader.ConvergeSeconds, reader.GetDivergenceReason()
 	}
 }

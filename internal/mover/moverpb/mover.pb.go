@@ -442,6 +442,12 @@ type ReaderProgress struct {
 	LagNanoseconds   int64 `protobuf:"varint,3,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
 	RetainedWalBytes int64 `protobuf:"varint,4,opt,name=retained_wal_bytes,json=retainedWalBytes,proto3" json:"retained_wal_bytes,omitempty"`
 	ReadBytes        int64 `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	// The fields of source.Convergence.
+	WriteRate        float64  `protobuf:"fixed64,6,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	ApplyRate        float64  `protobuf:"fixed64,7,opt,name=apply_rate,json=applyRate,proto3" json:"apply_rate,omitempty"`
+	InboxChangeCount int64    `protobuf:"varint,8,opt,name=inbox_change_count,json=inboxChangeCount,proto3" json:"inbox_change_count,omitempty"`
+	ConvergeSeconds  *float64 `protobuf:"fixed64,9,opt,name=converge_seconds,json=convergeSeconds,proto3,oneof" json:"converge_seconds,omitempty"`
+	DivergenceReason string   `protobuf:"bytes,10,opt,name=divergence_reason,json=divergenceReason,proto3" json:"divergence_reason,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -509,6 +515,41 @@ func (x *ReaderProgress) GetReadBytes() int64 {
 		return x.ReadBytes
 	}
 	return 0
+}
+
+func (x *ReaderProgress) GetWriteRate() float64 {
+	if x != nil {
+		return x.WriteRate
+	}
+	return 0
+}
+
+func (x *ReaderProgress) GetApplyRate() float64 {
+	if x != nil {
+		return x.ApplyRate
+	}
+	return 0
+}
+
+func (x *ReaderProgress) GetInboxChangeCount() int64 {
+	if x != nil {
+		return x.InboxChangeCount
+	}
+	return 0
+}
+
+func (x *ReaderProgress) GetConvergeSeconds() float64 {
+	if x != nil && x.ConvergeSeconds != nil {
+		return *x.ConvergeSeconds
+	}
+	return 0
+}
+
+func (x *ReaderProgress) GetDivergenceReason() string {
+	if x != nil {
+		return x.DivergenceReason
+	}
+	return ""
 }
 
 type WaitForBarrierRequest struct {
@@ -919,7 +960,7 @@ const file_mover_proto_rawDesc = "" +
 	"\x1averification_scanned_bytes\x18\x06 \x01(\x03R\x18verificationScannedBytes\x12>\n" +
 	"\x1breader_downtime_nanoseconds\x18\a \x01(\x03R\x19readerDowntimeNanoseconds\x12,\n" +
 	"\x12is_applier_running\x18\b \x01(\bR\x10isApplierRunning\x12#\n" +
-	"\rparked_ranges\x18\t \x03(\x05R\fparkedRanges\"\xbc\x01\n" +
+	"\rparked_ranges\x18\t \x03(\x05R\fparkedRanges\"\x9a\x03\n" +
 	"\x0eReaderProgress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x03R\n" +
@@ -928,7 +969,16 @@ const file_mover_proto_rawDesc = "" +
 	"\x0flag_nanoseconds\x18\x03 \x01(\x03R\x0elagNanoseconds\x12,\n" +
 	"\x12retained_wal_bytes\x18\x04 \x01(\x03R\x10retainedWalBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x05 \x01(\x03R\treadBytes\"\xc0\x01\n" +
+	"read_bytes\x18\x05 \x01(\x03R\treadBytes\x12\x1d\n" +
+	"\n" +
+	"write_rate\x18\x06 \x01(\x01R\twriteRate\x12\x1d\n" +
+	"\n" +
+	"apply_rate\x18\a \x01(\x01R\tapplyRate\x12,\n" +
+	"\x12inbox_change_count\x18\b \x01(\x03R\x10inboxChangeCount\x12.\n" +
+	"\x10converge_seconds\x18\t \x01(\x01H\x00R\x0fconvergeSeconds\x88\x01\x01\x12+\n" +
+	"\x11divergence_reason\x18\n" +
+	" \x01(\tR\x10divergenceReasonB\x13\n" +
+	"\x11_converge_seconds\"\xc0\x01\n" +
 	"\x15WaitForBarrierRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\abarrier\x18\x02 \x01(\x04R\abarrier\x12\x16\n" +
@@ -1029,6 +1079,7 @@ func file_mover_proto_init() {
 	if File_mover_proto != nil {
 		return
 	}
+	file_mover_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
