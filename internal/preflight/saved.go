@@ -10,6 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/lookup"
 	"github.com/pgrekey/pgrekey/internal/placement"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -21,15 +22,17 @@ const replanRemedy = "run `pgrekey reshard plan --out` again"
 
 // planFile is the YAML form of a request with its SavedLayout. It omits Request.Targets, which has passwords.
 type planFile struct {
-	FormatVersion      int                `yaml:"format_version"`
-	ShardCount         int                `yaml:"shard_count"`
-	KeyColumns         []string           `yaml:"key_columns"`
-	TableKeys          []catalog.TableKey `yaml:"table_keys,omitempty"`
-	AssumeUnique       []string           `yaml:"assume_unique,omitempty"`
-	AssumeColocated    []string           `yaml:"assume_colocated,omitempty"`
-	IgnoresDiskSpace   bool               `yaml:"ignore_disk_space,omitempty"`
-	HasAttachedTargets bool               `yaml:"has_attached_targets,omitempty"`
-	SavedLayout        `yaml:",inline"`
+	FormatVersion       int                `yaml:"format_version"`
+	ShardCount          int                `yaml:"shard_count"`
+	KeyColumns          []string           `yaml:"key_columns"`
+	TableKeys           []catalog.TableKey `yaml:"table_keys,omitempty"`
+	AssumeUnique        []string           `yaml:"assume_unique,omitempty"`
+	AssumeColocated     []string           `yaml:"assume_colocated,omitempty"`
+	LookupColumns       []string           `yaml:"lookup,omitempty"`
+	OmitsDefaultLookups bool               `yaml:"no_default_lookups,omitempty"`
+	IgnoresDiskSpace    bool               `yaml:"ignore_disk_space,omitempty"`
+	HasAttachedTargets  bool               `yaml:"has_attached_targets,omitempty"`
+	SavedLayout         `yaml:",inline"`
 }
 
 // SavedLayout is the ranges of an earlier plan, and what they were chosen for.
@@ -47,6 +50,7 @@ func SavePlan(path string, request Request, plan *Plan) error {
 	file := planFile{
 		FormatVersion: PlanFileVersion, ShardCount: request.ShardCount, KeyColumns: request.KeyColumns, TableKeys: request.TableKeys,
 		AssumeUnique: request.AssumeUnique, AssumeColocated: request.AssumeColocated, IgnoresDiskSpace: request.IgnoresDiskSpace, HasAttachedTargets: request.Targets != nil,
+		LookupColumns: request.Lookups.Columns, OmitsDefaultLookups: request.Lookups.OmitsDefaults,
 		SavedLayout: SavedLayout{SourceKeyColumns: plan.CurrentKeyColumns, SchemaSum: plan.SchemaSum, LowerBounds: plan.Target.LowerBounds, RangeShards: plan.Target.RangeShards},
 	}
 	for _, shard := range plan.Before {
@@ -70,6 +74,7 @@ func LoadPlan(path string, targets *shardmap.ServerSet) (Request, error) {
 	}
 	return Request{
 		ShardCount: file.ShardCount, KeyColumns: file.KeyColumns, TableKeys: file.TableKeys, AssumeUnique: file.AssumeUnique, AssumeColocated: file.AssumeColocated,
+		Lookups:          lookup.Request{Columns: file.LookupColumns, OmitsDefaults: file.OmitsDefaultLookups},
 		IgnoresDiskSpace: file.IgnoresDiskSpace, Targets: targets, Saved: &file.SavedLayout,
 	}, err
 }

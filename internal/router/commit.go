@@ -40,6 +40,9 @@ func (tx *transaction) formatLockTimeout() string {
 
 // commitPinned ends the pinned transaction. Neither a CancelRequest nor a cut interrupts it.
 func (s *session) commitPinned() error {
+	if err := s.storeLookupEntries(); err != nil {
+		return err
+	}
 	tx, isAborted := &s.transaction, false
 	s.mutex.Lock()
 	for _, p := range tx.pinned {

@@ -44,6 +44,8 @@ type environment struct {
 	isolationLevel string
 	isReadOnly     bool
 	hasLockTimeout bool
+	// hint is set only in a transaction's own copy.
+	hint sqlroute.Hint
 }
 
 // formatSetting returns the statement that applies setting to the session, or until the end of the transaction.
@@ -122,7 +124,10 @@ func mergeSettings(settings, changes []sqlroute.Setting) []sqlroute.Setting {
 // changeSettings runs one SET or RESET. A connection receives it as a local
 // setting, so its session settings change only when the pool hands it out.
 func (s *session) changeSettings(changes []sqlroute.Setting) error {
-	changes = slices.Clone(changes)
+	hint, changes, err := extractHint(s.transaction.effective.hint, changes)
+	if err != nil {
+		return err
+	}
 	var sessionChanges []sqlroute.Setting
 	for index := range changes {
 		change := &changes[index]
@@ -145,7 +150,7 @@ func (s *session) changeSettings(changes []sqlroute.Setting) error {
 		}
 		tx.afterCommit = afterCommit
 	}
-	tx.effective = effective
+	tx.effective = effective.withHint(hint)
 	for _, change := range changes {
 		if err := s.runTransactionCommand(formatSetting(change, true)); err != nil {
 			return err
@@ -168,7 +173,7 @@ func (s *session) executeSetConfig(e *execution) error {
 
 // resetSettings runs RESET ALL, which keeps the role unless includesRole.
 func (s *session) resetSettings(includesRole bool) error {
-	var changes []sqlroute.Setting
+	changes := []sqlroute.Setting{{Name: sqlroute.HintSetting, IsReset: true}}
 	for _, setting := range mergeSettings(mergeSettings(s.startupSettings, s.transaction.afterCommit.settings), s.transaction.effective.settings) {
 		if includesRole || setting.Name != "role" && setting.Name != "session_authorization" {
 			changes = append(changes, sqlroute.Setting{Name: setting.Name, IsReset: true})

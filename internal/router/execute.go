@@ -40,6 +40,7 @@ type execution struct {
 	// The remaining fields describe the current attempt.
 	shardMap *shardmap.Map
 	mode     participantMode
+	lookups  lookupReader
 	// takesLock is true if fence.WriteAssertion precedes the statement.
 	takesLock bool
 	// isBuffered is true if the reply must not be streamed.
@@ -55,7 +56,7 @@ func (e *execution) getKind() sqlroute.Kind { return e.portal.statement.plan.Kin
 func (s *session) executeOnShards(e *execution) error {
 	err := s.retry(func(shardMap *shardmap.Map) error {
 		e.outputStart = len(s.output)
-		err := s.attemptExecution(e, shardMap)
+		err := s.attemptWithLookups(e, shardMap)
 		if err == nil {
 			return nil
 		}
@@ -139,8 +140,12 @@ func (s *session) routeExecution(e *execution) error {
 	case sqlroute.KindAnyShard:
 		request.PreferredShard = s.selectAnyShard(e.shardMap)
 	}
-	st.tenant = st.plan.ComputeTenant(e.shardMap, &request)
-	return st.plan.Route(e.shardMap, &request, &s.route)
+	plan, err := st.plan.WithHint(s.transaction.effective.hint)
+	if err != nil {
+		return err
+	}
+	st.tenant = plan.ComputeTenant(e.shardMap, &request)
+	return s.routeWithLookups(e, plan, &request)
 }
 
 // selectMode decides in which transaction the statement runs on the shards other than the pinned ones.

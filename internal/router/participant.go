@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/lookup"
 	"github.com/pgrekey/pgrekey/internal/oidmap"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
@@ -46,6 +47,8 @@ type participant struct {
 	closedPortalNames []string
 	// lockedRanges has the range locks that are certainly held. shardmap.NoRange stands for the whole shard.
 	lockedRanges []int
+	// reportedEntries must be stored before the transaction commits.
+	reportedEntries []lookup.Entry
 
 	// The remaining fields are written under session.mutex.
 	cancellation *cancellation
@@ -68,6 +71,8 @@ type batch struct {
 	// hasOwnLockTimeout is true if a lock timeout is the router's, not the client's.
 	hasOwnLockTimeout bool
 	isReading         bool
+	// reportsEntries is true if the client's statement can report lookup entries.
+	reportsEntries bool
 	// hidesDescription is true if the client does not get this participant's RowDescription or NoData.
 	hidesDescription bool
 	// columns is nil unless the rows can contain OIDs.
@@ -213,6 +218,9 @@ func (p *participant) readMessage() pgwire.Message {
 			}
 			p.completedCount++
 		default:
+			if p.collectEntry(message) {
+				continue
+			}
 			if p.completedCount == p.statementStep || messageType == pgwire.TypeNoticeResponse && p.completedCount > p.statementStep {
 				return message
 			}

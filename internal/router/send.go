@@ -55,7 +55,9 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 	e.participants, p.commitsWrite = append(e.participants, p), commitsWrite
 	s.fenceArguments.encode(e.shardMap.Epoch, &target.Destination)
 	s.queuePrologue(e, p, target)
+	p.beginEntryReports(e)
 	s.queueStatement(e, p, target)
+	p.endEntryReports()
 	queueEpilogue(p)
 	p.sendBatch()
 	return nil
@@ -110,6 +112,9 @@ func (s *session) queueStatement(e *execution, p *participant, target *sqlroute.
 	arguments := &s.shardArguments
 	arguments.Values = append(append(arguments.Values, clientArguments.Values...), s.fenceArguments.Values...)
 	arguments.Formats = append(append(arguments.Formats, clientArguments.Formats...), s.fenceArguments.Formats...)
+	if s.route.HintArgument != nil {
+		arguments.Append(s.route.HintArgument, pgwire.FormatText)
+	}
 	arguments.ResultFormats = append(arguments.ResultFormats, clientArguments.ResultFormats...)
 	if len(clientArguments.ResultFormats) > 1 {
 		arguments.ResultFormats = append(arguments.ResultFormats, make([]int16, s.route.HiddenColumnCount)...)

@@ -79,13 +79,7 @@ func (r *tableReference) listIntervals(layout *shardmap.Layout, in inputs) []key
 		if hashes == nil || len(prefixes) > 1 && len(prefixes)*len(hashes) > maxKeyCombinations {
 			break
 		}
-		extended := make([][]uint64, 0, len(prefixes)*len(hashes))
-		for _, prefix := range prefixes {
-			for _, hash := range hashes {
-				extended = append(extended, append(slices.Clip(prefix), hash))
-			}
-		}
-		prefixes = extended
+		prefixes = extendPrefixes(prefixes, hashes)
 	}
 	var intervals []keyspace.Interval
 	isListed := make(map[[2]int]bool)
@@ -99,8 +93,8 @@ func (r *tableReference) listIntervals(layout *shardmap.Layout, in inputs) []key
 	return intervals
 }
 
-// appendDestinations appends the shards that together own each relevant row of the reference once.
-func (r *tableReference) appendDestinations(destinations []shardmap.Destination, shardMap *shardmap.Map, in inputs) []shardmap.Destination {
+// appendKeyDestinations is appendDestinations without the lookup indexes.
+func (r *tableReference) appendKeyDestinations(destinations []shardmap.Destination, shardMap *shardmap.Map, in inputs) []shardmap.Destination {
 	current, target := shardMap.Current, (*shardmap.Layout)(nil)
 	if shardMap.Move.IsFencedByRange() {
 		target = shardMap.Move.Target

@@ -113,6 +113,7 @@ type Plan struct {
 	query *query
 	// literals are the values of the parameters that stand for constants in a shared query.
 	literals []literal
+	hint     appliedHint
 }
 
 // Setting is one change of a run-time parameter.
@@ -140,6 +141,8 @@ type Request struct {
 	// PreferredShard is where a KindAnyShard runs if that shard is serving, such
 	// as a shard that the transaction already uses. It may be empty.
 	PreferredShard string
+	// Lookups reads the lookup indexes. If it is nil, the route is the one without them.
+	Lookups LookupResolver
 }
 
 // Target is one shard that a statement runs on.
@@ -168,6 +171,13 @@ type Route struct {
 	ConflictRisk      ConflictRisk
 	// RowTargets is nil unless an INSERT is split. It then has the index in Targets of each VALUES row.
 	RowTargets []int
+
+	// HintArgument is the text of one more parameter after the fence parameters, or nil.
+	HintArgument []byte
+	// UsesLookup is true if Request.Lookups is nil and a lookup index could remove shards from the route.
+	UsesLookup bool
+	// CreatesLookupEntry is true for an INSERT on one shard that is expected to need a new lookup entry.
+	CreatesLookupEntry bool
 
 	// merge is nil if the rows are concatenated.
 	merge *mergePlan

@@ -71,6 +71,9 @@ func (p *Planner) GetPlan(shardMap *shardmap.Map, searchPath SearchPath, sql str
 	if err := checkNesting(sql); err != nil {
 		return nil, err
 	}
+	if plan, err := p.getHintedPlan(shardMap, tables, searchPath, sql); plan != nil || err != nil {
+		return plan, err
+	}
 	if plan := p.instantiateTemplate(tables, searchPath, sql); plan != nil {
 		return plan, nil
 	}

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
 )
 
 // query is what routing needs from the analysis. It retains no syntax tree.
@@ -25,14 +27,15 @@ type query struct {
 	merge *mergePlan
 	// settingCalls has the arguments of each set_config call.
 	settingCalls [][3]settingArgument
-	// texts caches the rewritten statements. It is copied on write.
-	texts atomic.Pointer[[]rewrittenText]
+	// texts caches the rewritten statements, also for the copies with a hint. It is copied on write.
+	texts *atomic.Pointer[[]rewrittenText]
 }
 
 // tableReference is one use of a sharded table.
 type tableReference struct {
 	// tableName is the key of shardmap.Layout.TableKeys.
 	tableName   string
+	table       *catalog.Table
 	constraints []columnConstraint
 	isInserted  bool
 }
@@ -74,7 +77,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	}
 	p.ParameterCount, p.CommandTag = a.parameterCount, getCommandTag(statement)
 	p.query = &query{
-		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount,
+		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount, texts: new(atomic.Pointer[[]rewrittenText]),
 		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause, indexedWrites: a.indexedWrites,
 	}
 	switch {
@@ -152,7 +155,7 @@ func (a *analyzer) planFanOut(statement *pg.Node, top queryLevel) (*mergePlan, *
 
 func (q *query) addReferences(relations []*relation, isInserted bool) {
 	for index, added := range relations {
-		reference := tableReference{isInserted: isInserted}
+		reference := tableReference{table: added.table, isInserted: isInserted}
 		if index > 0 && relations[index-1].table == added.table {
 			reference.tableName = q.references[len(q.references)-1].tableName
 		} else {

@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ type variant struct {
 	isMerged bool
 	// hasLocalSettings makes the set_config calls local.
 	hasLocalSettings bool
+	// hintColumns is appliedHint.columns.
+	hintColumns string
 }
 
 type rewrittenText struct {
@@ -42,6 +45,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 		hasFilter:        readsRows && (destination.NeedsFilter || isSet && (p.query.hasLockingClause || p.Kind == KindWrite)),
 		isMerged:         isMerged,
 		hasLocalSettings: p.ChangesSettings(),
+		hintColumns:      p.hint.columns,
 	}
 	if selected.hasFilter {
 		selected.filterLayoutID = shardMap.Move.Target.ID
@@ -52,7 +56,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 // getText returns the SQL of one variant, for a client that binds valueCount parameters.
 func (p *Plan) getText(shardMap *shardmap.Map, selected variant, valueCount int) (string, *Error) {
 	if selected == (variant{}) {
-		return p.SQL, nil
+		return cmp.Or(p.hint.sharedSQL, p.SQL), nil
 	}
 	if p.literals == nil {
 		return p.getRewrittenText(shardMap, selected, valueCount+1)
@@ -93,6 +97,9 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 			a.addFilter(filtered, index, shardMap.Move.Target, firstFenceParameter)
 		}
 	}
+	if selected.hintColumns != "" {
+		a.addHintConditions(selected.hintColumns, firstFenceParameter+3)
+	}
 	if selected.hasAssertion {
 		assertion := a.parseExpression(fence.FormatReadAssertion(firstFenceParameter))
 		clauses := a.shardedWhereClauses
@@ -104,7 +111,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		}
 	}
 	a.makeSettingCallsLocal()
-	a.finishViews(selected.hasFilter || selected.hasAssertion && p.Kind == KindWrite)
+	a.finishViews(selected.hasFilter || selected.hintColumns != "" || selected.hasAssertion && p.Kind == KindWrite)
 	if selected.isMerged {
 		a.rewriteForMerge(statement.GetSelectStmt(), top)
 	}
@@ -128,29 +135,40 @@ func listTopWhereClauses(statement *pg.SelectStmt) []**pg.Node {
 	return []**pg.Node{&statement.WhereClause}
 }
 
-// addFilter hides the follower rows of one relation. A FROM item t becomes
-// (t JOIN (SELECT) AS f ON filter). That applies the filter below any outer
-// join and keeps t's name, columns, row type and primary key.
+// addFilter hides the follower rows of one relation.
 func (a *analyzer) addFilter(filtered *relation, index int, target *shardmap.Layout, firstFenceParameter int) {
 	key := target.TableKeys[filtered.table.FormatName()]
 	key.Columns = slices.Clone(key.Columns)
 	for keyIndex, keyColumn := range key.Columns {
-		position := slices.IndexFunc(filtered.terms, func(candidate term) bool { return candidate.column.Name == keyColumn.Name })
-		if 0 <= position && position < len(filtered.columnAliases) {
-			key.Columns[keyIndex].Name = getString(filtered.columnAliases[position])
-		}
+		key.Columns[keyIndex].Name = filtered.findColumnAlias(keyColumn.Name)
 	}
 	qualifier := pgx.Identifier{filtered.scopeName}.Sanitize() + "."
 	condition := fence.FormatFollowerFilter(target.ID, key, qualifier, firstFenceParameter+2)
 	if a.hasLockingClause || filtered.whereClause != nil {
 		condition = fence.FormatLockingFilter(target.ID, key, qualifier, firstFenceParameter)
 	}
+	a.restrictRelation(filtered, fmt.Sprintf("pgrekey_filter_%d", index), condition)
+}
+
+// findColumnAlias returns the name under which the statement refers to a column of the relation's table.
+func (r *relation) findColumnAlias(column string) string {
+	position := slices.IndexFunc(r.terms, func(candidate term) bool { return candidate.column.Name == column })
+	if 0 <= position && position < len(r.columnAliases) {
+		return getString(r.columnAliases[position])
+	}
+	return column
+}
+
+// restrictRelation hides the rows of one relation that fail condition. A FROM item t
+// becomes (t JOIN (SELECT) AS alias ON condition). That applies the condition below
+// any outer join and keeps t's name, columns, row type and primary key.
+func (a *analyzer) restrictRelation(filtered *relation, alias, condition string) {
 	filter := a.parseExpression(condition)
 	if filtered.whereClause != nil {
 		addConjunct(filtered.whereClause, filter)
 		return
 	}
-	emptyRow := makeSubquery(&pg.SelectStmt{}, fmt.Sprintf("pgrekey_filter_%d", index))
+	emptyRow := makeSubquery(&pg.SelectStmt{}, alias)
 	filtered.fromItem.Node = pg.MakeJoinExprNode(pg.JoinType_JOIN_INNER, &pg.Node{Node: filtered.fromItem.Node}, emptyRow, filter).Node
 }
 

@@ -12,7 +12,7 @@ import (
 
 // Route overwrites route with the Targets of one execution under shardMap.
 func (p *Plan) Route(shardMap *shardmap.Map, request *Request, route *Route) error {
-	*route = Route{Targets: route.Targets[:0], destinations: route.destinations[:0], limit: -1}
+	*route = Route{Targets: route.Targets[:0], destinations: route.destinations[:0], limit: -1, HintArgument: p.hint.argument}
 	if err := p.computeRoute(shardMap, inputs{request, p.literals}, route); err != nil {
 		route.Targets = route.Targets[:0]
 		return err
@@ -35,7 +35,11 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 	case p.Kind == KindAnyShard:
 		route.destinations = append(route.destinations, selectAnyShard(shardMap, in.request.PreferredShard, p.query.readsReferenceTable))
 	default:
-		if route.destinations, err = p.query.appendDestinations(route.destinations, shardMap, in); err != nil {
+		route.destinations, err = p.query.appendDestinations(route.destinations, shardMap, in)
+		if err == nil && len(route.destinations) == 0 {
+			route.destinations = append(route.destinations, p.query.selectShardWithoutRows(shardMap, in))
+		}
+		if p.query.describeLookups(shardMap, in, route); err != nil {
 			if err == p.query.fanOutRefusal && p.query.canSplit {
 				return p.splitInsert(shardMap, in, route)
 			}
@@ -93,7 +97,7 @@ func selectAnyShard(shardMap *shardmap.Map, preferredShard string, needsOwner bo
 	return destination
 }
 
-// appendDestinations appends the shards that the statement runs on.
+// appendDestinations appends the shards that the statement runs on, or none if lookups show that it has no rows.
 func (q *query) appendDestinations(destinations []shardmap.Destination, shardMap *shardmap.Map, in inputs) ([]shardmap.Destination, *Error) {
 	if len(q.references) == 1 {
 		destinations = q.references[0].appendDestinations(destinations, shardMap, in)
@@ -108,7 +112,7 @@ func (q *query) appendDestinations(destinations []shardmap.Destination, shardMap
 		destinations = q.references[index].appendDestinations(destinations[:0], shardMap, in)
 		union.addDestinations(destinations)
 	}
-	if len(union.destinations) == 1 {
+	if len(union.destinations) <= 1 {
 		return union.appendResult(destinations[:0]), nil
 	}
 	if q.fanOutRefusal != nil {

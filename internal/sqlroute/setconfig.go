@@ -79,7 +79,7 @@ func (p *Plan) ListSettings(request *Request) ([]Setting, error) {
 		if setting.IsLocal = isTrueText(values[2]); strings.HasPrefix(setting.Name, "transaction_") && setting.Name != "transaction_timeout" {
 			return nil, newRefusal("Use SET TRANSACTION.", "setting %s with set_config is not supported", setting.Name)
 		}
-		if err := checkSetting(setting.Name, setting.Value); err != nil && !setting.IsReset {
+		if err := setting.checkChange(); err != nil && !setting.IsReset {
 			return nil, err
 		}
 		settings = append(settings, setting)

@@ -39,6 +39,17 @@ func CheckSetting(name, value string) error {
 	return nil
 }
 
+// checkChange is checkSetting for a statement, which can also set a hint.
+func (s Setting) checkChange() *Error {
+	switch {
+	case s.Name != HintSetting:
+		return checkSetting(s.Name, s.Value)
+	case !s.IsLocal:
+		return newRefusal("Use SET LOCAL.", "%s lasts for one transaction: in a session it would hide rows from the next user of a pooled connection", HintSetting)
+	}
+	return nil
+}
+
 func checkSetting(name, value string) *Error {
 	if strings.HasPrefix(name, "pgrekey.") {
 		return newRefusal("Use another prefix.", "setting %q is reserved for the router", name)
@@ -69,7 +80,7 @@ func (p *Plan) classifySet(statement *pg.VariableSetStmt) *Error {
 		if setting.Value, isConstant = formatSettingValue(setting.Name, statement.Args); !isConstant {
 			return newRefusal("Give the value as a string or a number.", "this form of SET %s is not supported", setting.Name)
 		}
-		if err := checkSetting(setting.Name, setting.Value); err != nil {
+		if err := setting.checkChange(); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,78 @@
+// Command lookup measures statements by the old key after a move, on a temporary local cluster. docs/sql.md has its figures.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/test/workload"
+)
+
+// extraSchema has three equal tables, of which the move indexes one by customer_id and one by id.
+const extraSchema = `CREATE INDEX ON invoices (customer_id, id);
+CREATE TABLE unindexed (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, account_id bigint NOT NULL);
+CREATE TABLE by_customer (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, account_id bigint NOT NULL);
+CREATE TABLE by_id (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, account_id bigint NOT NULL);
+CREATE FUNCTION report_shard() RETURNS boolean STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'shard'; RETURN true; END $$;`
+
+type options struct {
+	cluster                          harness.ClusterOptions
+	targetShardCount, operationCount int
+	megabytes                        int64
+}
+
+func main() {
+	o := options{cluster: harness.ClusterOptions{ShardCount: 4, RouterCount: 2, ExtraSchema: extraSchema}}
+	command := &cobra.Command{
+		Use: "lookup", Short: "Measure statements by the old key after a move", Args: cobra.NoArgs, SilenceUsage: true,
+		RunE: func(command *cobra.Command, _ []string) error { return runBenchmark(command.Context(), o) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&o.cluster.Binary, "binary", "bin/pgrekey", "the pgrekey program to measure")
+	flags.StringVar(&o.cluster.ParentDirectory, "work-directory", "", "parent of the cluster's directory (default: the temporary directory)")
+	flags.IntVar(&o.cluster.ReplicaCount, "replicas", 3, "replicas per shard")
+	flags.IntVar(&o.targetShardCount, "target-shards", 64, "new shard count")
+	flags.IntVar(&o.operationCount, "operations", 2000, "executions of each statement")
+	flags.Int64Var(&o.megabytes, "megabytes", 100, "logical size of the data")
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	err := command.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func runBenchmark(ctx context.Context, o options) (err error) {
+	if o.operationCount < fanOutInterval {
+		return fmt.Errorf("--operations is %d; it must be at least %d", o.operationCount, fanOutInterval)
+	}
+	testbed, err := harness.CreateTestbed(o.cluster, workload.ShapeText, o.megabytes*1e6)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, testbed.Destroy()) }()
+	if err := testbed.Start(ctx); err != nil {
+		return err
+	}
+	if err := testbed.SeedDataset(ctx); err != nil {
+		return err
+	}
+	_, err = testbed.RunCommand(ctx, "reshard", "run", "--shards", strconv.Itoa(o.targetShardCount), "--key", workload.NewKey, "--ignore-disk-space",
+		"--no-default-lookups", "--lookup", "invoices.customer_id", "--lookup", "by_customer.customer_id", "--lookup", "by_id.id")
+	if err != nil {
+		return err
+	}
+	status, err := testbed.GetClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return measureStatements(ctx, status.Routers[0].DSN, status.Routers[1].DSN, o.operationCount)
+}
