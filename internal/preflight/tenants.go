@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -73,6 +74,10 @@ func (p *Plan) addPrediction(findings *report, sources []*source, samples []plac
 		maps.Copy(labels.tenants, source.labels.tenants)
 		maps.Copy(labels.keys, source.labels.keys)
 		p.SampledWriteCount += source.sampledWriteCount
+	}
+	if index := slices.IndexFunc(sources, func(source *source) bool { return !source.canReadWAL && source.sampledWriteCount > 0 }); index >= 0 {
+		findings.addWarning("the log of shard %s cannot be read, so the plan underestimates rows that are written repeatedly; "+
+			"to count every write, GRANT EXECUTE ON FUNCTION pg_read_binary_file(text, bigint, bigint, boolean) to the administrator", sources[index].shard)
 	}
 	prediction, total := placement.Predict(p.Target, samples), placement.SumWeights(samples)
 	p.SplitTenantCount, p.SampledTenantCount = prediction.SplitTenantCount, len(prediction.Tenants)
