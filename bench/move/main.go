@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"os/signal"
 	"slices"
@@ -68,6 +69,7 @@ func newConfigurationCommand(name string, defaults configuration) *cobra.Command
 	flags.Float64Var(&config.Load.OldKeyShare, "old-key-share", workload.DefaultPartialKeyShare, "share of statements with only the old key")
 	flags.Float64Var(&config.Load.NewKeyShare, "new-key-share", workload.DefaultPartialKeyShare, "share of statements with only the new key")
 	flags.Float64Var(&config.Load.NoKeyShare, "no-key-share", workload.DefaultPartialKeyShare, "share of statements with no key")
+	flags.BoolVar(&config.Load.OmitsWhales, "no-whales", false, "remove the whales' requests from both rates")
 	flags.IntVar(&config.Load.ConnectionCount, "connections", 0, "connections for reads, and again for writes (default: by rate)")
 	flags.StringVar(&config.Script, "script", "move", fmt.Sprintf("one of %v, or steps such as 'start --wait; cutover --percent 25; sleep 2s; abort'",
 		slices.Sorted(maps.Keys(experiment.NamedScripts))))
@@ -80,6 +82,10 @@ func newConfigurationCommand(name string, defaults configuration) *cobra.Command
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if _, err := os.Stat(config.Cluster.Binary); err != nil {
 			return fmt.Errorf("%w; run `make build` or pass --binary", err)
+		}
+		if config.Load.OmitsWhales {
+			ordinaryShare := 1 - workload.ComputeWhaleShare(config.Cluster.ShardCount)
+			config.Load.WriteRate, config.Load.ReadRate = math.Round(config.Load.WriteRate*ordinaryShare), math.Round(config.Load.ReadRate*ordinaryShare)
 		}
 		config.ByteCount = int64(*gigabytes * 1e9)
 		result, err := experiment.Run(command.Context(), config)

@@ -49,9 +49,9 @@ func MeasureWindows(operations history.History, start, end history.Time, width t
 	windows := make([]Latency, windowCount)
 	for index := range windows {
 		windows[index] = Latency{
-			Reads:  computePercentiles(reads[index]),
-			Writes: computePercentiles(writes[index]),
-			All:    computePercentiles(slices.Concat(reads[index], writes[index])),
+			Reads:  ComputePercentiles(reads[index]),
+			Writes: ComputePercentiles(writes[index]),
+			All:    ComputePercentiles(slices.Concat(reads[index], writes[index])),
 		}
 	}
 	return windows
@@ -72,8 +72,9 @@ func FindWorstWindows(windows []Latency) (worst Latency) {
 	return worst
 }
 
-// computePercentiles sorts samples and uses the nearest-rank method.
-func computePercentiles(samples []time.Duration) Percentiles {
+// ComputePercentiles sorts samples and uses the nearest-rank method.
+// ComputePercentiles sorts samples, and returns their percentiles in milliseconds.
+func ComputePercentiles(samples []time.Duration) Percentiles {
 	if len(samples) == 0 {
 		return Percentiles{}
 	}

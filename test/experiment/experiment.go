@@ -93,12 +93,15 @@ func (r *runner) runStages(ctx context.Context, steps []Step) error {
 	if err := r.runBaseline(ctx); err != nil {
 		return err
 	}
+	getStreamSamples := r.watchStreams(ctx)
+	defer getStreamSamples()
 	if err := r.runScript(ctx, steps); err != nil {
 		return err
 	}
 	if err := timeutil.Sleep(ctx, r.FinalDuration); err != nil {
 		return err
 	}
+	r.computeStreams(getStreamSamples())
 	r.testbed.StopLoad()
 	r.computeThroughput()
 	r.computeLatency()

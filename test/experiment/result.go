@@ -52,6 +52,7 @@ type Result struct {
 	RowsPerSecond float64            `json:"rows_per_second"`
 	Steps         []StepResult       `json:"steps"`
 	PhaseSeconds  map[string]float64 `json:"phase_seconds"`
+	Streams       StreamResult       `json:"streams"`
 
 	CPUSecondsPerGB      float64            `json:"cpu_seconds_per_gb"`
 	NetCPUSecondsPerGB   float64            `json:"net_cpu_seconds_per_gb"`
@@ -163,6 +164,7 @@ func (r *Result) WriteDetails(output io.Writer) error {
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
 	fmt.Fprintf(table, "Step seconds\t%s\nPhase seconds\t%s\n", strings.Join(steps, ", "), formatMap(r.PhaseSeconds))
+	r.writeStreams(table)
 	fmt.Fprintf(table, "Requests over %d ms\t%s\n", latencyLimitMS, strings.Join(slowShares, ", "))
 	fmt.Fprintf(table, "Balance predicted\t%.2fx the mean writes, measured %.2fx (%.2fx from counting alone); %.2fx the mean size, measured %.2fx\n",
 		r.Prediction.WriteRatio, r.BalanceAfter.WriteRatio, r.BalanceAfter.NoiseWriteRatio, r.Prediction.SizeRatio, r.BalanceAfter.RowRatio)

@@ -158,9 +158,14 @@ func (d *Dataset) GetValue(id int64) history.Value {
 // splitTotal returns the amounts of the lines of an invoice, which add up to total.
 func splitTotal(total int64) [lineCount]int64 { return [lineCount]int64{total / 3, total - total/3} }
 
+// ComputeWhaleShare returns the whales' share of the requests to shardCount old shards.
+func ComputeWhaleShare(shardCount int) float64 {
+	return float64(hotShardFactor-1) / float64(shardCount+hotShardFactor-1)
+}
+
 // sampleKey returns the key of a seeded row, Zipfian over tenants and then over the
 // tenant's rows. If isCold is set, the row is instead uniform over the tenant's colder half.
-func (d *Dataset) sampleKey(random *rand.Rand, isCold bool) history.Key {
+func (d *Dataset) sampleKey(random *rand.Rand, isCold, omitsWhales bool) history.Key {
 	sampleRow := func(blockCount int64) (blockRank, offset int64) {
 		rowCount := blockCount * blockRowCount
 		rank := sampleZipf(random, rowCount, rowSkew)
@@ -170,8 +175,7 @@ func (d *Dataset) sampleKey(random *rand.Rand, isCold bool) history.Key {
 		return rank % blockCount, rank / blockCount // Consecutive ranks are in different accounts.
 	}
 	var block, offset int64
-	whaleShare := float64(hotShardFactor-1) / float64(len(d.layout.Shards)+hotShardFactor-1)
-	if random.Float64() < whaleShare {
+	if random.Float64() < ComputeWhaleShare(len(d.layout.Shards)) && !omitsWhales {
 		block, offset = sampleRow(d.stripeCount)
 		block = block*d.countStripeBlocks() + random.Int64N(whaleCount)
 	} else {

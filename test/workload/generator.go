@@ -44,6 +44,8 @@ type Config struct {
 	IsOldKeyOnly bool
 	// TransferRate is transfers per second between the accounts of one customer. It needs AccountSchema and SeedAccounts.
 	TransferRate float64
+	// OmitsWhales sends no request to the whales, so that every old shard has the same load.
+	OmitsWhales bool
 	// ConnectionCount is the number of connections for reads, and again for writes. 0 derives it from the rate.
 	ConnectionCount int
 	// RequestTimeout is the time after which a request's outcome is unknown. 0 means 30 s.

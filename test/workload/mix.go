@@ -105,7 +105,7 @@ func (m *mix) chooseKey(random *rand.Rand, kind history.Kind) history.Key {
 	}
 	for {
 		// Deleting hot rows would turn most later requests into misses.
-		if key := m.config.Dataset.sampleKey(random, kind == history.KindDelete); m.config.AcceptKey == nil || m.config.AcceptKey(key) {
+		if key := m.config.Dataset.sampleKey(random, kind == history.KindDelete, m.config.OmitsWhales); m.config.AcceptKey == nil || m.config.AcceptKey(key) {
 			return key
 		}
 	}
