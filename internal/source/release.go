@@ -19,13 +19,6 @@ const (
 	maxQuorumPollInterval = 20 * time.Millisecond
 	// sampleInterval spaces the samples of the rates, and the releases of a stream without changes.
 	sampleInterval = 250 * time.Millisecond
-	// pollInterval spaces the empty requests to one destination.
-	pollInterval = time.Second - sampleInterval/2
-	// idleAdvanceBytes is how far the log may pass a destination's watermark before an
-	// empty request advances it. It bounds the WAL that the slot retains for idle
-	// destinations, and it exceeds the WAL that such requests themselves cause, so
-	// that the forward and reverse streams of an idle cluster stop.
-	idleAdvanceBytes = 256 << 10
 )
 
 // logEndsQuery returns the flushed end of the log, and the position that at least $1 synchronous standbys have flushed.
@@ -123,14 +116,5 @@ func (t *tail) recordLogEnd(logEnd pglogrepl.LSN) {
 	if count := len(t.rateSamples); count == 0 || time.Since(t.rateSamples[count-1].time) >= sampleInterval {
 		t.recordRates()
 	}
-	if time.Since(t.pollTime) < pollInterval {
-		return
-	}
-	t.pollTime = time.Now()
-	for _, q := range t.queues {
-		isBehind := q.state.GetWatermark().GetPosition().Decode().LSN+idleAdvanceBytes <= t.released.LSN
-		if len(q.entries) == 0 && (isBehind || !q.isStreaming() || len(q.state.GetParkedRanges()) > 0) {
-			q.requestPoll()
-		}
-	}
+	t.pollIdleQueues()
 }

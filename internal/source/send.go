@@ -108,7 +108,10 @@ func (t *tail) acknowledgeRequest(q *queue, request *shufflepb.ApplyChangesReque
 		q.entries = slices.Delete(q.entries, 0, len(changes))
 		q.acknowledged = request.GetTo().GetPosition().Decode()
 	}
-	q.state = state
+	previousStage := q.state.GetStage()
+	if q.state = state; state.GetStage() > previousStage {
+		t.pollEarlierStages(state.GetStage())
+	}
 	t.announceProgress()
 }
 
@@ -116,9 +119,4 @@ func (t *tail) acknowledgeRequest(q *queue, request *shufflepb.ApplyChangesReque
 func (q *queue) flush() {
 	q.flushSignal.notify()
 	q.sendSignal.notify()
-}
-
-func (q *queue) requestPoll() {
-	q.shouldPoll = true
-	q.flush()
 }

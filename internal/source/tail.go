@@ -44,8 +44,9 @@ type tail struct {
 	barriers []pglogrepl.LSN
 	// queuedBytes is the used part of budget, and unreleasedBytes what was queued since the last release began.
 	queuedBytes, unreleasedBytes int64
-	// pollTime is when idle destinations were last polled.
-	pollTime time.Time
+	// pollTime is when idle destinations were last polled, and pollIndex is the last queue that was considered.
+	pollTime  time.Time
+	pollIndex int
 	// progressed is closed and replaced when released or a queue's state changes.
 	progressed chan struct{}
 

@@ -55,6 +55,8 @@ type Applier struct {
 	// isDrainedForDDL is true if the inbox was empty at some time after the last index was built.
 	isDrainedForDDL bool
 
+	control controlQueue
+
 	// writeMutex guards tailSession, workers and mayHaveParkedRows, and is held by every
 	// transaction that changes a stream's row, the inbox or applied rows.
 	writeMutex        sync.Mutex

@@ -2,14 +2,12 @@ package target
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/change"
 	"github.com/pgrekey/pgrekey/internal/fence"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
@@ -112,139 +110,7 @@ func (a *Applier) describeStream(source string) *shufflepb.StreamState {
 	return state
 }
 
-// changeStream runs one of the rare requests that change a stream, on the tail
-// session. After a database error the mirror may be wrong, so the Applier stops.
-func (a *Applier) changeStream(source string, run func() error) (*shufflepb.StreamState, error) {
-	a.writeMutex.Lock()
-	defer a.writeMutex.Unlock()
-	if err := a.checkRunning(); err != nil {
-		return nil, err
-	}
-	if err := run(); err != nil {
-		if !errors.Is(err, shuffle.ErrStreamMismatch) {
-			a.fail(err)
-		}
-		return nil, err
-	}
-	return a.describeStream(source), nil
-}
-
-// OpenStream implements shufflepb.ShuffleServer.
-func (a *Applier) OpenStream(_ context.Context, request *shufflepb.Stream) (*shufflepb.StreamState, error) {
-	var tables map[int32]*shufflepb.TableProgress
-	state, err := a.changeStream(request.GetSource(), func() error {
-		s, err := a.findStream(request)
-		if err != nil {
-			return err
-		}
-		if request.GetTerm() > s.term {
-			if err := a.tailSession.executeDurably(a.ctx, "UPDATE pgrekey.stream SET term = $2 WHERE source = $1", request.GetSource(), request.GetTerm()); err != nil {
-				return err
-			}
-			a.updateStream(request.GetSource(), func(s *stream) { s.term = request.GetTerm() })
-		}
-		if s.stage == shufflepb.StreamState_STAGE_COPYING && s.generation > 0 {
-			tables, err = a.readCopyProgress(request.GetSource())
-		}
-		return err
-	})
-	if err == nil {
-		state.Tables = tables
-	}
-	return state, err
-}
-
-func (a *Applier) readCopyProgress(source string) (map[int32]*shufflepb.TableProgress, error) {
-	rows, _ := a.tailSession.conn.Query(a.ctx, `SELECT table_index, file_node, lower(loaded), upper(loaded)
-		FROM pgrekey.copy_progress, unnest(blocks) AS loaded WHERE source = $1 ORDER BY 1, 3`, source)
-	tables := map[int32]*shufflepb.TableProgress{}
-	var tableIndex int32
-	var fileNode uint32
-	var first, end int64
-	_, err := pgx.ForEachRow(rows, []any{&tableIndex, &fileNode, &first, &end}, func() error {
-		if tables[tableIndex] == nil {
-			tables[tableIndex] = &shufflepb.TableProgress{FileNode: fileNode}
-		}
-		tables[tableIndex].LoadedBlocks = append(tables[tableIndex].LoadedBlocks, &shufflepb.BlockInterval{First: first, End: end})
-		return nil
-	})
-	return tables, err
-}
-
-// BeginGeneration implements shufflepb.ShuffleServer.
-func (a *Applier) BeginGeneration(_ context.Context, request *shufflepb.BeginGenerationRequest) (*shufflepb.StreamState, error) {
-	a.loadMutex.Lock()
-	defer a.loadMutex.Unlock()
-	source, generation := request.GetStream().GetSource(), request.GetStream().GetGeneration()
-	return a.changeStream(source, func() error {
-		s, err := a.findStream(request.GetStream())
-		switch {
-		case err != nil:
-			return err
-		case generation == s.generation && request.GetStart().GetPosition().GetLsn() == s.startLSN:
-			return nil
-		case generation <= s.generation:
-			return fmt.Errorf("%w: generation %d is not above %d", shuffle.ErrStreamMismatch, generation, s.generation)
-		}
-		if err := a.tailSession.runTransaction(a.ctx, func() error { return a.resetStream(request, s.generation > 0) }); err != nil {
-			return err
-		}
-		a.isDrainedForDDL = false
-		return a.loadState(a.ctx)
-	})
-}
-
-// resetStream records a new generation and deletes what earlier ones delivered for its ranges.
-func (a *Applier) resetStream(request *shufflepb.BeginGenerationRequest, hasEarlierGeneration bool) error {
-	source, start, conn := request.GetStream().GetSource(), request.GetStart(), a.tailSession.conn
-	ranges := shardmap.RangeSet(request.GetCopiedRanges())
-	owned, err := fence.ReadOwnedRanges(a.ctx, conn, a.Schema.RangeLayout.ID)
-	if err != nil {
-		return err
-	}
-	if ranges.Subtract(owned).CountRanges() != ranges.CountRanges() {
-		return fmt.Errorf("%w: the destination owns a range of the snapshot", shuffle.ErrStreamMismatch)
-	}
-	batch := &pgx.Batch{}
-	batch.Queue(`UPDATE pgrekey.stream SET generation = $2, stage = $3, copied_ranges = $4, system_id = $5, timeline = $6, start_lsn = $7, lsn = $7, ordinal = 0
-		WHERE source = $1`, source, request.GetStream().GetGeneration(), int32(shufflepb.StreamState_STAGE_COPYING), []byte(ranges),
-		start.GetSystemId(), start.GetTimeline(), start.GetPosition().GetLsn())
-	batch.Queue("DELETE FROM pgrekey.copy_progress WHERE source = $1", source)
-	batch.Queue("DELETE FROM pgrekey.inbox WHERE source = $1", source)
-	if err := conn.SendBatch(a.ctx, batch).Close(); err != nil || !hasEarlierGeneration || ranges.CountRanges() == 0 {
-		return err
-	}
-	for _, table := range a.Schema.Tables {
-		condition := fence.FormatPlacementCondition(a.Schema.PeerLayout, source, table.QuotedName, "") +
-			" AND " + fence.FormatMembershipCondition(ranges, a.formatRangeExpression(table))
-		if _, err := conn.Exec(a.ctx, fmt.Sprintf("DELETE FROM ONLY %s WHERE %s; DELETE FROM %s WHERE %[2]s", table.QuotedName, condition, table.FormatParkedName())); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (a *Applier) formatRangeExpression(table *change.Table) string {
 	layout := a.Schema.RangeLayout
 	return fence.FormatRangeExpression(layout, layout.TableKeys[table.QuotedName].FormatIDExpression(""))
-}
-
-// FinishCopy implements shufflepb.ShuffleServer.
-func (a *Applier) FinishCopy(_ context.Context, request *shufflepb.Stream) (*shufflepb.StreamState, error) {
-	return a.changeStream(request.GetSource(), func() error {
-		s, err := a.findGeneration(request)
-		if err != nil || s.stage != shufflepb.StreamState_STAGE_COPYING {
-			return err
-		}
-		const next = shufflepb.StreamState_STAGE_DRAINING
-		if err := a.tailSession.executeDurably(a.ctx, "UPDATE pgrekey.stream SET stage = $2 WHERE source = $1", request.GetSource(), int32(next)); err != nil {
-			return err
-		}
-		a.updateStream(request.GetSource(), func(s *stream) { s.stage = next })
-		select {
-		case a.copyFinished <- struct{}{}:
-		default:
-		}
-		return nil
-	})
 }

@@ -76,6 +76,7 @@ func (a *Applier) runTail(ctx context.Context) error {
 			return fmt.Errorf("apply changes: %w", err)
 		}
 		completeCalls(calls)
+		ticker.Reset(idleCommitInterval)
 	}
 }
 

@@ -27,7 +27,9 @@ const (
 	// caughtUpLag is the lag below which a stream counts as caught up.
 	caughtUpLag = 2 * time.Second
 	// progressInterval is how often the agents are asked whether the streams have caught up.
-	progressInterval = 25 * time.Millisecond
+	// It grows with the shard count, as the cost of an answer does.
+	progressInterval         = 25 * time.Millisecond
+	progressIntervalPerShard = time.Millisecond
 )
 
 func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) error {
@@ -148,7 +150,7 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 	if slices.ContainsFunc(sources, func(shard string) bool {
 		return progress.shards[shard].GetReader().GetStage() != int32(shufflepb.StreamState_STAGE_STREAMING)
 	}) {
-		time.Sleep(progressInterval)
+		time.Sleep(progressInterval + progressIntervalPerShard*time.Duration(len(progress.shards)))
 		return waitingError{errors.New("the streams are loading")}
 	}
 	if err := d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag); err != nil {
