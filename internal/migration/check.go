@@ -56,10 +56,14 @@ func (d *difference) check() error {
 	return newRefusal(d.problems)
 }
 
-// listPinnedColumns returns the columns of a table whose values have placed its rows.
+// listPinnedColumns returns the columns of a table whose values have placed its rows or their lookup entries.
 func listPinnedColumns(shardMap *shardmap.Map, tableName string) (names []string) {
 	for _, layout := range shardMap.ListLayouts() {
-		for _, column := range layout.TableKeys[tableName].Columns {
+		columns := layout.TableKeys[tableName].Columns
+		for _, index := range layout.Lookups {
+			columns = slices.Concat(columns, index.TableKeys[tableName].Columns)
+		}
+		for _, column := range columns {
 			names = append(names, column.Name)
 		}
 	}
@@ -68,8 +72,8 @@ func listPinnedColumns(shardMap *shardmap.Map, tableName string) (names []string
 
 func newPinnedColumnProblem(tableName, columnName string) preflight.Problem {
 	return preflight.Problem{
-		Reason: fmt.Sprintf("column %q of table %s is part of a shard key, so it cannot be retyped or replaced", columnName, tableName),
-		Remedy: "add another column, and move the cluster to that key first",
+		Reason: fmt.Sprintf("column %q of table %s is part of a shard key or a lookup index, so it cannot be dropped, renamed or retyped", columnName, tableName),
+		Remedy: "first move the cluster to a layout that does not use the column",
 	}
 }
 
@@ -80,11 +84,11 @@ func (d *difference) checkRelation(previousMap *shardmap.Map, earlier, present *
 		}
 	}
 	switch {
-	case earlier.GuardedDefinition == present.GuardedDefinition:
+	case earlier.GuardedDefinition == present.GuardedDefinition, d.hasChangedRoot(present.Name):
 	case present.IsSequence:
 		d.addProblem("leave MINVALUE, MAXVALUE, INCREMENT and CYCLE as they are", "each shard has its own interval of sequence %s, which the DDL would change", present.Name)
 	default:
-		d.addProblem("name the application's triggers, or write USER instead of ALL", "the DDL would change a trigger with which pgrekey fences table %s", present.Name)
+		d.addProblem("name each of the application's triggers instead of ALL or USER", "the DDL would change a trigger with which pgrekey fences table %s", present.Name)
 	}
 }
 

@@ -85,14 +85,13 @@ func (s *state) isEqual(other *state) bool {
 
 // readInventory reads the shard at shardIndex. previous is nil at the start of the migration.
 func (m *Migration) readInventory(ctx context.Context, conn *pgx.Conn, shardIndex int, previous *state) (*inventory, error) {
-	relations, err := catalog.Query(ctx, conn, relationsQuery, pgx.RowTo[*relation])
+	result := &inventory{}
+	err := result.readRelations(ctx, conn)
 	if err != nil {
-		return nil, fmt.Errorf("read the relations: %w", err)
+		return nil, err
 	}
-	result := &inventory{relations: relations, byOID: map[uint32]*relation{}, byName: map[string]*relation{}}
 	var createdSequences []string
-	for _, present := range relations {
-		result.byOID[present.OID], result.byName[present.Name] = present, present
+	for _, present := range result.relations {
 		if present.IsSequence && previous != nil && previous.shards[shardIndex].byOID[present.OID] == nil {
 			createdSequences = append(createdSequences, present.Name)
 		}
@@ -110,6 +109,25 @@ func (m *Migration) readInventory(ctx context.Context, conn *pgx.Conn, shardInde
 	}
 	result.definitions, err = catalog.ReadDefinitions(ctx, conn)
 	return result, err
+}
+
+func (i *inventory) readRelations(ctx context.Context, conn *pgx.Conn) (err error) {
+	if i.relations, err = catalog.Query(ctx, conn, relationsQuery, pgx.RowTo[*relation]); err != nil {
+		return fmt.Errorf("read the relations: %w", err)
+	}
+	i.byOID, i.byName = map[uint32]*relation{}, map[string]*relation{}
+	for _, present := range i.relations {
+		i.byOID[present.OID], i.byName[present.Name] = present, present
+	}
+	return nil
+}
+
+// getOID returns 0 if the shard has no relation called name.
+func (i *inventory) getOID(name string) uint32 {
+	if found := i.byName[name]; found != nil {
+		return found.OID
+	}
+	return 0
 }
 
 // listAlteredReferenceTables returns the reference tables whose rows DDL may have changed since previous, under their present names.

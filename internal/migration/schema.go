@@ -13,11 +13,13 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
+const partitionRemedy = "create it as a partition, and insert its rows through a router"
+
 // difference is the DDL between two states. It does no I/O.
 type difference struct {
 	// shardMap has the layouts. Its schema is that of the migration's start.
-	shardMap       *shardmap.Map
-	previous, next *state
+	shardMap                *shardmap.Map
+	initial, previous, next *state
 	// earlierTables has the element of previous.schema.Tables of each table that still exists, by its present name.
 	earlierTables map[string]*catalog.Table
 	problems      []preflight.Problem
@@ -36,8 +38,12 @@ func (d *difference) deriveSchema() ([]string, error) {
 	d.next.schema = &shardmap.Schema{}
 	d.deriveTables()
 	for layoutIndex, layout := range d.shardMap.WithSchema(d.previous.schema).ListLayouts() {
-		d.next.schema.TableKeys = append(d.next.schema.TableKeys, d.deriveKeys(layout))
-		d.checkReusedNames(layoutIndex)
+		keys := shardmap.LayoutKeys{TableKeys: d.deriveKeys(layout)}
+		for _, index := range layout.Lookups {
+			keys.Lookups = append(keys.Lookups, d.deriveLookup(index))
+		}
+		d.checkReusedNames(d.shardMap.GetSchema().Layouts[layoutIndex], keys)
+		d.next.schema.Layouts = append(d.next.schema.Layouts, keys)
 	}
 	for _, recorded := range d.previous.schema.Sequences {
 		if present := d.findPresent(recorded.Name); present != nil {
@@ -114,21 +120,51 @@ func (d *difference) deriveKeys(layout *shardmap.Layout) map[string]keyspace.Key
 		case d.earlierTables[table.FormatName()] == nil && hasRootKey:
 			keys[table.FormatName()] = rootKey
 		case hasKey != hasRootKey || !reflect.DeepEqual(key, rootKey) || !hasKey && !table.IsReference:
-			d.addProblem("create it as a partition, and insert its rows through a router", "table %s is not placed like table %s, so it cannot be its partition", table.FormatName(), table.Root)
+			d.addProblem(partitionRemedy, "table %s is not placed like table %s, so it cannot be its partition", table.FormatName(), table.Root)
 		}
 	}
 	return keys
 }
 
-// checkReusedNames refuses a name that stands for rows with another placement after the
-// commit. Until the map has the new schema, routers would look for them on the wrong shards.
-func (d *difference) checkReusedNames(layoutIndex int) {
-	initialKeys := d.shardMap.GetSchema().TableKeys[layoutIndex]
+// hasChangedRoot reports whether the table of that present name was attached or detached as a partition.
+func (d *difference) hasChangedRoot(name string) bool {
+	earlier, position := d.earlierTables[name], slices.IndexFunc(d.next.schema.Tables, func(table catalog.Table) bool { return table.FormatName() == name })
+	if earlier == nil || position < 0 {
+		return false
+	}
+	earlierRoot := d.findPresent(earlier.GetRootName())
+	return earlierRoot == nil || earlierRoot.Name != d.next.schema.Tables[position].GetRootName()
+}
+
+// deriveLookup returns index with the present names of its tables. A partition is indexed by the trigger of its root. Any other new table is not indexed.
+func (d *difference) deriveLookup(index shardmap.LookupIndex) shardmap.LookupIndex {
+	earlierKeys := index.TableKeys
+	index.TableKeys = map[string]keyspace.Key{}
 	for _, table := range d.next.schema.Tables {
+		root := d.earlierTables[table.GetRootName()]
+		if root == nil || root.Root != "" {
+			continue
+		}
+		if key, isIndexed := earlierKeys[root.FormatName()]; isIndexed {
+			if index.TableKeys[table.FormatName()] = key; d.hasChangedRoot(table.FormatName()) {
+				d.addProblem(partitionRemedy, "the rows of table %s are not in lookup index (%s) of table %s", table.FormatName(), index.Name, table.Root)
+			}
+		}
+	}
+	return index
+}
+
+// checkReusedNames refuses a name whose rows are found in another way after the commit.
+// Until the map has the new schema, routers would look for them on the wrong shards.
+func (d *difference) checkReusedNames(initial, next shardmap.LayoutKeys) {
+	for _, table := range d.shardMap.Tables {
 		name := table.FormatName()
-		wasUsed := slices.ContainsFunc(d.shardMap.Tables, func(initial catalog.Table) bool { return initial.Name == table.Name && initial.Schema == table.Schema })
-		if wasUsed && !reflect.DeepEqual(initialKeys[name], d.next.schema.TableKeys[layoutIndex][name]) {
-			d.addProblem("drop or rename the earlier table in a transaction of its own", "table %s replaces a table of that name that has other key columns", name)
+		isEqual := reflect.DeepEqual(initial.TableKeys[name], next.TableKeys[name])
+		for position, index := range initial.Lookups {
+			isEqual = isEqual && reflect.DeepEqual(index.TableKeys[name], next.Lookups[position].TableKeys[name])
+		}
+		if present := d.next.shards[0].byName[name]; present != nil && !isEqual && present.OID != d.initial.shards[0].getOID(name) {
+			d.addProblem("drop or rename the earlier table in a transaction of its own", "table %s replaces a table of that name that has another key or a lookup index", name)
 		}
 	}
 }

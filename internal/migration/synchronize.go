@@ -69,7 +69,11 @@ func (m *Migration) synchronize(client Client, isFinal bool) error {
 			}
 			statements += fence.RunApprovedScript
 		}
-		return conn.PgConn().Exec(ctx, statements).Close()
+		if err := conn.PgConn().Exec(ctx, statements).Close(); err != nil || isFinal || len(states) == len(m.states) {
+			return err
+		}
+		// The next difference must not include the script's own effects.
+		return inspectCatalogs(ctx, conn, func() error { return states[len(states)-1].shards[shardIndex].readRelations(ctx, conn) })
 	})
 	if err == nil {
 		m.states = states
@@ -77,27 +81,33 @@ func (m *Migration) synchronize(client Client, isFinal bool) error {
 	return err
 }
 
-// readState reads the inventories in the client's transaction, and leaves that transaction's settings as they were.
+// readState reads the inventories in the client's transaction.
 func (m *Migration) readState(client Client) (*state, error) {
 	next := &state{shards: make([]*inventory, len(m.shards))}
 	return next, client.RunOnShards(m.shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
-		err := conn.PgConn().Exec(ctx, "SAVEPOINT pgrekey_inventory;"+postgres.FormatValueSettings()).Close()
-		if err == nil {
-			next.shards[shardIndex], err = m.readInventory(ctx, conn, shardIndex, m.getState())
-		}
-		if err == nil {
-			err = m.readInitialValues(ctx, conn, next.shards[shardIndex])
-		}
-		if err != nil {
-			return err
-		}
-		return conn.PgConn().Exec(ctx, "ROLLBACK TO pgrekey_inventory; RELEASE pgrekey_inventory").Close()
+		return inspectCatalogs(ctx, conn, func() (err error) {
+			if next.shards[shardIndex], err = m.readInventory(ctx, conn, shardIndex, m.getState()); err != nil {
+				return err
+			}
+			return m.readInitialValues(ctx, conn, next.shards[shardIndex])
+		})
 	})
+}
+
+// inspectCatalogs calls read with the administrator's settings, and then restores those of the client.
+func inspectCatalogs(ctx context.Context, conn *pgx.Conn, read func() error) error {
+	if err := conn.PgConn().Exec(ctx, "SAVEPOINT pgrekey_inventory;"+postgres.FormatValueSettings()).Close(); err != nil {
+		return err
+	}
+	if err := read(); err != nil {
+		return err
+	}
+	return conn.PgConn().Exec(ctx, "ROLLBACK TO pgrekey_inventory; RELEASE pgrekey_inventory").Close()
 }
 
 // completeState derives and checks the schema of next, and returns the statements of each shard's script.
 func (m *Migration) completeState(next *state) ([][]string, error) {
-	d := &difference{shardMap: m.shardMap, previous: m.getState(), next: next}
+	d := &difference{shardMap: m.shardMap, initial: m.states[0], previous: m.getState(), next: next}
 	sequenceScripts, err := d.deriveSchema()
 	if err == nil {
 		err = d.check()

@@ -293,5 +293,6 @@ func (s *session) buildShardStatement(st *statement, target *sqlroute.Target) po
 	return pool.Statement{
 		SQL: target.SQL, ParameterTypes: st.shardParameterTypes,
 		ParserSettings: s.transaction.effective.parserSettings, IsSingleUse: st.isSingleUse,
+		SchemaVersion: s.router.View.GetState().Map.SchemaVersion,
 	}
 }

@@ -33,8 +33,14 @@ type IndexBuild struct {
 type Schema struct {
 	Tables    []catalog.Table `json:"tables"`
 	Sequences []Sequence      `json:"sequences"`
-	// TableKeys has the Layout.TableKeys of each of Map.ListLayouts.
-	TableKeys []map[string]keyspace.Key `json:"table_keys"`
+	// Layouts is in the order of Map.ListLayouts.
+	Layouts []LayoutKeys `json:"layouts"`
+}
+
+// LayoutKeys has the fields of a Layout that name tables.
+type LayoutKeys struct {
+	TableKeys map[string]keyspace.Key `json:"table_keys"`
+	Lookups   []LookupIndex           `json:"lookups,omitempty"`
 }
 
 // IsSchemaChanging reports whether the shards may already have the schema of a migration that m lacks.
@@ -52,7 +58,7 @@ func (m *Map) ListLayouts() []*Layout {
 func (m *Map) GetSchema() *Schema {
 	schema := &Schema{Tables: m.Tables, Sequences: m.Sequences}
 	for _, layout := range m.ListLayouts() {
-		schema.TableKeys = append(schema.TableKeys, layout.TableKeys)
+		schema.Layouts = append(schema.Layouts, LayoutKeys{TableKeys: layout.TableKeys, Lookups: layout.Lookups})
 	}
 	return schema
 }
@@ -66,7 +72,7 @@ func (m *Map) WithSchema(schema *Schema) *Map {
 		result.Move.Target = new(*m.Move.Target)
 	}
 	for index, layout := range result.ListLayouts() {
-		layout.TableKeys = schema.TableKeys[index]
+		layout.TableKeys, layout.Lookups = schema.Layouts[index].TableKeys, schema.Layouts[index].Lookups
 	}
 	return &result
 }

@@ -113,7 +113,10 @@ func (p *Planner) createPlan(tables *schema, searchPath SearchPath, sql string) 
 		return nil, err
 	}
 	plan := &Plan{SQL: sql, planner: p, schema: tables}
-	switch {
+	switch isDDL, isAdditive := classifyDDL(statement); {
+	case isDDL:
+		err = plan.analyzeDDL(statement, isAdditive, searchPath)
+	case plan.analyzeAdvisoryCall(statement, searchPath):
 	case isQuery(statement):
 		err = plan.analyzeQuery(statement, searchPath)
 	case statement.GetCopyStmt() != nil:

@@ -71,6 +71,8 @@ func TestPlanner_GetPlan_Refusals(t *testing.T) {
 		{`SELECT * FROM "Customers"`, "42P01", `"Customers"`},
 		{"SELECT 1 ORDER BY (SELECT 1 FROM pgrekey.range_state)", "42P01", "pgrekey.range_state"},
 		{"/* comment */ vacuum lines", "0A000", "VACUUM statement is not supported"},
+		{"CREATE TEMPORARY TABLE scratch (x int)", "0A000", "temporary objects"},
+		{"DROP TRIGGER pgrekey_check_row ON lines", "0A000", "reserved for pgrekey"},
 		{"ALTER ROLE app RENAME TO other", "0A000", "more than the schema"},
 		{"CREATE TABLE copied AS SELECT * FROM lines", "0A000", "stores a query's rows"},
 		{"SELECT * INTO copied FROM lines", "0A000", "SELECT INTO is not supported"},

@@ -51,7 +51,7 @@ func (s Setting) checkChange() *Error {
 }
 
 func checkSetting(name, value string) *Error {
-	if strings.HasPrefix(name, "pgrekey.") {
+	if strings.HasPrefix(name, "pgrekey.") && !strings.HasPrefix(name, "pgrekey.assume_") { // A migration reads those.
 		return newRefusal("Use another prefix.", "setting %q is reserved for the router", name)
 	}
 	guarded, isGuarded := guardedSettings[name]
