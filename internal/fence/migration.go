@@ -23,7 +23,7 @@ import (
 //go:embed migration.sql
 var migrationObjectsSQL string
 
-var migrationSQL = migrationObjectsSQL + twophase.SchemaSQL
+var migrationSQL = migrationObjectsSQL + twophase.SchemaSQL + referenceSQL + rowMoveSQL
 
 // RunApprovedScript is the statement that runs the script of ApproveScript.
 const RunApprovedScript = "SELECT pgrekey.run_approved_script()"

@@ -38,12 +38,10 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 		}
 	}
 	isInMove := i.rangeLayout != nil
-	const refuse = "FOR EACH STATEMENT EXECUTE FUNCTION pgrekey.refuse_statement()"
 	if table.IsReference {
-		setTrigger(statementTriggerName, isInMove, "BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE", refuse)
-		return strings.Join(statements, ";\n")
+		return formatReferenceTriggers(table, isInMove)
 	}
-	setTrigger(statementTriggerName, isInMove, "BEFORE TRUNCATE", refuse)
+	setTrigger(statementTriggerName, isInMove, "BEFORE TRUNCATE", "FOR EACH STATEMENT EXECUTE FUNCTION pgrekey.refuse_statement()")
 	if table.IsPartitioned { // Each partition has its own row triggers.
 		return strings.Join(statements, ";\n")
 	}

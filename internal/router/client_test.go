@@ -163,7 +163,7 @@ func TestRun_Refusals(t *testing.T) {
 		for _, sql := range []string{
 			"BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE items SET total = 1 WHERE id = 1",
 			"BEGIN ISOLATION LEVEL REPEATABLE READ;" + increment(first) + increment(second),
-			fmt.Sprintf("UPDATE items SET total = 1, customer_id = %d WHERE customer_id = %d", second, first),
+			fmt.Sprintf("UPDATE items SET total = DEFAULT, customer_id = %d WHERE customer_id = %d", second, first),
 			"BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM items",
 			"COPY items TO '/file'",
 			"SELECT increment_total(id) FROM items",

@@ -71,6 +71,12 @@ type cluster struct {
 // startCluster starts shardCount old shards, spareCount more servers with the schema, and a router.
 func startCluster(t testing.TB, shardCount, spareCount int, options router.Options) *cluster {
 	t.Helper()
+	return startClusterWithSchema(t, shardCount, spareCount, options, "")
+}
+
+// startClusterWithSchema is startCluster with further tables, of which some are reference tables.
+func startClusterWithSchema(t testing.TB, shardCount, spareCount int, options router.Options, extraSQL string, referenceTables ...string) *cluster {
+	t.Helper()
 	c := &cluster{t: t, servers: postgrestest.StartServers(t, shardCount+spareCount), admins: map[string]*pgx.Conn{}}
 	state := &shardmap.State{Groups: map[string]*shardmap.Group{}, Hosts: map[string]*shardmap.Host{}}
 	for index, server := range c.servers {
@@ -82,10 +88,10 @@ func startCluster(t testing.TB, shardCount, spareCount int, options router.Optio
 		execute(t, c.admins[shard], "GRANT CREATE ON SCHEMA public TO PUBLIC")
 		// The types have other OIDs on each server.
 		execute(t, c.admins[shard], strings.Repeat("CREATE TYPE public.unused AS ENUM (); DROP TYPE public.unused;", index))
-		execute(t, c.connectTo(server.Address), schemaSQL)
+		execute(t, c.connectTo(server.Address), schemaSQL+";"+extraSQL)
 		setPrimary(t, state, shard, server.Address)
 	}
-	tables, err := catalog.ReadTables(t.Context(), c.servers[0].Connect(t), []string{"currencies"})
+	tables, err := catalog.ReadTables(t.Context(), c.servers[0].Connect(t), append(referenceTables, "currencies"))
 	require.NoError(t, err)
 	current, err := placement.CreateUniformLayout(1, shardCount, []string{"customer_id"}, tables)
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
@@ -68,6 +69,9 @@ func (s *session) commitAcrossShards() error {
 		participants[index] = committer{p}
 	}
 	coordinator, commit := tx.pinned[0].shard, twophase.NewTransaction(participants)
+	if slices.ContainsFunc(tx.pinned, func(p *participant) bool { return p.movesRows }) {
+		commit.Label = fence.RowMoveLabel
+	}
 	if err := commit.Prepare(s.listCommitPrologue(), s.router.finishedCommits.take(coordinator)); err != nil {
 		return refuseRetry(err)
 	}

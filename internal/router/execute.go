@@ -25,6 +25,7 @@ type execution struct {
 	isLast bool
 	// copy is nil unless the statement stands for a COPY.
 	copy *copyOperation
+	stepOptions
 
 	// wasHeld is true if an earlier attempt failed.
 	wasHeld bool
@@ -70,6 +71,10 @@ func (s *session) executeOnShards(e *execution) error {
 		}
 		return err
 	})
+	if err == nil {
+		return nil
+	}
+	err = s.executeAsSteps(e, err)
 	if serverError, isFound := errors.AsType[*pgwire.Error](err); isFound && serverError.Position != 0 {
 		return s.correctPosition(e.portal.statement, serverError)
 	}
@@ -117,7 +122,13 @@ func (s *session) attemptExecution(e *execution, shardMap *shardmap.Map) error {
 	} else {
 		err = s.runOnMultipleShards(e)
 	}
-	if err != nil {
+	if err == nil && (e.takesLock || !e.isStreamed) {
+		err = s.checkRowMoves(e)
+	}
+	if err != nil && s.mayNeedRowMove(e) {
+		s.undoAttempt(e, &transientError{cause: err})
+		return &departureError{cause: err}
+	} else if err != nil {
 		err = s.classifyConflict(e, err)
 		s.undoAttempt(e, err)
 		return err
@@ -127,11 +138,16 @@ func (s *session) attemptExecution(e *execution, shardMap *shardmap.Map) error {
 }
 
 func (s *session) routeExecution(e *execution) error {
+	if e.computeRoute != nil {
+		e.computeRoute(e.shardMap, &s.route)
+		return nil
+	}
 	st := e.portal.statement
 	if err := s.refreshPlan(st, e.shardMap); err != nil {
 		return err
 	}
 	request := e.portal.buildRequest()
+	request.Departure = e.departure
 	switch st.plan.Kind {
 	case sqlroute.KindShow:
 		destination := shardmap.Destination{Shard: s.selectAnyShard(e.shardMap), Range: shardmap.NoRange}
@@ -145,14 +161,17 @@ func (s *session) routeExecution(e *execution) error {
 		return err
 	}
 	st.tenant = plan.ComputeTenant(e.shardMap, &request)
-	return s.routeWithLookups(e, plan, &request)
+	if err := s.routeWithLookups(e, plan, &request); err != nil {
+		return err
+	}
+	return s.finishRouting(e)
 }
 
 // selectMode decides in which transaction the statement runs on the shards other than the pinned ones.
 func (s *session) selectMode(e *execution) error {
 	tx, targets := &s.transaction, s.route.Targets
 	isSingleShard, isAlone := len(targets) == 1, e.isLast && tx.isEmpty()
-	e.takesLock, e.isBuffered = e.getKind().NeedsWriteAssertion(), false
+	e.takesLock, e.isBuffered = e.getKind().NeedsWriteAssertion(), e.isStep
 	needsSnapshot := !isAlone && tx.keepsSnapshot() && (e.takesLock || e.getKind() == sqlroute.KindRead)
 	switch {
 	case isAlone && (isSingleShard || !e.takesLock):
@@ -226,6 +245,11 @@ func (s *session) limitOutput(e *execution) error {
 			AddHint("Restrict the statement by its shard key, or fetch all rows at once.")
 	case e.isBuffered, e.takesLock && replyBytes <= writeFlushThresholdBytes:
 		return nil
+	}
+	if !e.isStreamed && !e.takesLock {
+		if err := s.checkRowMoves(e); err != nil {
+			return err
+		}
 	}
 	for _, p := range e.participants {
 		if !e.isStreamed {

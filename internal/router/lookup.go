@@ -2,6 +2,7 @@ package router
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
@@ -93,14 +94,17 @@ func areIndexShardsOwners(shardMap *shardmap.Map, layout *shardmap.Layout, hashe
 
 // confirmLookups repeats the lookups of the statement that took a transaction's snapshot. A transaction that
 // committed between a lookup and the snapshot could otherwise be visible without its rows on another shard.
-func (s *session) confirmLookups(e *execution) error {
+func (s *session) confirmLookups(e *execution) error { return refuseRetry(s.repeatLookups(e)) }
+
+// repeatLookups returns a transientError if a lookup of the attempt now names other shards.
+func (s *session) repeatLookups(e *execution) error {
 	for _, result := range e.lookups.results {
 		ranges, err := s.readLookupRanges(e.lookups.shardMap, result.layout, result.hashes)
 		if err != nil {
-			return refuseRetry(err)
+			return err
 		}
 		if !slices.Equal(result.layout.ListShards(ranges.ListRanges()), result.layout.ListShards(result.ranges.ListRanges())) {
-			return newRetryableError("could not continue the transaction: a concurrent write added a shard to the result of a lookup")
+			return &transientError{cause: errors.New("a concurrent write added a shard to the result of a lookup")}
 		}
 	}
 	return nil

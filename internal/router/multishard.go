@@ -23,7 +23,7 @@ func (s *session) runOnMultipleShards(e *execution) error {
 		return err
 	}
 	// Whether a write may stand is unknown until every shard has replied.
-	e.isBuffered = e.takesLock || e.rowLimit > 0
+	e.isBuffered = e.isStep || e.takesLock || e.rowLimit > 0
 	rowCount, err := s.mergeRows(e, s.route.NewMerger(sources, e.portal.arguments.ResultFormats, e.participants[0].rankText))
 	if err != nil {
 		return err
@@ -42,11 +42,7 @@ func (s *session) runOnMultipleShards(e *execution) error {
 	} else {
 		s.sendCommandTag(formatCommandTag(tag, e.countWrittenRows()))
 	}
-	if e.rowLimit > 0 {
-		e.portal.bufferedReply = bytes.Clone(s.output[e.outputStart:])
-		s.output = s.output[:e.outputStart]
-		s.sendBufferedRows(e.portal, e.rowLimit)
-	}
+	s.suspendReply(e)
 	return nil
 }
 

@@ -47,6 +47,8 @@ type participant struct {
 	closedPortalNames []string
 	// lockedRanges has the range locks that are certainly held. shardmap.NoRange stands for the whole shard.
 	lockedRanges []int
+	// movesRows is true if the transaction has moved a row to or from the shard.
+	movesRows bool
 	// reportedEntries must be stored before the transaction commits.
 	reportedEntries []lookup.Entry
 
@@ -82,6 +84,7 @@ type batch struct {
 	completionArray [32]byte
 	serverError     *pgwire.Error
 	connectionError error
+	rowMoveReports  rowMoveReports
 }
 
 // getParticipant returns the pinned participant if it is on shard, or else acquires one for st in mode.
@@ -218,7 +221,7 @@ func (p *participant) readMessage() pgwire.Message {
 			}
 			p.completedCount++
 		default:
-			if p.collectEntry(message) {
+			if p.collectEntry(message) || p.rowMoveReports.store(message) {
 				continue
 			}
 			if p.completedCount == p.statementStep || messageType == pgwire.TypeNoticeResponse && p.completedCount > p.statementStep {

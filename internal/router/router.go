@@ -94,6 +94,8 @@ type router struct {
 	oidMaps sync.Map
 
 	finishedCommits finishedCommits
+	// hasSeenRowMoves is true once a shard has reported a row move.
+	hasSeenRowMoves atomic.Bool
 
 	clientCount, heldRequestCount atomic.Int64
 	startTime                     time.Time

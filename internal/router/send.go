@@ -55,9 +55,11 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 	e.participants, p.commitsWrite = append(e.participants, p), commitsWrite
 	s.fenceArguments.encode(e.shardMap.Epoch, &target.Destination)
 	s.queuePrologue(e, p, target)
+	s.queueReportBefore(e, p)
 	p.beginEntryReports(e)
 	s.queueStatement(e, p, target)
 	p.endEntryReports()
+	s.queueReportAfter(e, p)
 	queueEpilogue(p)
 	p.sendBatch()
 	return nil
@@ -70,7 +72,7 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 	switch {
 	case p.isPinned():
 		// A snapshot that was refused stays stale, so a retry after a refusal is exact only at READ COMMITTED.
-		canBeRefused := isMultiShardLock || !p.holdsLock(target)
+		canBeRefused := isMultiShardLock || s.route.AssignsKey || s.route.CanMissMovingRow || !p.holdsLock(target)
 		if canBeRefused && !tx.keepsSnapshot() && e.getKind() != sqlroute.KindShow || !canBeRefused && s.route.ConflictRisk == sqlroute.ConflictFails {
 			p.queueCommand(createSavepointSQL)
 			p.hasRetrySavepoint = true
@@ -96,6 +98,9 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 	s.queueFollowerRefresh(e, p)
 	p.recordLockRequest(target.Range)
 	p.queueStep(pool.Statement{SQL: fence.WriteAssertion}, &s.fenceArguments.Arguments)
+	if e.prologueSQL != "" {
+		p.queueCommand(e.prologueSQL)
+	}
 }
 
 func (tx *transaction) queueOpening(p *participant) {

@@ -22,13 +22,14 @@ type analyzer struct {
 	insertedRows  []*relation
 	indexedWrites []indexedWrite
 	// shardedWhereClauses has the WHERE clause of each query level that has a sharded table.
-	shardedWhereClauses []**pg.Node
-	fromItemCount       int
-	parameterCount      int
-	writeCount          int
-	readsReferenceTable bool
-	hasLockingClause    bool
-	usesCatalog         bool
+	shardedWhereClauses  []**pg.Node
+	fromItemCount        int
+	parameterCount       int
+	writeCount           int
+	readsReferenceTable  bool
+	writesReferenceTable bool
+	hasLockingClause     bool
+	usesCatalog          bool
 	// settingCalls is nil unless the statement consists of set_config calls.
 	settingCalls []*pg.FuncCall
 

@@ -27,15 +27,20 @@ type Copy struct {
 
 // FormatInsert returns the statement that stores rowCount rows of a KindCopyIn, whose values are its parameters.
 func (c *Copy) FormatInsert(rowCount int) string {
-	sql := []byte(c.insertPrefix)
-	for index := range rowCount * c.ColumnCount {
+	return c.insertPrefix + formatParameterRows(0, rowCount, c.ColumnCount)
+}
+
+// formatParameterRows returns rows of VALUES whose values are the parameters after the first skippedCount.
+func formatParameterRows(skippedCount, rowCount, columnCount int) string {
+	sql := []byte{'('}
+	for index := range rowCount * columnCount {
 		switch {
-		case index%c.ColumnCount > 0:
+		case index%columnCount > 0:
 			sql = append(sql, ',')
 		case index > 0:
 			sql = append(sql, "),("...)
 		}
-		sql = strconv.AppendInt(append(sql, '$'), int64(index+1), 10)
+		sql = strconv.AppendInt(append(sql, '$'), int64(skippedCount+index+1), 10)
 	}
 	return string(append(sql, ')'))
 }
@@ -75,7 +80,7 @@ func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *
 	}
 	if columnList := strings.Join(columns, ", "); statement.IsFrom {
 		p.Kind, p.Copy.ColumnCount = KindCopyIn, len(columns)
-		p.Copy.insertPrefix = "INSERT INTO " + table.FormatName() + " (" + columnList + ") OVERRIDING SYSTEM VALUE VALUES ("
+		p.Copy.insertPrefix = "INSERT INTO " + table.FormatName() + " (" + columnList + ") OVERRIDING SYSTEM VALUE VALUES "
 	} else {
 		p.Copy.SelectSQL = "SELECT " + columnList + " FROM " + table.FormatName()
 	}

@@ -30,6 +30,7 @@ func (r *tableReference) appendDestinations(destinations []shardmap.Destination,
 			continue
 		}
 		if ranges := in.request.Lookups.FindRanges(layout, hashes); ranges != nil {
+			in.request.hasUsedLookup = true
 			destinations = destinations[:start+len(removeOtherShards(destinations[start:], shardMap, layout, ranges))]
 		}
 	}

@@ -141,6 +141,10 @@ type Request struct {
 	// PreferredShard is where a KindAnyShard runs if that shard is serving, such
 	// as a shard that the transaction already uses. It may be empty.
 	PreferredShard string
+	// Departure replaces an UPDATE for which Route.AssignsKey was true, unless it is zero.
+	Departure Departure
+	// hasUsedLookup is true once a lookup has answered.
+	hasUsedLookup bool
 	// Lookups reads the lookup indexes. If it is nil, the route is the one without them.
 	Lookups LookupResolver
 }
@@ -171,6 +175,13 @@ type Route struct {
 	ConflictRisk      ConflictRisk
 	// RowTargets is nil unless an INSERT is split. It then has the index in Targets of each VALUES row.
 	RowTargets []int
+	// WritesReferenceTable is true if the only Target is the leader, whose changes every other shard must get.
+	WritesReferenceTable bool
+	// AssignsKey is true for an UPDATE that sets a key column.
+	AssignsKey bool
+	// CanMissMovingRow is true if a row can move between two Targets, or from a Target to a shard that
+	// a lookup has ruled out. The SQL of a KindRead then contains fence.ReportRowMovesDuring.
+	CanMissMovingRow bool
 
 	// HintArgument is the text of one more parameter after the fence parameters, or nil.
 	HintArgument []byte

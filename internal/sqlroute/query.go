@@ -15,6 +15,11 @@ type query struct {
 	parameterCount      int
 	readsReferenceTable bool
 	hasLockingClause    bool
+	// writesReferenceTable implies that there are no references.
+	writesReferenceTable bool
+	// assignedColumns is nil unless the statement is an UPDATE.
+	assignedColumns  []string
+	updatedTableName string
 	// references starts with analyzer.relations, in that order, and ends with analyzer.insertedRows.
 	references    []tableReference
 	indexedWrites []indexedWrite
@@ -81,8 +86,11 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause, indexedWrites: a.indexedWrites,
 	}
 	switch {
+	case a.writesReferenceTable:
+		return p.analyzeReferenceWrite(a)
 	case a.writeCount > 0:
 		p.Kind = KindWrite
+		p.query.addAssignments(statement, top)
 	case len(a.relations) > 0 && a.hasLockingClause:
 		p.Kind = KindLockingRead
 	case len(a.relations) > 0:

@@ -25,6 +25,12 @@ type variant struct {
 	hasLocalSettings bool
 	// hintColumns is appliedHint.columns.
 	hintColumns string
+	// reportsRowMoves adds fence.ReportRowMovesDuring to the assertion.
+	reportsRowMoves bool
+	// departure, unless it is zero, applies to the rows that leave departedShard at departureEpoch.
+	departure      Departure
+	departedShard  string
+	departureEpoch int64
 }
 
 type rewrittenText struct {
@@ -36,16 +42,20 @@ type rewrittenText struct {
 // maxTextsPerQuery exceeds the number of variants that one move needs.
 const maxTextsPerQuery = 8
 
-func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destination, isMerged bool) variant {
+func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destination, request *Request, route *Route) variant {
 	// fence.WriteAssertion locks one range or the whole shard, but not a set of ranges.
 	isSet := destination.Ranges != nil
 	readsRows := p.Kind != KindAnyShard && !p.query.references[0].isInserted
 	selected := variant{
 		hasAssertion:     p.Kind == KindRead || p.Kind == KindAnyShard && p.query.readsReferenceTable || isSet && readsRows,
 		hasFilter:        readsRows && (destination.NeedsFilter || isSet && (p.query.hasLockingClause || p.Kind == KindWrite)),
-		isMerged:         isMerged,
+		isMerged:         route.merge != nil,
 		hasLocalSettings: p.ChangesSettings(),
 		hintColumns:      p.hint.columns,
+		reportsRowMoves:  route.CanMissMovingRow && p.Kind == KindRead,
+	}
+	if request.Departure != 0 {
+		selected.departure, selected.departedShard, selected.departureEpoch = request.Departure, destination.Shard, shardMap.Epoch
 	}
 	if selected.hasFilter {
 		selected.filterLayoutID = shardMap.Move.Target.ID
@@ -107,13 +117,18 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 			clauses = listTopWhereClauses(stripExplain(statement).GetSelectStmt())
 		}
 		for _, clause := range clauses {
-			addConjunct(clause, assertion)
+			if addConjunct(clause, assertion); selected.reportsRowMoves {
+				addConjunct(clause, a.parseExpression(fence.ReportRowMovesDuring))
+			}
 		}
 	}
 	a.makeSettingCallsLocal()
 	a.finishViews(selected.hasFilter || selected.hintColumns != "" || selected.hasAssertion && p.Kind == KindWrite)
 	if selected.isMerged {
 		a.rewriteForMerge(statement.GetSelectStmt(), top)
+	}
+	if selected.departure != 0 {
+		a.convertToDeparture(statement, shardMap, selected.departedShard, selected.departure)
 	}
 	if a.err != nil {
 		return "", a.err

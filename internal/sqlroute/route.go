@@ -32,6 +32,9 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 		}
 	case valueCount > MaxParameterCount:
 		return &Error{Code: codeLimitExceeded, Message: fmt.Sprintf("%d parameters were supplied; the limit is %d", valueCount, MaxParameterCount)}
+	case p.query.writesReferenceTable:
+		p.routeReferenceWrite(shardMap, route)
+		return nil
 	case p.Kind == KindAnyShard:
 		route.destinations = append(route.destinations, selectAnyShard(shardMap, in.request.PreferredShard, p.query.readsReferenceTable))
 	default:
@@ -45,6 +48,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 			}
 			return err
 		}
+		route.AssignsKey, route.CanMissMovingRow = p.query.assignsKey(shardMap), len(route.destinations) > 1 || in.request.hasUsedLookup
 	}
 	if len(route.destinations) > 1 && p.query.merge != nil {
 		if err = p.query.merge.prepareRoute(route, in); err != nil {
@@ -54,7 +58,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 	route.ConflictRisk = p.query.assessConflictRisk(shardMap.Move)
 	var previous rewrittenText
 	for index, destination := range route.destinations {
-		if variant := p.selectVariant(shardMap, destination, route.merge != nil); index == 0 || variant != previous.variant {
+		if variant := p.selectVariant(shardMap, destination, in.request, route); index == 0 || variant != previous.variant {
 			previous.variant = variant
 			if previous.sql, err = p.getText(shardMap, variant, len(in.request.Values)); err != nil {
 				return err

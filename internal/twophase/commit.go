@@ -33,8 +33,8 @@ import (
 //go:embed schema.sql
 var SchemaSQL string
 
-// namePrefix starts the name of every prepared transaction: pgrekey:ID:COORDINATOR:PARTICIPANT.
-// The last part keeps the names distinct where shards are databases of one server.
+// namePrefix starts the name of every prepared transaction: pgrekey:ID:COORDINATOR:PARTICIPANT:LABEL.
+// The participant keeps the names distinct where shards are databases of one server.
 const namePrefix = "pgrekey:"
 
 // ErrInDoubt means that the coordinator may or may not have committed. A Resolver finishes the transaction.
@@ -51,7 +51,9 @@ type Participant interface {
 // Transaction is one run of the protocol. Its methods are the steps.
 type Transaction struct {
 	// Secret authorizes the creation and the deletion of the decision.
-	Secret       string
+	Secret string
+	// Label ends the names of the prepared transactions. It may be set before Prepare.
+	Label        string
 	coordinator  Participant
 	participants []Participant
 	id           string
@@ -65,7 +67,7 @@ func NewTransaction(participants []Participant) *Transaction {
 }
 
 func (t *Transaction) formatName(shard string) string {
-	return postgres.QuoteLiteral(namePrefix + t.id + ":" + t.coordinator.GetShard() + ":" + shard)
+	return postgres.QuoteLiteral(namePrefix + t.id + ":" + t.coordinator.GetShard() + ":" + shard + ":" + t.Label)
 }
 
 // FormatCommit returns the statement of step 4 for shard.

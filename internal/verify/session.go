@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -43,7 +44,7 @@ func (s *Session) RunStep(ctx context.Context, request *moverpb.VerifyRequest) (
 		return s.pinStream(ctx)
 	case step == moverpb.VerifyRequest_STEP_SNAPSHOT && s.pin != nil:
 		// The first query of a transaction takes its snapshot.
-		_, err := s.follower.conns[0].Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT")
+		_, err := s.follower.conns[0].Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "+fence.ReleaseReferenceWrites)
 		return &moverpb.VerifyResponse{}, err
 	case step == moverpb.VerifyRequest_STEP_RELEASE && s.pin != nil:
 		pin := s.pin
@@ -86,6 +87,10 @@ func (s *Session) pinStream(ctx context.Context) (*moverpb.VerifyResponse, error
 		return nil, err
 	}
 	s.owner = &snapshot{config: s.Config, conns: []*pgx.Conn{s.pin.Conn}}
+	// While every shard holds them, no write to a reference table has committed only in part. So the second snapshots have equal copies.
+	if err := fence.HoldReferenceWrites(ctx, conn); err != nil {
+		return nil, err
+	}
 	return &moverpb.VerifyResponse{ServerVersion: int32(postgres.GetMajorVersion(conn.PgConn()))}, nil //nolint:gosec // A version is small.
 }
 
@@ -98,10 +103,10 @@ func (s *Session) scanTable(ctx context.Context, scan *moverpb.Scan) (*moverpb.V
 		}
 	}
 	scannedRanges := map[*snapshot]shardmap.RangeSet{}
-	if ranges := shardmap.RangeSet(scan.GetOwnerRanges()); table.IsReference || ranges.CountRanges() > 0 {
+	if ranges := shardmap.RangeSet(scan.GetOwnerRanges()); !table.IsReference && ranges.CountRanges() > 0 {
 		scannedRanges[s.owner] = ranges
 	}
-	if ranges := shardmap.RangeSet(scan.GetFollowerRanges()); !table.IsReference && ranges.CountRanges() > 0 {
+	if ranges := shardmap.RangeSet(scan.GetFollowerRanges()); table.IsReference || ranges.CountRanges() > 0 {
 		scannedRanges[s.follower] = ranges
 	}
 	beforeChunk := func(ctx context.Context, byteCount int64) error {

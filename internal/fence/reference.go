@@ -1,0 +1,61 @@
+package fence
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/postgres"
+)
+
+//go:embed reference.sql
+var referenceSQL string
+
+// The statements and the report of a write to a reference table. reference.sql explains them.
+const (
+	// BeginReferenceWrite precedes the client's statement on the leader.
+	BeginReferenceWrite = "SELECT pgrekey.begin_reference_write('leader')"
+	// CodeReferenceChange marks an INFO message of the leader whose text is one change, in JSON.
+	CodeReferenceChange = "PR030"
+	// ApplyReferenceChanges runs on every other shard. Its parameter is the JSON array of the changes.
+	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json)"
+)
+
+const referenceRole = "pg_catalog.current_setting('pgrekey.reference_role', true)"
+
+// formatReferenceTriggers returns the statements that replace the triggers of a reference table.
+// In a move, a write that no router copies to the other shards is refused.
+func formatReferenceTriggers(table *catalog.Table, isInMove bool) string {
+	name := table.FormatName()
+	statements := fmt.Sprintf("DROP TRIGGER IF EXISTS %s ON %s", statementTriggerName, name)
+	if isInMove {
+		statements = fmt.Sprintf(`CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
+			FOR EACH STATEMENT WHEN (coalesce(%s, '') = '') EXECUTE FUNCTION pgrekey.refuse_statement()`, statementTriggerName, name, referenceRole)
+	}
+	if table.IsPartitioned {
+		return statements
+	}
+	var keyColumns []string
+	for _, column := range table.PrimaryKey {
+		keyColumns = append(keyColumns, postgres.QuoteLiteral(column))
+	}
+	return statements + fmt.Sprintf(`;
+		CREATE OR REPLACE TRIGGER pgrekey_report_reference_change AFTER INSERT OR UPDATE OR DELETE ON %[1]s
+			FOR EACH ROW WHEN (%[2]s = 'leader') EXECUTE FUNCTION pgrekey.report_reference_change(%[3]s);
+		CREATE OR REPLACE TRIGGER "~pgrekey_copy_reference_row" BEFORE INSERT OR UPDATE OR DELETE ON %[1]s
+			FOR EACH ROW WHEN (%[2]s = 'copy') EXECUTE FUNCTION pgrekey.copy_reference_row()`, name, referenceRole, strings.Join(keyColumns, ", "))
+}
+
+// HoldReferenceWrites waits for the open and prepared writes to reference tables on the shard of
+// conn, and delays later ones until conn runs ReleaseReferenceWrites or is closed.
+func HoldReferenceWrites(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SELECT pg_advisory_lock(1380339267, -7)")
+	return err
+}
+
+// ReleaseReferenceWrites is the statement that ends HoldReferenceWrites.
+const ReleaseReferenceWrites = "SELECT pg_advisory_unlock(1380339267, -7)"

@@ -1,0 +1,71 @@
+-- A write to a reference table runs on one shard, the leader. Its triggers report the changed rows
+-- to the router, which has every other shard store exactly those rows in the same transaction.
+-- So defaults, sequences and the clock are evaluated once, and a new shard needs no index yet.
+-- The setting pgrekey.reference_role is 'leader' or 'copy' in such a transaction.
+
+-- The lock, object -7 of the fence's lock class, orders these transactions, and
+-- lets verification find a moment at which none has committed only in part.
+CREATE FUNCTION pgrekey.begin_reference_write(reference_role text) RETURNS void LANGUAGE sql AS $$
+    SELECT pg_catalog.pg_advisory_xact_lock(1380339267, -7), pg_catalog.set_config('pgrekey.reference_role', reference_role, true)
+$$;
+
+-- Row trigger of the leader. Its arguments are the columns of the primary key. INFO always reaches the client and is not logged.
+CREATE FUNCTION pgrekey.report_reference_change() RETURNS trigger LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
+BEGIN
+    RAISE INFO '%', json_build_object('relation', TG_RELID::regclass, 'key_columns', TG_ARGV, 'old_row', OLD::text, 'new_row', NEW::text)
+        USING ERRCODE = 'PR030';
+    RETURN NULL;
+END $$;
+
+-- The last BEFORE trigger of a copy. It undoes what the application's triggers computed differently, and
+-- skips the writes of triggers and foreign keys to reference tables, which the leader has reported too.
+CREATE FUNCTION pgrekey.copy_reference_row() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_catalog.pg_trigger_depth() > 1 THEN
+        RETURN NULL;
+    ELSIF TG_OP = 'DELETE' THEN
+        RETURN OLD;
+    END IF;
+    EXECUTE pg_catalog.format('SELECT (stored).* FROM (SELECT $1::%s AS stored OFFSET 0) AS parsed', TG_RELID::regclass)
+        INTO NEW USING pg_catalog.current_setting('pgrekey.reference_row');
+    RETURN NEW;
+END $$;
+
+-- Applies a JSON array of the leader's reports, with the caller's privileges.
+-- Foreign keys from sharded tables are checked, and their actions run, as for any statement.
+CREATE FUNCTION pgrekey.apply_reference_changes(changes json) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    change record;
+    root regclass;
+    stored_columns text;
+    settable_columns text;
+    selection text;
+    changed_count bigint;
+BEGIN
+    PERFORM pgrekey.begin_reference_write('copy');
+    FOR change IN SELECT * FROM pg_catalog.json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text) LOOP
+        root := coalesce(pg_catalog.pg_partition_root(change.relation), change.relation);
+        SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum), string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE attidentity <> 'a')
+        INTO stored_columns, settable_columns
+        FROM pg_catalog.pg_attribute WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
+        SELECT coalesce(string_agg(format('%I = ($1::%s).%1$I', key_column, change.relation), ' AND '),
+                        format('(tableoid, ctid) = (SELECT tableoid, ctid FROM %s WHERE ROW(%s)::text = (SELECT ROW(%2$s)::text FROM (SELECT ($1::%s).*) AS parsed) LIMIT 1)',
+                               root, stored_columns, change.relation))
+        INTO selection FROM unnest(change.key_columns) AS key_column;
+        PERFORM pg_catalog.set_config('pgrekey.reference_row', change.new_row, true);
+        EXECUTE CASE
+            WHEN change.old_row IS NULL THEN
+                format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM (SELECT ($2::%s).*) AS parsed', root, stored_columns, change.relation)
+            WHEN change.new_row IS NULL THEN
+                format('DELETE FROM %s WHERE %s', root, selection)
+            ELSE
+                format('UPDATE %s SET (%s) = (SELECT %2$s FROM (SELECT ($2::%s).*) AS parsed) WHERE %s', root, settable_columns, change.relation, selection)
+            END USING change.old_row, change.new_row;
+        GET DIAGNOSTICS changed_count = ROW_COUNT;
+        IF changed_count <> 1 THEN
+            RAISE EXCEPTION 'the copies of reference table % differ: a change of one row matched % rows on another shard', root, changed_count
+                USING ERRCODE = 'data_corrupted', HINT = 'The transaction had no effect. Make the copies equal, as the administrator.';
+        END IF;
+    END LOOP;
+END $$;

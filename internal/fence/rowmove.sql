@@ -1,0 +1,96 @@
+-- An UPDATE that gives a row the key of another shard is a DELETE here and an INSERT there.
+
+-- Raises unless a DELETE and an INSERT of relation do nothing that an UPDATE would not, and the reverse.
+CREATE FUNCTION pgrekey.check_movable(relation regclass) RETURNS void LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    obstacle text;
+BEGIN
+    SELECT CASE WHEN relhasrules THEN 'rules' WHEN row_security_active(oid) THEN 'row-level security' ELSE 'triggers' END INTO obstacle
+    FROM pg_class WHERE (oid = relation OR oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(relation))))
+        AND (relhasrules OR row_security_active(oid)
+             OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND NOT tgisinternal AND tgenabled <> 'D' AND tgname !~ '^~?pgrekey_'));
+    IF FOUND THEN
+        RAISE EXCEPTION 'the write would leave a row on the wrong shard, and the router cannot move rows of table %, which has %', relation, obstacle
+            USING ERRCODE = 'feature_not_supported', HINT = 'Delete the row and insert it with its new key, in one transaction.';
+    END IF;
+END $$;
+
+-- Runs in the RETURNING list of the DELETE of old_row, so before any foreign key action. It deletes the rows that
+-- refer to old_row, and returns all of them as the UPDATE would have left them: an array of {depth, table, values}.
+-- assignments has the text of the columns that the UPDATE sets. partition is the tableoid of old_row.
+CREATE FUNCTION pgrekey.collect_moved_rows(old_row anyelement, partition oid, assignments jsonb, depth integer DEFAULT 0) RETURNS jsonb
+LANGUAGE plpgsql SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
+DECLARE
+    relation regclass := (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = pg_catalog.pg_typeof(old_row));
+    old_values jsonb;
+    collected jsonb;
+    referring record;
+    has_rows boolean;
+    descendants jsonb;
+BEGIN
+    EXECUTE (SELECT format('SELECT pg_catalog.jsonb_object($2, ARRAY[%s])', string_agg(format('($1).%I::text', attname), ',' ORDER BY attnum))
+             FROM pg_catalog.pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
+        INTO old_values USING old_row, ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute
+                                             WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum);
+    collected := jsonb_build_array(jsonb_build_object('depth', depth, 'values', old_values || assignments, 'table',
+        (SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class WHERE oid = relation)));
+    FOR referring IN
+        SELECT conname, conrelid::regclass AS child, confupdtype, condeferrable, conrelid = confrelid AS is_recursive,
+            string_agg(format('referring.%I = ($1).%I', child_column.attname, parent_column.attname), ' AND ') AS condition,
+            jsonb_object_agg(child_column.attname, assignments -> parent_column.attname::text)
+                FILTER (WHERE assignments -> parent_column.attname::text <> old_values -> parent_column.attname::text) AS changes
+        FROM pg_catalog.pg_constraint, unnest(conkey, confkey) AS pair (child_number, parent_number),
+            pg_catalog.pg_attribute AS child_column, pg_catalog.pg_attribute AS parent_column
+        WHERE contype = 'f' AND conparentid = 0 AND (confrelid = partition OR confrelid IN (SELECT relid FROM pg_catalog.pg_partition_ancestors(partition)))
+            AND (child_column.attrelid, child_column.attnum, parent_column.attrelid, parent_column.attnum) = (conrelid, child_number, confrelid, parent_number)
+        GROUP BY conname, conrelid, confrelid, confupdtype, condeferrable
+    LOOP
+        EXECUTE format('SELECT EXISTS (SELECT FROM %s AS referring WHERE %s)', referring.child, referring.condition) INTO has_rows USING old_row;
+        CONTINUE WHEN NOT has_rows AND NOT pg_catalog.row_security_active(referring.child);
+        PERFORM pgrekey.check_movable(referring.child);
+        IF referring.changes IS NOT NULL AND (referring.confupdtype = 'r' OR referring.confupdtype = 'a' AND NOT referring.condeferrable) THEN
+            RAISE EXCEPTION 'update or delete on table % violates foreign key constraint "%" on table %', relation, referring.conname, referring.child
+                USING ERRCODE = 'foreign_key_violation', CONSTRAINT = referring.conname;
+        ELSIF referring.changes IS NULL OR referring.confupdtype <> 'c' OR referring.is_recursive THEN
+            RAISE EXCEPTION 'the write would leave a row on the wrong shard, and the rows of table % that refer to it by "%" cannot follow it', referring.child, referring.conname
+                USING ERRCODE = 'feature_not_supported', HINT = 'Only a foreign key of another table that includes the shard key and has ON UPDATE CASCADE can follow.';
+        END IF;
+        EXECUTE format('WITH removed AS (DELETE FROM %s AS referring WHERE %s RETURNING pgrekey.collect_moved_rows(referring.*, referring.tableoid, $2, $3) AS moved)
+                        SELECT jsonb_agg(element) FROM removed, jsonb_array_elements(moved) AS element', referring.child, referring.condition)
+            INTO descendants USING old_row, referring.changes, depth + 1;
+        collected := collected || coalesce(descendants, '[]');
+    END LOOP;
+    RETURN collected;
+END $$;
+
+-- Two shards commit a row move at different moments, and a statement takes their snapshots at different moments.
+-- It would then see the row twice or not at all. So both shards record the same random tag, and the router
+-- repeats a statement for which two of its shards report different XORs of the tags that they share.
+CREATE TABLE pgrekey.row_move (peer text NOT NULL, tag bigint NOT NULL) WITH (vacuum_truncate = false);
+GRANT SELECT ON pgrekey.row_move TO PUBLIC;
+
+-- Merges the rows that no other transaction has locked, which keeps about one for each peer.
+CREATE FUNCTION pgrekey.record_row_move(peer_shard text, added_tag bigint) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    WITH merged AS (DELETE FROM pgrekey.row_move
+                    WHERE ctid = ANY (ARRAY(SELECT ctid FROM pgrekey.row_move WHERE peer = peer_shard FOR UPDATE SKIP LOCKED)) RETURNING tag)
+    INSERT INTO pgrekey.row_move SELECT peer_shard, coalesce(bit_xor(tag), 0) # added_tag FROM merged
+$$;
+
+-- Returns true. Unless the shard has never had a row move, it sends "PEER TAG PEER TAG ..." of the caller's snapshot with
+-- report_sqlstate. It refuses while a row move is prepared here, whose peer may have passed the row on in a cut.
+-- With a null report_sqlstate it refuses instead of reporting, for a write that commits before the router can read a report.
+CREATE FUNCTION pgrekey.report_row_moves(report_sqlstate text) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+DECLARE
+    is_in_doubt boolean;
+    has_moves boolean;
+BEGIN
+    SELECT EXISTS (SELECT FROM pg_catalog.pg_prepared_xact() WHERE gid LIKE 'pgrekey:%:row_move'), EXISTS (SELECT FROM pgrekey.row_move) INTO is_in_doubt, has_moves;
+    IF is_in_doubt OR has_moves AND report_sqlstate IS NULL THEN
+        RAISE EXCEPTION 'rows are moving between shards' USING ERRCODE = 'PR002';
+    ELSIF has_moves THEN
+        RAISE INFO '%', (SELECT string_agg(peer || ' ' || tag, ' ') FROM (SELECT peer, bit_xor(tag) AS tag FROM pgrekey.row_move GROUP BY peer) AS pair)
+            USING ERRCODE = report_sqlstate;
+    END IF;
+    RETURN true;
+END $$;

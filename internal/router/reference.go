@@ -1,0 +1,74 @@
+package router
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+var (
+	// errWritesReferenceTable ends an execution that must be repeated by writeReferenceTable.
+	errWritesReferenceTable = errors.New("the statement writes a reference table")
+	errCopyingReferences    = errors.New("the new shards are copying the reference tables")
+)
+
+// admitReferenceWrite follows the routing of a write to a reference table.
+//
+// Before PhasePreparing the write holds a lock that delays the move's fence, and the copy for the
+// new shards follows that fence. After PhasePreparing they take part. In between, the write waits.
+func admitReferenceWrite(e *execution) error {
+	switch move := e.shardMap.Move; {
+	case !e.isStep:
+		return errWritesReferenceTable
+	case move != nil && move.Phase == shardmap.PhasePreparing:
+		return &transientError{cause: errCopyingReferences}
+	}
+	return nil
+}
+
+// writeReferenceTable runs the statement on the leader, and stores the rows that it changed on every other shard.
+func (s *session) writeReferenceTable(e *execution) error {
+	step := e.deriveStep(stepOptions{prologueSQL: fence.BeginReferenceWrite})
+	reply, err := s.runStep(step)
+	if err != nil {
+		return err
+	}
+	var changes []string
+	for _, message := range reply {
+		if notice := decodeNotice(message); notice != nil && notice.Code == fence.CodeReferenceChange {
+			changes = append(changes, notice.Message)
+		} else {
+			s.output = append(s.output, message...)
+		}
+	}
+	leader := step.participants[0].shard
+	computeRoute := func(shardMap *shardmap.Map, route *sqlroute.Route) {
+		if sqlroute.RouteReferenceCopies(shardMap, leader, route); len(route.Targets) == 0 { // The move has ended since.
+			sqlroute.RouteReferenceCopies(step.shardMap, leader, route)
+		}
+	}
+	if computeRoute(step.shardMap, &s.route); len(changes) == 0 || len(s.route.Targets) == 0 {
+		return nil
+	}
+	apply := &statement{
+		plan:           &sqlroute.Plan{Kind: sqlroute.KindWrite, SQL: fence.ApplyReferenceChanges, CommandTag: selectCommandTag},
+		parameterCount: 1, parameterTypes: []uint32{0}, valueTypes: []uint32{0},
+	}
+	apply.encodeShardParameterTypes()
+	bound := &portal{statement: apply}
+	bound.arguments.Append([]byte("["+strings.Join(changes, ",")+"]"), pgwire.FormatText)
+	_, err = s.runStep(&execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute}})
+	return err
+}
+
+// decodeNotice returns nil unless message is a NoticeResponse.
+func decodeNotice(message pgwire.Message) *pgwire.Error {
+	if message.GetType() != pgwire.TypeNoticeResponse {
+		return nil
+	}
+	return pgwire.DecodeError(message)
+}

@@ -1,0 +1,107 @@
+package router_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/router"
+)
+
+const rowMoveSchemaSQL = `CREATE TABLE owners (customer_id bigint, tenant_id bigint, PRIMARY KEY (customer_id, tenant_id));
+	CREATE TABLE orders (id bigint GENERATED ALWAYS AS IDENTITY, customer_id bigint, tenant_id bigint, code varchar(3), total numeric(8, 2) DEFAULT 0, details jsonb,
+		doubled numeric GENERATED ALWAYS AS (2 * total) STORED, PRIMARY KEY (id, customer_id, tenant_id), FOREIGN KEY (customer_id, tenant_id) REFERENCES owners);
+	CREATE TABLE lines (order_id bigint, id bigint, customer_id bigint, tenant_id bigint, PRIMARY KEY (id, customer_id, tenant_id),
+		FOREIGN KEY (order_id, customer_id, tenant_id) REFERENCES orders ON UPDATE CASCADE ON DELETE CASCADE);
+	CREATE TABLE notes (line_id bigint, customer_id bigint, tenant_id bigint, FOREIGN KEY (line_id, customer_id, tenant_id) REFERENCES lines ON UPDATE CASCADE ON DELETE SET NULL);
+	CREATE TABLE holds (order_id bigint, customer_id bigint, tenant_id bigint, FOREIGN KEY (order_id, customer_id, tenant_id) REFERENCES orders ON DELETE CASCADE);
+	CREATE TABLE audited (customer_id bigint, tenant_id bigint);
+	CREATE TRIGGER skip BEFORE UPDATE ON audited FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`
+
+func TestRun_KeyUpdate(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, targetShardCount, router.Options{}, rowMoveSchemaSQL)
+	conn, first, second := c.connect(), c.findCustomer(0), c.findCustomer(1)
+	execute(t, conn, "INSERT INTO owners VALUES ($1, 1), ($2, 1)", first, second)
+	execute(t, conn, "INSERT INTO orders (id, customer_id, tenant_id, details) OVERRIDING SYSTEM VALUE VALUES (1, $1, 1, 'null'), (2, $1, 1, NULL), (3, $2, 1, NULL)", first, second)
+	execute(t, conn, "INSERT INTO lines VALUES (1, 10, $1, 1), (1, 11, $1, 1); INSERT INTO notes VALUES (10, $1, 1); INSERT INTO audited VALUES ($1, 1)", pgx.QueryExecModeSimpleProtocol, first)
+	countRows := func(table string, customerID int64) int {
+		return queryColumn[int](t, conn, "SELECT count(*) FROM "+table+" WHERE customer_id = $1", customerID)[0]
+	}
+
+	t.Run("rows that refer to the row follow it", func(t *testing.T) {
+		require.Equal(t, []string{"x 1.26 2.52 null"}, queryColumn[string](t, conn,
+			"UPDATE orders o SET customer_id = $1, total = total + $2 WHERE id = 1 AND customer_id = $3 RETURNING concat_ws(' ', $4::text, o.total, doubled, details)", second, 1.255, first, "x"))
+		require.Equal(t, []int{2, 2, 1}, []int{countRows("orders", second), countRows("lines", second), countRows("notes", second)})
+		require.Equal(t, []int{1, 0, 0}, []int{countRows("orders", first), countRows("lines", first), countRows("notes", first)})
+	})
+
+	t.Run("some rows stay and others swap shards", func(t *testing.T) {
+		execute(t, conn, "BEGIN; UPDATE orders SET code = 'a' WHERE id = 2")
+		tag, err := conn.Exec(t.Context(), fmt.Sprintf("UPDATE orders SET (customer_id, code) = (CASE id WHEN 2 THEN %d WHEN 3 THEN %d ELSE customer_id END, concat(code, 'b'))", second, first))
+		require.NoError(t, err)
+		require.Equal(t, "UPDATE 3", tag.String())
+		execute(t, conn, "COMMIT")
+		require.Equal(t, []string{"b", "ab"}, queryColumn[string](t, conn, "SELECT code FROM orders WHERE customer_id = $1 ORDER BY id", second))
+	})
+
+	t.Run("failures have no effect", func(t *testing.T) {
+		execute(t, conn, "INSERT INTO holds VALUES (2, $1, 1)", second)
+		for sql, expectedCode := range map[string]string{
+			"UPDATE orders SET customer_id = $1 WHERE id = 2":                                    "23503", // A delete cascade would have let it pass.
+			"UPDATE orders SET customer_id = $1, tenant_id = 9 WHERE id = 1":                     "23503",
+			"UPDATE orders SET tenant_id = 9, total = DEFAULT WHERE customer_id = $1":            "23503",
+			"UPDATE orders SET customer_id = $1, code = code || 'xyz' WHERE id = 1":              "22001",
+			"UPDATE orders SET customer_id = $1, total = DEFAULT WHERE id = 1":                   "0A000",
+			"UPDATE audited SET customer_id = " + fmt.Sprint(second) + " WHERE customer_id = $1": "0A000",
+		} {
+			requireCode(t, expectedCode, tryExecute(t, conn, sql, first))
+			require.Equal(t, []int{2, 2, 1, 1}, []int{countRows("orders", second), countRows("lines", second), countRows("holds", second), countRows("audited", first)}, sql)
+		}
+	})
+
+	t.Run("concurrent statements see a moving row once", func(t *testing.T) {
+		execute(t, conn, insertSQL, 1, first, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		var group errgroup.Group
+		var incrementCount int
+		for _, sql := range []string{"SELECT FROM items WHERE id = 1", "SELECT FROM items WHERE id = 1", "UPDATE items SET total = total + 1 WHERE id = 1"} {
+			client := c.connect()
+			group.Go(func() error {
+				for ctx.Err() == nil {
+					if tag, err := client.Exec(t.Context(), sql); err != nil && postgres.GetSQLState(err) != "40001" || err == nil && tag.RowsAffected() != 1 {
+						return fmt.Errorf("%s: %s: %w", sql, tag, err)
+					} else if tag.Update() {
+						incrementCount++
+					}
+				}
+				return nil
+			})
+		}
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			execute(t, conn, "UPDATE items SET customer_id = $1 - customer_id WHERE id = 1", first+second)
+		}
+		require.NoError(t, group.Wait())
+		require.Equal(t, []int{incrementCount}, queryColumn[int](t, conn, "DELETE FROM items RETURNING total"))
+		require.LessOrEqual(t, queryColumn[int](t, c.admins[findKeyShard(c.view.GetState().Map.Current, first)], "SELECT count(*) FROM pgrekey.row_move")[0], 2)
+	})
+
+	t.Run("either key in a move", func(t *testing.T) {
+		c.startMove()
+		tenantIDs := c.listTenants(3)[1:]
+		execute(t, conn, insertSQL, 1, first, tenantIDs[0])
+		c.freezeTenant(tenantIDs[1]).commit()
+		for _, key := range [][2]int64{{second, tenantIDs[0]}, {second, tenantIDs[1]}, {first, tenantIDs[1]}, {second, tenantIDs[0]}} {
+			require.Equal(t, []int{1}, queryColumn[int](t, conn, "UPDATE items SET customer_id = $1, tenant_id = $2 WHERE id = 1 RETURNING id", key[0], key[1]))
+			require.Equal(t, []int{0}, queryColumn[int](t, conn, readSQL, 1, key[0], key[1]))
+			require.Equal(t, 1, c.countOnAllShards("SELECT count(*) FROM public.items"))
+		}
+	})
+}
