@@ -49,18 +49,22 @@ type Applier struct {
 	// isDraining is true from the first transaction that drains the inbox until one finds it empty.
 	isDraining atomic.Bool
 
-	// loadMutex guards loadSession and isDrainedForDDL.
+	// loadMutex guards loadSession, isDrainedForDDL and lastDrainedCount.
 	loadMutex   sync.Mutex
 	loadSession *session
 	// isDrainedForDDL is true if the inbox was empty at some time after the last index was built.
 	isDrainedForDDL bool
+	// lastDrainedCount is the number of changes of the last transaction that drained the inbox.
+	lastDrainedCount int64
 
 	control controlQueue
 
-	// writeMutex guards tailSession, workers and mayHaveParkedRows, and is held by every
-	// transaction that changes a stream's row, the inbox or applied rows.
-	writeMutex        sync.Mutex
-	tailSession       *session
+	// writeMutex guards tailSession, and is held by every transaction that changes a stream's row or fills the inbox.
+	writeMutex  sync.Mutex
+	tailSession *session
+
+	// applyMutex guards the two fields below, and is held by every transaction that applies changes.
+	applyMutex        sync.Mutex
 	workers           workerPool
 	mayHaveParkedRows bool
 
@@ -86,7 +90,7 @@ var errNotRunning = errors.New("the applier is not running")
 // NewApplier returns an Applier on which Run can be called once.
 func NewApplier(options Options) *Applier {
 	return &Applier{
-		Options: options, mayHaveParkedRows: true, copyFinished: make(chan struct{}, 1),
+		Options: options, copyFinished: make(chan struct{}, 1),
 		batches: make(chan *call[*shufflepb.ApplyChangesRequest]), pieces: make(chan *call[*shufflepb.LoadRowsRequest]),
 	}
 }
@@ -112,10 +116,13 @@ func (a *Applier) Run(ctx context.Context) (err error) {
 	if _, err := fence.EmitBarrier(ctx, a.tailSession.conn); err != nil {
 		return err
 	}
-	if len(a.pendingDDL) == 0 {
-		if err := a.commitBatches(ctx, nil); err != nil { // Finds the parked rows before any reply.
-			return err
-		}
+	parkedTables, err := a.listParkedTables(ctx, a.tailSession)
+	if err != nil {
+		return err
+	}
+	a.mayHaveParkedRows = len(parkedTables) > 0
+	if err := a.commitBatches(ctx, nil); err != nil { // Finds the parked ranges before any reply to a streaming source.
+		return err
 	}
 	a.isRunning.Store(true)
 	var group errgroup.Group

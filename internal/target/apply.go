@@ -16,11 +16,11 @@ import (
 // coalescer, at once or from a callback of batch. It runs again if the transaction is repeated.
 type collectFunc func(batch *pgx.Batch, coalescer *change.Coalescer) error
 
-// commitChanges applies changes and their bookkeeping in one transaction. The
-// caller holds writeMutex. canUnpark is false while unique indexes may be missing.
-func (a *Applier) commitChanges(ctx context.Context, s *session, canUnpark bool, collect collectFunc) error {
+// commitChanges applies changes and their bookkeeping in one transaction.
+// The unique indexes must exist. The caller holds applyMutex.
+func (a *Applier) commitChanges(ctx context.Context, s *session, collect collectFunc) error {
 	commit := func() error {
-		return postgres.ExecuteDurably(s.conn.PgConn(), func() error { return a.runApplyTransaction(ctx, s, canUnpark, collect) })
+		return postgres.ExecuteDurably(s.conn.PgConn(), func() error { return a.runApplyTransaction(ctx, s, collect) })
 	}
 	err := commit()
 	if !isConflict(err) {
@@ -33,7 +33,7 @@ func (a *Applier) commitChanges(ctx context.Context, s *session, canUnpark bool,
 	return commit()
 }
 
-func (a *Applier) runApplyTransaction(ctx context.Context, s *session, canUnpark bool, collect collectFunc) error {
+func (a *Applier) runApplyTransaction(ctx context.Context, s *session, collect collectFunc) error {
 	var owned pgtype.Bits
 	batch, coalescer := &pgx.Batch{}, change.NewCoalescer(a.Schema)
 	batch.Queue("BEGIN")
@@ -52,7 +52,7 @@ func (a *Applier) runApplyTransaction(ctx context.Context, s *session, canUnpark
 	if err := a.applyChanges(ctx, s, changes); err != nil {
 		return err
 	}
-	if !a.mayHaveParkedRows || !canUnpark {
+	if !a.mayHaveParkedRows {
 		_, err := s.conn.Exec(ctx, "COMMIT")
 		return err
 	}

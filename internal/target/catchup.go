@@ -37,16 +37,26 @@ func (a *Applier) getPendingStatement() (pendingStatement, bool) {
 	return a.pendingDDL[0], true
 }
 
-func (a *Applier) listDrainingSources() []string {
+func (a *Applier) listSources(stage shufflepb.StreamState_Stage) []string {
 	a.stateMutex.Lock()
 	defer a.stateMutex.Unlock()
 	var sources []string
 	for source, s := range a.streams {
-		if s.stage == shufflepb.StreamState_STAGE_DRAINING {
+		if s.stage == stage {
 			sources = append(sources, source)
 		}
 	}
 	return sources
+}
+
+// countDrainingChanges returns the number of changes in the inbox whose streams are in the draining stage. The caller holds stateMutex.
+func (a *Applier) countDrainingChanges() (changeCount int64) {
+	for _, s := range a.streams {
+		if s.stage == shufflepb.StreamState_STAGE_DRAINING {
+			changeCount += s.inboxChangeCount
+		}
+	}
+	return changeCount
 }
 
 // runCatchUpStep runs one bounded step and reports whether another may follow. On
@@ -54,7 +64,7 @@ func (a *Applier) listDrainingSources() []string {
 func (a *Applier) runCatchUpStep(ctx context.Context) (hasMoreSteps bool, err error) {
 	a.loadMutex.Lock()
 	defer a.loadMutex.Unlock()
-	sources := a.listDrainingSources()
+	sources := a.listSources(shufflepb.StreamState_STAGE_DRAINING)
 	statement, isPending := a.getPendingStatement()
 	switch {
 	case len(sources) == 0, isPending && len(sources) < len(a.Schema.PeerLayout.Shards):
@@ -112,14 +122,22 @@ const drainQuery = `WITH drained AS (
 SELECT source, changes FROM drained ORDER BY id`
 
 // drainInbox applies the oldest changes of sources, and reports whether none are left.
-// In that case, if canStream is true, the same transaction starts their streaming stage.
+// In that case, if canStream is true, the same or the next call starts their streaming stage.
 func (a *Applier) drainInbox(ctx context.Context, sources []string, canStream bool) (isEmpty bool, err error) {
-	a.writeMutex.Lock()
-	defer a.writeMutex.Unlock()
+	// The tail keeps filling the inbox, except during a transaction that is likely to be the last.
+	a.stateMutex.Lock()
+	isLast := a.countDrainingChanges() <= a.lastDrainedCount
+	a.stateMutex.Unlock()
+	if canStream = canStream && isLast; isLast {
+		a.writeMutex.Lock()
+		defer a.writeMutex.Unlock()
+	}
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
 	const streaming = shufflepb.StreamState_STAGE_STREAMING
 	var drainedCounts map[string]int64
 	a.isDraining.Store(true)
-	err = a.commitChanges(ctx, a.loadSession, true, func(batch *pgx.Batch, coalescer *change.Coalescer) error {
+	err = a.commitChanges(ctx, a.loadSession, func(batch *pgx.Batch, coalescer *change.Coalescer) error {
 		drainedCounts = map[string]int64{}
 		batch.Queue(drainQuery, sources, maxDrainBatchCount, maxDrainBytes).Query(func(rows pgx.Rows) error { return a.addInboxRows(rows, coalescer, drainedCounts) })
 		batch.Queue(`WITH inbox AS (SELECT NOT EXISTS (SELECT FROM pgrekey.inbox WHERE source = ANY ($1)) AS is_empty),
@@ -131,7 +149,9 @@ func (a *Applier) drainInbox(ctx context.Context, sources []string, canStream bo
 		return false, err
 	}
 	a.isDraining.Store(!isEmpty)
+	a.lastDrainedCount = 0
 	for _, source := range sources {
+		a.lastDrainedCount += drainedCounts[source]
 		a.updateStream(source, func(s *stream) {
 			if s.inboxChangeCount -= drainedCounts[source]; isEmpty && canStream {
 				s.stage = streaming

@@ -38,7 +38,7 @@ const (
 	workerRetryInterval = time.Minute
 )
 
-// workerPool has the sessions that an Applier has needed so far. Applier.writeMutex guards it.
+// workerPool has the sessions that an Applier has needed so far. Applier.applyMutex guards it.
 type workerPool struct {
 	sessions  []*session
 	retryTime time.Time

@@ -154,7 +154,7 @@ func (a *Applier) formatParkedTenantCondition(table *change.Table) string {
 
 // recordParkedRows follows a commit of the loader that parked rows.
 func (a *Applier) recordParkedRows() {
-	a.writeMutex.Lock()
-	defer a.writeMutex.Unlock()
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
 	a.mayHaveParkedRows = true
 }

@@ -101,11 +101,7 @@ func (a *Applier) describeStream(source string) *shufflepb.StreamState {
 		ParkedRanges: a.parkedRanges, InboxChangeCount: s.inboxChangeCount,
 	}
 	if s.stage == shufflepb.StreamState_STAGE_DRAINING && a.isDraining.Load() {
-		for _, other := range a.streams {
-			if other.stage == s.stage {
-				state.DrainingChangeCount += other.inboxChangeCount
-			}
-		}
+		state.DrainingChangeCount = a.countDrainingChanges()
 	}
 	return state
 }

@@ -104,13 +104,8 @@ type tailCommit struct {
 func (a *Applier) commitBatches(ctx context.Context, calls []*call[*shufflepb.ApplyChangesRequest]) error {
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
-	// While statements are pending, the loader may hold table locks and the indexes may be missing.
-	_, hasPendingDDL := a.getPendingStatement()
-	if len(calls) == 0 && len(a.getIdleWatermarks()) == 0 && (hasPendingDDL || !a.mayHaveParkedRows) {
-		return nil
-	}
 	var commit tailCommit
-	err := a.commitChanges(ctx, a.tailSession, !hasPendingDDL, func(batch *pgx.Batch, coalescer *change.Coalescer) error {
+	collect := func(batch *pgx.Batch, coalescer *change.Coalescer) error {
 		commit = tailCommit{watermarks: a.getIdleWatermarks(), storedCounts: map[string]int64{}}
 		for _, next := range calls {
 			if err := a.addBatch(next, commit, batch, coalescer); err != nil {
@@ -119,7 +114,25 @@ func (a *Applier) commitBatches(ctx context.Context, calls []*call[*shufflepb.Ap
 		}
 		queueWatermarks(batch, commit.watermarks)
 		return nil
-	})
+	}
+	hasWork := len(calls) > 0 || len(a.getIdleWatermarks()) > 0
+	var err error
+	if len(a.listSources(shufflepb.StreamState_STAGE_STREAMING)) > 0 {
+		a.applyMutex.Lock()
+		defer a.applyMutex.Unlock()
+		if hasWork || a.mayHaveParkedRows {
+			err = a.commitChanges(ctx, a.tailSession, collect)
+		}
+	} else if hasWork {
+		// Everything goes to the inbox, so a slow drain or index build does not hold back the sources' slots.
+		err = a.tailSession.runTransaction(ctx, func() error {
+			batch := &pgx.Batch{}
+			if err := collect(batch, nil); err != nil {
+				return err
+			}
+			return a.tailSession.conn.SendBatch(ctx, batch).Close()
+		})
+	}
 	if err != nil {
 		return err
 	}
