@@ -42,8 +42,48 @@ A throwaway test started 16 (then 4) servers, seeded 2 GB of the `text` shape wi
 straight to the shards, and planned three times at each point. It scored each layout against a million fresh draws of that distribution. The results are in `docs/preflight.md`:
 1.15 to 1.19 after 45 s of traffic, 1.22 to 1.45 after 5 s, and about 2 without. 4 to 16 after 5 s gave 1.07 to 1.21.
 
+## Second design: the physical log
+
+In real moves the `xmin` sample gave 1.23 to 1.39 where it predicted 1.00. There were four causes.
+
+| Cause | Size | Remedy |
+|---|---|---|
+| The prediction scored the sample that the layout was fitted to | All of the gap to 1.00 | Add the sampling error |
+| Few writes. The benchmark has 13 s of traffic before the plan: 180 writes for each of 64 shards | 1.17 expected even from exact counts | None: it is a property of the benchmark. 63 s gives 1.08 |
+| A row shows only its last write, so a longer history did not help (1.22 above), and one hot row was invisible | The rest | Count writes in the log |
+| The benchmark's own count of about 30,000 writes, which included those that the plan had seen | 1.06 to 1.11 for a perfect layout | It now counts later writes only, and prints this floor |
+
+The `xmin` sample also fails at scale: of 40 TB it reads one page in 20,000, so it finds the working set and not the traffic.
+
+| Exact source | Verdict |
+|---|---|
+| A temporary logical slot | Not built. It sees only the future, so `start` would wait 60 s for what the past already has |
+| `START_REPLICATION PHYSICAL` from an earlier position | Not built. It only reads forward, and the position that gives enough transactions is unknown |
+| `pg_waldump` | Not built. It needs the files, and a program of the server's major version |
+| **`pg_read_binary_file` on `pg_wal`, backward in 1 MB chunks** | Chosen. It needs a privilege that hosted services withhold, so the `xmin` sample remains for them |
+
+A heap record has a tuple address and no key. `wal.History` follows each address through later updates to the row's present version, and one query by `ctid` returns the keys.
+That query must use a snapshot from before the end of the log was read. Otherwise the hottest rows have moved again, and exactly those are lost.
+A transaction is attributed to its first surviving row, because in the example schema the last one is an invoice line, which the next write of a hot invoice deletes.
+
+The rate is that of the newest 90% of the sampled transactions, so that the seeding before an idle gap does not lower it. It needs no waiting, which takes 0.5 s out of every `start`.
+My first version also took the WAL rate from that interval, and a finished bulk load then inflated the disk estimate by 28%. A source with fewer than 64 transactions now uses the planning time.
+
+## The prediction
+
+Scoring a held-out half would halve the sample, and would count the noise twice. Instead each observation carries its variance (its weight squared, less for an exhaustive sample,
+more for rows that share a page), and the prediction is the expected maximum of normal variables with each shard's estimate and variance.
+`TestPredict_ExpectsTheMaximumOfUnseenWrites` compares it with 300,000 unseen writes, on 32 shards, as the mean of 8 plans:
+
+| Sampled writes | Predicted | Measured |
+|---|---|---|
+| 2,000 | 1.262 | 1.259 |
+| 30,000 | 1.067 | 1.086, which includes the noise of the unseen writes |
+
+`docs/preflight.md` has the real moves.
+
 ## What is still wrong
 
-- The plan predicts 1.00, so the prediction is 7% to 45% too low. Packing fits the sample's noise. Scoring on a held-out half would be honest, but would halve the sample.
-- Only `plan`'s own accuracy was measured, not a move's, and not at a size where the sample is a tiny share of the pages.
-- A shard's rate comes from about 25 transactions at this load. The noise averages out when the key changes, and not in a split on the same key.
+- A transaction counts once, whatever its size, and rows that are inserted and soon deleted (a queue) have no key.
+- A whale's ranges go to whichever shards they fill best, which is more shards than its load needs. A statement with only its tenant reads all of them.
+- Shrinking small tenants' counts towards their mean should lower the error of a short sample. It was not tried.
