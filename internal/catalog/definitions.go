@@ -13,8 +13,21 @@ var definitionsQuery string
 
 // Definitions has the objects through which a statement runs SQL that its own text does not contain.
 type Definitions struct {
-	Relations []Relation `json:"relations"`
-	Functions []Function `json:"functions"`
+	Relations    []Relation     `json:"relations"`
+	Functions    []Function     `json:"functions"`
+	ImplicitCode []ImplicitCode `json:"implicit_code"`
+}
+
+// ImplicitCode is an object that runs SQL although no statement names it. An expression of built-in functions alone is omitted.
+type ImplicitCode struct {
+	// Kind is, for example, "trigger", "rule", "default of column", "constraint" or "operator".
+	Kind string `json:"kind"`
+	Name string `json:"name"`
+	// Table is the result of Table.FormatName, or empty if the object belongs to no relation.
+	Table string `json:"table"`
+	SQL   string `json:"sql"`
+	// IsDeferrable is true for a trigger that can run at the commit.
+	IsDeferrable bool `json:"is_deferrable"`
 }
 
 // Relation describes a table of any kind, a partition or a view. Its SQL has schema-qualified names.
@@ -29,7 +42,7 @@ type Relation struct {
 	PolicySQL string `json:"policy_sql"`
 }
 
-// Function describes one overload of a function or aggregate that is not built in.
+// Function describes one overload of a function, procedure or aggregate that is not built in.
 type Function struct {
 	Name     string `json:"name"`
 	Language string `json:"language"`

@@ -29,5 +29,35 @@ SELECT json_build_object(
         ) ORDER BY pg_proc.oid::regprocedure::text COLLATE "C")
         FROM pg_proc
         JOIN application_schema ON application_schema.oid = pronamespace
-        JOIN pg_language ON pg_language.oid = prolang
-        WHERE prokind <> 'p'))
+        JOIN pg_language ON pg_language.oid = prolang),
+    'implicit_code', (
+        WITH expression (kind, name, relation_oid, tree) AS (
+            SELECT 'default of column', attname, adrelid, adbin FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+            UNION ALL SELECT 'constraint', conname, conrelid, conbin FROM pg_constraint WHERE conislocal
+            UNION ALL SELECT 'default of domain', typname, 0, typdefaultbin FROM pg_type
+            UNION ALL SELECT 'index', relname, indrelid, tree FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid, LATERAL (VALUES (indexprs), (indpred)) AS part (tree)
+            UNION ALL SELECT 'policy', polname, polrelid, tree FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS part (tree)
+        ), inspected_function AS MATERIALIZED (
+            SELECT oid::text FROM pg_proc WHERE oid >= 16384 OR proname ~ '_to_xml|^ts_stat$|^ts_rewrite$'
+        ), code (kind, name, relation_oid, sql) AS (
+            -- Deparsing locks the table, so it is limited to the expressions that can reach other code.
+            SELECT kind, name, relation_oid, pg_get_expr(tree, relation_oid) FROM expression
+            WHERE strpos(tree::text, '{SUBLINK') > 0
+                OR EXISTS (SELECT FROM regexp_matches(tree::text, ':funcid (\d+)', 'g') AS call WHERE call[1] IN (TABLE inspected_function))
+            UNION ALL
+            SELECT 'trigger', tgname, tgrelid, replace(substring(pg_get_triggerdef(oid) FROM ' FOR EACH .*'), ' EXECUTE FUNCTION ', ' ')
+            FROM pg_trigger WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^~?pgrekey_'
+            UNION ALL
+            SELECT 'rule', rulename, ev_class, substring(pg_get_ruledef(oid) FROM '\sON (?:INSERT|UPDATE|DELETE) (TO .*)')
+            FROM pg_rewrite WHERE ev_type <> '1' AND ev_enabled <> 'D' AND ev_class >= 16384
+            UNION ALL
+            SELECT kind, name, 0, function_oid::regproc::text || '()'
+            FROM (SELECT 'operator', oprname, tableoid, oid, oprcode::oid FROM pg_operator
+                  UNION ALL SELECT 'cast function', proname, pg_cast.tableoid, pg_cast.oid, castfunc FROM pg_cast JOIN pg_proc ON pg_proc.oid = castfunc
+            ) AS object (kind, name, class_oid, object_oid, function_oid)
+            WHERE object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e')))
+        SELECT json_agg(json_build_object('kind', kind, 'name', name, 'table', formatted_name, 'sql', sql, 'is_deferrable',
+                kind = 'trigger' AND EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgdeferrable)
+            ) ORDER BY formatted_name, kind, name, sql COLLATE "C")
+        FROM code LEFT JOIN application_relation ON application_relation.oid = relation_oid
+        WHERE relation_oid = 0 OR formatted_name IS NOT NULL))

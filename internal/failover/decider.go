@@ -18,7 +18,7 @@ const (
 	replicationStallTimeout = 5 * time.Second
 	// leaseWait allows for a drift of 5% between the monotonic clocks of a router and a controller.
 	leaseWait = shardmap.ReadLeaseDuration * 105 / 100
-	// absenteeTimeout is the wait for the last replicas when the votes so far may come from an old disk.
+	// absenteeTimeout is the wait for the last replicas when a voter has restarted.
 	absenteeTimeout = 5 * time.Second
 	// promotionTimeout is multiplied by the number of the attempt, so that a slow promotion finishes eventually.
 	promotionTimeout = 3 * time.Second
@@ -160,6 +160,9 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	position := election.Votes[winner].Position
 	if position.Compare(d.watermark) < 0 {
 		return Decision{Reason: fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old; start the other replicas", position, d.watermark)}
+	}
+	if !hasProvenQuorum(group) {
+		return Decision{Reason: "a voter may have been restored from an old disk; start the other replicas, with an empty disk if theirs is lost"}
 	}
 	return Decision{Step: nameWinner(group.Term, winner), Reason: fmt.Sprintf("replica %d has the longest WAL, which ends at %s", winner, position)}
 }

@@ -25,7 +25,7 @@ const tickInterval = 50 * time.Millisecond
 //	run DURATION                               time passes, with probes and decisions
 //	suspend DURATION                           time passes without the controller running
 //	crash                                      the primary's agent starts an election
-//	vote I TIMELINE:LSN [caught-up]            replica I votes; 0:0 is an empty disk
+//	vote I TIMELINE:LSN [caught-up|same-disk]  replica I votes; 0:0 is an empty disk
 //	promoted                                   the winner is published
 //	expect TEXT                                the description of the group contains TEXT
 type scenario struct {
@@ -75,7 +75,7 @@ func (s *scenario) execute(line string) {
 	case "crash":
 		require.NoError(s.t, failover.StartElection(s.group.Term, true)(s.group))
 	case "vote":
-		vote := shardmap.Vote{IsCaughtUp: hasWord("caught-up")}
+		vote := shardmap.Vote{IsCaughtUp: hasWord("caught-up"), HasRecordedDisk: hasWord("same-disk")}
 		s.scan(arguments, "%d %d:%d", &index, &vote.Position.Timeline, &vote.Position.LSN)
 		require.NoError(s.t, failover.CastVote(s.group.Term, index, vote)(s.group))
 	case "promoted":

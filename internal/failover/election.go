@@ -39,6 +39,16 @@ func PublishFirstPrimary(term int64) Step {
 	return newStep(term, func(group *shardmap.Group) { group.TimelineStart = shardmap.WALPosition{Timeline: 1} })
 }
 
+// RecordDisk records the disk of the replica at replicaIndex, which must be the primary or have caught up with it.
+func RecordDisk(term int64, replicaIndex int, diskID string) Step {
+	return newStep(term, func(group *shardmap.Group) {
+		if group.DiskIDs == nil {
+			group.DiskIDs = map[int]string{}
+		}
+		group.DiskIDs[replicaIndex] = diskID
+	})
+}
+
 // StartElection starts an election, or restarts the running one with no votes.
 func StartElection(term int64, isPrimaryStopped bool) Step {
 	return newStep(term, func(group *shardmap.Group) {
@@ -118,7 +128,7 @@ func findLongestWAL(group *shardmap.Group, voters []int) int {
 // A replica that has not caught up since it started may have an old disk, so its vote may
 // omit commits that it acknowledged. With one such disk, these sets still have every commit:
 // a quorum of replicas that have caught up, and all replicas. Any other quorum is
-// accepted only after the missing replicas have timed out; then the watermark detects an old disk.
+// returned only after the missing replicas have timed out, and must also pass hasProvenQuorum.
 func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
 	quorum := countQuorum(group)
 	if caughtUp := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp }); len(caughtUp) >= quorum {
@@ -134,6 +144,12 @@ func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
 		return winner, len(withData) >= quorum || winner == group.PrimaryIndex
 	}
 	return winner, len(withData) >= quorum && haveAbsenteesTimedOut
+}
+
+// hasProvenQuorum reports whether the votes have every acknowledged commit even if one disk is old.
+func hasProvenQuorum(group *shardmap.Group) bool {
+	proven := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp || vote.HasRecordedDisk })
+	return len(proven) >= countQuorum(group) || countVotes(group) == len(group.Replicas)
 }
 
 func countVotes(group *shardmap.Group) int {

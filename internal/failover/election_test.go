@@ -12,7 +12,7 @@ import (
 )
 
 // For any order of votes, with one disk old or empty, a winner has every acknowledged
-// commit, and there is a winner once all have voted. If absentees time out, that holds for the commits up to the watermark.
+// commit, and there is a winner once all have voted. That holds however long a replica is absent.
 func TestDecider_WinnerHasAcknowledgedCommits(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -26,8 +26,9 @@ func TestDecider_WinnerHasAcknowledgedCommits(t *testing.T) {
 				minLSN = acknowledgedLSN
 			}
 			indexes[index], votes[index] = index, shardmap.Vote{
-				Position:   shardmap.WALPosition{Timeline: 1, LSN: rapid.Uint64Range(minLSN, 2*acknowledgedLSN).Draw(t, "lsn")},
-				IsCaughtUp: index != group.PrimaryIndex && rapid.Bool().Draw(t, "isCaughtUp"),
+				Position:        shardmap.WALPosition{Timeline: 1, LSN: rapid.Uint64Range(minLSN, 2*acknowledgedLSN).Draw(t, "lsn")},
+				IsCaughtUp:      index != group.PrimaryIndex && rapid.Bool().Draw(t, "isCaughtUp"),
+				HasRecordedDisk: rapid.Bool().Draw(t, "hasRecordedDisk"),
 			}
 		}
 		oldVote := shardmap.Vote{}
@@ -37,9 +38,9 @@ func TestDecider_WinnerHasAcknowledgedCommits(t *testing.T) {
 		votes[rapid.SampledFrom(indexes).Draw(t, "oldDiskIndex")] = oldVote
 
 		watermark := shardmap.WALPosition{Timeline: 1, LSN: rapid.Uint64Range(1, acknowledgedLSN).Draw(t, "watermark")}
-		voteInterval, requiredLSN := time.Millisecond, uint64(acknowledgedLSN)
+		voteInterval := time.Millisecond
 		if rapid.Bool().Draw(t, "areVotesSlow") {
-			voteInterval, requiredLSN = time.Minute, watermark.LSN
+			voteInterval = time.Minute
 		}
 		decider, now := failover.NewDecider(len(votes), watermark), time.Unix(1e9, 0)
 		require.NoError(t, failover.StartElection(group.Term, true)(group))
@@ -49,7 +50,7 @@ func TestDecider_WinnerHasAcknowledgedCommits(t *testing.T) {
 			now = now.Add(voteInterval)
 			if decision := decider.Decide(now, group); decision.Step != nil {
 				require.NoError(t, decision.Step(group))
-				require.GreaterOrEqual(t, votes[*group.Election.WinnerIndex].Position.LSN, requiredLSN)
+				require.GreaterOrEqual(t, votes[*group.Election.WinnerIndex].Position.LSN, uint64(acknowledgedLSN))
 				return
 			}
 		}

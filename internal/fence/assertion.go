@@ -25,6 +25,10 @@ const (
 // NoRange) and shardmap.Destination.Ranges (NULL for nil).
 const WriteAssertion = "SELECT pgrekey.assert_writable($1::bigint, $2::integer, $3::varbit)"
 
+// PostmasterCheck is an expression that raises CodeNotOwner unless the postmaster is alive; postmaster.sql says why.
+// The read assertion includes it. It must follow a write or a locking read, which also sees commits after its snapshot.
+const PostmasterCheck = "pgrekey.assert_postmaster_alive()"
+
 // RefreshFollowerRows returns when the shard's follower rows have every change that their owners
 // committed before the call, and at once if it has none. It raises 40001 if the streams lag.
 const RefreshFollowerRows = "SELECT pgrekey.refresh_follower_rows()"

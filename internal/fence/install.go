@@ -20,6 +20,9 @@ const codeUndefinedTable = "42P01"
 //go:embed schema.sql
 var schemaSQL string
 
+//go:embed postmaster.sql
+var postmasterSQL string
+
 // lockWholeShard precedes a change of the shard's epoch. A transaction that holds
 // this lock relies on that epoch until it ends, and cannot repeat a refused statement.
 const lockWholeShard = "SELECT pg_catalog.pg_advisory_xact_lock(1380339267, -1)"
@@ -90,8 +93,8 @@ func createSchema(ctx context.Context, tx pgx.Tx) error {
 	if err := tx.QueryRow(ctx, "SELECT to_regnamespace('pgrekey') IS NOT NULL").Scan(&exists); err != nil || exists {
 		return err
 	}
-	_, err := tx.Exec(ctx, fmt.Sprintf("%s; %s; INSERT INTO pgrekey.shard_state (format_version, epoch) VALUES (%d, 0)",
-		schemaSQL+migrationSQL, keyspace.FunctionsSQL, FormatVersion))
+	_, err := tx.Exec(ctx, fmt.Sprintf("%s; %s; %s; INSERT INTO pgrekey.shard_state (format_version, epoch) VALUES (%d, 0)",
+		schemaSQL+migrationSQL, postmasterSQL, keyspace.FunctionsSQL, FormatVersion))
 	return err
 }
 

@@ -60,7 +60,7 @@ BEGIN
     IF NOT FOUND THEN
         RAISE EXCEPTION 'this shard does not serve the request at map epoch %', router_epoch USING ERRCODE = 'PR001';
     END IF;
-    RETURN true;
+    RETURN pgrekey.assert_postmaster_alive();
 END $$;
 
 -- Step 3 of the write protocol. FOR SHARE needs the UPDATE privilege, hence

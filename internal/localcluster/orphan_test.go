@@ -16,9 +16,6 @@ func TestFailover_DeadPostmasterExposesNoUnreplicatedCommit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	primary, _ := cluster.getReplicas()
-	if cluster.countLogLines("host*", "CAP_SYS_PTRACE") > 0 {
-		t.Skip("the agent cannot open the postmaster's pipes without CAP_SYS_PTRACE")
-	}
 	admin, writer, reader := connect(t, primary.DSN), connect(t, cluster.routerDSN), connect(t, cluster.routerDSN)
 	listPIDs := func(condition string) []int {
 		rows, _ := admin.Query(t.Context(), "SELECT pid FROM pg_stat_activity WHERE "+condition)

@@ -42,15 +42,33 @@ type lease struct {
 // far came from the shard's current primary. If the lease has expired, it waits
 // for a heartbeat, which proves the same. An error wraps ErrUnavailable.
 func (c *Connection) ConfirmLease(ctx context.Context) error {
-	server, answerTime := c.owner.server, readClock()
-	server.recordUse(answerTime)
+	answerTime := readClock()
+	c.owner.server.recordUse(answerTime)
 	if int64(answerTime) < c.lease.expiry.Load() {
 		return nil
 	}
+	return c.waitForLease(ctx, answerTime)
+}
+
+// ConfirmByHeartbeat is ConfirmLease, but waits for a heartbeat that is sent after the call.
+// That also proves that the standbys have every commit that an answer so far has seen.
+func (c *Connection) ConfirmByHeartbeat(ctx context.Context) error {
+	server, answerTime := c.owner.server, readClock()
+	server.recordUse(answerTime)
+	select {
+	case server.isHeartbeatRequested <- struct{}{}:
+	default:
+	}
+	return c.waitForLease(ctx, answerTime+shardmap.ReadLeaseDuration)
+}
+
+// waitForLease returns nil when the lease lasts beyond minExpiry, a value of readClock.
+func (c *Connection) waitForLease(ctx context.Context, minExpiry time.Duration) error {
+	server := c.owner.server
 	timeout := time.After(server.pool.options.WaitTimeout)
 	for {
 		current, renewed := server.watchLease()
-		if int64(answerTime) < c.lease.expiry.Load() {
+		if int64(minExpiry) < c.lease.expiry.Load() {
 			return nil
 		}
 		if current != c.lease {
@@ -123,17 +141,23 @@ func (s *server) runHeartbeats() {
 			continue
 		}
 		delay := time.Duration(s.lease.Load().expiry.Load()) - shardmap.ReadLeaseDuration + heartbeatInterval - now
-		if delay <= 0 || connection == nil {
-			var err error
-			s.renewalStartTime.CompareAndSwap(0, int64(now))
-			if connection, err = s.renewLease(connection); err == nil {
-				s.renewalStartTime.Store(0)
+		if delay > 0 && connection != nil {
+			select {
+			case <-s.isHeartbeatRequested:
+			case <-time.After(delay):
 				continue
+			case <-s.ctx.Done():
+				return
 			}
-			s.pool.options.Logger.Debug("heartbeat failed", "shard", s.shard, "error", err)
-			delay = heartbeatRetryDelay
 		}
-		_ = timeutil.Sleep(s.ctx, delay)
+		var err error
+		s.renewalStartTime.CompareAndSwap(0, int64(readClock()))
+		if connection, err = s.renewLease(connection); err == nil {
+			s.renewalStartTime.Store(0)
+			continue
+		}
+		s.pool.options.Logger.Debug("heartbeat failed", "shard", s.shard, "error", err)
+		_ = timeutil.Sleep(s.ctx, heartbeatRetryDelay)
 	}
 }
 

@@ -53,6 +53,8 @@ type server struct {
 	// lastUseTime is a value of readClock.
 	lastUseTime atomic.Int64
 	isUsed      chan struct{}
+	// isHeartbeatRequested makes the next heartbeat due at once.
+	isHeartbeatRequested chan struct{}
 	// renewalStartTime is the value of readClock at the first heartbeat since the last successful one, or 0.
 	renewalStartTime atomic.Int64
 	// lastDialedPool has the role that heartbeats connect as: the last one that the server accepted.
@@ -73,9 +75,10 @@ func newServer(pool *Pool, identity primary, database string) *server {
 			}
 			return pool.options.BuildTLSConfig(identity.address)
 		}),
-		isUsed:       make(chan struct{}, 1),
-		leaseRenewed: make(chan struct{}),
-		connections:  map[*Connection]struct{}{},
+		isUsed:               make(chan struct{}, 1),
+		isHeartbeatRequested: make(chan struct{}, 1),
+		leaseRenewed:         make(chan struct{}),
+		connections:          map[*Connection]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(pool.ctx)
 	s.lease.Store(&lease{})

@@ -53,15 +53,15 @@ type constraintChecker struct {
 	canSplitTenants   bool
 }
 
-// checkConstraints checks the unique, exclusion and foreign key constraints and the triggers, and
+// checkConstraints checks the unique, exclusion and foreign key constraints and the implicit code, and
 // returns whether they allow the rows of one tenant to be in several ranges.
-func (r *report) checkConstraints(tables []catalog.Table, triggers []trigger, currentKeys, tableKeys map[string]keyspace.Key, request Request) (canSplitTenants bool) {
+func (r *report) checkConstraints(tables []catalog.Table, definitions *catalog.Definitions, currentKeys, tableKeys map[string]keyspace.Key, request Request) (canSplitTenants bool) {
 	checker := constraintChecker{
 		report: r, keyName: "the new key", tableKeys: tableKeys, currentKeys: currentKeys, canSplitTenants: true,
 		unique:    newAssumptions("pass --assume-unique %s", request.AssumeUnique),
 		colocated: newAssumptions("pass --assume-colocated %s", request.AssumeColocated),
 	}
-	checker.checkTables(tables, triggers)
+	checker.checkTables(tables, definitions)
 	for _, assumed := range []*assumptions{checker.unique, checker.colocated} {
 		flag := strings.Fields(assumed.remedyFormat)[1]
 		for index, name := range assumed.names {
@@ -73,21 +73,17 @@ func (r *report) checkConstraints(tables []catalog.Table, triggers []trigger, cu
 	return checker.canSplitTenants
 }
 
-func (c *constraintChecker) checkTables(tables []catalog.Table, triggers []trigger) {
+func (c *constraintChecker) checkTables(tables []catalog.Table, definitions *catalog.Definitions) {
 	for index := range tables {
 		table := &tables[index]
 		for _, uniqueIndex := range table.UniqueIndexes {
 			c.checkUniqueness(table, &uniqueIndex)
 		}
-		for _, fired := range triggers {
-			if fired.Table == table.FormatName() {
-				c.checkTrigger(tables, table, fired)
-			}
-		}
 		for _, foreignKey := range table.ForeignKeys {
 			c.checkForeignKey(table, foreignKey)
 		}
 	}
+	c.checkImplicitCode(tables, definitions)
 }
 
 func (c *constraintChecker) checkUniqueness(table *catalog.Table, index *catalog.UniqueIndex) {

@@ -50,7 +50,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	if len(sources) == 1 {
 		currentKeys = nil
 	}
-	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].triggers, currentKeys, tableKeys, request)
+	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].definitions, currentKeys, tableKeys, request)
 	findings.checkSavedLayout(request, shardMap.Current, plan.SchemaSum, canSplitTenants)
 	plan.Sequences = findings.checkSequences(shardMap.Sequences, sources, request.ShardCount)
 	if err := findings.getRefusal(); err != nil {

@@ -29,8 +29,8 @@ type ShardSchema struct {
 // InspectSchema reads the definitions that conn sees, and the rows of referenceTables. Any role can call it in a transaction.
 func InspectSchema(ctx context.Context, conn *pgx.Conn, shard string, referenceTables []catalog.Table) (schema *ShardSchema, err error) {
 	schema = &ShardSchema{source: source{shard: shard, conn: conn, tables: referenceTables}}
-	if schema.triggers, err = catalog.Query(ctx, conn, triggersQuery, pgx.RowToStructByPos[trigger]); err != nil {
-		return nil, fmt.Errorf("read the triggers: %w", err)
+	if schema.definitions, err = catalog.ReadDefinitions(ctx, conn); err != nil {
+		return nil, err
 	}
 	if schema.unsupported, err = ListUnsupported(ctx, conn); err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func (r *report) checkLayout(layout *shardmap.Layout, tables []catalog.Table, fi
 		unique:    newAssumptions("first run SET LOCAL "+AssumeUniqueSetting+" = '%s'", first.assumed.AssumeUnique),
 		colocated: newAssumptions("first run SET LOCAL "+AssumeColocatedSetting+" = '%s'", first.assumed.AssumeColocated),
 	}
-	if checker.checkTables(tables, first.triggers); !checker.canSplitTenants && placement.SplitsTenants(layout) {
+	if checker.checkTables(tables, first.definitions); !checker.canSplitTenants && placement.SplitsTenants(layout) {
 		r.addProblem("a foreign key or a trigger joins tables with different prefixes of "+checker.keyName+", but the layout splits tenants over ranges",
 			"give both tables every column of the key")
 	}

@@ -95,7 +95,26 @@ var tableCases = []checkCase{
 		CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN $1 < get_limit(); END';
 		CREATE TABLE levels (id int PRIMARY KEY CHECK (is_valid(id))); INSERT INTO levels VALUES (1)`, expectedProblems: []string{"depends on search_path"}},
 	{name: "trigger that updates by the old key", schema: formatTrigger("UPDATE items SET id = id WHERE customer_id = NEW.customer_id; -- tenant_id"),
-		expectedProblems: []string{`uses table "public"."items" without (tenant_id, account_id)`}},
+		expectedProblems: []string{`uses rows of table "public"."items"`}},
+	{name: "trigger that names the new key but reads other rows", schema: formatTrigger("PERFORM FROM currencies, ONLY public.items WHERE tenant_id = NEW.account_id;"),
+		expectedProblems: []string{`uses rows of table "public"."items"`}},
+	{name: "trigger that inserts without the new key", schema: formatTrigger("INSERT INTO items (customer_id) VALUES (NEW.customer_id); -- tenant_id"),
+		expectedProblems: []string{`inserts into table "public"."items" without (tenant_id, account_id)`}},
+	{name: "trigger that reads through calls and a view", schema: formatTrigger("CALL check_items(2);") + `; CREATE VIEW all_items AS TABLE items;
+		CREATE FUNCTION count_rows() RETURNS bigint RETURN (SELECT count(*) FROM all_items);
+		CREATE PROCEDURE check_items(depth int) LANGUAGE plpgsql AS 'BEGIN IF depth > count_rows() THEN CALL check_items(depth - 1); END IF; END'`,
+		expectedProblems: []string{`trigger "follow" of table "public"."invoices" uses rows of table "public"."items"`}},
+	{name: "trigger with dynamic SQL", schema: formatTrigger("EXECUTE 'SELECT 1';"), expectedProblems: []string{"it calls follow, which runs dynamic SQL"}},
+	{name: "trigger that weakens the commit", schema: formatTrigger("PERFORM set_config('synchronous_commit', 'off', true);"), expectedProblems: []string{"names the setting synchronous_commit"}},
+	{name: "trigger in another language", changeAll: `CREATE FUNCTION compiled() RETURNS trigger LANGUAGE internal AS 'suppress_redundant_updates_trigger';
+		CREATE TRIGGER compiled BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION compiled()`, expectedProblems: []string{"calls compiled, which is in language internal"}},
+	{name: "trigger that uses only its own row", schema: formatTrigger(`DECLARE item items%ROWTYPE; items int; BEGIN items := NEW.total; RAISE EXCEPTION 'FROM items'; END;`) +
+		"; CREATE TRIGGER skip BEFORE UPDATE ON invoices FOR EACH ROW WHEN (NEW.total > OLD.total) EXECUTE FUNCTION suppress_redundant_updates_trigger()"},
+	{name: "other implicit code", schema: createItemsSQL + `); CREATE FUNCTION has_item(bigint) RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT EXISTS (SELECT FROM public.items WHERE id = $1)';
+		CREATE OPERATOR ?? (RIGHTARG = bigint, FUNCTION = has_item); CREATE DOMAIN item_id AS bigint CONSTRAINT is_item CHECK (has_item(VALUE));
+		ALTER TABLE invoices ADD is_first boolean DEFAULT has_item(1), ADD CONSTRAINT lacks_item CHECK (NOT has_item(id));
+		CREATE POLICY with_items ON invoices USING (EXISTS (SELECT FROM items)); CREATE RULE clear AS ON DELETE TO invoices DO ALSO DELETE FROM items`,
+		expectedProblems: []string{`constraint "lacks_item"`, `default of column "is_first"`, `policy "with_items"`, `rule "clear"`, `constraint "is_item" can run on any shard`, `operator "??"`}},
 	{name: "trigger that is assumed", schema: formatTrigger("UPDATE items SET id = id;"), assumeColocated: []string{"follow"}},
 	{name: "trigger that writes by the new key", schema: formatTrigger("INSERT INTO items (tenant_id, account_id) SELECT NEW.tenant_id, NEW.account_id FROM currencies;")},
 	{name: "trigger that writes other kinds of table", schema: "CREATE TABLE log (id int PRIMARY KEY);" + formatTrigger("DELETE FROM currencies; INSERT INTO public.log VALUES (1);"),

@@ -35,7 +35,7 @@ type source struct {
 	conn  *pgx.Conn
 
 	tables      []catalog.Table
-	triggers    []trigger
+	definitions *catalog.Definitions
 	sequences   []sequence.State
 	published   []publishedTable
 	unsupported []Problem
@@ -112,8 +112,8 @@ func (s *source) inspect(ctx context.Context, connector *postgres.Connector, sta
 			return recorded.IsReference && recorded.FormatName() == table.GetRootName()
 		})
 	}
-	if s.triggers, err = catalog.Query(ctx, s.conn, triggersQuery, pgx.RowToStructByPos[trigger]); err != nil {
-		return fmt.Errorf("read the triggers: %w", err)
+	if s.definitions, err = catalog.ReadDefinitions(ctx, s.conn); err != nil {
+		return err
 	}
 	if s.unsupported, err = ListUnsupported(ctx, s.conn); err != nil {
 		return err

@@ -2,80 +2,79 @@ package preflight
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
-// A trigger runs on the shard of the row that fired it. The fence refuses a row that it
-// writes to the wrong shard, but a row that it reads or updates could simply be absent. No
-// analysis of a function is complete, so this check reads the text for the usual mistakes.
+// A trigger, rule, default, constraint, policy, operator or cast runs on the shard of its statement. A row that it
+// reads, updates or deletes is simply absent if it is on another shard, so only the operator can accept such a use.
+// An inserted row cannot give a wrong answer, because the fence refuses it on the wrong shard.
 
-// trigger is one row of triggersQuery.
-type trigger struct {
-	// Table is the result of catalog.Table.FormatName.
-	Table, Name, FunctionBody string
-}
-
-const triggersQuery = `
-SELECT formatted_name, tgname, prosrc
-FROM pg_trigger JOIN application_relation ON application_relation.oid = tgrelid JOIN pg_proc ON pg_proc.oid = tgfoid
-WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^~?pgrekey_' ORDER BY 1, 2`
-
-const namePartPattern = `(?:"(?:[^"]|"")+"|[\pL_][\pL\d_$]*)`
-
-var (
-	commentPattern = regexp.MustCompile(`(?s)--[^\n]*|/\*.*?\*/`)
-	// tableUsePattern matches a writing keyword (group 1) or a reading one, and a table name (group 2).
-	tableUsePattern = regexp.MustCompile(`(?i)\b(?:((?:insert|merge)\s+into|update|delete\s+from)|from|join)\s+(?:only\s+)?(` +
-		namePartPattern + `(?:\.` + namePartPattern + `)?)`)
-)
-
-func (c *constraintChecker) checkTrigger(tables []catalog.Table, table *catalog.Table, fired trigger) {
-	if c.colocated.matchConstraint(table, fired.Name) || table.IsReference {
-		return
-	}
-	body := commentPattern.ReplaceAllString(fired.FunctionBody, " ")
-	var reasons []string
-	for _, use := range tableUsePattern.FindAllStringSubmatch(body, -1) {
-		if used, err := catalog.ResolveTable(tables, use[2]); err == nil {
-			if reason := c.explainTableUse(table, used, use[1] != "", strings.ToLower(body)); reason != "" && !slices.Contains(reasons, reason) {
+func (c *constraintChecker) checkImplicitCode(tables []catalog.Table, definitions *catalog.Definitions) {
+	for _, code := range sqlroute.AnalyzeImplicitCode(tables, definitions) {
+		subject := fmt.Sprintf("%s %q", code.Kind, code.Name)
+		if code.Table != "" {
+			subject += " of table " + code.Table
+		}
+		// The code of a view or of no relation can run on any shard, like that of a reference table.
+		table := &catalog.Table{IsReference: true}
+		index := slices.IndexFunc(tables, func(candidate catalog.Table) bool { return candidate.FormatName() == code.Table })
+		if index >= 0 {
+			table = &tables[index]
+		}
+		if c.colocated.matchConstraint(table, code.Name) {
+			continue
+		}
+		var reasons []string
+		if code.UnsafeCause != "" {
+			reasons = append(reasons, "cannot be checked, because it "+code.UnsafeCause)
+		}
+		for _, use := range code.Uses {
+			if reason := c.explainTableUse(table, use, code.Text); reason != "" && !slices.Contains(reasons, reason) {
 				reasons = append(reasons, reason)
 			}
 		}
-	}
-	if len(reasons) > 0 {
-		c.addProblem(fmt.Sprintf("trigger %q of table %s %s", fired.Name, table.FormatName(), strings.Join(reasons, ", and ")),
-			fmt.Sprintf("make it use only rows that equal the row that fires it in %s or, if it does, "+c.colocated.remedyFormat, c.keyName, fired.Name))
+		if len(reasons) > 0 {
+			c.addProblem(subject+" "+strings.Join(reasons, ", and "),
+				fmt.Sprintf("change it or, if it uses only rows that equal those of its statement in %s, "+c.colocated.remedyFormat, c.keyName, code.Name))
+		}
 	}
 }
 
-// explainTableUse returns why the rows of used that a trigger of table needs may be on another shard, or "".
-func (c *constraintChecker) explainTableUse(table, used *catalog.Table, isWrite bool, lowerCaseBody string) string {
+// explainTableUse returns why the rows that code of table needs for use may be on another shard, or "".
+func (c *constraintChecker) explainTableUse(table *catalog.Table, use sqlroute.TableUse, lowerCaseText string) string {
+	used := use.Table
 	key, usedKey := c.tableKeys[table.FormatName()], c.tableKeys[used.FormatName()]
 	switch {
-	case used.IsReference && isWrite:
+	case used.IsReference && use.IsWrite && (!table.IsReference || table.Name == ""):
 		return "writes reference table " + used.FormatName() + ", whose other copies would not change"
 	case used.IsReference:
 		return ""
+	case table.IsReference:
+		return "can run on any shard, but uses table " + used.FormatName()
 	case (len(key.Columns) == 0) != (len(usedKey.Columns) == 0):
 		return "uses table " + used.FormatName() + ", and only one of the two tables is sharded"
+	case len(key.Columns) == 0:
+		return ""
+	case !use.IsInsert:
+		return "uses rows of table " + used.FormatName() + ", which could be on another shard"
 	case len(key.Columns) != len(usedKey.Columns):
 		c.forbidSplitTenants(fmt.Sprintf("a trigger of table %s", table.FormatName()))
 	}
-	if hasForeignKey(table, used) || hasForeignKey(used, table) || strings.Contains(lowerCaseBody, "new.*") {
+	if hasForeignKey(table, used) || hasForeignKey(used, table) || strings.Contains(lowerCaseText, "new.*") {
 		return ""
 	}
 	missing := listMissingColumns(key.Columns[:min(len(key.Columns), len(usedKey.Columns))], func(_ int, column keyspace.Column) bool {
-		return strings.Contains(lowerCaseBody, strings.ToLower(column.Name))
+		return strings.Contains(lowerCaseText, strings.ToLower(column.Name))
 	})
 	if missing == "" {
 		return ""
 	}
-	return fmt.Sprintf("uses table %s without (%s) of %s, so the rows could be on another shard", used.FormatName(), missing, c.keyName)
+	return fmt.Sprintf("inserts into table %s without (%s) of %s, so the rows could belong on another shard", used.FormatName(), missing, c.keyName)
 }
 
 func hasForeignKey(from, to *catalog.Table) bool {

@@ -46,6 +46,9 @@ func (r *replica) detachStandby(ctx context.Context, group *shardmap.Group) (sha
 		if err != nil {
 			return position, err
 		}
+		if err := r.invalidateRestoredDisk(position); err != nil {
+			return position, err
+		}
 		// A standby that knows of a timeline that it has not reached would name that one as the parent of its own.
 		laterFiles, err := r.listLaterHistoryFiles(position.Timeline)
 		if err != nil {

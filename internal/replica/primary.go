@@ -61,25 +61,10 @@ func (r *replica) servePrimary(ctx context.Context, group *shardmap.Group) (bool
 		return false, r.updateGroup(ctx, failover.StartElection(group.Term, true))
 	}
 	r.server.isAccepting = true
-	r.hidePostmasterDeath()
 	if !r.server.isConfigured {
 		return true, r.reloadConfiguration(group, "")
 	}
 	return true, nil
-}
-
-// hidePostmasterDeath keeps the backends from noticing the postmaster's death before killServer has killed them.
-//
-// A backend notices it by the end of file of a pipe. If it is waiting for the standbys, it then makes its commit
-// visible, and another backend can return that commit to a router whose lease is valid. A failover would lose it.
-func (r *replica) hidePostmasterDeath() {
-	if r.server.releasePipes != nil {
-		return
-	}
-	var err error
-	if r.server.releasePipes, err = r.server.postmaster.HoldPipes(); err != nil {
-		r.logger.Warn("if only the postmaster is killed, a read can return a commit that the failover loses", "error", err)
-	}
 }
 
 func (r *replica) isPausedTooLong() bool {
@@ -110,7 +95,7 @@ func (r *replica) takePartInElection(ctx context.Context, group *shardmap.Group)
 	var err error
 	if r.hasCompleteData() {
 		vote.Position, err = r.detachStandby(ctx, group)
-		vote.IsCaughtUp = r.server.isCaughtUp
+		vote.IsCaughtUp, vote.HasRecordedDisk = r.server.isCaughtUp, r.hasRecordedDisk(group)
 	} else if previousVote == nil {
 		err = r.killServer()
 	}

@@ -65,8 +65,6 @@ type server struct {
 	isAccepting  bool
 	isConfigured bool
 	pausedSince  time.Time
-	// releasePipes is nil until hidePostmasterDeath.
-	releasePipes func()
 	// promotedTerm is the term in which this agent promoted the postmaster, or 0.
 	promotedTerm int64
 	// isCaughtUp is shardmap.Vote.IsCaughtUp.
@@ -107,7 +105,6 @@ func (r *replica) setGroup(group *shardmap.Group) {
 // run reconciles the instance until ctx ends or the group is deleted.
 func (r *replica) run(ctx context.Context) {
 	r.server.postmaster = r.instance.FindPostmaster()
-	defer r.resetServer()
 	defer r.closeConnection()
 	for delay, term := minRetryDelay, int64(0); ctx.Err() == nil; {
 		termCtx, cancel := context.WithCancel(ctx)
@@ -120,6 +117,9 @@ func (r *replica) run(ctx context.Context) {
 			return
 		}
 		isReady, err := r.reconcile(termCtx, group)
+		if isReady {
+			r.recordDisk(termCtx, group)
+		}
 		if termCtx.Err() == nil {
 			r.recordResult(isReady, err)
 		}

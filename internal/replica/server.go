@@ -85,12 +85,7 @@ func (r *replica) stopServer(ctx context.Context) error {
 	return r.instance.Stop(ctx)
 }
 
-func (r *replica) resetServer() {
-	if r.server.releasePipes != nil {
-		r.server.releasePipes()
-	}
-	r.server = server{}
-}
+func (r *replica) resetServer() { r.server = server{} }
 
 // startServer starts the instance, which must not be running. A non-empty primaryAddress attaches it to that primary.
 func (r *replica) startServer(group *shardmap.Group, primaryAddress string) (err error) {

@@ -41,6 +41,8 @@ type Vote struct {
 	// IsCaughtUp is true if the replica has caught up with a primary since its
 	// postmaster started, which proves that it did not start from an old disk.
 	IsCaughtUp bool `json:"is_caught_up,omitempty"`
+	// HasRecordedDisk is true if the replica's disk is the one in Group.DiskIDs, which proves the same.
+	HasRecordedDisk bool `json:"has_recorded_disk,omitempty"`
 }
 
 // HasPrimary reports whether the replica at PrimaryIndex has been created and is not being replaced.

@@ -52,6 +52,8 @@ type Group struct {
 	TimelineStart WALPosition `json:"timeline_start"`
 	// LastTimeline is the highest timeline that any replica was ever told to create.
 	LastTimeline uint32 `json:"last_timeline"`
+	// DiskIDs identifies, by index in Replicas, the disk that last had every commit that the replica acknowledged.
+	DiskIDs map[int]string `json:"disk_ids,omitempty"`
 	// Election is set while the group has no primary. PrimaryIndex is then the previous primary.
 	Election *Election `json:"election,omitempty"`
 }

@@ -42,13 +42,71 @@ func (a *analyzer) addIndexedWrites(table *catalog.Table, conflict *pg.OnConflic
 		if member != table && (!table.IsPartitioned || member.Root != rootName) {
 			continue
 		}
-		for position := range member.UniqueIndexes {
-			write := indexedWrite{tableName: member.FormatName(), index: &member.UniqueIndexes[position], risk: ConflictFails}
-			if write.index.IsDeferrable || canSkip && canBeArbiter(write.index, conflict.Infer) {
-				write.risk = ConflictIsSilent
-			}
-			a.indexedWrites = append(a.indexedWrites, write)
+		a.addTableIndexes(member, func(index *catalog.UniqueIndex) bool { return canSkip && canBeArbiter(index, conflict.Infer) })
+	}
+}
+
+// addImplicitCode keeps the code that can write a table.
+func (s *schema) addImplicitCode(definitions *catalog.Definitions) {
+	rootNames := map[string]string{}
+	for index := range s.tables {
+		rootNames[s.tables[index].FormatName()] = s.tables[index].GetRootName()
+	}
+	s.implicitCode = map[string][]CodeEffects{}
+	for _, code := range AnalyzeImplicitCode(s.tables, definitions) {
+		if code.UnsafeCause != "" || slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.IsWrite }) {
+			s.implicitCode[rootNames[code.Table]] = append(s.implicitCode[rootNames[code.Table]], code)
 		}
+	}
+}
+
+// addImplicitWrites records the unique indexes that triggers, rules and cascades can reach from a write to table, which may be nil.
+func (a *analyzer) addImplicitWrites(table *catalog.Table) {
+	if table == nil || len(a.schema.implicitCode) == 0 {
+		return
+	}
+	// The empty name stands for the code of no table, such as an operator's.
+	reached, isWritten, risk := []string{"", table.GetRootName()}, map[string]bool{}, ConflictFails
+	addReached := func(rootName string) {
+		if !slices.Contains(reached, rootName) {
+			reached = append(reached, rootName)
+		}
+	}
+	canWriteAnyTable := false
+	for next := 0; next < len(reached); next++ {
+		for _, code := range a.schema.implicitCode[reached[next]] {
+			canWriteAnyTable = canWriteAnyTable || code.UnsafeCause != ""
+			if code.canIgnoreConflict || code.IsDeferrable || canWriteAnyTable {
+				risk = ConflictIsSilent
+			}
+			for _, use := range code.Uses {
+				if use.IsWrite {
+					isWritten[use.Table.GetRootName()] = true
+					addReached(use.Table.GetRootName())
+				}
+			}
+		}
+		for index := range a.schema.tables {
+			if child := &a.schema.tables[index]; slices.ContainsFunc(child.ForeignKeys, func(key catalog.ForeignKey) bool { return key.ReferencedTable == reached[next] }) {
+				addReached(child.GetRootName())
+			}
+		}
+	}
+	for index := range a.schema.tables {
+		if written := &a.schema.tables[index]; canWriteAnyTable || isWritten[written.GetRootName()] {
+			a.addTableIndexes(written, func(*catalog.UniqueIndex) bool { return risk == ConflictIsSilent })
+		}
+	}
+}
+
+// addTableIndexes records the unique indexes of table. isSilent reports whether the statement can ignore a conflict in one.
+func (a *analyzer) addTableIndexes(table *catalog.Table, isSilent func(*catalog.UniqueIndex) bool) {
+	for position := range table.UniqueIndexes {
+		write := indexedWrite{tableName: table.FormatName(), index: &table.UniqueIndexes[position], risk: ConflictFails}
+		if write.index.IsDeferrable || isSilent(write.index) {
+			write.risk = ConflictIsSilent
+		}
+		a.indexedWrites = append(a.indexedWrites, write)
 	}
 }
 

@@ -55,7 +55,9 @@ type schema struct {
 	// relationNames maps a name to whether it is that of reference tables only, in all schemas.
 	relationNames map[string]bool
 	functions     map[string]*userFunction
-	plans         planCache
+	// implicitCode is by catalog.ImplicitCode.Table, with the root table standing for a partition.
+	implicitCode map[string][]CodeEffects
+	plans        planCache
 }
 
 func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema {
@@ -78,6 +80,7 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 		s.relationNames[name.name] = (isReference || !isListed) && named.table != nil && named.table.IsReference
 	}
 	s.addFunctions(definitions.Functions)
+	s.addImplicitCode(definitions)
 	for _, relation := range definitions.Relations {
 		if policies := s.relations[tableName{relation.Schema, relation.Name}].policies; policies != nil {
 			s.scanHiddenSQL(policies, relation.PolicySQL)

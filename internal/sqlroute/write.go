@@ -22,6 +22,7 @@ func (a *analyzer) findWritableTable(reference *pg.RangeVar) *catalog.Table {
 			"reference table %s is read-only through the router", table.FormatName()))
 		return nil
 	}
+	a.addImplicitWrites(table)
 	return table
 }
 

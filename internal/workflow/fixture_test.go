@@ -43,9 +43,11 @@ const (
 // agents and the workflow in this process and no router. Every write also goes to
 // a plain database, the oracle, which both layouts must then equal.
 type fixture struct {
-	t        *testing.T
-	workflow *workflow.Workflow
-	store    *memoryStore
+	// assumeColocated is preflight.Request.AssumeColocated of startMove.
+	assumeColocated []string
+	t               *testing.T
+	workflow        *workflow.Workflow
+	store           *memoryStore
 	// servers and conns are by shard name.
 	servers map[string]*postgrestest.Server
 	conns   map[string]*pgx.Conn
@@ -222,7 +224,7 @@ func (f *fixture) waitUntil(description string, condition func(*workflow.Status)
 func (f *fixture) startMove(tableKeys ...catalog.TableKey) {
 	f.t.Helper()
 	_, err := f.workflow.StartMove(f.t.Context(), f.getMap().Epoch,
-		preflight.Request{ShardCount: newShardCount, KeyColumns: []string{"tenant_id"}, TableKeys: tableKeys, AssumeUnique: []string{preflight.AssumeAll}})
+		preflight.Request{ShardCount: newShardCount, KeyColumns: []string{"tenant_id"}, TableKeys: tableKeys, AssumeUnique: []string{preflight.AssumeAll}, AssumeColocated: f.assumeColocated})
 	require.NoError(f.t, err)
 }
 

@@ -218,6 +218,7 @@ func TestWorkflow_TriggerCannotWriteAFollowerRow(t *testing.T) {
 		CREATE FUNCTION charge_tenant() RETURNS trigger LANGUAGE plpgsql AS
 			'BEGIN UPDATE invoices SET total = total + 1 WHERE tenant_id = NEW.number AND customer_id = NEW.customer_id; RETURN NULL; END';
 		CREATE TRIGGER charge AFTER INSERT ON invoices FOR EACH ROW WHEN (NEW.id < 0) EXECUTE FUNCTION charge_tenant()`)
+	f.assumeColocated = []string{"charge"}
 	f.startMove()
 	f.runRequest(shardmap.CommandCutover, 50)
 	customerID := f.findCustomer(0)

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pgrekey/pgrekey/internal/failover"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// A replica that has restarted may have been restored from an old copy, which lacks commits that it
+// acknowledged. Nothing in the data can disprove that, but a copy cannot reproduce what the kernel knows
+// about the original files. So a replica that is known to be complete records a disk ID in its group, and a later
+// vote with the same ID is complete too. Every doubt changes the ID, which only makes an election wait.
+
+const (
+	// identityFileName is written only when the data directory is created or rewound.
+	identityFileName = "PG_VERSION"
+	bootIDPath       = "/proc/sys/kernel/random/boot_id"
+	recordTimeout    = time.Second
+)
+
+// identifiableFileSystems cannot return to a snapshot while they are mounted, unlike ZFS and network file systems.
+var identifiableFileSystems = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
+
+// readDiskID returns a value that changes with a reboot, a new mount and a replacement of the data directory, or "" if there is none.
+func (r *replica) readDiskID() string {
+	path := r.instance.GetDataPath(identityFileName)
+	var file unix.Statx_t
+	var fileSystem unix.Statfs_t
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil || unix.Statfs(path, &fileSystem) != nil || !slices.Contains(identifiableFileSystems, fileSystem.Type) ||
+		unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &file) != nil || file.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s/%d/%d/%d.%d", strings.TrimSpace(string(bootID)), file.Mnt_id, file.Ino, file.Ctime.Sec, file.Ctime.Nsec)
+}
+
+// hasRecordedDisk reports whether the data directory is the one that recordDisk saw last.
+func (r *replica) hasRecordedDisk(group *shardmap.Group) bool {
+	diskID := r.readDiskID()
+	return diskID != "" && diskID == group.DiskIDs[r.index]
+}
+
+// recordDisk requires that the replica has every commit that it ever acknowledged. The next reconciliation repeats it after a failure.
+func (r *replica) recordDisk(ctx context.Context, group *shardmap.Group) {
+	diskID := r.readDiskID()
+	// The last check shows that the ID is that of the running instance's directory.
+	if diskID == group.DiskIDs[r.index] || len(group.Replicas) == 1 || !r.instance.IsLockedBy(r.server.postmaster) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	if err := r.updateGroup(ctx, failover.RecordDisk(group.Term, r.index, diskID)); err != nil {
+		r.logger.Debug("cannot record the disk ID", "error", err)
+	}
+}
+
+// invalidateRestoredDisk changes the disk ID if the WAL that ends at position was not written in place by PostgreSQL.
+// A restore such as rsync's skips the identity file, because it is unchanged. It must rewrite the last
+// segment and set its modification time, which then differs from the change time, as after no ordinary write.
+func (r *replica) invalidateRestoredDisk(position shardmap.WALPosition) error {
+	var segment unix.Stat_t
+	// The pattern is valid. All segments have the same size.
+	paths, _ := filepath.Glob(r.instance.GetDataPath("pg_wal", fmt.Sprintf("%08X%s", position.Timeline, strings.Repeat("[0-9A-F]", 16))))
+	if len(paths) > 0 && unix.Stat(paths[len(paths)-1], &segment) == nil && segment.Size > 0 {
+		lastByte := position.LSN - 1
+		name := fmt.Sprintf("%08X%08X%08X", position.Timeline, lastByte>>32, (lastByte&0xFFFFFFFF)/uint64(segment.Size))
+		if unix.Stat(r.instance.GetDataPath("pg_wal", name), &segment) == nil && segment.Mtim == segment.Ctim {
+			return nil
+		}
+	}
+	now := time.Now()
+	return os.Chtimes(r.instance.GetDataPath(identityFileName), now, now)
+}

@@ -1,0 +1,62 @@
+package router_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/router"
+)
+
+// No agent runs here, as on an attached shard. The backend of each statement is paused until the
+// postmaster's death has ended another backend's wait for the standbys and so exposed its commit.
+func TestRun_DeadPostmasterExposesNoCommit(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct{ prologue, statement string }{
+		"read":         {"", "SELECT total FROM items WHERE id = 2 AND customer_id = 1"},
+		"empty write":  {"", "INSERT INTO items VALUES (2, 1, 1) ON CONFLICT (id, customer_id, tenant_id) DO NOTHING"},
+		"violation":    {"", "INSERT INTO items VALUES (2, 1, 1)"},
+		"locking read": {"BEGIN", "SELECT total FROM items WHERE id = 2 AND customer_id = 1 FOR UPDATE"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 0, router.Options{HoldTimeout: time.Second})
+			conn, writer := c.connect(), c.servers[0].Connect(t)
+			execute(t, conn, insertSQL, 1, 1, 1)
+			processIDs := queryColumn[int](t, writer, "SELECT pid FROM pg_stat_activity WHERE usename <> current_user AND backend_type = 'client backend'")
+			signalBackends := func(signal syscall.Signal) {
+				for _, processID := range processIDs {
+					require.NoError(t, syscall.Kill(processID, signal))
+				}
+			}
+			execute(t, conn, scenario.prologue)
+			c.setStandbyNames("missing")
+			signalBackends(syscall.SIGSTOP)
+			commitResult := executeAsync(t, writer, "INSERT INTO public.items VALUES (2, 1, 1)")
+			result := executeAsync(t, conn, scenario.statement, pgx.QueryExecModeSimpleProtocol)
+			c.waitForBackend(onlyShard, blockedCommitCondition)
+			requireHeld(t, result)
+			c.servers[0].Instance.FindPostmaster().Signal(syscall.SIGKILL)
+			require.Error(t, <-commitResult)
+			signalBackends(syscall.SIGCONT)
+			require.Regexp(t, "SQLSTATE (40001|08007)", <-result)
+		})
+	}
+}
+
+func TestRun_CommitsWithoutStatementTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0, router.Options{})
+	execute(t, c.admins[onlyShard], `CREATE FUNCTION public.record_timeout() RETURNS trigger LANGUAGE plpgsql AS
+			$$ BEGIN UPDATE public.items SET body = current_setting('statement_timeout'); RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER record_timeout AFTER INSERT ON public.items INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.record_timeout()`)
+	conn := c.connect()
+	for _, sql := range []string{"SET statement_timeout = '1min'", "BEGIN", "INSERT INTO items VALUES (1, 1, 1)", "COMMIT"} {
+		execute(t, conn, sql)
+	}
+	require.Equal(t, []string{"0"}, queryColumn[string](t, conn, "SELECT body FROM items"))
+	require.Equal(t, []string{"1min"}, queryColumn[string](t, conn, "SHOW statement_timeout"))
+}
