@@ -1,0 +1,103 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/test/faults"
+)
+
+// migrationOutcome is what a crash must leave of a migration.
+type migrationOutcome int
+
+const (
+	outcomeNone migrationOutcome = iota
+	outcomeAll
+	outcomeEither
+)
+
+// crashMigration sends sql, which creates the relation called name and may do more, while inject injects a fault.
+// It requires that afterwards every shard of both layouts has the relation or none has, and reports which.
+func (f *fixture) crashMigration(name, sql string, expected migrationOutcome, inject func()) bool {
+	f.t.Helper()
+	status, err := f.GetClusterStatus(f.ctx)
+	require.NoError(f.t, err)
+	conn, result := f.connect(status.Routers[0].DSN), make(chan error, 1)
+	defer conn.Close(context.Background())
+	go func() {
+		_, err := conn.Exec(f.ctx, sql)
+		result <- err
+	}()
+	inject()
+	clientErr := <-result
+	f.waitUntil("the migration is resolved", func() bool { return f.View.GetState().Map.Migration == nil })
+	f.waitUntilHealthy()
+
+	var counts []int64
+	for _, shard := range slices.Concat(f.View.GetState().Map.Current.Shards, f.listNewShards()) {
+		primary := f.connectPrimary(shard)
+		counts = append(counts, f.queryInteger(primary, "SELECT count(*) FROM pg_class WHERE relname = $1", name))
+		require.Zero(f.t, f.queryInteger(primary, "SELECT count(*) FROM pg_prepared_xacts WHERE prepared < now() - interval '5 s'"))
+		require.NoError(f.t, primary.Close(f.ctx))
+	}
+	f.t.Logf("%s: on shards %v; the client got %v", name, counts, clientErr)
+	require.Len(f.t, slices.Compact(counts), 1, name)
+	isCommitted := counts[0] == 1
+	require.True(f.t, isCommitted || clientErr != nil, "%s was acknowledged and is lost", name)
+	require.True(f.t, expected == outcomeEither || isCommitted == (expected == outcomeAll), name)
+	return isCommitted
+}
+
+func TestMigration_IsAtomicUnderCrashes(t *testing.T) {
+	runScenario(t, faults.ClusterOptions{DatasetBytes: 4e6}, func(f *fixture) {
+		f.runScript("start --wait; cutover --percent 50")
+		f.startLoad()
+		killAt := func(failpoint string) func() {
+			waitUntilReached := f.armFailpoint(failpoint, faults.ActionKill)
+			return func() { waitUntilReached() }
+		}
+		crashShardAt := func(failpoint, shard string) func() {
+			waitUntilReached := f.armFailpoint(failpoint, faults.ActionStop)
+			return func() {
+				defer waitUntilReached()()
+				f.requireFault(faults.Kill(f.SelectInstance(f.getPrimary(shard))))
+			}
+		}
+		newShards := f.listNewShards()
+		crashes := []struct {
+			arm      func() func()
+			expected migrationOutcome
+		}{
+			{func() func() { return killAt("migration-proposed") }, outcomeNone},
+			// The router dies when the old shards have committed, and a new one has not.
+			{func() func() { return killAt("twophase-finishing-" + newShards[0]) }, outcomeAll},
+			{func() func() { return killAt("migration-outcome-read") }, outcomeAll},
+			{func() func() { return crashShardAt("twophase-decided", newShards[1]) }, outcomeAll},
+			{func() func() { return killAt("migration-recorded") }, outcomeNone},
+			{func() func() { return killAt("migration-synchronized") }, outcomeNone},
+			{func() func() { return killAt("twophase-prepared") }, outcomeNone},
+			{func() func() { return crashShardAt("migration-proposed", newShards[0]) }, outcomeNone},
+			{func() func() { return crashShardAt("twophase-prepared", f.shardA) }, outcomeEither},
+		}
+		if !isFullSize {
+			crashes = crashes[:4]
+		}
+		f.crashMigration("records_total", "CREATE INDEX CONCURRENTLY records_total ON records (total)", outcomeNone, killAt("migration-index-built"))
+		for index, crash := range crashes {
+			name, id := fmt.Sprint("added_", index), int64(index)
+			script := fmt.Sprintf("BEGIN; ALTER TABLE invoices ADD %s integer DEFAULT 7; CREATE TABLE %[1]s (name text); %s; COMMIT", name, f.formatInsert(id))
+			if !f.crashMigration(name, script, crash.expected, crash.arm()) {
+				continue
+			}
+			f.totals[id] = 0
+			status, err := f.GetClusterStatus(f.ctx)
+			require.NoError(t, err)
+			f.execute(f.connect(status.Routers[1].DSN), "INSERT INTO "+name+" VALUES ('routable')")
+		}
+		f.requireMatchAfterCutoverAndAbort()
+	})
+}
