@@ -125,17 +125,13 @@ func takeLatencies(logPrefix string) (latencies []int, err error) {
 	return latencies, nil
 }
 
-// runCopy repeats the COPY in one session. Each endpoint gets other keys.
+// runCopy offers copyRowCount rows on the standard input. Each endpoint gets other keys.
 func (b *testbed) runCopy(ctx context.Context, measured workload, target endpoint) (*result, error) {
-	const repeatCount = 5
 	var input bytes.Buffer
-	for index := range repeatCount * rowCount {
+	for index := range copyRowCount {
 		fmt.Fprintf(&input, "%d\t%d\t%[2]d\t%[2]d\t0\t%0100d\n", target.port, index, index)
-		if (index+1)%rowCount == 0 {
-			input.WriteString("\\.\n")
-		}
 	}
-	command, err := b.buildClientCommand(ctx, "psql", target, strings.Repeat(measured.script, repeatCount), "-X", "-v", "ON_ERROR_STOP=1")
+	command, err := b.buildClientCommand(ctx, "psql", target, measured.script, "-X", "-v", "ON_ERROR_STOP=1")
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +140,7 @@ func (b *testbed) runCopy(ctx context.Context, measured workload, target endpoin
 	if output, err := command.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("psql: %w\n%s", err, output)
 	}
-	return &result{count: repeatCount * rowCount, rate: repeatCount * rowCount / time.Since(startTime).Seconds()}, nil
+	return &result{count: copyRowCount, rate: copyRowCount / time.Since(startTime).Seconds()}, nil
 }
 
 func (b *testbed) runPgbench(ctx context.Context, target endpoint, script string, arguments ...string) (string, error) {

@@ -1,10 +1,14 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 const (
-	rowCount  = 32_000
-	schemaSQL = `CREATE TABLE items (
+	rowCount     = 32_000
+	copyRowCount = 5 * rowCount
+	schemaSQL    = `CREATE TABLE items (
 		id bigint, customer_id bigint, tenant_id bigint, account_id bigint, total bigint NOT NULL DEFAULT 0, body text NOT NULL DEFAULT repeat('x', 100),
 		PRIMARY KEY (id, customer_id, tenant_id, account_id)) WITH (fillfactor = 70);
 		CREATE TABLE copied_items (LIKE items INCLUDING ALL);`
@@ -46,7 +50,7 @@ var workloads = []workload{
 	{name: "scatter-1-row", script: drawKey + "SELECT total, body FROM items WHERE id = :id;\n", protocol: "prepared", clientCount: 1, isMultiShard: true},
 	{name: "scatter-all-rows", script: "SELECT * FROM items;\n", protocol: "prepared", clientCount: 1, isMultiShard: true},
 	{name: "scatter-sorted", script: "SELECT * FROM items ORDER BY id;\n", protocol: "prepared", clientCount: 1, isMultiShard: true},
-	{name: "copy-to", script: "\\copy items TO '/dev/null'\n", isCopy: true, isMultiShard: true},
+	{name: "copy-to", script: strings.Repeat("\\copy items TO '/dev/null'\n", copyRowCount/rowCount), isCopy: true, isMultiShard: true},
 	{name: "copy-from", script: "\\copy copied_items FROM pstdin\n", isCopy: true, isMultiShard: true},
 }
 
