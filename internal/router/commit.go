@@ -98,7 +98,7 @@ func (s *session) commitAcrossShards() error {
 // the role of the connection, because only the role that prepared a transaction may commit it.
 func (s *session) listCommitPrologue() []string {
 	tx := &s.transaction
-	prologue := []string{"SET CONSTRAINTS ALL IMMEDIATE"}
+	prologue := []string{disableTimeoutSQL, "SET CONSTRAINTS ALL IMMEDIATE"}
 	if !tx.effective.hasLockTimeout {
 		prologue = slices.Insert(prologue, 0, tx.formatLockTimeout())
 	}
@@ -136,7 +136,7 @@ func (c committer) GetShard() string { return c.shard }
 
 func (c committer) Send(statements ...string) {
 	c.sendCommands(statements...)
-	c.hasOwnLockTimeout = !c.session.transaction.effective.hasLockTimeout
+	c.hasOwnLockTimeout, c.seesLaterCommits = !c.session.transaction.effective.hasLockTimeout, true
 }
 
 // Receive classifies an error as one of a transaction that has not been decided.

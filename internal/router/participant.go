@@ -31,6 +31,9 @@ const (
 	createSavepointSQL  = "SAVEPOINT pgrekey_retry"
 	releaseSavepointSQL = "RELEASE pgrekey_retry"
 	undoSavepointSQL    = "ROLLBACK TO pgrekey_retry"
+	// disableTimeoutSQL precedes COMMIT. A timeout that expires as the commit begins would cancel its wait
+	// for the standbys, and so expose it. A commit at Sync needs none: no timer runs for that message.
+	disableTimeoutSQL = "SET LOCAL statement_timeout = 0"
 )
 
 // participant is a connection that a session holds.
@@ -70,6 +73,8 @@ type batch struct {
 	statementStep int
 	// commitsWrite is true if the batch can make a write durable.
 	commitsWrite bool
+	// seesLaterCommits is true if the batch writes or locks rows, so that its answer can depend on commits after its snapshot.
+	seesLaterCommits bool
 	// hasOwnLockTimeout is true if a lock timeout is the router's, not the client's.
 	hasOwnLockTimeout bool
 	isReading         bool
@@ -263,7 +268,8 @@ func (p *participant) commit() error {
 	s := p.session
 	p.hasRetrySavepoint = false
 	p.beginBatch()
-	p.statementStep, p.commitsWrite = p.stepCount, true
+	p.queueCommand(disableTimeoutSQL)
+	p.statementStep, p.commitsWrite, p.seesLaterCommits = p.stepCount, true, true
 	p.queueCommand("COMMIT")
 	p.sendBatch()
 	for message := p.readMessage(); message != nil; message = p.readMessage() {

@@ -73,6 +73,9 @@ func (s *session) fetchFromCursor(e *execution) error {
 	}
 	p.connection.QueueExecute(e.portal.cursorName, e.rowLimit)
 	p.markStatement()
+	if p.seesLaterCommits = e.getKind().NeedsWriteAssertion(); p.seesLaterCommits {
+		p.queueCommand(postmasterCheckSQL)
+	}
 	p.columns = e.portal.cursorColumns
 	p.sendBatch()
 	e.participants, e.outputStart = append(e.participantArray[:0], p), len(s.output)

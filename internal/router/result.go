@@ -19,7 +19,12 @@ func (p *participant) confirmResult() error {
 	if isTransient(result) || p.connectionError != nil || code == codeQueryCanceled || code == codeOutcomeUnknown {
 		return result
 	}
-	if err := p.connection.ConfirmLease(p.session.ctx); err != nil {
+	confirm := (*pool.Connection).ConfirmLease
+	// An error has skipped fence.PostmasterCheck. One of class 40 only asks for a retry.
+	if result != nil && p.seesLaterCommits && !strings.HasPrefix(code, "40") {
+		confirm = (*pool.Connection).ConfirmByHeartbeat
+	}
+	if err := confirm(p.connection, p.session.ctx); err != nil {
 		if p.commitsWrite && result == nil {
 			return newOutcomeUnknownError(err)
 		}

@@ -11,6 +11,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
+const postmasterCheckSQL = "SELECT " + fence.PostmasterCheck
+
 // fenceArguments has the three fence parameters of one target, in binary format.
 type fenceArguments struct {
 	pgwire.Arguments
@@ -52,7 +54,7 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 		p.releaseUnlessPinned()
 		return err
 	}
-	e.participants, p.commitsWrite = append(e.participants, p), commitsWrite
+	e.participants, p.commitsWrite, p.seesLaterCommits = append(e.participants, p), commitsWrite, e.takesLock
 	s.fenceArguments.encode(e.shardMap.Epoch, &target.Destination)
 	s.queuePrologue(e, p, target)
 	s.queueReportBefore(e, p)
@@ -140,9 +142,12 @@ func (s *session) queueStatement(e *execution, p *participant, target *sqlroute.
 
 // queueEpilogue queues the steps after the client's statement.
 func queueEpilogue(p *participant) {
+	if p.seesLaterCommits && !p.commitsWrite {
+		p.queueCommand(postmasterCheckSQL)
+	}
 	switch {
 	case p.commitsWrite:
-		p.queueCommand(postgres.CommitGuard)
+		p.queueCommand(postgres.CommitGuard + ", " + fence.PostmasterCheck)
 	case p.hasOwnLockTimeout:
 		p.queueCommand("SET LOCAL lock_timeout = 0")
 	case p.mode == modeRead:
