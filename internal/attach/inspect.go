@@ -150,6 +150,10 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 		case other.SynchronousStandbyNames == "" && primary.SynchronousStandbyNames != "":
 			i.addWarning(group.Name, "standby %s has no synchronous_standby_names; its failover must set them before it promotes the server", address)
 		}
+		if errs[index] == nil && other.MaxPreparedCount == 0 {
+			i.addWarning(group.Name, "max_prepared_transactions is 0 on %s, so routers refuse the transactions that write there and on another shard, "+
+				"which a move can make of any transaction with several keys; set it to 100 and restart the server", addresses[index])
+		}
 	}
 	return primary, nil
 }

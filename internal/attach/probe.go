@@ -12,7 +12,7 @@ import (
 // probeQuery returns the fields of probe.
 const probeQuery = `SELECT system_identifier::text, pg_postmaster_start_time(),
 	CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
-	current_setting('synchronous_standby_names'), current_setting('wal_level'),
+	current_setting('synchronous_standby_names'), current_setting('wal_level'), current_setting('max_prepared_transactions')::integer,
 	(SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum'))
 FROM pg_control_system()`
 
@@ -30,6 +30,7 @@ type probe struct {
 	Timeline                uint32
 	SynchronousStandbyNames string
 	WALLevel                string
+	MaxPreparedCount        int
 	ConnectedStandbyCount   int
 }
 

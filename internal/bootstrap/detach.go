@@ -17,6 +17,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/target"
+	"github.com/pgrekey/pgrekey/internal/twophase"
 )
 
 // Detach removes the fence and the sequence limits from every attached shard, forgets
@@ -44,9 +45,15 @@ func (s *Session) Detach(ctx context.Context) ([]string, error) {
 	for index, name := range names {
 		groups[index] = state.Groups[name]
 	}
-	err = attach.RunOnPrimaries(ctx, s.Connector, state, shardMap.Database, groups, func(conn *pgx.Conn, index int) error {
-		return detachShard(ctx, conn, shardMap, names[index])
+	// A shard's schema has the decisions that the others' prepared transactions need.
+	err = attach.RunOnPrimaries(ctx, s.Connector, state, shardMap.Database, groups, func(conn *pgx.Conn, _ int) error {
+		return twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout)
 	})
+	if err == nil {
+		err = attach.RunOnPrimaries(ctx, s.Connector, state, shardMap.Database, groups, func(conn *pgx.Conn, index int) error {
+			return detachShard(ctx, conn, shardMap, names[index])
+		})
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; run the command again, after `pgrekey reshard cleanup` if a retired shard is gone", err)
 	}

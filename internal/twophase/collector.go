@@ -96,9 +96,12 @@ func listConfirmed(ctx context.Context, conn *pgx.Conn) ([]preparedTransaction, 
 	})
 }
 
-// WaitUntilFinished returns when the transactions that are prepared on conn at the call have durably ended. It fails after timeout.
+// ResolutionTimeout exceeds the time that a Resolver needs while the coordinator is available.
+const ResolutionTimeout = undecidedTimeout + 2*time.Second
+
+// WaitUntilFinished returns when the transactions that are prepared on conn at the call have ended. It fails after timeout.
 func WaitUntilFinished(ctx context.Context, conn *pgx.Conn, timeout time.Duration) error {
-	awaited, err := listConfirmed(ctx, conn)
+	awaited, err := listPrepared(ctx, conn)
 	for deadline := time.Now().Add(timeout); err == nil && len(awaited) > 0; {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("prepared transaction %s is in doubt; it resolves when its coordinator, shard %s, and the agents are running", awaited[0].name, awaited[0].coordinator)

@@ -85,14 +85,14 @@ func (t *Transaction) Prepare(prologue, finishedSecrets []string) error {
 	}
 	record := fmt.Sprintf("SELECT pgrekey.record_decision('%s', %s, %s)", t.Secret, formatArray(shards), formatArray(finishedSecrets))
 	t.coordinator.Send(append([]string{record}, prologue...)...)
-	_, err := runOnAll(t.participants, func(string) []string { return prologue })
+	_, err := runOnAll(t.participants, "", func(string) []string { return prologue })
 	if err := errors.Join(t.coordinator.Receive(), err); err != nil {
 		return err
 	}
 	failpoint.Reach("twophase-recorded")
-	if _, err := runOnAll(t.participants, func(shard string) []string { return []string{"PREPARE TRANSACTION " + t.formatName(shard)} }); err != nil {
+	if _, err := runOnAll(t.participants, "twophase-partly-prepared", func(shard string) []string { return []string{"PREPARE TRANSACTION " + t.formatName(shard)} }); err != nil {
 		// A Resolver rolls back what this misses.
-		_, _ = runOnAll(t.participants, func(shard string) []string { return []string{"ROLLBACK PREPARED " + t.formatName(shard)} })
+		_, _ = runOnAll(t.participants, "", func(shard string) []string { return []string{"ROLLBACK PREPARED " + t.formatName(shard)} })
 		return err
 	}
 	failpoint.Reach("twophase-prepared")
@@ -113,18 +113,16 @@ func (t *Transaction) Decide() error {
 // Finish runs step 4, and returns the shards that did not confirm it. Their part is not
 // visible until the caller repeats FormatCommit there, or a Resolver does.
 func (t *Transaction) Finish() (unfinishedShards []string) {
-	unfinishedShards, _ = runOnAll(t.participants, func(shard string) []string {
-		failpoint.Reach("twophase-finishing-" + shard)
-		return []string{t.FormatCommit(shard)}
-	})
+	unfinishedShards, _ = runOnAll(t.participants, "twophase-partly-finished", func(shard string) []string { return []string{t.FormatCommit(shard)} })
 	failpoint.Reach("twophase-finished")
 	return unfinishedShards
 }
 
 // runOnAll sends to every participant before it reads a reply. It returns the first error.
-func runOnAll(participants []Participant, formatStatements func(shard string) []string) (failedShards []string, firstErr error) {
+func runOnAll(participants []Participant, failpointName string, formatStatements func(shard string) []string) (failedShards []string, firstErr error) {
 	for _, participant := range participants {
 		participant.Send(formatStatements(participant.GetShard())...)
+		failpoint.Reach(failpointName)
 	}
 	for _, participant := range participants {
 		if err := participant.Receive(); err != nil {

@@ -257,6 +257,9 @@ func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]st
 		if isDryRun {
 			break
 		}
+		if err := w.waitForAttachedTransactions(ctx, state, shard); err != nil {
+			return nil, fmt.Errorf("shard %s: %w", shard, err)
+		}
 		if err := w.Store.DeleteGroup(ctx, shard); err != nil {
 			return nil, fmt.Errorf("delete shard %s: %w", shard, err)
 		}

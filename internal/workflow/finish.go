@@ -16,6 +16,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/target"
+	"github.com/pgrekey/pgrekey/internal/twophase"
 )
 
 // closedShardTimeout bounds the removal of the move from the layout that no longer serves.
@@ -68,6 +69,10 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		if err != nil {
 			return nil //nolint:nilerr // Nothing is installed without a schema.
 		}
+		// The coordinator of a prepared transaction can be in the layout that is about to become deletable.
+		if err := twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout); err != nil {
+			return err
+		}
 		if err := source.Remove(ctx, conn, schema); err != nil {
 			return fmt.Errorf("remove the outgoing stream: %w", err)
 		}
@@ -99,4 +104,19 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		newest.Move.Request.IsDone = true
 		newest.Current, newest.LastMove, newest.Move = serving, newest.Move, nil
 	})
+}
+
+// waitForAttachedTransactions keeps a prepared transaction from staying for good on a server that
+// outlives its shard. An unreachable server does not count, because forgetting it is the remedy for its loss.
+func (w *Workflow) waitForAttachedTransactions(ctx context.Context, state *shardmap.State, shard string) error {
+	group := state.Groups[shard]
+	if group.Attachment == nil {
+		return nil
+	}
+	conn, err := w.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
+	if err != nil {
+		return nil //nolint:nilerr // See above.
+	}
+	defer conn.Close(ctx)
+	return twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout)
 }
