@@ -59,7 +59,7 @@ func (d *decoder) decodeFrame(frame []byte) error {
 		if err != nil {
 			return err
 		}
-		message, err := pglogrepl.Parse(data.WALData)
+		message, err := parseMessage(data.WALData)
 		if err != nil {
 			return err
 		}
@@ -181,9 +181,6 @@ func (d *decoder) decodeTuple(relationID uint32, tuple *pglogrepl.TupleData) (*c
 			values[columnIndex].IsPresent = true
 		case pglogrepl.TupleDataTypeBinary:
 			values[columnIndex] = change.Value{Data: column.Data, IsPresent: true}
-			if column.Data == nil {
-				values[columnIndex].Data = []byte{}
-			}
 		case pglogrepl.TupleDataTypeText:
 			return nil, nil, fmt.Errorf("column %q of table %s has no binary format", bound.table.Columns[columnIndex].Name, bound.table.QuotedName)
 		}
