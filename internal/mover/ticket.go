@@ -18,6 +18,8 @@ const (
 	// The interval between polls grows from the first to the second while no writer waits.
 	minTicketPollInterval = 2 * time.Millisecond
 	maxTicketPollInterval = 50 * time.Millisecond
+	// unmixedPollInterval applies while the view shows that the shard owns all of its ranges or none, so that no writer should wait.
+	unmixedPollInterval = 500 * time.Millisecond
 	// ticketTimeout bounds one attempt to pass the barriers.
 	ticketTimeout = time.Second
 )
@@ -35,6 +37,18 @@ func (w *shardWorkers) confirmTickets(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close(ctx)
+	ranges := w.shardMap.Move.Target.GetShardRanges(w.shard)
+	if w.shardMap.Current.HasShard(w.shard) {
+		ranges = shardmap.NewRangeSet(w.shardMap.Move.Target.CountRanges(), w.shardMap.Move.Target.ListAllRanges()...)
+	}
+	isMixed := func(state *shardmap.State) bool {
+		move := state.Map.Move
+		if move == nil || move.Target.ID != w.primary.layoutID {
+			return false
+		}
+		unmovedCount := ranges.Subtract(move.Moved).CountRanges()
+		return unmovedCount > 0 && unmovedCount < ranges.CountRanges()
+	}
 	for interval := maxTicketPollInterval; ; interval = min(interval+interval/16, maxTicketPollInterval) {
 		ticket, followedRanges, err := fence.FindWaitingTicket(ctx, conn)
 		if err == nil && ticket != 0 {
@@ -48,6 +62,9 @@ func (w *shardWorkers) confirmTickets(ctx context.Context) error {
 		}
 		if err := timeutil.Sleep(ctx, interval); err != nil {
 			return err
+		}
+		if interval == maxTicketPollInterval {
+			waitWithTimeout(ctx, w.mover.Shuffle.View, unmixedPollInterval, isMixed)
 		}
 	}
 }

@@ -26,7 +26,8 @@ const (
 	thawDelay = cutover.Deadline + watchdogInterval
 	// maxBlockerIdleDuration is how long a silent client's transaction may block the move.
 	maxBlockerIdleDuration = 10 * time.Second
-	restartPointInterval   = time.Second
+	// housekeepingInterval spaces the searches for idle blockers and the advances of restart points.
+	housekeepingInterval = time.Second
 )
 
 func getCut(state *shardmap.State) *shardmap.Cut {
@@ -79,7 +80,7 @@ type watchdog struct {
 	frozenCutID             int64
 	frozenTime              time.Time
 	canAdvanceRestartPoints bool
-	advanceTime             time.Time
+	housekeepingTime        time.Time
 }
 
 func (w *shardWorkers) runWatchdog(ctx context.Context) error {
@@ -108,7 +109,7 @@ func (w *shardWorkers) runWatchdog(ctx context.Context) error {
 			}
 			continue
 		}
-		if err := errors.Join(d.thawOverdueRanges(ctx), d.terminateIdleBlockers(ctx), d.limitRetainedWAL(ctx)); err != nil {
+		if err := errors.Join(d.thawOverdueRanges(ctx), d.runHousekeeping(ctx), d.dropSlotsOnCriticalDisk(ctx, d.conn)); err != nil {
 			return err
 		}
 	}
@@ -157,14 +158,17 @@ func (d *watchdog) thawOverdueRanges(ctx context.Context) error {
 	return nil
 }
 
-func (d *watchdog) limitRetainedWAL(ctx context.Context) error {
-	if d.canAdvanceRestartPoints && time.Since(d.advanceTime) >= restartPointInterval {
-		d.advanceTime = time.Now()
+func (d *watchdog) runHousekeeping(ctx context.Context) error {
+	if time.Since(d.housekeepingTime) < housekeepingInterval {
+		return nil
+	}
+	d.housekeepingTime = time.Now()
+	if d.canAdvanceRestartPoints {
 		if err := source.AdvanceRestartPoints(ctx, d.conn, d.primary.layoutID); err != nil {
 			return err
 		}
 	}
-	return d.dropSlotsOnCriticalDisk(ctx, d.conn)
+	return d.terminateIdleBlockers(ctx)
 }
 
 // terminateReplacedWorkers ends the sessions of an agent that has lost an attached shard. Those of a paused one would keep their snapshots and locks.

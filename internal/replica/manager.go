@@ -60,6 +60,10 @@ func NewManager(options Options) *Manager {
 
 // Run manages the instances until ctx ends, and leaves them running.
 func (m *Manager) Run(ctx context.Context) error {
+	// A host without instances reports its free space too.
+	if err := os.MkdirAll(m.Node.GetDirectory(), 0o755); err != nil { //nolint:gosec // The OS user of PostgreSQL must be able to enter it.
+		return err
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { m.runCleanup(ctx) })

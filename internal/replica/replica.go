@@ -75,6 +75,8 @@ type server struct {
 	attachment *attachment
 	// conn is a cached connection to the instance, or nil.
 	conn *pgx.Conn
+	// primaryConn is the connection of accelerateSlotSync, or nil.
+	primaryConn *pgx.Conn
 }
 
 func newReplica(manager *Manager, state *shardmap.State, group *shardmap.Group, index int) *replica {
@@ -105,7 +107,7 @@ func (r *replica) setGroup(group *shardmap.Group) {
 // run reconciles the instance until ctx ends or the group is deleted.
 func (r *replica) run(ctx context.Context) {
 	r.server.postmaster = r.instance.FindPostmaster()
-	defer r.closeConnection()
+	defer r.closeConnections()
 	for delay, term := minRetryDelay, int64(0); ctx.Err() == nil; {
 		termCtx, cancel := context.WithCancel(ctx)
 		r.mutex.Lock()

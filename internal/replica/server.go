@@ -71,14 +71,14 @@ func (r *replica) discardFailedServer() error {
 
 // killServer returns when no process of the instance is left.
 func (r *replica) killServer() error {
-	r.closeConnection()
+	r.closeConnections()
 	defer r.resetServer()
 	return r.instance.Kill()
 }
 
 // stopServer shuts the instance down cleanly, if it can.
 func (r *replica) stopServer(ctx context.Context) error {
-	r.closeConnection()
+	r.closeConnections()
 	defer r.resetServer()
 	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
@@ -179,10 +179,15 @@ func (r *replica) getConnection(ctx context.Context) (conn *pgx.Conn, err error)
 	return r.server.conn, err
 }
 
-func (r *replica) closeConnection() {
-	if r.server.conn != nil {
-		_ = r.server.conn.Close(context.Background()) // It does not wait for a reply.
-		r.server.conn = nil
+func (r *replica) closeConnections() {
+	closeConnection(&r.server.conn)
+	closeConnection(&r.server.primaryConn)
+}
+
+func closeConnection(conn **pgx.Conn) {
+	if *conn != nil {
+		_ = (*conn).Close(context.Background()) // It does not wait for a reply.
+		*conn = nil
 	}
 }
 

@@ -24,19 +24,27 @@ func (r *replica) accelerateSlotSync(ctx context.Context, group *shardmap.Group,
 	state, attached := r.manager.View.GetState(), r.server.attachment
 	if r.manager.Installation.MajorVersion < 17 || !hasOutgoingStream(state.Map, group) || hasSynchronizedSlot(ctx, standby) {
 		attached.slotMissingSince = time.Time{}
+		closeConnection(&r.server.primaryConn)
 		return
 	}
 	if attached.slotMissingSince.IsZero() {
 		attached.slotMissingSince = time.Now()
 	} else if time.Since(attached.slotMissingSince) > maxSlotSyncDuration {
+		closeConnection(&r.server.primaryConn)
 		return
 	}
 	_, _ = standby.Exec(ctx, "SELECT pg_reload_conf()") // It wakes the worker.
 	ctx, cancel := context.WithTimeout(ctx, slotSyncTimeout)
 	defer cancel()
-	if primary, err := r.manager.Connector.Connect(ctx, state.FormatReplicaAddress(group.GetPrimary()), r.database); err == nil {
-		defer primary.Close(ctx)
-		_, _ = primary.Exec(ctx, "SELECT pg_log_standby_snapshot()")
+	var err error
+	if r.server.primaryConn == nil {
+		r.server.primaryConn, err = r.manager.Connector.Connect(ctx, state.FormatReplicaAddress(group.GetPrimary()), r.database)
+	}
+	if err == nil {
+		_, err = r.server.primaryConn.Exec(ctx, "SELECT pg_log_standby_snapshot()")
+	}
+	if err != nil { // A former primary refuses the call.
+		closeConnection(&r.server.primaryConn)
 	}
 }
 
