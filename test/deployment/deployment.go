@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
@@ -174,6 +175,13 @@ func (r *runner) runUnderLoad(ctx context.Context, steps []experiment.Step) (*Re
 	stopProber := func() []faults.Probe { return nil }
 	if r.SendsProbes {
 		stopProber = faults.StartProber(ctx, r.view, r.testbed.Dataset, r.routerDSNs).Stop
+	}
+	// Leading throttle steps configure the move, so they precede its plan and its clock.
+	for len(steps) > 1 && strings.HasPrefix(steps[0].Text, "throttle") {
+		if err := steps[0].Run(ctx, r.testbed.Cluster); err != nil {
+			return nil, err
+		}
+		steps = steps[1:]
 	}
 	var moves []*Move
 	for _, loadFactor := range r.LoadFactors {
