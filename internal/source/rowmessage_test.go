@@ -44,7 +44,7 @@ func FuzzParseMessage(f *testing.F) {
 			require.ErrorIs(t, err, errMalformedRow)
 			return
 		}
-		expected, err := pglogrepl.Parse(data)
+		expected, err := pglogrepl.Parse(append(data, 0)) // Without padding it refuses a row of no columns.
 		require.NoError(t, err)
 		require.Equal(t, listTuples(expected), listTuples(actual))
 	})
