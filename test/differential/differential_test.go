@@ -3,6 +3,7 @@
 package differential_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -33,7 +34,7 @@ const (
 	initialRowCount              = 500
 	// recentStatementCount statements are printed with a difference.
 	recentStatementCount = 12
-	startCommand         = "start --assume-unique all"
+	startCommand         = "start --assume-unique all --lookup id"
 )
 
 // step is a script of commands. Statements run while it does, and then in the state that it leaves.
@@ -53,8 +54,12 @@ var abortSteps = []step{
 	{"abort", harness.PhaseAborted, harness.LayoutCurrent},
 }
 
-// retireStep follows for every second seed.
-var retireStep = step{"cleanup --yes;" + startCommand + " --wait; cutover; retire --yes", harness.PhaseRetired, harness.LayoutCurrent}
+// retireSteps follow for every second seed. In the second move, both layouts have lookup indexes.
+var retireSteps = []step{
+	{"cleanup --yes;" + startCommand + " --wait; cutover; retire --yes", harness.PhaseRetired, harness.LayoutCurrent},
+	{"cleanup --yes;" + startCommand + " --wait --key account_id; cutover --percent 60", harness.PhaseStreaming, ""},
+	{"abort", harness.PhaseAborted, harness.LayoutCurrent},
+}
 
 // refusalPattern matches a row of the table of refusals in docs/sql.md.
 var refusalPattern = regexp.MustCompile("(?m)^\\| `(\\w{5})` \\| `([^`]+)` \\|")
@@ -79,7 +84,7 @@ func TestRouter_MatchesPostgreSQLThroughAMove(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c, steps := startComparison(t, binary, seed), abortSteps
 			if seed%2 == 0 {
-				steps = append(slices.Clone(steps), retireStep)
+				steps = slices.Concat(steps, retireSteps)
 			}
 			for range initialRowCount {
 				c.compareStatement(c.generator.generateInitialInsert())
@@ -213,7 +218,9 @@ func (c *comparison) compareStatement(s *statement) answer {
 		require.Equal(c.t, expected.TransactionStatus, actual.TransactionStatus, strings.Join(c.recentStatements, "\n"))
 		return actual
 	}
-	expected, referenceErr := c.reference.execute(ctx, s)
+	plain := *s
+	plain.sql = cmp.Or(s.referenceSQL, s.sql)
+	expected, referenceErr := c.reference.execute(ctx, &plain)
 	if outcome := "equal error " + expected.SQLState; referenceErr == nil {
 		c.outcomeCounts["equal result"]++
 	} else {

@@ -27,6 +27,8 @@ type statement struct {
 	typeOIDs               []uint32
 	formats, resultFormats []int16
 	copyInput              string
+	// referenceSQL, unless empty, is the text for the plain server.
+	referenceSQL string
 	// isOrdered is true if ORDER BY gives the rows a total order.
 	isOrdered bool
 	// mustBeRouted is true if the statement alone is never refused.
@@ -292,6 +294,8 @@ func (g *generator) generateUnit() []*statement {
 	switch choice := g.IntN(40); {
 	case choice == 0:
 		return []*statement{{sql: g.selectText("SET TIME ZONE '"+zone+"'", "SELECT set_config('TimeZone', '"+zone+"', false)", "SET DateStyle = German", "RESET ALL")}}
+	case choice > 35:
+		return g.generateHintedUnit()
 	case choice > 6:
 		return []*statement{generateAny()}
 	}
