@@ -56,9 +56,6 @@ func (s *session) routeWithLookups(e *execution, plan *sqlroute.Plan, request *s
 
 // FindRanges implements sqlroute.LookupResolver.
 func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shardmap.RangeSet {
-	if usesLookupCache {
-		return r.findCachedRanges(layout, hashes)
-	}
 	for _, result := range r.results {
 		if result.layout == layout && slices.Equal(result.hashes, hashes) {
 			return result.ranges

@@ -30,8 +30,6 @@ func (s *session) attemptWithLookups(e *execution, shardMap *shardmap.Map) error
 	switch {
 	case err != nil:
 		return err
-	case usesLookupCache:
-		e.learnFromFanOut()
 	case !hadSnapshot && tx.snapshotMap != nil:
 		return s.confirmLookups(e)
 	case tx.countReportedEntries() >= maxReportedEntryCount:
