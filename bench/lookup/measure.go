@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -98,14 +99,14 @@ func (m *measurement) runRound(ctx context.Context, conn *pgx.Conn, round int, r
 	return err
 }
 
-// checkSamples counts the shards that run a read by the old key. It then adds a row of
-// another tenant through the other router, and fails if the same read misses it.
+// checkSamples compares the shards that run a read by the old key with those that hold its rows.
+// It then adds a row of another tenant through the other router, and fails if a read misses it.
 func checkSamples(ctx context.Context, dsn, otherDSN string, samples []owner) error {
 	config, err := pgx.ParseConfig(dsn)
 	if err != nil {
 		return err
 	}
-	var shardCount, missedCount int
+	var shardCount, holderCount, missedCount int
 	config.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { shardCount++ }
 	reader, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
@@ -118,6 +119,11 @@ func checkSamples(ctx context.Context, dsn, otherDSN string, samples []owner) er
 	}
 	defer writer.Close(ctx)
 	for _, sample := range samples {
+		holders, err := reader.Exec(ctx, "SELECT DISTINCT concat(inet_server_addr(), ':', inet_server_port()) FROM invoices WHERE customer_id BETWEEN $1 AND $1", sample.CustomerID)
+		if err != nil {
+			return err
+		}
+		holderCount += int(holders.RowsAffected())
 		if _, err := reader.Exec(ctx, fmt.Sprintf(readSQL, "customer_id = $1 AND (SELECT report_shard())"), sample.CustomerID); err != nil {
 			return err
 		}
@@ -132,9 +138,9 @@ func checkSamples(ctx context.Context, dsn, otherDSN string, samples []owner) er
 		}
 		missedCount += 1 - int(tag.RowsAffected())
 	}
-	fmt.Printf("\nA read by the old key ran on %.2f shards on average, and missed %d of %d new rows.\n", float64(shardCount)/float64(len(samples)), missedCount, len(samples))
-	if missedCount > 0 {
-		return fmt.Errorf("%d reads by the old key missed a committed row", missedCount)
+	fmt.Printf("\n%d reads by the old key ran on %d shards, and %d hold their rows. They missed %d new rows.\n", len(samples), shardCount, holderCount, missedCount)
+	if missedCount > 0 || shardCount > holderCount {
+		return errors.New("a read by the old key missed a committed row, or ran on a shard without its rows")
 	}
 	return nil
 }

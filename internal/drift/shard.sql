@@ -12,4 +12,5 @@ FROM pg_sequence JOIN application_relation ON application_relation.oid = seqreli
 UNION ALL
 SELECT format('trigger "%s" of %s', tgname, formatted_name), md5(pg_get_triggerdef(pg_trigger.oid) || tgenabled::text)
 FROM pg_trigger JOIN application_relation ON application_relation.oid = tgrelid
-WHERE tgname ~ '^~?pgrekey_(?!lookup)'
+-- The triggers of a lookup index appear after the backfill, so they count only in a state that pgrekey never gives them.
+WHERE tgname ~ '^~?pgrekey_(?!lookup)' OR tgname = 'pgrekey_lookup' AND tgenabled <> 'A'

@@ -61,6 +61,9 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	if err != nil {
 		return nil, err
 	}
+	if err := findings.chooseLookups(*shardMap.Current, uniform, plan, request.Lookups); err != nil {
+		return nil, err
+	}
 	if err := sampleSources(ctx, sources, uniform); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/lookup"
 	"github.com/pgrekey/pgrekey/internal/mover"
 	"github.com/pgrekey/pgrekey/internal/placement"
 	"github.com/pgrekey/pgrekey/internal/postgres"
@@ -223,8 +224,10 @@ func (f *fixture) waitUntil(description string, condition func(*workflow.Status)
 
 func (f *fixture) startMove(tableKeys ...catalog.TableKey) {
 	f.t.Helper()
-	_, err := f.workflow.StartMove(f.t.Context(), f.getMap().Epoch,
-		preflight.Request{ShardCount: newShardCount, KeyColumns: []string{"tenant_id"}, TableKeys: tableKeys, AssumeUnique: []string{preflight.AssumeAll}, AssumeColocated: f.assumeColocated})
+	_, err := f.workflow.StartMove(f.t.Context(), f.getMap().Epoch, preflight.Request{
+		ShardCount: newShardCount, KeyColumns: []string{"tenant_id"}, TableKeys: tableKeys, AssumeUnique: []string{preflight.AssumeAll}, AssumeColocated: f.assumeColocated,
+		Lookups: lookup.Request{OmitsDefaults: true}, // Only a router can store the entries of new rows.
+	})
 	require.NoError(f.t, err)
 }
 
