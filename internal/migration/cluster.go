@@ -19,10 +19,6 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// storeTimeout bounds one update of the map, which an etcd election can leave unanswered.
 	storeTimeout = 5 * time.Second
-
-	// A migration's router holds the liveness lock, object -3 of the fence's lock class, on the first shard.
-	takeLivenessLock = "SELECT pg_try_advisory_lock(1380339267, -3)"
-	testLivenessLock = "SELECT NOT pg_try_advisory_xact_lock_shared(1380339267, -3)"
 )
 
 // Cluster is how routers and controllers reach the map and, as the administrator, the shards.

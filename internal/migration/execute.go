@@ -62,9 +62,12 @@ func (m *Migration) ForgetSteps() { m.replayable = nil }
 // runStep runs step with a short lock timeout. After a timeout it releases the locks of the
 // preceding steps too, and repeats them: the transaction that it waited for may be waiting for those.
 func (m *Migration) runStep(ctx context.Context, client Client, step func() error) error {
+	if record := findMigration(m.cluster.View.GetState().Map, m.id); record == nil || record.IsAborted {
+		return ErrAborted
+	}
 	prologue, steps, pending := "", append(m.replayable, step), []func() error{step}
 	if len(m.replayable) == 0 {
-		prologue = "SAVEPOINT " + savepointName + ";"
+		prologue = m.formatMarker("pg_advisory_xact_lock_shared") + "SAVEPOINT " + savepointName + ";"
 	}
 	m.replayable = nil
 	err := postgres.RetryLockTimeouts(ctx, func(setLockTimeout string) error {

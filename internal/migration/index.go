@@ -1,9 +1,7 @@
 package migration
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -17,9 +15,6 @@ import (
 // CREATE INDEX CONCURRENTLY cannot run in a transaction. So the migration builds the index first and then
 // commits a transaction as for any other DDL. Unless that commits, Resolver drops the index on every shard.
 
-// buildLockClass is the class of the advisory lock that marks a session which builds an index. Its object is the migration's ID.
-const buildLockClass = 1380339277
-
 // listIndexes returns the qualified names of the application's indexes on table.
 func listIndexes(ctx context.Context, conn *pgx.Conn, table string) ([]string, error) {
 	rows, _ := conn.Query(ctx, `SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid
@@ -30,7 +25,7 @@ func listIndexes(ctx context.Context, conn *pgx.Conn, table string) ([]string, e
 // BuildIndex runs a CREATE INDEX CONCURRENTLY on every shard. The connections of builder are outside
 // a transaction, and must be closed afterwards. transaction is the one that the caller then commits.
 func (m *Migration) BuildIndex(ctx context.Context, builder, transaction Client, statement *sqlroute.DDL) error {
-	if err := m.executeOnAll(builder, fmt.Sprintf("SELECT pg_catalog.pg_advisory_lock_shared(%d, %d)", buildLockClass, m.id)); err != nil {
+	if err := m.executeOnAll(builder, m.formatMarker("pg_advisory_lock_shared")); err != nil {
 		return err
 	}
 	build, indexes := &shardmap.IndexBuild{Table: statement.Table}, make([][]string, len(m.shards))
@@ -55,12 +50,8 @@ func (m *Migration) BuildIndex(ctx context.Context, builder, transaction Client,
 
 // dropBuiltIndex removes what the index build of an aborted migration has left on one shard.
 func dropBuiltIndex(ctx context.Context, conn *pgx.Conn, record *shardmap.Migration) error {
-	var builderCount int
-	err := conn.QueryRow(ctx, `SELECT count(pg_terminate_backend(pid)) FROM pg_locks
-		WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ($1, $2, 2) AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`,
-		buildLockClass, record.ID).Scan(&builderCount)
-	if err != nil || builderCount > 0 {
-		return cmp.Or(err, errPending)
+	if err := terminateSessions(ctx, conn, record.ID); err != nil {
+		return err
 	}
 	// A deposed controller must not drop the index of a later migration.
 	if err := fence.CheckSchemaVersion(ctx, conn, record.ID); err != nil {

@@ -47,8 +47,10 @@ type Migration struct {
 	// shardMap is the map at the start. Its layouts, phase and schema hold until the migration ends.
 	shardMap *shardmap.Map
 	shards   []string
-	// admins has a connection to each of shards. The first holds the liveness lock.
+	// admins has a connection to each of shards.
 	admins connections
+	// releaseLivenessLock is nil unless the lock was taken.
+	releaseLivenessLock func()
 	// states has the schema at the start and after each synchronization. stepSetting selects the present one.
 	states []*state
 	// replayable has the steps since the transaction's savepoint.
@@ -128,12 +130,11 @@ func (m *Migration) record(ctx context.Context, user string) (err error) {
 		return err
 	}
 	m.shards = ListShards(seen)
-	if m.admins, err = m.cluster.connect(ctx, m.shards); err != nil {
-		return BusyError{err}
+	if m.admins, err = m.cluster.connect(ctx, m.shards); err == nil {
+		m.releaseLivenessLock, err = m.cluster.holdLivenessLock(ctx, m.shards[0])
 	}
-	var isLocked bool
-	if err := m.admins[0].QueryRow(ctx, takeLivenessLock).Scan(&isLocked); err != nil || !isLocked {
-		return BusyError{errors.Join(errors.New("another migration is beginning"), err)}
+	if err != nil {
+		return BusyError{err}
 	}
 	m.shardMap, err = m.cluster.Store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
 		if !slices.Equal(ListShards(shardMap), m.shards) {
@@ -196,6 +197,9 @@ func (m *Migration) Propose(ctx context.Context, client Client) error {
 
 // Close leaves the migration to Resolver. It is idempotent.
 func (m *Migration) Close(ctx context.Context) {
+	if m.releaseLivenessLock != nil {
+		m.releaseLivenessLock()
+	}
 	m.admins.close(ctx)
 	m.admins = nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -62,22 +63,18 @@ func (r *Resolver) bindToState(ctx context.Context, state *shardmap.State) (cont
 }
 
 func (r *Resolver) runStep(ctx context.Context, shardMap *shardmap.Map) error {
-	switch record := shardMap.Migration; {
-	case record.IsAborted:
+	if shardMap.Migration.IsAborted {
 		return r.removeIndexBuild(ctx, shardMap)
-	case record.Proposal != nil:
-		return r.publishOutcome(ctx, shardMap)
 	}
-	// An abort is safe until the proposal, so a first shard that does not answer counts as a lost router.
-	_ = r.runOnShards(ctx, ListShards(shardMap)[:1], func(ctx context.Context, conn *pgx.Conn, _ int) error {
-		var isLocked bool
-		if err := conn.QueryRow(ctx, testLivenessLock).Scan(&isLocked); err != nil || !isLocked {
-			return err
-		}
-		return errPending
-	})
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+	if err := r.waitUntilRouterLeaves(ctx, shardMap); err != nil {
+		return err
+	}
+	// The locks go while the outcome is read, which a shard that is down can delay.
+	var terminating sync.WaitGroup
+	defer terminating.Wait()
+	terminating.Go(func() { r.terminateReachableSessions(context.WithoutCancel(ctx), shardMap) })
+	if shardMap.Migration.Proposal != nil {
+		return r.publishOutcome(ctx, shardMap)
 	}
 	return r.updateMigration(ctx, shardMap.Migration.ID, func(newest *shardmap.Map) error {
 		if newest.Migration.Proposal == nil {

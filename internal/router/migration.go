@@ -124,14 +124,14 @@ func (s *session) getPlanner() *sqlroute.Planner {
 	return s.migration.planner
 }
 
-// planStatement plans sql. Before it reports a refusal it waits for the schema
+// planStatement plans sql. Before it reports an unknown object it waits for the schema
 // of the session's own DDL, or of a migration that another router has committed.
 func (s *session) planStatement(searchPath sqlroute.SearchPath, sql string) (*sqlroute.Plan, error) {
 	seen := s.router.View.GetState().Map
 	wasCurrent := s.router.hasCurrentSchema(seen)
 	plan, err := s.getPlanner().GetPlan(s.applyMigration(seen), searchPath, sql)
 	switch {
-	case err == nil, s.transaction.isFailed, s.migration == nil && wasCurrent:
+	case !sqlroute.IsUnknownObject(err), s.transaction.isFailed, s.migration == nil && wasCurrent:
 		return plan, err
 	case s.migration == nil:
 		s.router.waitForSchema(s.requestCtx)

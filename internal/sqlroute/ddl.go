@@ -2,6 +2,7 @@ package sqlroute
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -20,6 +21,12 @@ type DDL struct {
 	RetypedColumns []string
 	// BuildsIndexConcurrently is true for CREATE INDEX CONCURRENTLY.
 	BuildsIndexConcurrently bool
+}
+
+// IsUnknownObject reports whether err is about a table or a function that the planner's schema lacks.
+func IsUnknownObject(err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && (refusal.Code == codeUndefinedTable || refusal.Code == codeUndefinedFunction)
 }
 
 // classifyDDL reports whether statement is DDL that a migration can run, and whether it only adds an object, a comment or a privilege.

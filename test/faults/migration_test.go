@@ -67,6 +67,15 @@ func TestMigration_IsAtomicUnderCrashes(t *testing.T) {
 				f.requireFault(faults.Kill(f.SelectInstance(f.getPrimary(shard))))
 			}
 		}
+		// The router stays paused until the migration has released its locks and left the map.
+		pauseAt := func(failpoint string) func() {
+			waitUntilReached := f.armFailpoint(failpoint, faults.ActionStop)
+			return func() {
+				defer waitUntilReached()()
+				f.waitUntil("the migration is aborted", func() bool { return f.View.GetState().Map.Migration == nil })
+				f.queryInteger(f.connectPrimary(f.shardA), "SELECT count(*) FROM public.invoices")
+			}
+		}
 		newShards := f.listNewShards()
 		crashes := []struct {
 			arm      func() func()
@@ -77,6 +86,9 @@ func TestMigration_IsAtomicUnderCrashes(t *testing.T) {
 			{func() func() { return killAt("twophase-finishing-" + newShards[0]) }, outcomeAll},
 			{func() func() { return killAt("migration-outcome-read") }, outcomeAll},
 			{func() func() { return crashShardAt("twophase-decided", newShards[1]) }, outcomeAll},
+			{func() func() { return pauseAt("migration-synchronized") }, outcomeNone},
+			{func() func() { return pauseAt("migration-proposed") }, outcomeNone},
+			{func() func() { return pauseAt("twophase-prepared") }, outcomeNone},
 			{func() func() { return killAt("migration-recorded") }, outcomeNone},
 			{func() func() { return killAt("migration-synchronized") }, outcomeNone},
 			{func() func() { return killAt("twophase-prepared") }, outcomeNone},
