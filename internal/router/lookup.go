@@ -1,10 +1,12 @@
 package router
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -23,6 +25,8 @@ type lookupReader struct {
 	session  *session
 	shardMap *shardmap.Map
 	results  []lookupResult
+	// startTime precedes the first of results.
+	startTime time.Time
 	// err is the first failure. It invalidates the route.
 	err error
 }
@@ -68,6 +72,9 @@ func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shard
 	if r.err != nil {
 		return nil
 	}
+	if r.results == nil {
+		r.startTime = time.Now()
+	}
 	ranges, err := s.readLookupRanges(r.shardMap, layout, hashes)
 	switch {
 	case err == nil:
@@ -95,6 +102,37 @@ func areIndexShardsOwners(shardMap *shardmap.Map, layout *shardmap.Layout, hashe
 // confirmLookups repeats the lookups of the statement that took a transaction's snapshot. A transaction that
 // committed between a lookup and the snapshot could otherwise be visible without its rows on another shard.
 func (s *session) confirmLookups(e *execution) error { return refuseRetry(s.repeatLookups(e)) }
+
+// observedTags is a shard's report of its row moves, and a time at which it had committed them all.
+type observedTags struct {
+	report string
+	time   time.Time
+}
+
+// repeatLookupsAfterRowMove calls repeatLookups if a row can have left one of the statement's shards since the lookups.
+// It cannot have if each shard reports the tags that it had before them: the entries of those moves were durable then.
+func (s *session) repeatLookupsAfterRowMove(e *execution) error {
+	if e.lookups.results == nil {
+		return nil
+	}
+	hasNewMove := false
+	for _, p := range e.participants {
+		report := cmp.Or(p.rowMoveReports.after, p.rowMoveReports.during)
+		if report == "" {
+			continue
+		}
+		stored, _ := s.router.observedTags.Load(p.shard)
+		observed, _ := stored.(observedTags)
+		if observed.report != report {
+			s.router.observedTags.Store(p.shard, observedTags{report, time.Now()})
+		}
+		hasNewMove = hasNewMove || observed.report != report || !observed.time.Before(e.lookups.startTime)
+	}
+	if !hasNewMove {
+		return nil
+	}
+	return s.repeatLookups(e)
+}
 
 // repeatLookups returns a transientError if a lookup of the attempt now names other shards.
 func (s *session) repeatLookups(e *execution) error {

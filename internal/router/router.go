@@ -96,6 +96,8 @@ type router struct {
 	finishedCommits finishedCommits
 	// hasSeenRowMoves is true once a shard has reported a row move.
 	hasSeenRowMoves atomic.Bool
+	// observedTags has an observedTags for each shard that has reported a row move.
+	observedTags sync.Map
 
 	clientCount, heldRequestCount atomic.Int64
 	startTime                     time.Time

@@ -74,7 +74,7 @@ func (s *session) checkRowMoves(e *execution) error {
 	if tx := &s.transaction; tx.pinned != nil && tx.keepsSnapshot() {
 		return nil // Its one shard answers from an earlier snapshot.
 	}
-	if err := s.repeatLookups(e); err != nil {
+	if err := s.repeatLookupsAfterRowMove(e); err != nil {
 		return err
 	}
 	// reports has, by shard, its tags by peer in each snapshot that counts.

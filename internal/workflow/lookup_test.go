@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -95,6 +96,8 @@ func (f *lookupFixture) writeInEveryWay(firstValue int) {
 		"INSERT INTO orders (customer_id, tenant_id, total) SELECT customer_id, tenant_id, # FROM orders WHERE (customer_id, tenant_id) = (1, 1) LIMIT 1",
 		"INSERT INTO orders VALUES (-#, #, #); INSERT INTO orders VALUES (-#, #, #) ON CONFLICT (id) DO UPDATE SET id = -orders.id",
 		"INSERT INTO orders VALUES (-#, #, 5); UPDATE orders SET id = 100000 + # WHERE id = -#",
+		"INSERT INTO events VALUES (-#, #, 6, 0); UPDATE events SET customer_id = 100000 + # WHERE id = -#",
+		"INSERT INTO events VALUES (-#, #, 7, 0); UPDATE events SET tenant_id = # WHERE id = -#",
 		"INSERT INTO orders VALUES (-#, #, #); UPDATE events SET total = 50 WHERE customer_id = #",
 		"BEGIN; SAVEPOINT first; INSERT INTO orders VALUES (-#, #, #); ROLLBACK TO first; INSERT INTO orders VALUES (-#, #, #); COMMIT",
 		"BEGIN; SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL client_min_messages = warning; INSERT INTO orders VALUES (-#, #, #); COMMIT",
@@ -231,4 +234,40 @@ func TestLookup_RefusesARouterThatMissedARollback(t *testing.T) {
 	}
 	defer time.AfterFunc(200*time.Millisecond, func() { staleView.SetState(f.store.view.GetState()) }).Stop()
 	require.Equal(t, []string{"1"}, f.queryTexts(staleClient, "SELECT tenant_id::text FROM orders WHERE customer_id = 700"))
+}
+
+func TestLookup_FindsARowThatMovesBetweenShards(t *testing.T) {
+	t.Parallel()
+	f := newLookupFixture(t)
+	f.runRequest(shardmap.CommandCutover, 100)
+	f.execute(f.client, "INSERT INTO events VALUES (-3, 3, 3, 0)")
+	resetCallCount, writer := f.countCalls(), f.connectRouter(f.routerAddress)
+	// The lookup waits for a lock after its snapshot, so the row leaves the only shard in its result before the read.
+	target := f.getMap().Move.Target
+	for _, shard := range target.Shards {
+		f.execute(f.conns[shard], `CREATE OR REPLACE FUNCTION pgrekey.find_lookup_ranges(bigint, varbit, bigint[]) RETURNS SETOF integer LANGUAGE sql AS $$
+			SELECT nextval('pgrekey.call_count'); WITH found AS MATERIALIZED (SELECT array_agg(range_index) AS ranges FROM pgrekey.uncounted_find($1, $2, $3) AS range_index)
+			SELECT unnest(ranges) FROM found WHERE pg_advisory_xact_lock_shared(cardinality(ranges) * 0) IS NOT NULL $$`)
+	}
+	otherTenantID := int64(100)
+	for target.FindShardIndex(computeID(otherTenantID).First) == target.FindShardIndex(computeID(3).First) {
+		otherTenantID++
+	}
+	indexShard := f.conns[lookup.FindIndexShard(target, lookup.ComputeHash(0, computeID(3).First))]
+	f.execute(indexShard, "SELECT pg_advisory_lock(0)")
+	stopWriter := f.runInBackground(func(context.Context) {
+		assert.Eventually(t, func() bool {
+			return len(f.queryTexts(indexShard, "SELECT pid::text FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")) > 0
+		}, waitTimeout, pollInterval)
+		_, err := writer.Exec(t.Context(), "UPDATE events SET tenant_id = $1 WHERE tenant_id = 3", otherTenantID)
+		_, unlockErr := indexShard.Exec(t.Context(), "SELECT pg_advisory_unlock(0)")
+		assert.NoError(t, errors.Join(err, unlockErr))
+	})
+	require.Equal(t, 1, f.countRows("events WHERE customer_id = 3"))
+	stopWriter()
+
+	require.Equal(t, 1, f.countRows("events WHERE customer_id = 3"))
+	resetCallCount()
+	require.Equal(t, 1, f.countRows("events WHERE customer_id = 3"))
+	require.Equal(t, 1, resetCallCount(), "a row move that the router has seen costs no second lookup")
 }
