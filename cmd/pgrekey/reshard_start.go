@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/lookup"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
@@ -24,11 +25,11 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 			return err
 		}
 		if planPath != "" {
-			ignoresDiskSpace := request.IgnoresDiskSpace
+			ignoresDiskSpace, allowsBrokenTraffic := request.IgnoresDiskSpace, request.AllowsBrokenTraffic
 			if request, err = preflight.LoadPlan(planPath, request.Targets); err != nil {
 				return fmt.Errorf("--plan: %w", err)
 			}
-			request.IgnoresDiskSpace = request.IgnoresDiskSpace || ignoresDiskSpace
+			request.IgnoresDiskSpace, request.AllowsBrokenTraffic = request.IgnoresDiskSpace || ignoresDiskSpace, allowsBrokenTraffic
 			return run(ctx, r, request)
 		}
 		if request.KeyColumns, err = catalog.ParseKey(key); err != nil {
@@ -48,9 +49,9 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the new layout")
 	flags.StringVar(&key, "key", "", "comma-separated columns of the new shard key")
 	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil, "a unique constraint without the new key that the application enforces, or all")
-	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key or trigger whose rows always have equal values of the new key, or all")
-	flags.StringArrayVar(&request.Lookups.Columns, "lookup", nil, "[TABLE.]COLUMN that gets a lookup index, so that statements by it do not run on every shard")
-	flags.BoolVar(&request.Lookups.OmitsDefaults, "no-default-lookups", false, "build no lookup index on the current key, and keep none of the current layout")
+	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key, trigger or other code whose rows always have equal values of the new key, or all")
+	addLookupFlags(command, &request.Lookups)
+	flags.BoolVar(&request.AllowsBrokenTraffic, "allow-broken-traffic", false, "accept a move during or after which the routers refuse statements that they run now")
 	flags.BoolVar(&request.IgnoresDiskSpace, "ignore-disk-space", false, "accept a move whose estimated size exceeds the free space")
 	flags.StringVar(&planPath, "plan", "", "a file from 'plan --out', which replaces the flags that describe the move")
 	command.MarkFlagsOneRequired("shards", "targets", "target", "plan")
@@ -59,6 +60,11 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 		command.MarkFlagsMutuallyExclusive(name, "plan")
 	}
 	return command
+}
+
+func addLookupFlags(command *cobra.Command, request *lookup.Request) {
+	command.Flags().StringArrayVar(&request.Columns, "lookup", nil, "[TABLE.]COLUMN that gets a lookup index, so that statements by it do not run on every shard")
+	command.Flags().BoolVar(&request.OmitsDefaults, "no-default-lookups", false, "build no lookup index on the current key, and keep none of the current layout")
 }
 
 func newPlanCommand(newCommand reshardFactory) *cobra.Command {

@@ -15,6 +15,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newReshardCommand(),
 		newClusterCommand(),
+		newExplainCommand(),
 		newControllerCommand(),
 		newAgentCommand(),
 		newRouterCommand(),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
@@ -17,7 +19,7 @@ import (
 )
 
 func newRouterCommand() *cobra.Command {
-	var address string
+	var address, adminAddress string
 	var options router.Options
 	command := newRoleCommand("router", "Run a router, which applications connect to", func(ctx context.Context, node *config.Node, logger *slog.Logger) error {
 		if address == "" {
@@ -27,19 +29,24 @@ func newRouterCommand() *cobra.Command {
 			}
 			address = entry.FormatAddress()
 		}
-		return runRouter(ctx, node, address, options, logger)
+		return runRouter(ctx, node, address, adminAddress, options, logger)
 	})
 	command.Flags().StringVar(&address, "listen", "", "host:port to listen on (default: that of the router --name in the configuration file)")
+	command.Flags().StringVar(&adminAddress, "admin-listen", "", "host:port at which the controllers reach this router (default: a free port of the address that reaches them)")
 	command.Flags().DurationVar(&options.DrainTimeout, "drain-timeout", 10*time.Second, "time that open sessions get to finish after SIGTERM or SIGINT")
 	return command
 }
 
-func runRouter(ctx context.Context, node *config.Node, address string, options router.Options, logger *slog.Logger) error {
+func runRouter(ctx context.Context, node *config.Node, address, adminAddress string, options router.Options, logger *slog.Logger) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("%w; free the port, or change the router's address", err)
 	}
 	defer listener.Close()
+	if options.AdminListener, err = listenForControllers(ctx, node, adminAddress); err != nil {
+		return fmt.Errorf("%w; correct --admin-listen", err)
+	}
+	defer options.AdminListener.Close()
 	connector, err := postgres.NewConnector(node.Credentials)
 	if err != nil {
 		return err
@@ -64,5 +71,29 @@ func runRouter(ctx context.Context, node *config.Node, address string, options r
 	detachWatch()
 	options.Listener, options.View, options.Credentials, options.Connector, options.Logger = listener, view, node.Credentials, connector, logger
 	options.Store = store
-	return router.Run(ctx, options)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		return store.RunRouterRegistration(ctx, shardmap.Router{Name: node.Name, Address: address, AdminAddress: options.AdminListener.Addr().String()})
+	})
+	tasks.Go(func() error { return router.Run(ctx, options) })
+	return tasks.Wait()
+}
+
+// listenForControllers listens on address. An empty or unspecified host stands for the one that reaches a controller, and an empty address also for a free port.
+func listenForControllers(ctx context.Context, node *config.Node, address string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(cmp.Or(address, ":0"))
+	if err != nil {
+		return nil, err
+	}
+	for _, controller := range node.Controllers {
+		if host != "" && !net.ParseIP(host).IsUnspecified() {
+			break
+		}
+		// Connecting a UDP socket only selects the route. It sends nothing.
+		if socket, err := new(net.Dialer).DialContext(ctx, "udp", controller.FormatEtcdClientAddress()); err == nil {
+			host = socket.LocalAddr().(*net.UDPAddr).IP.String()
+			_ = socket.Close() // Nothing was written.
+		}
+	}
+	return new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort(host, port))
 }

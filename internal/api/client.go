@@ -92,6 +92,11 @@ func (c *Client) LocateTenant(ctx context.Context, value string) (*workflow.Tena
 	return sendCommand[*workflow.TenantLocation](ctx, c, tenantPath, planTimeout, value)
 }
 
+// ExplainStatement is workflow.Workflow.ExplainStatement.
+func (c *Client) ExplainStatement(ctx context.Context, request workflow.ExplainRequest) ([]workflow.ExplainedRoute, error) {
+	return sendCommand[[]workflow.ExplainedRoute](ctx, c, explainPath, planTimeout, request)
+}
+
 // ResolveConflict is workflow.Workflow.ResolveConflict.
 func (c *Client) ResolveConflict(ctx context.Context, rowID string) (*conflict.Row, error) {
 	return sendCommand[*conflict.Row](ctx, c, resolvePath, planTimeout, rowID)

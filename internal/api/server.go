@@ -25,6 +25,7 @@ const (
 	conflictsPath = pathPrefix + "conflicts"
 	tenantPath    = pathPrefix + "tenant"
 	resolvePath   = pathPrefix + "resolve"
+	explainPath   = pathPrefix + "explain"
 	cleanupPath   = pathPrefix + "cleanup"
 
 	maxRequestBytes = 1 << 20
@@ -58,6 +59,9 @@ func Register(mux *http.ServeMux, w *workflow.Workflow) {
 	})
 	handleCommand(mux, tenantPath, func(ctx context.Context, _ int64, value string) (*workflow.TenantLocation, error) {
 		return w.LocateTenant(ctx, value)
+	})
+	handleCommand(mux, explainPath, func(ctx context.Context, _ int64, request workflow.ExplainRequest) ([]workflow.ExplainedRoute, error) {
+		return w.ExplainStatement(ctx, request)
 	})
 	handleCommand(mux, resolvePath, func(ctx context.Context, _ int64, rowID string) (*conflict.Row, error) {
 		return w.ResolveConflict(ctx, rowID)

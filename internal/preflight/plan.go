@@ -10,6 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/lookup"
+	"github.com/pgrekey/pgrekey/internal/shadow"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -25,9 +26,11 @@ type Request struct {
 	TableKeys []catalog.TableKey `json:"table_keys,omitempty"`
 	// IgnoresDiskSpace accepts a move whose estimated size exceeds a disk.
 	IgnoresDiskSpace bool `json:"ignores_disk_space,omitempty"`
+	// AllowsBrokenTraffic accepts a move that makes the routers refuse statements which they run now.
+	AllowsBrokenTraffic bool `json:"allows_broken_traffic,omitempty"`
 	// AssumeUnique names the unique and exclusion constraints that the application enforces across shards.
 	AssumeUnique []string `json:"assume_unique,omitempty"`
-	// AssumeColocated names the foreign keys and triggers whose rows always have equal values of the new key.
+	// AssumeColocated names the foreign keys and the catalog.ImplicitCode whose rows always have equal values of the new key.
 	AssumeColocated []string `json:"assume_colocated,omitempty"`
 	// Lookups selects the lookup indexes of the new layout.
 	Lookups lookup.Request `json:"lookups,omitzero"`
@@ -70,6 +73,8 @@ type Plan struct {
 	SampledWriteCount  int              `json:"sampled_write_count"`
 	SampledTenantCount int              `json:"sampled_tenant_count"`
 	HeaviestTenants    []TenantEstimate `json:"heaviest_tenants,omitempty"`
+	// Traffic is the effect of the move on the routers' traffic. CheckTraffic sets it.
+	Traffic *shadow.Report `json:"traffic,omitempty"`
 	// SplitTenantCount is the number of values of the first key column that are in more than one range.
 	SplitTenantCount int      `json:"split_tenant_count"`
 	Warnings         []string `json:"warnings,omitempty"`

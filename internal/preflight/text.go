@@ -51,6 +51,7 @@ func (p *Plan) WriteText(writer io.Writer) error {
 	writeBalance(columns, "writes after", p.After, p.ExpectedMaxWritesPerSecond, getWrites, formatWrites)
 	p.writeTenants(columns)
 	p.writeShards(columns)
+	p.Traffic.WriteTable(columns)
 	if err := columns.Flush(); err != nil {
 		return err
 	}

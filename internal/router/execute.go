@@ -54,8 +54,14 @@ type execution struct {
 func (e *execution) getKind() sqlroute.Kind { return e.portal.statement.plan.Kind }
 
 // executeOnShards runs a statement until a shard accepts it.
-func (s *session) executeOnShards(e *execution) error {
-	err := s.retry(func(shardMap *shardmap.Map) error {
+func (s *session) executeOnShards(e *execution) (err error) {
+	isAlone := e.isLast && s.transaction.isEmpty()
+	defer func() {
+		if err == nil {
+			s.observeStatement(e, isAlone)
+		}
+	}()
+	err = s.retry(func(shardMap *shardmap.Map) error {
 		e.outputStart = len(s.output)
 		err := s.attemptWithLookups(e, shardMap)
 		if err == nil {

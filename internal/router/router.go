@@ -26,6 +26,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/pool"
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shadow"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
@@ -59,7 +60,9 @@ const warmUpSQL = "SELECT pgrekey.assert_readable(NULL, 0, NULL)"
 // Options configures a router. A limit that is zero has its default value.
 type Options struct {
 	Listener net.Listener
-	View     *shardmap.View
+	// AdminListener gets the HTTPS server of admin.go. It may be nil.
+	AdminListener net.Listener
+	View          *shardmap.View
 	// Store records migrations. Nothing else waits for it.
 	Store       cutover.MapStore
 	Credentials *config.Credentials
@@ -83,6 +86,7 @@ type router struct {
 	Options
 	pool         *pool.Pool
 	planner      *sqlroute.Planner
+	recorder     *shadow.Recorder
 	verifiers    *verifierCache
 	environments *lru.Cache[environmentKey, *environment]
 	tlsConfig    *tls.Config
@@ -122,6 +126,10 @@ func Run(acceptCtx context.Context, options Options) error {
 	r := newRouter(ctx, options)
 	goroutines.Go(func() { r.runBlockerRollback(ctx) })
 	goroutines.Go(func() { r.runDefinitionsRefresh(ctx) })
+	if r.AdminListener != nil {
+		goroutines.Go(func() { r.serveAdmin(ctx) })
+	}
+	goroutines.Go(func() { r.runRecorderRotation(ctx) })
 	for {
 		client, err := options.Listener.Accept()
 		switch {
@@ -155,6 +163,7 @@ func newRouter(ctx context.Context, options Options) *router {
 		Options:        options,
 		startTime:      time.Now(),
 		planner:        sqlroute.NewPlanner(),
+		recorder:       shadow.NewRecorder(),
 		verifiers:      newVerifierCache(options),
 		tlsConfig:      options.Credentials.BuildServerTLSConfig(),
 		hasDefinitions: make(chan struct{}),

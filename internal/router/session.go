@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/shadow"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
@@ -35,6 +36,8 @@ type session struct {
 	// reportedEnvironment is the one that the client's ParameterStatus values came from.
 	reportedEnvironment *environment
 	transaction         transaction
+	// observed has the transaction's statements for the shadow report, or is nil.
+	observed *shadow.Transaction
 	// migration is nil unless the transaction has run DDL.
 	migration *sessionMigration
 	// lockHolder is nil unless the session holds an advisory lock.

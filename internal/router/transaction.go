@@ -123,6 +123,7 @@ func (tx *transaction) unpin(keptCount int) {
 
 // resetTransaction discards the transaction and starts an empty, implicit one.
 func (s *session) resetTransaction() {
+	s.finishObservation()
 	s.closePortals()
 	tx := &s.transaction
 	tx.unpin(0)

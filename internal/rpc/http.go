@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -21,9 +22,27 @@ func NewHTTPClient(credentials *config.Credentials) *http.Client {
 	}}
 }
 
+// NewHTTPClientWithTimeout is NewHTTPClient, but the connection and the handshake each fail after connectTimeout.
+func NewHTTPClientWithTimeout(credentials *config.Credentials, connectTimeout time.Duration) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSClientConfig: credentials.BuildClientTLSConfig(), TLSHandshakeTimeout: connectTimeout,
+	}}
+}
+
 // FetchJSON decodes the response to a GET request for path at address (host:port).
 func FetchJSON[T any](ctx context.Context, client *http.Client, address, path string) (*T, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
+	return CallJSON[T](ctx, client, http.MethodGet, address, path, nil)
+}
+
+// CallJSON is FetchJSON for any method. The request has the JSON form of body, unless that is nil.
+func CallJSON[T any](ctx context.Context, client *http.Client, method, address, path string, body any) (*T, error) {
+	var encoded bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, &encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -34,11 +53,11 @@ func FetchJSON[T any](ctx context.Context, client *http.Client, address, path st
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize)) // The status alone is a sufficient error.
-		return nil, fmt.Errorf("GET %s: %s: %s", request.URL, response.Status, bytes.TrimSpace(body))
+		return nil, fmt.Errorf("%s %s: %s: %s", method, request.URL, response.Status, bytes.TrimSpace(body))
 	}
 	value := new(T)
 	if err := json.NewDecoder(response.Body).Decode(value); err != nil {
-		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
+		return nil, fmt.Errorf("%s %s: %w", method, request.URL, err)
 	}
 	return value, nil
 }

@@ -83,6 +83,8 @@ type Plan struct {
 	// SQL is the client's text. Use it to Describe the statement on any shard: it
 	// has the client's parameters and result columns and nothing else.
 	SQL string
+	// Fingerprint is set if Kind.IsRouted.
+	Fingerprint Fingerprint
 	// CommandTag is the tag of CommandComplete without row counts, such as
 	// "SELECT", "INSERT", "START TRANSACTION" or "RESET".
 	CommandTag string

@@ -118,6 +118,7 @@ func (p *Planner) createPlan(tables *schema, searchPath SearchPath, sql string) 
 		err = plan.analyzeDDL(statement, isAdditive, searchPath)
 	case plan.analyzeAdvisoryCall(statement, searchPath):
 	case isQuery(statement):
+		plan.Fingerprint = ComputeFingerprint(sql)
 		err = plan.analyzeQuery(statement, searchPath)
 	case statement.GetCopyStmt() != nil:
 		err = plan.analyzeCopy(statement.GetCopyStmt(), searchPath)

@@ -82,6 +82,9 @@ func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*
 	if err == nil {
 		err = w.checkCapacity(ctx, state, request, plan)
 	}
+	if err == nil {
+		err = w.checkTraffic(ctx, request, plan)
+	}
 	if _, isRefusal := errors.AsType[*preflight.RefusalError](err); isRefusal {
 		return nil, RefusedError{err}
 	}

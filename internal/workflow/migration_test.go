@@ -213,7 +213,9 @@ func TestMigration_ParkedRowsGetTheNewColumn(t *testing.T) {
 	f.write(first, 1, "DELETE FROM notes WHERE id = 50")
 	f.write(second, 1, fmt.Sprintf("INSERT INTO notes VALUES (51, %d, 1, 5)", second))
 	isParked := func(*workflow.Status) bool {
-		return slices.ContainsFunc(f.layouts[1], func(shard string) bool { return len(f.queryTexts(f.conns[shard], "SELECT '' FROM pgrekey.parked_1")) > 0 })
+		return slices.ContainsFunc(f.layouts[1], func(shard string) bool {
+			return len(f.queryTexts(f.conns[shard], "SELECT '' FROM pgrekey.parked_1")) > 0
+		})
 	}
 	f.waitUntil("the row is parked", isParked)
 	f.run("ALTER TABLE notes ADD rank integer NOT NULL DEFAULT 7; ALTER TABLE notes ALTER rank DROP DEFAULT")

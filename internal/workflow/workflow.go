@@ -16,6 +16,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shadow"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
@@ -41,6 +42,8 @@ type Workflow struct {
 	Store     Store
 	Shuffle   *shuffle.Client
 	Connector *postgres.Connector
+	// Traffic is nil if the routers are not asked about a plan.
+	Traffic *shadow.Collector
 	// Installation has pg_dump.
 	Installation *postgres.Installation
 	// PostgresSettings has the configuration's overrides for managed instances.

@@ -1,0 +1,30 @@
+package preflight
+
+import (
+	"fmt"
+
+	"github.com/pgrekey/pgrekey/internal/shadow"
+)
+
+const brokenTrafficRemedy = "give it the columns of both keys or a routing hint (see `pgrekey explain`), or pass --allow-broken-traffic"
+
+// CheckTraffic adds traffic to the plan. It returns a *RefusalError if the move would break live traffic, unless allowsBrokenTraffic.
+func (p *Plan) CheckTraffic(traffic *shadow.Report, allowsBrokenTraffic bool) error {
+	var findings report
+	var warnings []string
+	for _, finding := range traffic.Findings {
+		if finding.BreaksLiveTraffic() && !allowsBrokenTraffic {
+			findings.addProblem(finding.FormatRefusal(), brokenTrafficRemedy)
+		} else if finding.Effect.IsRefusal() {
+			warnings = append(warnings, finding.FormatRefusal())
+		}
+	}
+	if omittedCount := len(findings.problems) - shadow.MaxListedCount; omittedCount > 0 {
+		findings.problems = findings.problems[:shadow.MaxListedCount]
+		findings.addProblem(fmt.Sprintf("the routers would refuse %d more statements or transactions", omittedCount), "list them with `pgrekey reshard plan --allow-broken-traffic --json`")
+	}
+	p.Traffic = traffic
+	p.Warnings = append(p.Warnings, warnings[:min(len(warnings), shadow.MaxListedCount)]...)
+	p.Warnings = append(p.Warnings, traffic.ListLimitations()...)
+	return findings.getRefusal()
+}

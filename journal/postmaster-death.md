@@ -1,0 +1,26 @@
+# Commits that become visible before the standbys have them
+
+**Problem.** A backend that waits for its standbys stops waiting when the postmaster dies or a cancel arrives, and its commit becomes visible.
+Another backend can return that row under a valid lease, and the failover can lose it. The first fix had the agent hold the postmaster's death pipe open
+([audit.md](audit.md), last in commit a7219ce). It needed a live agent with `CAP_SYS_PTRACE`, and did nothing for attached shards.
+`TestRun_DeadPostmasterExposesNoCommit` has no agent, and got a wrong answer in all four of its cases: a read, a skipped insert, a unique violation and a locking read.
+
+| Option | Verdict |
+|---|---|
+| Assert that a WAL sender lives | It learns of the death from the same pipe, so it can be scheduled after the reader. |
+| `pg_sleep`, the only unprivileged call that polls the pipe | At least 1 ms, and skipped if the backend is descheduled past the end time. |
+| Compare the parent process id | The kernel reparents after it has closed the pipe. |
+| A heartbeat after every answer | Exact, but a quorum commit for each read. Used for the errors of writes only, which skip every later statement of their batch. |
+| Read `/proc/PID/statm` | Exact, because a process loses its memory before its descriptors. 8.2 and 9.1 µs. |
+| **`stat` of `/proc/PID/exe`** | Exact for the same reason. 4.2 and 4.9 µs. Chosen. |
+
+The times are per call, from two runs of 100,000 calls in one statement on PostgreSQL 18, on a shared machine; an empty function took 0.2 µs.
+A read makes the call inside its assertion, after its snapshot. A write can see later commits, so there it follows the statement.
+The pipe is no longer held, so a shard whose postmaster dies under a paused agent now fails over instead of running on its orphans.
+
+The call needs `pg_read_server_files`. Hosted services do not grant that, and without it no SQL can tell in less than 1 ms that the postmaster is gone.
+Refusing those servers would refuse most attached shards for an event that their operator controls, so it is a stated condition on their failover instead.
+
+**`statement_timeout`.** PostgreSQL stops the timer before it commits, but a signal that has already arrived stays pending and cancels the wait.
+The first guess was that single statements are affected too. They are not: their commit runs at `Sync`, and reading that message raises a pending timeout first.
+An explicit `COMMIT` is now preceded by `SET LOCAL statement_timeout = 0` in the same round trip. The race itself was not reproduced; the test shows that no timer runs.
