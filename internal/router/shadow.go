@@ -90,6 +90,12 @@ func SimulateTransaction(planner *sqlroute.Planner, shardMap *shardmap.Map, simu
 			}
 			return outcome
 		}
+		if s.route.WritesReferenceTable { // Its one target is only the first shard to change.
+			if outcome.Shards, outcome.IsAtomicWrite = slices.Clone(shardMap.Current.Shards), true; shardMap.Move != nil {
+				outcome.Shards = append(outcome.Shards, shardMap.Move.Target.Shards...)
+			}
+			continue
+		}
 		outcome.IsAtomicWrite = outcome.IsAtomicWrite || s.route.RowTargets != nil && len(s.route.Targets) > 1
 		for _, target := range s.route.Targets {
 			if s.transaction.isExplicit && e.mode != modeJoin || slices.Contains(outcome.Shards, target.Shard) {

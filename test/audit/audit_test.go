@@ -91,7 +91,7 @@ func planCommands(random *rand.Rand, firstKeyColumn string) []string {
 	if firstKeyColumn == key {
 		key = "tenant_id,account_id"
 	}
-	commands := []string{fmt.Sprintf("start --wait --assume-unique all --assume-colocated all --shards %d --key %s", 2+random.IntN(2), key)}
+	commands := []string{fmt.Sprintf("start --wait --allow-broken-traffic --assume-unique all --assume-colocated all --shards %d --key %s", 2+random.IntN(2), key)}
 	for range 3 {
 		commands = append(commands, fmt.Sprintf("cutover --percent %d", 20+random.IntN(81)), chooseElement(random, "verify", "rollback", "rollback", "resync"))
 	}
