@@ -49,7 +49,8 @@ func FormatMinEpoch(epoch int64) string {
 
 // FormatTriggers returns the statements of a script that fence table on shard. A move of shardMap is fenced by range.
 func FormatTriggers(shardMap *shardmap.Map, shard string, table *catalog.Table) string {
-	return newInstaller(nil, shardMap, shard).formatTriggers(table)
+	// A session expands ROW(NEW.*) once for each version of that function.
+	return newInstaller(nil, shardMap, shard).formatTriggers(table) + ";\nALTER FUNCTION pgrekey.inline_toasted_values() COST 100"
 }
 
 // DropUnusedFunctions is the statement of a script that drops the trigger functions of renamed and dropped tables.

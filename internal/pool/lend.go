@@ -18,7 +18,9 @@ type lentStream struct {
 	net.Conn
 	connection *Connection
 	// startupReply is what is left of the reply to the StartupMessage, which the server does not get.
-	startupReply *bytes.Reader
+	// pgx can read it in the background before it has written that message.
+	startupReply      *bytes.Reader
+	hasDroppedStartup bool
 }
 
 func (s *lentStream) Read(buffer []byte) (int, error) {
@@ -29,7 +31,8 @@ func (s *lentStream) Read(buffer []byte) (int, error) {
 }
 
 func (s *lentStream) Write(buffer []byte) (int, error) {
-	if s.startupReply.Len() > 0 {
+	if !s.hasDroppedStartup {
+		s.hasDroppedStartup = true
 		return len(buffer), nil
 	}
 	return s.Conn.Write(buffer)

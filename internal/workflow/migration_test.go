@@ -135,6 +135,7 @@ func (f *migrationFixture) migrateBehindStoppedAgents(round int, shards []string
 		number("UPDATE notes SET body = 'updated #' WHERE id = @ AND OWNED"),
 		number("INSERT INTO visits (customer_id, tenant_id, page) VALUES (@, @, 'before #'), (@, @, 'deleted #')"),
 		number("UPDATE visits SET page = 'updated #' WHERE page = 'before #' AND OWNED"),
+		number("UPDATE notes SET id = #02 WHERE id = #00 AND OWNED"),
 		number("INSERT INTO events (id, customer_id, tenant_id) VALUES (#, @, @)"))
 	f.run("BEGIN",
 		// The default is gone when the earlier inserts are applied.
