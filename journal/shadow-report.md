@@ -20,4 +20,5 @@ A router that does not answer also gets only a warning, since a move must be pos
 
 **Finding the routers.** They need no entry in the configuration, so they register in etcd under a lease. Pushing reports to the controllers would need no listener, but would need the candidate first.
 
-**Cost.** BENCH
+**Cost.** Recording a statement takes 56 ns, and a transaction of three statements with 1 kB each 0.4 to 0.7 µs more, without allocation
+(`go test ./internal/shadow -run XXX -bench .`, one run, on a shared machine with a load average near 80). The fingerprint is computed once for each plan.
