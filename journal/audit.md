@@ -26,7 +26,7 @@ Options for finding 1:
 | Check the postmaster's liveness in every read | SQL offers that only through a wait of at least 1 ms. |
 | Let the election wait for the old primary's vote | It adds crash recovery to every failover, and a lost disk defeats it. |
 | The router peeks for the backend's FATAL after each reply | The FATAL can follow at any later time. |
-| Hold the pipe | Chosen. It costs nothing per statement. It needs a live agent, and while the agent is paused the orphaned backends keep serving and no election starts. |
+| Hold the pipe | Chosen, and [replaced later](postmaster-death.md). It costs nothing per statement. It needs a live agent, and while the agent is paused the orphaned backends keep serving and no election starts. |
 
 For finding 2, repeating the assertion after the statement would also work, but back-to-back cuts of unrelated ranges would then starve a slow statement.
 

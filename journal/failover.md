@@ -36,6 +36,12 @@ The cost is that a voter with a replay backlog delays the election.
 | A restarted replica never counts | Two restarted replicas with good disks could never elect |
 | **A quorum that has caught up since its start, or all replicas, or any quorum after 5 s; always at or above a watermark** | Exact with one fault. With two, the uncertainty is the age of the watermark |
 
+That uncertainty could lose an acknowledged commit, so the last case now needs a proof. Always waiting for the third vote would stop a shard whose primary crashes while one standby is down.
+Removing an absent standby from `synchronous_standby_names` first would be exact there, but not when two replicas restart together, and it makes commits depend on etcd.
+No file content can prove that a disk is not a copy, but the kernel's identity of the files can: boot id, unique mount id, inode and change time, recorded in etcd.
+A restore that skips unchanged files, as rsync's does, shows in the last WAL segment, whose change time then differs from its modification time.
+The price is that after a reboot, two replicas wait for the third.
+
 The watermark is the standbys' replay position as the primary reports it. The flush position would be fresher, but it can lie within a record that no vote ever reaches.
 It is stored under one key outside the watched prefix; in the group's value it would wake every router 80 times a second.
 

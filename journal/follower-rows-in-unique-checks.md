@@ -28,4 +28,5 @@ and a history check hit it once in 62,000 operations, during a resynchronization
 
 A violation can be undone, so such a write runs without the barrier first; in a transaction it gets a savepoint for that. A skip and a deferred violation cannot, so those statements
 always wait while the shard has both owned and follower ranges. That costs them a barrier and the agent's poll, which shortens to 2 ms while writers wait.
-The trigger remains for statements inside other triggers, which the router does not see; the window remains for them. Adding the new key to the index avoids all of this.
+For statements inside other triggers the window remained at first. The router now follows the triggers, rules and cascades of the written table to the tables that they write,
+and waits first if that code has `ON CONFLICT`, an exception handler or dynamic SQL. Adding the new key to the index avoids all of this.

@@ -34,4 +34,7 @@ function body to each etcd write. Each router reads them from a random shard eve
 **Views** are analyzed as subqueries. Sending the expansion always would change whose privileges and policies apply, so the shard gets the view's name unless the filter
 of follower rows must go inside. Filtering the view's output instead would have refused, between cuts only, every view that does not select the new key.
 
-**Still unchecked:** triggers, rules, defaults, constraints, casts and operators. Refusing every trigger that names a table would refuse the usual audit trigger.
+**Triggers, rules, defaults, constraints, policies, casts and operators** were unchecked at first, and then the plan searched a trigger function's own text for the key's column names.
+That accepted `UPDATE t ... WHERE tenant_id = NEW.number`, and saw nothing behind a call. Refusing every trigger that names a table would refuse the usual audit trigger.
+The line is now between an `INSERT`, whose row the fence checks, and every other use, which silently misses rows and so needs `--assume-colocated`.
+Proving that a `WHERE` clause equates the key with that of `NEW` would save the flag for running totals, but needs the statements of PL/pgSQL parsed and its variables traced. It was not built.

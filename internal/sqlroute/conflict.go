@@ -73,7 +73,7 @@ func (a *analyzer) addImplicitWrites(table *catalog.Table) {
 		}
 	}
 	canWriteAnyTable := false
-	for next := 0; next < len(reached); next++ {
+	for next := 0; next < len(reached); next++ { //nolint:intrange // The loop appends to reached.
 		for _, code := range a.schema.implicitCode[reached[next]] {
 			canWriteAnyTable = canWriteAnyTable || code.UnsafeCause != ""
 			if code.canIgnoreConflict || code.IsDeferrable || canWriteAnyTable {

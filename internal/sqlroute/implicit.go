@@ -68,7 +68,7 @@ func AnalyzeImplicitCode(tables []catalog.Table, definitions *catalog.Definition
 		scanner := codeScanner{codeIndex: index, effects: &effects[position], isQueued: map[string]bool{}}
 		scanner.effects.ImplicitCode = code
 		scanner.queue = append(scanner.queue, reachedSQL{sql: code.SQL})
-		for next := 0; next < len(scanner.queue); next++ {
+		for next := 0; next < len(scanner.queue); next++ { //nolint:intrange // The loop appends to the queue.
 			scanner.scanSQL(scanner.queue[next])
 		}
 		scanner.effects.Text = strings.ToLower(scanner.text.String())

@@ -34,7 +34,7 @@ const (
 	initialRowCount              = 500
 	// recentStatementCount statements are printed with a difference.
 	recentStatementCount = 12
-	startCommand         = "start --assume-unique all --lookup id"
+	startCommand         = "start --allow-broken-traffic --assume-unique all --lookup id"
 )
 
 // step is a script of commands. Statements run while it does, and then in the state that it leaves.
