@@ -77,7 +77,8 @@ func (c *Connection) startSession() error {
 func (c *Connection) startTLS() error {
 	tlsConfig := c.owner.server.getTLSConfig()
 	if tlsConfig == nil {
-		c.stream, c.reader = c.socket, pgwire.NewReader(c.socket, math.MaxInt32)
+		c.stream = pgwire.WrapSocket(c.socket)
+		c.reader = pgwire.NewReader(c.stream, math.MaxInt32)
 		return nil
 	}
 	if _, err := c.socket.Write(pgwire.AppendEncoded(nil, &pgproto3.SSLRequest{})); err != nil {
@@ -90,7 +91,7 @@ func (c *Connection) startTLS() error {
 	if response[0] != 'S' {
 		return errors.New("the server refused TLS")
 	}
-	c.stream = tls.Client(c.socket, tlsConfig)
+	c.stream = tls.Client(pgwire.WrapSocket(c.socket), tlsConfig)
 	c.reader = pgwire.NewReader(c.stream, math.MaxInt32)
 	return nil
 }

@@ -45,7 +45,7 @@ func (r *router) serveClient(ctx context.Context, client net.Conn, isOverLimit b
 		}
 	}()
 
-	s := newSession(ctx, r, client)
+	s := newSession(ctx, r, pgwire.WrapSocket(client))
 	defer s.close()
 	err := s.start(isOverLimit)
 	if err == nil {
