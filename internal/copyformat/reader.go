@@ -33,11 +33,17 @@ type Reader struct {
 	lineCount int
 	// terminator is that of the first line. Every line must have the same.
 	terminator string
+	// isSpecial is true for the bytes that can have a meaning in a line.
+	isSpecial [256]bool
 }
 
 // NewReader returns a reader of rows with columnCount values.
 func NewReader(source io.Reader, options Options, columnCount int) *Reader {
-	return &Reader{options: options, columnCount: columnCount, source: bufio.NewReader(source)}
+	r := &Reader{options: options, columnCount: columnCount, source: bufio.NewReader(source)}
+	for _, character := range []byte{'\n', '\r', '\\', options.Delimiter, options.Quote, options.Escape} {
+		r.isSpecial[character] = true
+	}
+	return r
 }
 
 // ReadRow returns the next row, which the caller owns, or io.EOF once the source has ended.
@@ -89,8 +95,11 @@ type line struct {
 }
 
 func (r *Reader) readLine() ([][]byte, error) {
-	current := line{field: []byte{}}
+	current := line{values: make([][]byte, 0, r.columnCount), field: []byte{}}
 	for byteCount := 0; byteCount <= MaxRowBytes; byteCount++ {
+		if byteCount += r.addOrdinaryBytes(&current); byteCount > MaxRowBytes {
+			break
+		}
 		character, err := r.source.ReadByte()
 		isEnd := errors.Is(err, io.EOF) && byteCount > 0
 		switch {
@@ -113,6 +122,17 @@ func (r *Reader) readLine() ([][]byte, error) {
 		}
 	}
 	return nil, ErrRowTooLarge
+}
+
+// addOrdinaryBytes moves the buffered bytes before the next special one to the current field, and returns their number.
+func (r *Reader) addOrdinaryBytes(current *line) (byteCount int) {
+	buffered, _ := r.source.Peek(r.source.Buffered()) // The bytes are in the buffer.
+	for byteCount < len(buffered) && !r.isSpecial[buffered[byteCount]] {
+		byteCount++
+	}
+	current.field = append(current.field, buffered[:byteCount]...)
+	_, _ = r.source.Discard(byteCount)
+	return byteCount
 }
 
 // readTerminator reads the rest of the line terminator that starts with first, and reports whether it is the usual one.

@@ -74,15 +74,19 @@ func appendBinaryRow(buffer []byte, values [][]byte) []byte {
 }
 
 func (w *Writer) appendEscaped(buffer, value []byte) []byte {
-	for _, character := range value {
-		if index := strings.IndexByte(controlCharacters, character); index >= 0 {
-			buffer, character = append(buffer, '\\'), escapeLetters[index]
-		} else if character == '\\' || character == w.Delimiter {
-			buffer = append(buffer, '\\')
+	copiedLength, delimiter := 0, w.Delimiter
+	for offset, character := range value {
+		if character >= ' ' && character != '\\' && character != delimiter {
+			continue
 		}
-		buffer = append(buffer, character)
+		if index := strings.IndexByte(controlCharacters, character); index >= 0 {
+			character = escapeLetters[index]
+		} else if character != '\\' && character != delimiter {
+			continue
+		}
+		buffer, copiedLength = append(append(buffer, value[copiedLength:offset]...), '\\', character), offset+1
 	}
-	return buffer
+	return append(buffer, value[copiedLength:]...)
 }
 
 func (w *Writer) needsQuotes(value []byte) bool {
