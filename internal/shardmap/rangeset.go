@@ -1,6 +1,7 @@
 package shardmap
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -18,6 +19,19 @@ func NewRangeSet(rangeCount int, ranges ...int) RangeSet {
 	}
 	return set
 }
+
+// newIntervalSet returns the set of the ranges from first to last, inclusive.
+func newIntervalSet(rangeCount, first, last int) RangeSet {
+	set := NewRangeSet(rangeCount)
+	for index := first / 8; index <= last/8; index++ {
+		set[index] = 0xff
+	}
+	set[first/8] &= 0xff >> (first % 8)
+	set[last/8] &= 0xff << (7 - last%8)
+	return set
+}
+
+func (s RangeSet) isEmpty() bool { return bytes.Count(s, []byte{0}) == len(s) }
 
 // Add inserts rangeIndex.
 func (s RangeSet) Add(rangeIndex int) { s[rangeIndex/8] |= 0x80 >> (rangeIndex % 8) }

@@ -38,16 +38,20 @@ func (m *Map) AppendDestinations(destinations []Destination, currentIDs, targetI
 		return layout.appendDestinations(destinations, ids, Destination{Range: NoRange})
 	}
 	target := move.Target
-	if rangeIndex := target.FindRange(targetIDs.First); rangeIndex == target.FindRange(targetIDs.Last) {
-		if move.Moved.Contains(rangeIndex) {
-			return append(destinations, Destination{Shard: target.Shards[target.RangeShards[rangeIndex]], Range: rangeIndex})
-		}
-		return m.Current.appendDestinations(destinations, currentIDs, Destination{Range: rangeIndex})
+	first, last := target.FindRange(targetIDs.First), target.FindRange(targetIDs.Last)
+	switch {
+	case first == last && move.Moved.Contains(first):
+		return append(destinations, Destination{Shard: target.Shards[target.RangeShards[first]], Range: first})
+	case first == last:
+		return m.Current.appendDestinations(destinations, currentIDs, Destination{Range: first})
+	case move.Moved.isEmpty():
+		// This lasts for the whole copy. Later the statement reaches the new shards too, which costs far more than the loop below.
+		return m.Current.appendDestinations(destinations, currentIDs, Destination{Range: NoRange, Ranges: newIntervalSet(target.CountRanges(), first, last)})
 	}
 
 	unmoved := Destination{Range: NoRange}
 	movedByShard := make([]Destination, len(target.Shards))
-	for _, rangeIndex := range target.ListRanges(targetIDs) {
+	for rangeIndex := first; rangeIndex <= last; rangeIndex++ {
 		owner, follower := &unmoved, &movedByShard[target.RangeShards[rangeIndex]]
 		if move.Moved.Contains(rangeIndex) {
 			owner, follower = follower, owner
