@@ -123,9 +123,12 @@ func (s *session) attemptExecution(e *execution, shardMap *shardmap.Map) error {
 	}
 	e.participants = e.participantArray[:0]
 	var err error
-	if len(s.route.Targets) == 1 {
+	switch {
+	case s.canJoinBatch(e):
+		err = s.runPointRead(e)
+	case len(s.route.Targets) == 1:
 		err = s.runOnSingleShard(e)
-	} else {
+	default:
 		err = s.runOnMultipleShards(e)
 	}
 	if err == nil && (e.takesLock || !e.isStreamed) {

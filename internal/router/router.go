@@ -79,6 +79,9 @@ type Options struct {
 	HoldTimeout time.Duration
 	// DrainTimeout limits the time that sessions get to finish after the end of Run's context. With zero they get none.
 	DrainTimeout time.Duration
+	// BatchesEveryRead makes point reads wait for a batch also while their shard is idle. That only adds
+	// latency (journal/router-speed.md), so it is for tests, which cannot rely on reaching a high rate.
+	BatchesEveryRead bool
 }
 
 // router has the state that all sessions share.
@@ -95,7 +98,8 @@ type router struct {
 	// definitionsVersion is the shardmap.Map.SchemaVersion that they have at least.
 	definitionsVersion atomic.Int64
 	// oidMaps has a *cachedOIDMap for each shard.
-	oidMaps sync.Map
+	oidMaps    sync.Map
+	readQueues readQueues
 
 	finishedCommits finishedCommits
 	// hasSeenRowMoves is true once a shard has reported a row move.

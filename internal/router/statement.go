@@ -46,6 +46,8 @@ type statement struct {
 	canReturnEmbeddedOIDs bool
 	// tenant is the pool.Request.Tenant of the latest execution.
 	tenant uint64
+	// hasOversizedReply is true once a reply was too large for a readBatch.
+	hasOversizedReply bool
 }
 
 // createStatement plans sql. declaredTypes has four bytes for each OID.

@@ -15,6 +15,7 @@ type query struct {
 	parameterCount      int
 	readsReferenceTable bool
 	hasLockingClause    bool
+	isPointRead         bool
 	// writesReferenceTable implies that there are no references.
 	writesReferenceTable bool
 	// assignedColumns is nil unless the statement is an UPDATE.
@@ -94,7 +95,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	case len(a.relations) > 0 && a.hasLockingClause:
 		p.Kind = KindLockingRead
 	case len(a.relations) > 0:
-		p.Kind = KindRead
+		p.Kind, p.query.isPointRead = KindRead, isPointRead(statement.GetSelectStmt(), a.relations)
 	default:
 		p.Kind, p.UsesCatalog = KindAnyShard, a.usesCatalog && !a.readsReferenceTable
 		for _, call := range a.settingCalls {

@@ -1,0 +1,149 @@
+package router
+
+import (
+	"sync"
+	"time"
+)
+
+// Point reads of different sessions share a round trip while a shard is busy.
+//
+// Goal: the write to a shard, and the wake-up of its backend, cost more than a point read itself.
+// A read runs alone while few are in flight or they arrive rarely, so it never waits on an idle system.
+// Otherwise it joins a batch, which is sent when an earlier request returns, when it is full, or after maxBatchDelay.
+//
+// A batch only ever supplies a valid answer. After anything else (an error, a refusal by the fence,
+// a timeout, a lost connection, a large row) the read runs alone, where those cases are handled.
+
+const (
+	// maxConcurrentReadCount is the number of round trips in flight from which reads wait for a batch.
+	maxConcurrentReadCount = 2
+	// maxArrivalInterval is the mean time between reads up to which waiting is likely to collect several.
+	maxArrivalInterval = 100 * time.Microsecond
+	maxBatchDelay      = 500 * time.Microsecond
+	maxBatchReadCount  = 32
+	// batchServerTime limits a batch by the time that the shard needs for it, since its reads run one after another.
+	batchServerTime = 2 * time.Millisecond
+	// batchPauseDuration follows a batch that timed out.
+	batchPauseDuration = time.Second
+	// batchesPerSample is the number of batches for each one whose time on the shard is measured.
+	batchesPerSample = 16
+	// maxReadQueueCount bounds the memory for clients whose settings vary.
+	maxReadQueueCount = 4096
+)
+
+// readQueueKey has what the sessions of one batch must have in common.
+type readQueueKey struct{ shard, user, settingsSQL string }
+
+type readQueues struct {
+	mutex  sync.RWMutex
+	queues map[readQueueKey]*readQueue
+}
+
+func (r *readQueues) getQueue(key readQueueKey) *readQueue {
+	r.mutex.RLock()
+	queue := r.queues[key]
+	r.mutex.RUnlock()
+	if queue != nil {
+		return queue
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.queues == nil || len(r.queues) >= maxReadQueueCount {
+		r.queues = map[readQueueKey]*readQueue{}
+	}
+	if r.queues[key] == nil {
+		r.queues[key] = &readQueue{readQueueKey: key}
+	}
+	return r.queues[key]
+}
+
+// readQueue decides when the point reads with one key are sent. Times are values of router.readClock.
+type readQueue struct {
+	readQueueKey
+
+	mutex sync.Mutex
+	// openBatch accepts reads, or is nil.
+	openBatch *readBatch
+	// runningCount counts the batches that have been started and the reads that run alone.
+	runningCount, batchCount      int
+	lastArrivalTime, pauseEndTime time.Duration
+	// arrivalInterval and serverTimePerRead are moving averages.
+	arrivalInterval, serverTimePerRead time.Duration
+}
+
+// runPointRead is runOnSingleShard for a point read outside a transaction.
+func (s *session) runPointRead(e *execution) error {
+	queue := s.router.readQueues.getQueue(readQueueKey{shard: s.route.Targets[0].Shard, user: s.user, settingsSQL: s.transaction.effective.settingsSQL})
+	joined, index := queue.admitRead(s, e)
+	if joined == nil {
+		defer queue.finishRoundTrip()
+		return s.runOnSingleShard(e)
+	}
+	if <-joined.finished; joined.members[index].isAnswered {
+		return nil
+	}
+	s.output = s.output[:e.outputStart]
+	return s.runOnSingleShard(e)
+}
+
+// admitRead returns the batch that the read has joined and its index there. After nil the caller must call finishRoundTrip.
+func (q *readQueue) admitRead(s *session, e *execution) (*readBatch, int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := s.router.readClock()
+	q.arrivalInterval += (min(now-q.lastArrivalTime, 2*maxArrivalInterval) - q.arrivalInterval) / 32
+	q.lastArrivalTime = now
+	if q.openBatch == nil {
+		isBusy := q.runningCount >= maxConcurrentReadCount && q.arrivalInterval <= maxArrivalInterval
+		if !isBusy && !s.router.BatchesEveryRead || now < q.pauseEndTime {
+			q.runningCount++
+			return nil, 0
+		}
+		q.batchCount++
+		q.openBatch = newReadBatch(q, s, q.batchCount%batchesPerSample == 0)
+	}
+	joined := q.openBatch
+	joined.members = append(joined.members, batchMember{session: s, execution: e})
+	if readCount := len(joined.members); readCount == maxBatchReadCount || time.Duration(readCount)*q.serverTimePerRead >= batchServerTime {
+		q.startOpenBatch()
+	}
+	return joined, len(joined.members) - 1
+}
+
+// startOpenBatch requires mutex.
+func (q *readQueue) startOpenBatch() {
+	started := q.openBatch
+	q.openBatch = nil
+	q.runningCount++
+	started.delayTimer.Stop()
+	go started.run()
+}
+
+// startDelayedBatch starts delayed unless it has been started.
+func (q *readQueue) startDelayedBatch(delayed *readBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.openBatch == delayed {
+		q.startOpenBatch()
+	}
+}
+
+func (q *readQueue) finishRoundTrip() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.runningCount--; q.openBatch != nil && q.runningCount < maxConcurrentReadCount {
+		q.startOpenBatch()
+	}
+}
+
+func (q *readQueue) recordServerTime(timePerRead time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.serverTimePerRead += (min(timePerRead, 2*batchServerTime) - q.serverTimePerRead) / 8
+}
+
+func (q *readQueue) pauseBatches(endTime time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.pauseEndTime = endTime
+}
