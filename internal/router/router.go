@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	_ "embed"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -54,8 +55,8 @@ const (
 	acceptRetryDelay        = 50 * time.Millisecond
 )
 
-// warmUpSQL loads PL/pgSQL and the fence's tables. On a follower it raises an error, which is ignored.
-const warmUpSQL = "SELECT pgrekey.assert_readable(NULL, 0, NULL)"
+//go:embed warmup.sql
+var warmUpSQL string
 
 // Options configures a router. A limit that is zero has its default value.
 type Options struct {
