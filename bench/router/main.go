@@ -18,11 +18,12 @@ import (
 )
 
 type options struct {
-	cluster     harness.ClusterOptions
-	shardCounts []int
-	seconds     int
-	filter      string
-	isInMove    bool
+	cluster       harness.ClusterOptions
+	shardCounts   []int
+	seconds       int
+	filter        string
+	isInMove      bool
+	pgBouncerPath string
 }
 
 func main() {
@@ -34,6 +35,7 @@ func main() {
 	}
 	flags := command.Flags()
 	flags.StringVar(&o.cluster.Binary, "binary", "bin/pgrekey", "the pgrekey program to measure")
+	flags.StringVar(&o.pgBouncerPath, "pgbouncer", "/usr/sbin/pgbouncer", "the PgBouncer program")
 	flags.StringVar(&o.cluster.ParentDirectory, "work-directory", "", "parent of the clusters' directories (default: the temporary directory)")
 	flags.IntVar(&o.cluster.ReplicaCount, "replicas", 1, "replicas per shard")
 	flags.IntSliceVar(&o.shardCounts, "shards", []int{1, 4, 64}, "shard count of each cluster; PostgreSQL and PgBouncer are measured on one shard")
@@ -71,6 +73,7 @@ func measureCluster(ctx context.Context, o options, filter *regexp.Regexp) (err 
 		return err
 	}
 	for _, measured := range workloads {
+		var direct *result
 		for _, target := range bed.endpoints {
 			if !measured.appliesTo(target, o.cluster.ShardCount) || !filter.MatchString(measured.name+"/"+target.name) {
 				continue
@@ -79,7 +82,10 @@ func measureCluster(ctx context.Context, o options, filter *regexp.Regexp) (err 
 			if err != nil {
 				return fmt.Errorf("%s/%s: %w", measured.name, target.name, err)
 			}
-			result.printRow(measured.name, target.name, o.cluster.ShardCount)
+			result.printRow(measured.name, target.name, o.cluster.ShardCount, direct)
+			if target.name == postgresName && measured.rate > 0 {
+				direct = result
+			}
 		}
 	}
 	return nil

@@ -18,7 +18,7 @@ import (
 
 const (
 	clockTicksPerSecond = 100
-	rowFormat           = "%-18s %6v %-10s %10s %12s %9s %12s %9s %9s %7s\n"
+	rowFormat           = "%-18s %6v %-12s %10s %12s %9s %12s %12s %13s %7s\n"
 )
 
 var summaryPattern = regexp.MustCompile(`(?s)actually processed: (\d+).*\ntps = ([\d.]+)`)
@@ -36,17 +36,26 @@ func printHeader() {
 	fmt.Printf(rowFormat, "workload", "shards", "endpoint", "per second", "/proxy CPU s", "proxy us", "postgres us", "p50 us", "p99 us", "peak MB")
 }
 
-func (r *result) printRow(workloadName, endpointName string, shardCount int) {
-	proxyRate, proxyCost, peakMemory, median, tail := "-", "-", "-", "-", "-"
+// formatLatency returns a percentile and, unless direct is nil, its difference from that of direct.
+func (r *result) formatLatency(percent int, direct *result) string {
+	if len(r.latencies) == 0 {
+		return "-"
+	}
+	latency := r.latencies[len(r.latencies)*percent/100]
+	if direct == nil {
+		return strconv.Itoa(latency)
+	}
+	return fmt.Sprintf("%d (%+d)", latency, latency-direct.latencies[len(direct.latencies)*percent/100])
+}
+
+func (r *result) printRow(workloadName, endpointName string, shardCount int, direct *result) {
+	proxyRate, proxyCost, peakMemory := "-", "-", "-"
 	if r.proxyCPUSeconds > 0 {
 		proxyRate, proxyCost = fmt.Sprintf("%.0f", r.count/r.proxyCPUSeconds), fmt.Sprintf("%.1f", 1e6*r.proxyCPUSeconds/r.count)
 		peakMemory = fmt.Sprint(r.proxyPeakBytes >> 20)
 	}
-	if count := len(r.latencies); count > 0 {
-		median, tail = strconv.Itoa(r.latencies[count/2]), strconv.Itoa(r.latencies[count*99/100])
-	}
 	fmt.Printf(rowFormat, workloadName, shardCount, endpointName, fmt.Sprintf("%.0f", r.rate), proxyRate, proxyCost,
-		fmt.Sprintf("%.1f", 1e6*r.postgresCPUSeconds/r.count), median, tail, peakMemory)
+		fmt.Sprintf("%.1f", 1e6*r.postgresCPUSeconds/r.count), r.formatLatency(50, direct), r.formatLatency(99, direct), peakMemory)
 }
 
 // measureWorkload includes the clients' connection setup in the CPU times, but not in the rate of pgbench.
@@ -55,7 +64,8 @@ func (b *testbed) measureWorkload(ctx context.Context, measured workload, target
 	if !measured.isCopy {
 		run = b.runTransactions
 		// Opens the proxy's connections and fills the backends' caches.
-		if _, err := b.runPgbench(ctx, target, measured.script, "-M", measured.protocol, "-c", strconv.Itoa(min(measured.clientCount, 64)), "-t", strconv.Itoa(4*min(measured.clientCount, 64))); err != nil {
+		clientCount := min(measured.clientCount, 64)
+		if _, err := b.runPgbench(ctx, target, measured.script, "-M", measured.protocol, "-j", "4", "-c", strconv.Itoa(clientCount), "-t", strconv.Itoa(2*clientCount)); err != nil {
 			return nil, err
 		}
 	}

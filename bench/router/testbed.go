@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	routerName       = "router"
-	pgBouncerTimeout = 10 * time.Second
+	postgresName, pgBouncerName      = "postgres", "pgbouncer"
+	routerName, singleCoreRouterName = "router", "router-1core"
+
+	proxyHost         = "127.0.0.1"
+	proxyStartTimeout = 10 * time.Second
 	// Session pooling is PgBouncer's cheapest mode, and the only one with prepared statements before version 1.21.
 	pgBouncerConfiguration = `[databases]
 * = host=%s port=%d
@@ -53,7 +56,7 @@ type testbed struct {
 	login          *pgconn.Config
 	endpoints      []endpoint
 	postmasterPIDs []int
-	pgBouncer      *exec.Cmd
+	proxies        []*exec.Cmd
 }
 
 // createTestbed creates the directories. The caller must call destroy.
@@ -70,9 +73,9 @@ func createTestbed(o options) (bed *testbed, err error) {
 }
 
 func (b *testbed) destroy() error {
-	if b.pgBouncer != nil {
-		_ = b.pgBouncer.Process.Kill() // It may have exited.
-		_ = b.pgBouncer.Wait()         // The status is the signal.
+	for _, proxy := range b.proxies {
+		_ = proxy.Process.Kill() // It may have exited.
+		_ = proxy.Wait()         // The status is the signal.
 	}
 	return b.cluster.Destroy()
 }
@@ -97,12 +100,15 @@ func (b *testbed) start(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		b.endpoints = append(b.endpoints, endpoint{name: "postgres", host: primary.Host, port: primary.Port, sslMode: "require"})
+		b.endpoints = append(b.endpoints, endpoint{name: postgresName, host: primary.Host, port: primary.Port, sslMode: "require"})
 		if err := b.startPgBouncer(ctx, primary); err != nil {
 			return err
 		}
 	}
 	b.endpoints = append(b.endpoints, router)
+	if err := b.startSingleCoreRouter(ctx); err != nil {
+		return err
+	}
 	if b.isInMove {
 		_, err = b.cluster.RunCommand(ctx, "reshard", "start", "--shards", "4", "--key", "tenant_id,account_id", "--assume-unique", "all", "--wait")
 	}
@@ -128,36 +134,60 @@ func (b *testbed) seedRows(ctx context.Context, router endpoint, status *harness
 }
 
 func (b *testbed) startPgBouncer(ctx context.Context, primary *pgconn.Config) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	port, err := findFreePort(ctx)
 	if err != nil {
 		return err
 	}
-	address := listener.Addr().(*net.TCPAddr).AddrPort()
 	configurationPath, usersPath := filepath.Join(b.directory, "pgbouncer.ini"), filepath.Join(b.directory, "users.txt")
-	if err := errors.Join(listener.Close(),
+	if err := errors.Join(
 		os.WriteFile(usersPath, fmt.Appendf(nil, "%q %q\n", b.login.User, b.login.Password), 0o600),
-		os.WriteFile(configurationPath, fmt.Appendf(nil, pgBouncerConfiguration, primary.Host, primary.Port, address.Port(), usersPath), 0o600)); err != nil {
+		os.WriteFile(configurationPath, fmt.Appendf(nil, pgBouncerConfiguration, primary.Host, primary.Port, port, usersPath), 0o600)); err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "pgbouncer", "--quiet", configurationPath)
+	command := exec.CommandContext(ctx, b.pgBouncerPath, "--quiet", configurationPath)
 	if os.Geteuid() == 0 { // It refuses to run as root, and reads its files before it changes the user.
 		command.Args = append(command.Args, "--user", "nobody")
 	}
+	return b.startProxy(ctx, pgBouncerName, port, command)
+}
+
+// startSingleCoreRouter starts a router that, like PgBouncer, runs on one thread at a time.
+func (b *testbed) startSingleCoreRouter(ctx context.Context) error {
+	port, err := findFreePort(ctx)
+	if err != nil {
+		return err
+	}
+	command := exec.CommandContext(ctx, b.options.cluster.Binary, "router", "--log-level", "error",
+		"--config", filepath.Join(b.cluster.DataDirectory, "cluster.yaml"), "--listen", fmt.Sprint(proxyHost, ":", port))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1")
+	return b.startProxy(ctx, singleCoreRouterName, port, command)
+}
+
+func findFreePort(ctx context.Context) (uint16, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", proxyHost+":0")
+	if err != nil {
+		return 0, err
+	}
+	return listener.Addr().(*net.TCPAddr).AddrPort().Port(), listener.Close()
+}
+
+// startProxy adds the endpoint of command, and returns once it listens on port.
+func (b *testbed) startProxy(ctx context.Context, name string, port uint16, command *exec.Cmd) error {
 	command.Stderr = os.Stderr
 	if err := command.Start(); err != nil {
-		return fmt.Errorf("%w; install the package pgbouncer, and add its directory to PATH", err)
+		return fmt.Errorf("start %s: %w", name, err)
 	}
-	b.pgBouncer = command
-	b.endpoints = append(b.endpoints, endpoint{name: "pgbouncer", host: "127.0.0.1", port: address.Port(), sslMode: "disable", pid: command.Process.Pid})
-	ctx, cancel := context.WithTimeout(ctx, pgBouncerTimeout)
+	b.proxies = append(b.proxies, command)
+	b.endpoints = append(b.endpoints, endpoint{name: name, host: proxyHost, port: port, sslMode: "disable", pid: command.Process.Pid})
+	ctx, cancel := context.WithTimeout(ctx, proxyStartTimeout)
 	defer cancel()
 	for {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address.String())
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", fmt.Sprint(proxyHost, ":", port))
 		if err == nil {
 			return conn.Close()
 		}
 		if timeutil.Sleep(ctx, 10*time.Millisecond) != nil {
-			return fmt.Errorf("connect to PgBouncer: %w", err)
+			return fmt.Errorf("connect to %s: %w", name, err)
 		}
 	}
 }

@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 const (
@@ -17,8 +20,6 @@ const (
 	updateSQL    = "UPDATE items SET total = total + 1" + keyCondition
 
 	seedClientCount = 32
-	// maxPointShardCount keeps the connections of 64 saturating clients within a small machine's memory.
-	maxPointShardCount = 4
 )
 
 var (
@@ -32,29 +33,47 @@ type workload struct {
 	clientCount            int
 	// rate is in transactions per second. Zero saturates the endpoint.
 	rate int
-	// transactionCount, for each client, replaces the duration where connecting would use it up.
+	// transactionCount, for each client, replaces the duration.
 	transactionCount int
 	// isCopy runs script with psql, and counts rows instead of transactions.
 	isCopy bool
-	// isMultiShard also runs on the clusters above maxPointShardCount.
-	isMultiShard bool
+	// endpoints names those that it runs on.
+	endpoints []string
+	// maxShardCount is that of the largest cluster that it runs on. Zero stands for one.
+	maxShardCount int
 }
+
+var (
+	allEndpoints     = []string{postgresName, pgBouncerName, routerName, singleCoreRouterName}
+	defaultEndpoints = []string{postgresName, pgBouncerName, routerName}
+	bulkEndpoints    = []string{postgresName, routerName}
+)
 
 var workloads = []workload{
-	{name: "read", script: drawKey + selectSQL, protocol: "prepared", clientCount: 64},
-	{name: "read-literals", script: drawKey + selectSQL, protocol: "simple", clientCount: 64},
-	{name: "read-5000/s", script: drawKey + selectSQL, protocol: "prepared", clientCount: 16, rate: 5000},
-	{name: "write", script: drawKey + updateSQL, protocol: "prepared", clientCount: 32},
-	{name: "transaction", script: drawKey + "BEGIN;\n" + updateSQL + updateSQL + selectSQL + "COMMIT;\n", protocol: "prepared", clientCount: 32},
-	{name: "read-1000-clients", script: drawKey + selectSQL, protocol: "prepared", clientCount: 1000, transactionCount: 100},
-	{name: "scatter-1-row", script: drawKey + "SELECT total, body FROM items WHERE id = :id;\n", protocol: "prepared", clientCount: 1, isMultiShard: true},
-	{name: "scatter-all-rows", script: "SELECT * FROM items;\n", protocol: "prepared", clientCount: 1, isMultiShard: true},
-	{name: "scatter-sorted", script: "SELECT * FROM items ORDER BY id;\n", protocol: "prepared", clientCount: 1, isMultiShard: true},
-	{name: "copy-to", script: strings.Repeat("\\copy items TO '/dev/null'\n", copyRowCount/rowCount), isCopy: true, isMultiShard: true},
-	{name: "copy-from", script: "\\copy copied_items FROM pstdin\n", isCopy: true, isMultiShard: true},
+	{name: "read", script: drawKey + selectSQL, protocol: "prepared", clientCount: 64, endpoints: allEndpoints, maxShardCount: 4},
+	{name: "read-literals", script: drawKey + selectSQL, protocol: "simple", clientCount: 64, endpoints: allEndpoints},
+	{name: "read-5000/s", script: drawKey + selectSQL, protocol: "prepared", clientCount: 16, rate: 5000, endpoints: defaultEndpoints},
+	{name: "write", script: drawKey + updateSQL, protocol: "prepared", clientCount: 32, endpoints: defaultEndpoints},
+	{name: "transaction", script: drawKey + "BEGIN;\n" + updateSQL + updateSQL + selectSQL + "COMMIT;\n", protocol: "prepared", clientCount: 32, endpoints: defaultEndpoints},
+	{name: "read-1000-clients", script: drawKey + selectSQL, protocol: "prepared", clientCount: 1000, transactionCount: 100, endpoints: []string{routerName}},
+	newScatterWorkload("scatter-1-row", drawKey+"SELECT total, body FROM items WHERE id = :id;\n", 500),
+	newScatterWorkload("scatter-all-rows", "SELECT * FROM items;\n", 15),
+	newScatterWorkload("scatter-sorted", "SELECT * FROM items ORDER BY id;\n", 15),
+	newCopyWorkload("copy-to", strings.Repeat("\\copy items TO '/dev/null'\n", copyRowCount/rowCount)),
+	newCopyWorkload("copy-from", "\\copy copied_items FROM pstdin\n"),
 }
 
-// appliesTo excludes the endpoints with one backend for each client from workloads with more clients than max_connections.
+func newScatterWorkload(name, script string, transactionCount int) workload {
+	return workload{
+		name: name, script: script, protocol: "prepared", clientCount: 1, transactionCount: transactionCount,
+		endpoints: bulkEndpoints, maxShardCount: shardmap.MaxShardCount,
+	}
+}
+
+func newCopyWorkload(name, script string) workload {
+	return workload{name: name, script: script, isCopy: true, endpoints: bulkEndpoints, maxShardCount: shardmap.MaxShardCount}
+}
+
 func (w workload) appliesTo(target endpoint, shardCount int) bool {
-	return (w.isMultiShard || shardCount <= maxPointShardCount) && (w.clientCount <= 64 || target.name == routerName)
+	return shardCount <= max(1, w.maxShardCount) && slices.Contains(w.endpoints, target.name)
 }
