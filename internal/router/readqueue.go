@@ -22,7 +22,7 @@ const (
 	maxBatchDelay      = 500 * time.Microsecond
 	maxBatchReadCount  = 32
 	// batchServerTime limits a batch by the time that the shard needs for it, since its reads run one after another.
-	batchServerTime = 500 * time.Microsecond
+	batchServerTime = time.Millisecond
 	// batchPauseDuration follows a batch that timed out.
 	batchPauseDuration = time.Second
 	// batchesPerSample is the number of batches for each one whose time on the shard is measured.
