@@ -171,12 +171,15 @@ func TestMove_FromManagedToAttachedShards(t *testing.T) {
 	for _, target := range targets {
 		target.execute("CREATE ROLE app LOGIN PASSWORD " + postgres.QuoteLiteral(router.Config().Password))
 	}
-	c.requireRefusal(run, `the schema cannot be created`, `"pgrekey_admin" does not exist`)
+	c.requireRefusal(run, `the schema cannot be created`, "grant the administrator the roles that own")
 	for _, target := range targets {
-		target.execute("CREATE ROLE pgrekey_admin ROLE mover; GRANT CREATE ON SCHEMA public TO pgrekey_admin")
+		target.execute("GRANT app TO mover; GRANT CREATE ON SCHEMA public TO app")
 	}
 	execute(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (1, 2, 3)")
-	c.runCommands(run, "reshard retire --yes")
+	c.runCommands(run)
+	execute(t, router, "ALTER TABLE invoices ADD rank integer DEFAULT 1; CREATE TABLE reminders (id bigserial PRIMARY KEY, customer_id bigint, tenant_id bigint, account_id bigint)")
+	execute(t, router, "INSERT INTO reminders (customer_id, tenant_id, account_id) VALUES (1, 2, 3)")
+	c.runCommands("reshard retire --yes")
 	execute(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (7, 8, 9)")
 	targets[0].execute("ALTER ROLE mover PASSWORD 'next-secret'")
 	c.runCommands("cluster attach --file " + c.writeYAML(fmt.Sprintf("%sroles: [{name: app, password: %s}]\nshards: ['%s', '%s']",

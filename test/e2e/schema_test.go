@@ -172,7 +172,7 @@ func TestSchemas_ConflictIsListedAndResolved(t *testing.T) {
 		INSERT INTO visits SELECT '2020-01-01'::date + n, n / 10.0, 'eu', 'a' FROM generate_series(1, 100) AS n`, "--key customer_id")
 	f.runCommand(fmt.Sprintf("reshard start --wait --shards %d --key day,region --assume-unique all", newShardCount))
 	conn := f.connectRouter(0)
-	_, err := conn.Exec(f.ctx, "ALTER TABLE visits ADD note text")
+	_, err := conn.Exec(f.ctx, "ALTER TABLE visits DROP code")
 	require.ErrorContains(t, err, "0A000")
 	_, err = conn.Exec(f.ctx, "TRUNCATE visits")
 	require.ErrorContains(t, err, "0A000")
