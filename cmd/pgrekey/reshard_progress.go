@@ -21,7 +21,10 @@ import (
 )
 
 const (
-	statusPollInterval = 50 * time.Millisecond
+	// The interval between polls is 1/statusPollDivisor of the time waited so far, within these limits.
+	minStatusPollInterval = 10 * time.Millisecond
+	maxStatusPollInterval = 100 * time.Millisecond
+	statusPollDivisor     = 100
 	// progressLineInterval spaces the progress lines of an output that is not a terminal, and the reports of a block.
 	progressLineInterval = 5 * time.Second
 	// blockReportDelay hides a block that resolves by itself at once.
@@ -83,7 +86,7 @@ func (r *reshardInvocation) watchStatus(ctx context.Context, isDone func(*workfl
 		reporter.output = reporter.bars
 		defer reporter.bars.Wait()
 	}
-	for {
+	for startTime := time.Now(); ; {
 		status, err := r.client.GetStatus(ctx)
 		if errors.Is(err, api.ErrUnavailable) {
 			fmt.Fprintf(reporter.output, "still waiting: %s\n", err)
@@ -99,7 +102,7 @@ func (r *reshardInvocation) watchStatus(ctx context.Context, isDone func(*workfl
 		}
 		reporter.reportActivity(describeActivity(status))
 		reporter.reportBlock(status.BlockedReason)
-		time.Sleep(statusPollInterval)
+		time.Sleep(min(max(time.Since(startTime)/statusPollDivisor, minStatusPollInterval), maxStatusPollInterval))
 	}
 }
 

@@ -35,35 +35,38 @@ type Cluster interface {
 
 // Run performs one cut, and returns how long its writes were held. After an error
 // the cut may still be in the map; Resolve completes it.
-func Run(ctx context.Context, cluster Cluster, batch Batch) (writePause time.Duration, err error) {
+func Run(ctx context.Context, cluster Cluster, batch Batch) (*Timing, error) {
+	timing := &Timing{}
 	shardMap, err := cluster.UpdateMap(ctx, func(shardMap *shardmap.Map) error { return begin(shardMap, batch) })
 	if err != nil {
-		return 0, err
+		return timing, err
 	}
 	failpoint.Reach("cut-pending")
-	startTime, decision := time.Now(), shardmap.DecisionCommitted
-	prepareErr := prepareCut(ctx, cluster, shardMap)
+	timing.startTime = time.Now()
+	decision := shardmap.DecisionCommitted
+	prepareErr := prepareCut(ctx, cluster, shardMap, timing)
 	if prepareErr != nil {
 		decision = shardmap.DecisionAborted
 	}
 	decidedMap, err := Decide(ctx, cluster, shardMap.Move.Cut.ID, decision)
 	if err != nil {
-		return 0, errors.Join(prepareErr, err)
+		return timing, errors.Join(prepareErr, err)
 	}
+	timing.endStep(stepDecide, "")
 	failpoint.Reach("cut-decided")
 	if err := applyDecision(ctx, cluster, decidedMap); err != nil {
-		return 0, errors.Join(prepareErr, err)
+		return timing, errors.Join(prepareErr, err)
 	}
-	writePause = time.Since(startTime)
+	timing.WritePause = timing.endStep(stepOpen, "")
 	failpoint.Reach("cut-applied")
 	if decidedMap.Move.Cut.Decision != decision && prepareErr == nil {
 		prepareErr = fmt.Errorf("the cut passed its deadline of %s", Deadline)
 	}
-	return writePause, errors.Join(prepareErr, removeCut(ctx, cluster, decidedMap, writePause))
+	return timing, errors.Join(prepareErr, removeCut(ctx, cluster, decidedMap, timing.WritePause))
 }
 
 // prepareCut freezes, drains and closes every owner. Only then may the cut commit.
-func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map) error {
+func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map, timing *Timing) error {
 	ctx, cancel := context.WithTimeout(ctx, Deadline)
 	defer cancel()
 	cut := shardMap.Move.Cut
@@ -73,10 +76,12 @@ func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map) er
 		if err != nil {
 			return fmt.Errorf("freeze: %w", err)
 		}
+		timing.endStep(stepFreeze, shard)
 		failpoint.Reach("cut-frozen")
 		if err := cluster.WaitForBarrier(ctx, shard, barrier, cut.Ranges); err != nil {
 			return fmt.Errorf("drain: %w", err)
 		}
+		timing.endStep(stepDrain, shard)
 		return nil
 	})
 	if err != nil {
@@ -86,10 +91,12 @@ func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map) er
 	if err := cluster.PrepareFollowers(ctx, shardMap); err != nil {
 		return err
 	}
+	timing.endStep(stepPrepare, "")
 	err = RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
 		if err := cluster.Close(ctx, shard, cut); err != nil {
 			return fmt.Errorf("close: %w", err)
 		}
+		timing.endStep(stepClose, shard)
 		failpoint.Reach("cut-partly-closed")
 		return nil
 	})

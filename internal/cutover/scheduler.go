@@ -3,14 +3,25 @@ package cutover
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// A batch has a fixed share of the ranges, which the planner made about equal in traffic. A rollback is urgent, so its batches are larger.
+// A write waits for the one cut of its range, so the number of delayed writes does not depend
+// on the size of the batches. Their size decides the total time, how many writes are held at
+// once, and how many ranges a fault during a cut affects. journal/cut-speed.md has the figures.
 const (
+	// The size of a batch is from 1/maxBatchCount to 1/minBatchCount of all ranges, and starts at the minimum. A rollback is urgent.
 	maxForwardBatchCount  = 32
 	maxRollbackBatchCount = 8
+	minBatchCount         = 4
+	growthFactor          = 4
+	// heldWriteLimit is the expected number of held writes, each on an application's connection, up to which a batch grows.
+	heldWriteLimit = 32
+	// A batch shrinks after a pause above both pauseTarget and pauseToleranceFactor times the shortest one.
+	pauseTarget          = 20 * time.Millisecond
+	pauseToleranceFactor = 2
 )
 
 // CountRangesAtPercent returns how many of rangeCount ranges a cumulative percent stands for, rounded up.
@@ -32,6 +43,9 @@ func ListPendingRanges(move *shardmap.Move, request *shardmap.Request, isRollbac
 // Scheduler chooses the order and the size of the batches of one request, from the outcomes of its
 // cuts. Its state affects only speed, so a new leader starts with a new one. The zero value is ready.
 type Scheduler struct {
+	// share is the fraction of all ranges that the next batch may have. The minimum size overrides it.
+	share         float64
+	shortestPause time.Duration
 	// failureNumbers has, by new shard, the value of failureCount at its last failure.
 	failureNumbers map[string]int
 	failureCount   int
@@ -65,13 +79,23 @@ func (s *Scheduler) computeBatchSize(rangeCount int, isRollback bool) int {
 	if isRollback {
 		batchCount = maxRollbackBatchCount
 	}
-	return (rangeCount + batchCount - 1) / batchCount
+	s.share = max(s.share, 1/float64(batchCount))
+	return max(int(s.share*float64(rangeCount)), (rangeCount+batchCount-1)/batchCount)
 }
 
-// RecordCut records a committed cut.
-func (s *Scheduler) RecordCut() { s.isIsolating = false }
+// RecordCut adapts the size to a committed cut. writesPerSecond is the traffic of the whole cluster.
+func (s *Scheduler) RecordCut(writePause time.Duration, writesPerSecond float64) {
+	s.isIsolating, s.shortestPause = false, min(cmp.Or(s.shortestPause, writePause), writePause)
+	if writePause > max(pauseTarget, pauseToleranceFactor*s.shortestPause) {
+		s.share /= 2
+	} else {
+		s.share *= growthFactor
+	}
+	// The planner made the ranges about equal in traffic.
+	s.share = min(s.share, 1.0/minBatchCount, heldWriteLimit/max(writesPerSecond*writePause.Seconds(), 1))
+}
 
-// RecordFailure defers suspects: new shards, of which at least one may be unhealthy.
+// RecordFailure returns to the minimum size, and defers suspects: new shards, of which at least one may be unhealthy.
 func (s *Scheduler) RecordFailure(suspects ...string) {
 	if s.failureNumbers == nil {
 		s.failureNumbers = map[string]int{}
@@ -80,7 +104,7 @@ func (s *Scheduler) RecordFailure(suspects ...string) {
 	for _, shard := range suspects {
 		s.failureNumbers[shard] = s.failureCount
 	}
-	s.isIsolating = len(suspects) > 1
+	s.share, s.isIsolating = 0, len(suspects) > 1
 }
 
 // DeferShard makes a new shard that reports a problem come last, unless it has failed before.

@@ -16,8 +16,11 @@ type cutHistory struct {
 	scheduler cutover.Scheduler
 	// blockedCount is the number of consecutive cuts that timed out behind a transaction.
 	blockedCount int
+	// writeRate is the row changes per second of both layouts, as of the last batch.
+	writeRate float64
 	// nextCutTime bounds the share of time for which cuts hold writes. Held writes occupy the
 	// application's connections, so without a delay its queue grows from one cut to the next.
+	// The checks of the next batch run during the delay.
 	nextCutTime time.Time
 }
 
@@ -25,6 +28,10 @@ type cutHistory struct {
 func (h *cutHistory) chooseBatch(move *shardmap.Move, progress clusterProgress, isRollback bool, parkedRanges []int) cutover.Batch {
 	if h.requestID != move.Request.ID {
 		h.requestID, h.scheduler = move.Request.ID, cutover.Scheduler{}
+	}
+	h.writeRate = 0
+	for _, report := range progress.shards {
+		h.writeRate += report.GetReader().GetWriteRate()
 	}
 	for _, shard := range move.Target.Shards {
 		report := progress.shards[shard]
@@ -52,9 +59,8 @@ func (h *cutHistory) recordFailure(move *shardmap.Move, batch cutover.Batch, err
 func (h *cutHistory) recordCut(move *shardmap.Move, batch cutover.Batch, writePause time.Duration, err error) {
 	if err != nil {
 		h.recordFailure(move, batch, err)
-		h.nextCutTime = time.Now().Add(failedCutDelayFactor * writePause)
 		return
 	}
-	h.scheduler.RecordCut()
+	h.scheduler.RecordCut(writePause, h.writeRate)
 	h.blockedCount, h.nextCutTime = 0, time.Now().Add(writePause)
 }

@@ -145,11 +145,16 @@ func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutov
 		return err
 	}
 	batch.BlockedCount = d.cuts.blockedCount
+	if err := timeutil.Sleep(ctx, time.Until(d.cuts.nextCutTime)); err != nil {
+		return err
+	}
 	// A new command does not interrupt a cut, which would hold its writes for longer.
-	writePause, err := cutover.Run(context.WithoutCancel(ctx), d, batch)
-	d.cuts.recordCut(shardMap.Move, batch, writePause, err)
-	d.Logger.Info("cut", "range_count", len(batch.Ranges), "is_rollback", batch.IsRollback, "write_pause", writePause, "error", err)
-	_ = timeutil.Sleep(ctx, time.Until(d.cuts.nextCutTime))
+	timing, err := cutover.Run(context.WithoutCancel(ctx), d, batch)
+	d.cuts.recordCut(shardMap.Move, batch, timing.WritePause, err)
+	d.Logger.Info("cut", "range_count", len(batch.Ranges), "is_rollback", batch.IsRollback, "write_pause", timing.WritePause, "steps", timing.String(), "error", err)
+	if err != nil {
+		_ = timeutil.Sleep(ctx, failedCutDelayFactor*timing.WritePause)
+	}
 	return err
 }
 
