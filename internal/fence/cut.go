@@ -104,6 +104,12 @@ func EmitBarrier(ctx context.Context, conn *pgx.Conn) (pglogrepl.LSN, error) {
 	return executeStep(ctx, conn, "SELECT true, pg_logical_emit_message(true, 'pgrekey', 'barrier')")
 }
 
+// RehearseOpen is EmitBarrier for a follower of the next cut. It runs the function of ApplyDecision on no
+// range, so that the backend does not compile it and load its catalog entries while writes are held.
+func RehearseOpen(ctx context.Context, conn *pgx.Conn) (pglogrepl.LSN, error) {
+	return executeStep(ctx, conn, "SELECT true, barrier FROM pgrekey.set_mode('{}', 'serving', 0, NULL, NULL)")
+}
+
 // ReadOwnedRanges returns the ranges that are serving or frozen in the snapshot of conn.
 func ReadOwnedRanges(ctx context.Context, conn *pgx.Conn, rangeLayoutID int) (shardmap.RangeSet, error) {
 	var ranges pgtype.Bits

@@ -119,26 +119,9 @@ func (d *driver) resolveCut(ctx context.Context, shardMap *shardmap.Map) error {
 
 // runCut freezes nothing unless a probe has just passed through every stream that the cut will drain.
 func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) error {
-	if err := d.flushLookupQueues(ctx, shardMap, batch.Ranges, batch.IsRollback); err != nil {
-		d.cuts.recordFailure(shardMap.Move, batch, err)
-		return err
-	}
-	owners, followers := cutover.ListParticipants(shardMap, batch.Ranges, batch.IsRollback)
-	var err error
-	if batch.IsRollback {
-		// The followers only have to commit. A broken forward stream must not prevent a rollback.
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		err = d.runOnPrimaries(probeCtx, followers, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-			_, err := fence.EmitBarrier(ctx, conn)
-			return err
-		})
-		cancel()
-	} else {
-		// A range moves only while it could move back.
-		owners = append(followers, owners...)
-	}
+	err := d.flushLookupQueues(ctx, shardMap, batch.Ranges, batch.IsRollback)
 	if err == nil {
-		err = d.probeStreams(ctx, owners, batch.Ranges, probeTimeout)
+		err = d.probeCut(ctx, shardMap, batch)
 	}
 	if err != nil {
 		d.cuts.recordFailure(shardMap.Move, batch, err)
@@ -158,19 +141,41 @@ func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutov
 	return err
 }
 
-// probeStreams sends a barrier through the streams of sources. The error names a source that lags.
-// Parked rows do not fail it.
+// probeCut also probes the streams of a forward cut's followers, so a range moves only while it could
+// move back. In a rollback they only have to commit, since a broken forward stream must not prevent it.
+func (d *driver) probeCut(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) error {
+	owners, followers := cutover.ListParticipants(shardMap, batch.Ranges, batch.IsRollback)
+	return d.runProbes(ctx, slices.Concat(followers, owners), probeTimeout, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		isFollower, emitBarrier := slices.Contains(followers, shard), fence.EmitBarrier
+		if isFollower {
+			emitBarrier = fence.RehearseOpen
+		}
+		barrier, err := emitBarrier(ctx, conn)
+		if err != nil {
+			return fmt.Errorf("commit a barrier: %w", err)
+		} else if isFollower && batch.IsRollback {
+			return nil
+		}
+		return d.callWaitForBarrier(ctx, shard, barrier, batch.Ranges, true)
+	})
+}
+
+// probeStreams sends a barrier through the streams of sources. Parked rows do not fail it.
 func (d *driver) probeStreams(ctx context.Context, sources []string, ranges []int, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	err := d.runOnPrimaries(ctx, sources, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	return d.runProbes(ctx, sources, timeout, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		barrier, err := fence.EmitBarrier(ctx, conn)
 		if err != nil {
 			return fmt.Errorf("commit a barrier: %w", err)
 		}
 		return d.callWaitForBarrier(ctx, shard, barrier, ranges, true)
 	})
-	if err != nil {
+}
+
+// runProbes returns an error that names a shard on which probe failed or timed out.
+func (d *driver) runProbes(ctx context.Context, shards []string, timeout time.Duration, probe shardFunc) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := d.runOnPrimaries(ctx, shards, probe); err != nil {
 		return fmt.Errorf("waiting for the stream of %w", err)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -39,7 +40,11 @@ func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) e
 	if err := d.Store.CreateGroups(readyCtx, layout); err != nil {
 		return fmt.Errorf("create the replica groups: %w", err)
 	}
-	if err := d.WaitUntilReady(readyCtx, layout.Shards); err != nil {
+	var dumping sync.WaitGroup
+	dumping.Go(func() { d.earlyDump = d.takeEarlyDump(readyCtx, shardMap) })
+	err := d.WaitUntilReady(readyCtx, layout.Shards)
+	dumping.Wait()
+	if err != nil {
 		return fmt.Errorf("start the target shards: %w", err)
 	}
 	return d.enterPhase(ctx, shardMap, shardmap.PhasePreparing)
@@ -56,20 +61,7 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 	if err != nil {
 		return err
 	}
-	var schema *schemacopy.Schema
-	err = d.runOnPrimaries(ctx, shardMap.Current.Shards[:1], func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		connector, address, err := d.findPrimary(shard)
-		if err == nil {
-			schema, err = schemacopy.Dump(ctx, d.Installation, connector, address, shardMap.Database)
-		}
-		if err == nil && connector.IsAttached() {
-			err = schema.SetPasswords(connector.GetCredentials(), shardMap.Roles)
-		}
-		if err != nil {
-			return err
-		}
-		return drift.Check(ctx, conn)
-	})
+	schema, err := d.getSchema(ctx, shardMap)
 	if err != nil {
 		return err
 	}

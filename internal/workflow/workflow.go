@@ -60,6 +60,7 @@ type driver struct {
 	// writtenEpoch is the epoch of this driver's last update of the map.
 	writtenEpoch int64
 	cuts         cutHistory
+	earlyDump    earlyDump
 }
 
 // step advances the move of a map by one unit.

@@ -1,0 +1,68 @@
+package cutover_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/placement"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// createMove returns a cutover of 1,024 ranges to 64 shards.
+func createMove(t *testing.T) *shardmap.Move {
+	uniform, err := placement.CreateUniformLayout(2, 64, []string{"tenant_id"}, nil)
+	require.NoError(t, err)
+	target := placement.Balance(*uniform, nil, true)
+	return &shardmap.Move{Target: target, Moved: shardmap.NewRangeSet(target.CountRanges()), Request: &shardmap.Request{Percent: 100}}
+}
+
+func TestScheduler_SizesBatches(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct {
+		writesPerSecond float64
+		pausesMS        []time.Duration
+		expectedSizes   []int
+	}{
+		"grows to a quarter":         {1000, []time.Duration{10, 10, 10, 10}, []int{32, 128, 256, 256}},
+		"is limited by held writes":  {25_600, []time.Duration{10, 10, 10}, []int{32, 128, 128}},
+		"keeps the minimum":          {180_000, []time.Duration{10, 10}, []int{32, 32}},
+		"shrinks after a slow cut":   {100, []time.Duration{10, 10, 50, 50, 10}, []int{32, 128, 256, 128, 64}},
+		"accepts a steady long path": {100, []time.Duration{60, 70, 70}, []int{32, 128, 256}},
+	} {
+		move := createMove(t)
+		var scheduler cutover.Scheduler
+		var sizes []int
+		for _, pauseMS := range scenario.pausesMS {
+			sizes = append(sizes, len(scheduler.ChooseBatch(move, false).Ranges))
+			scheduler.RecordCut(pauseMS*time.Millisecond, scenario.writesPerSecond)
+		}
+		require.Equal(t, scenario.expectedSizes, sizes, name)
+		scheduler.RecordFailure()
+		require.Len(t, scheduler.ChooseBatch(move, false).Ranges, 32, name)
+	}
+}
+
+func TestScheduler_DefersUnidentifiedFailure(t *testing.T) {
+	t.Parallel()
+	const unhealthyShard = "shard2_020"
+	move := createMove(t)
+	var scheduler cutover.Scheduler
+	failureCount := 0
+	for move.Moved.CountRanges() < 1024-16 {
+		batch := scheduler.ChooseBatch(move, false)
+		if shards := move.Target.ListShards(batch.Ranges); (&shardmap.Layout{Shards: shards}).HasShard(unhealthyShard) {
+			failureCount++
+			require.LessOrEqual(t, failureCount, 8)
+			scheduler.RecordFailure(shards...)
+			continue
+		}
+		for _, rangeIndex := range batch.Ranges {
+			move.Moved.Add(rangeIndex)
+		}
+		scheduler.RecordCut(time.Millisecond, 0)
+	}
+	require.Equal(t, []string{unhealthyShard}, move.Target.ListShards(scheduler.ChooseBatch(move, false).Ranges))
+}
