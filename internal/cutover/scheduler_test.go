@@ -23,21 +23,21 @@ func TestScheduler_SizesBatches(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]struct {
 		writesPerSecond float64
-		pausesMS        []time.Duration
+		pausesMS        []int
 		expectedSizes   []int
 	}{
-		"grows to a quarter":         {1000, []time.Duration{10, 10, 10, 10}, []int{32, 128, 256, 256}},
-		"is limited by held writes":  {25_600, []time.Duration{10, 10, 10}, []int{32, 128, 128}},
-		"keeps the minimum":          {180_000, []time.Duration{10, 10}, []int{32, 32}},
-		"shrinks after a slow cut":   {100, []time.Duration{10, 10, 50, 50, 10}, []int{32, 128, 256, 128, 64}},
-		"accepts a steady long path": {100, []time.Duration{60, 70, 70}, []int{32, 128, 256}},
+		"grows to a quarter":         {1000, []int{10, 10, 10, 10}, []int{32, 128, 256, 256}},
+		"is limited by held writes":  {25_600, []int{10, 10, 10}, []int{32, 128, 128}},
+		"keeps the minimum":          {180_000, []int{10, 10}, []int{32, 32}},
+		"shrinks after a slow cut":   {100, []int{10, 10, 50, 50, 10}, []int{32, 128, 256, 128, 64}},
+		"accepts a steady long path": {100, []int{60, 70, 70}, []int{32, 128, 256}},
 	} {
 		move := createMove(t)
 		var scheduler cutover.Scheduler
 		var sizes []int
 		for _, pauseMS := range scenario.pausesMS {
 			sizes = append(sizes, len(scheduler.ChooseBatch(move, false).Ranges))
-			scheduler.RecordCut(pauseMS*time.Millisecond, scenario.writesPerSecond)
+			scheduler.RecordCut(time.Duration(pauseMS)*time.Millisecond, scenario.writesPerSecond)
 		}
 		require.Equal(t, scenario.expectedSizes, sizes, name)
 		scheduler.RecordFailure()
