@@ -10,6 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/twophase"
 )
 
 // FormatVersion is the version of everything in the database schema pgrekey.
@@ -94,7 +95,7 @@ func createSchema(ctx context.Context, tx pgx.Tx) error {
 		return err
 	}
 	_, err := tx.Exec(ctx, fmt.Sprintf("%s; %s; %s; INSERT INTO pgrekey.shard_state (format_version, epoch) VALUES (%d, 0)",
-		schemaSQL+migrationSQL, postmasterSQL, keyspace.FunctionsSQL, FormatVersion))
+		schemaSQL+migrationSQL+referenceSQL+rowMoveSQL+twophase.SchemaSQL, postmasterSQL, keyspace.FunctionsSQL, FormatVersion))
 	return err
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/twophase"
 )
 
 // A migration is a transaction of the client's role, which may not change the fence. So
@@ -21,9 +20,7 @@ import (
 // mode and are terminated for it. So no row is applied under an outdated definition of its table.
 
 //go:embed migration.sql
-var migrationObjectsSQL string
-
-var migrationSQL = migrationObjectsSQL + twophase.SchemaSQL + referenceSQL + rowMoveSQL
+var migrationSQL string
 
 // RunApprovedScript is the statement that runs the script of ApproveScript.
 const RunApprovedScript = "SELECT pgrekey.run_approved_script()"

@@ -53,6 +53,7 @@ const (
 	TypePortalSuspended      = 's'
 	TypeReadyForQuery        = 'Z'
 	TypeRowDescription       = 'T'
+	TypeCopyInResponse       = 'G'
 )
 
 // The objects of a Describe or Close message.

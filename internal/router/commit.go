@@ -75,6 +75,10 @@ func (s *session) commitAcrossShards() error {
 	if err := commit.Prepare(s.listCommitPrologue(), s.router.finishedCommits.take(coordinator)); err != nil {
 		return refuseRetry(err)
 	}
+	if !tx.pinned[0].connection.IsAlive() { // The outcome is still known.
+		commit.Abort()
+		return errTransactionLost
+	}
 	if err := commit.Decide(); err != nil {
 		return newOutcomeUnknownError(err)
 	}

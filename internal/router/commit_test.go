@@ -139,3 +139,34 @@ func TestRun_CrossShardWrites(t *testing.T) {
 		require.Equal(t, []int{4}, queryColumn[int](t, conn, "SELECT sum(total) FROM items WHERE id = 7"))
 	})
 }
+
+// BenchmarkRun_CrossShard measures one client on two shards without standbys.
+func BenchmarkRun_CrossShard(b *testing.B) {
+	c := startCluster(b, 2, 0, router.Options{})
+	conn, first, second := c.connect(), c.findCustomer(0), c.findCustomer(1)
+	execute(b, conn, "INSERT INTO items (id, customer_id, tenant_id) VALUES (1, $1, 1), (1, $2, 1)", first, second)
+	for name, customerID := range map[string]int64{"one shard": first, "two shards": second} {
+		b.Run("transaction on "+name, func(b *testing.B) {
+			for b.Loop() {
+				execute(b, conn, "BEGIN")
+				execute(b, conn, incrementSQL, 1, first, 1)
+				execute(b, conn, incrementSQL, 1, customerID, 1)
+				execute(b, conn, "COMMIT")
+			}
+		})
+	}
+	b.Run("read of two shards", func(b *testing.B) {
+		for b.Loop() {
+			execute(b, conn, "SELECT total FROM items WHERE id = $1", 1)
+		}
+	})
+	b.Run("COPY of 10,000 rows", func(b *testing.B) {
+		for code := 0; b.Loop(); {
+			_, err := conn.CopyFrom(b.Context(), pgx.Identifier{"codes"}, []string{"code", "customer_id", "tenant_id"}, pgx.CopyFromSlice(10000, func(int) ([]any, error) {
+				code++
+				return []any{code, code, 1}, nil
+			}))
+			require.NoError(b, err)
+		}
+	})
+}

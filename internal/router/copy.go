@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -14,14 +15,17 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
-// COPY TO runs as a SELECT whose reply is converted. COPY FROM runs as INSERT
-// statements in the client's transaction.
+// COPY TO runs as a SELECT whose reply is converted. COPY FROM is divided into batches in the
+// client's transaction. A batch is routed, held and retried as an INSERT, and each shard gets its rows by COPY.
 
-// One INSERT of a COPY FROM has at most this many values, unless one row has more, and about this many bytes.
+// One batch of a COPY FROM has at most this many values, unless one row has more, and about this many bytes.
 const (
 	maxCopyBatchValueCount = 8000
 	maxCopyBatchBytes      = 4 << 20
 )
+
+// batchLinePattern matches the line number in the context of an error, which counts only one shard's rows of one batch.
+var batchLinePattern = regexp.MustCompile(`(?m)^(COPY .*?), line \d+`)
 
 // copyOperation is one running COPY.
 type copyOperation struct {
@@ -54,6 +58,7 @@ func (s *session) executeCopy(plan *sqlroute.Plan, isLast bool) (tag string, err
 	}
 	if converted := convertError(err, pgwire.SeverityError); converted != nil {
 		converted.Position = 0 // It refers to a generated statement.
+		converted.Where = batchLinePattern.ReplaceAllString(converted.Where, "$1")
 		return "", converted
 	}
 	return "COPY " + strconv.Itoa(operation.rowCount), err
@@ -106,6 +111,7 @@ func (s *session) convertCopyReply(e *execution) (err error) {
 			err = row.Decode(message.GetBody())
 			data = e.copy.writer.AppendRow(data[:0], row.Values)
 			s.sendCopyData(data)
+		case pgwire.TypeCopyInResponse:
 		case pgwire.TypeCommandComplete:
 			e.copy.rowCount += parseRowCount(message)
 		default:
@@ -164,6 +170,24 @@ func (s *session) receiveCopyRows(operation *copyOperation, isLast bool) error {
 		}
 	}
 	return nil
+}
+
+// queueCopy replaces the INSERT of target. The rows are one message, which the
+// server reads whole before it sends anything, so that neither side's write can block.
+func (e *execution) queueCopy(p *participant, target *sqlroute.Target) {
+	st, bound := e.portal.selectPart(target)
+	arguments := &pgwire.Arguments{Values: slices.Clone(bound.Values), Formats: bound.Formats}
+	p.translateArguments(st, arguments)
+	writer := copyformat.Writer{Options: copyformat.GetDefaultOptions(copyformat.FormatText)}
+	if e.copy.Format == copyformat.FormatBinary {
+		writer.Options = e.copy.Options
+	}
+	var data []byte
+	for row := range slices.Chunk(arguments.Values, e.copy.ColumnCount) {
+		data = writer.AppendRow(data, row)
+	}
+	p.connection.QueueCopy(e.copy.ShardSQL, writer.AppendTrailer(data))
+	p.markStatement()
 }
 
 // prepareCopyInsert describes the statement, because binary values need their types.

@@ -59,7 +59,11 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 	s.queuePrologue(e, p, target)
 	s.queueReportBefore(e, p)
 	p.beginEntryReports(e)
-	s.queueStatement(e, p, target)
+	if e.copy != nil && e.copy.ShardSQL != "" {
+		e.queueCopy(p, target)
+	} else {
+		s.queueStatement(e, p, target)
+	}
 	p.endEntryReports()
 	s.queueReportAfter(e, p)
 	queueEpilogue(p)

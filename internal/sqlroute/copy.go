@@ -21,6 +21,9 @@ type Copy struct {
 	ForceQuoteColumns []string
 	// ColumnCount is the number of values in a row of a KindCopyIn.
 	ColumnCount int
+	// ShardSQL is the COPY FROM STDIN, in text or binary format, that can replace a Target
+	// of FormatInsert. It is empty for a table with row-level security, where PostgreSQL refuses COPY.
+	ShardSQL string
 
 	insertPrefix string
 }
@@ -60,7 +63,11 @@ func (p *Plan) analyzeCopy(statement *pg.CopyStmt, searchPath SearchPath) (err *
 	if err != nil {
 		return err
 	}
-	return p.Copy.parseOptions(statement.Options, statement.IsFrom)
+	err = p.Copy.parseOptions(statement.Options, statement.IsFrom)
+	if p.Copy.ShardSQL != "" && p.Copy.Format == copyformat.FormatBinary {
+		p.Copy.ShardSQL += " (FORMAT binary)"
+	}
+	return err
 }
 
 func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *Error {
@@ -81,6 +88,9 @@ func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *
 	if columnList := strings.Join(columns, ", "); statement.IsFrom {
 		p.Kind, p.Copy.ColumnCount = KindCopyIn, len(columns)
 		p.Copy.insertPrefix = "INSERT INTO " + table.FormatName() + " (" + columnList + ") OVERRIDING SYSTEM VALUE VALUES "
+		if p.schema.findRelation(statement.Relation, searchPath).policies == nil {
+			p.Copy.ShardSQL = "COPY " + table.FormatName() + " (" + columnList + ") FROM STDIN"
+		}
 	} else {
 		p.Copy.SelectSQL = "SELECT " + columnList + " FROM " + table.FormatName()
 	}

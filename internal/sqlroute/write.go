@@ -9,7 +9,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 )
 
-// findWritableTable returns the sharded table that reference names, or refuses the statement and returns nil.
+// findWritableTable returns the table that reference names, or refuses the statement and returns nil.
 func (a *analyzer) findWritableTable(reference *pg.RangeVar) *catalog.Table {
 	a.writeCount++
 	if isCatalogRelation(reference) {
@@ -17,11 +17,7 @@ func (a *analyzer) findWritableTable(reference *pg.RangeVar) *catalog.Table {
 		return nil
 	}
 	table := a.findTable(reference)
-	if table != nil && table.IsReference {
-		a.refuse(newRefusal("Write to every shard as the administrator, while no move is running.",
-			"reference table %s is read-only through the router", table.FormatName()))
-		return nil
-	}
+	a.writesReferenceTable = a.writesReferenceTable || table != nil && table.IsReference
 	a.addImplicitWrites(table)
 	return table
 }

@@ -91,12 +91,16 @@ func (t *Transaction) Prepare(prologue, finishedSecrets []string) error {
 	}
 	failpoint.Reach("twophase-recorded")
 	if _, err := runOnAll(t.participants, "twophase-partly-prepared", func(shard string) []string { return []string{"PREPARE TRANSACTION " + t.formatName(shard)} }); err != nil {
-		// A Resolver rolls back what this misses.
-		_, _ = runOnAll(t.participants, "", func(shard string) []string { return []string{"ROLLBACK PREPARED " + t.formatName(shard)} })
+		t.Abort()
 		return err
 	}
 	failpoint.Reach("twophase-prepared")
 	return nil
+}
+
+// Abort replaces Decide. A Resolver rolls back the prepared transactions that it misses.
+func (t *Transaction) Abort() {
+	_, _ = runOnAll(t.participants, "", func(shard string) []string { return []string{"ROLLBACK PREPARED " + t.formatName(shard)} })
 }
 
 // Decide runs step 3. Any error wraps ErrInDoubt.

@@ -1,0 +1,74 @@
+package router_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/router"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+const referenceSchemaSQL = `CREATE TABLE regions (id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, dropped integer, name text UNIQUE, weight float8 DEFAULT random(),
+		changed timestamptz, label text GENERATED ALWAYS AS (upper(name)) STORED);
+	ALTER TABLE regions DROP dropped;
+	CREATE FUNCTION stamp_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.changed := clock_timestamp(); RETURN NEW; END';
+	CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON regions FOR EACH ROW EXECUTE FUNCTION stamp_row();
+	CREATE TABLE aliases (name text REFERENCES regions (name) ON UPDATE CASCADE ON DELETE CASCADE, details json);
+	CREATE TABLE sites (customer_id bigint, tenant_id bigint, region_id integer REFERENCES regions)`
+
+func TestRun_ReferenceWrites(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, targetShardCount, router.Options{}, referenceSchemaSQL, "regions", "aliases")
+	conn, shards := c.connect(), c.view.GetState().Map.Current.Shards
+	requireEqualCopies := func(expectedRowCount int) {
+		t.Helper()
+		const sql = "SELECT regions::text FROM public.regions UNION ALL SELECT aliases::text FROM public.aliases ORDER BY 1"
+		expected := queryColumn[string](t, c.admins[shards[0]], sql)
+		require.Len(t, expected, expectedRowCount)
+		for _, shard := range shards[1:] {
+			require.Equal(t, expected, queryColumn[string](t, c.admins[shard], sql), shard)
+		}
+	}
+
+	execute(t, conn, "SET DateStyle = 'SQL, DMY'; SET extra_float_digits = -5")
+	require.Equal(t, []int{1, 2}, queryColumn[int](t, conn, "INSERT INTO regions (name) VALUES ($1), ('o''s, \"b\"') RETURNING id", "north"))
+	_, err := conn.PgConn().CopyFrom(t.Context(), strings.NewReader("north\t{}\nnorth\t{}\nnorth\t[]\n"), "COPY aliases FROM STDIN")
+	require.NoError(t, err)
+	requireEqualCopies(5)
+	execute(t, conn, "UPDATE regions SET name = 'south', weight = random() WHERE id = 1")
+	execute(t, conn, "INSERT INTO regions (name) VALUES ('south') ON CONFLICT (name) DO UPDATE SET weight = 2")
+	requireEqualCopies(5)
+
+	// A foreign key on the second shard refuses what the first has accepted.
+	execute(t, conn, "BEGIN; INSERT INTO regions (name) VALUES ('east')")
+	execute(t, conn, "INSERT INTO sites SELECT $1, 1, id FROM regions WHERE name = 'east'", c.findCustomer(1))
+	execute(t, conn, "COMMIT")
+	requireCode(t, "23503", tryExecute(t, conn, "DELETE FROM regions"))
+	requireCode(t, "0A000", tryExecute(t, conn, "DELETE FROM regions WHERE id IN (SELECT region_id FROM sites)"))
+	requireEqualCopies(6)
+	execute(t, conn, "DELETE FROM sites; DELETE FROM regions")
+	requireEqualCopies(0)
+
+	// The write waits while the new shards copy the tables, and then includes them.
+	preparing := c.buildNextMap()
+	preparing.Move = &shardmap.Move{Target: c.target, Phase: shardmap.PhasePreparing}
+	c.publishMap(preparing)
+	result := executeAsync(t, conn, "INSERT INTO regions (name) VALUES ('west')")
+	requireHeld(t, result)
+	c.startMove()
+	require.NoError(t, <-result)
+	shards = append(shards[:2:2], c.target.Shards...)
+	requireEqualCopies(1)
+	requireCode(t, "PR004", tryExecute(t, c.admins[shards[1]], "DELETE FROM public.regions"))
+
+	// The leader is the owner of the first range.
+	var tenantID int64
+	for findKeyRange(c.target, tenantID) != 0 {
+		tenantID++
+	}
+	c.freezeTenant(tenantID).commit()
+	execute(t, conn, "UPDATE regions SET weight = random()")
+	requireEqualCopies(1)
+}
