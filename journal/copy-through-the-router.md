@@ -7,7 +7,7 @@
 | Forward COPY, with the assertion inlined as constants | A second path through retries, cancellation, leases and OID translation. `COPY (... ORDER BY ...)` would need a merge of COPY lines. `COPY FROM` must parse every row anyway, to find its shard, and keep all rows for a retry. |
 | Run `SELECT` and `INSERT`, and convert the format in the router | Chosen. Every guarantee of those statements applies, and memory is bounded by one batch. |
 
-The price is the speed of a multi-row `INSERT` instead of COPY's, and statement triggers and immediate foreign keys that apply to each batch of 8,000 values.
-Rows of two shards fail with the transaction's usual error before anything commits.
+Statement triggers and immediate foreign keys therefore apply to each batch of 8,000 values. A batch is routed as an `INSERT`, but each shard now gets its rows
+by a `COPY` that follows the assertion in the same round trip; [two-phase-commit.md](two-phase-commit.md#measured) has the gain.
 
 A property test compares the reader and the writer with PostgreSQL's on random lines. It showed one difference, which stays: PostgreSQL accepts a malformed header line, and the router refuses it.

@@ -21,7 +21,7 @@ So a pooled connection's session state is exactly the string that the pool appli
 
 ## Writes with several candidate shards
 
-Two of them can deadlock across shards, where no server sees the cycle. Running the candidates one after another in a fixed order cannot deadlock,
+Two of them can deadlock across shards, where no server sees the cycle. Since [two-phase commit](two-phase-commit.md), all of them may change rows. Running the candidates one after another in a fixed order cannot deadlock,
 but costs one round trip for each of up to 320 shards. Chosen: send to all at once with a `lock_timeout` drawn from 0.5 to 1.5 s, undo and retry on timeout.
 Connections are acquired in shard order, and an eighth of each pool is reserved for requests that hold no locks, so a lock holder can always finish.
 

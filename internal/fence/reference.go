@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 //go:embed reference.sql
@@ -50,12 +51,22 @@ func formatReferenceTriggers(table *catalog.Table, isInMove bool) string {
 			FOR EACH ROW WHEN (%[2]s = 'copy') EXECUTE FUNCTION pgrekey.copy_reference_row()`, name, referenceRole, strings.Join(keyColumns, ", "))
 }
 
-// HoldReferenceWrites waits for the open and prepared writes to reference tables on the shard of
-// conn, and delays later ones until conn runs ReleaseReferenceWrites or is closed.
+// HoldReferenceWrites waits for the open and prepared writes to reference tables on the shard of conn, and delays
+// later ones until ReleaseReferenceWrites or the end of conn. While the leader holds them, each other shard that
+// holds them has the leader's rows. A caller that holds another shard first can deadlock with a write.
 func HoldReferenceWrites(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, "SELECT pg_advisory_lock(1380339267, -7)")
 	return err
 }
 
-// ReleaseReferenceWrites is the statement that ends HoldReferenceWrites.
-const ReleaseReferenceWrites = "SELECT pg_advisory_unlock(1380339267, -7)"
+// ReleaseReferenceWrites ends one HoldReferenceWrites.
+func ReleaseReferenceWrites(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SELECT pg_advisory_unlock(1380339267, -7)")
+	return err
+}
+
+// IsReferenceLeader reports whether the shard of conn, which is in ownLayout, is the leader during the move to rangeLayout.
+func IsReferenceLeader(ctx context.Context, conn *pgx.Conn, shard string, ownLayout, rangeLayout *shardmap.Layout) (bool, error) {
+	owned, err := ReadOwnedRanges(ctx, conn, rangeLayout.ID)
+	return err == nil && owned.Contains(0) && (ownLayout.ID == rangeLayout.ID || shard == ownLayout.Shards[0]), err
+}

@@ -1,9 +1,12 @@
 package fence
 
 import (
+	"crypto/sha256"
 	_ "embed"
 	"fmt"
+	"strings"
 
+	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -52,4 +55,52 @@ func FormatOwnershipCondition(shardMap *shardmap.Map, shard, tableName, qualifie
 		condition += " AND " + FormatPlacementCondition(shardMap.Current, shard, tableName, qualifier)
 	}
 	return condition
+}
+
+// FormatEviction returns the statement that precedes the INSERT of moved rows during a move. oldRows is a JSON array of
+// the "old" members of their elements in the result of pgrekey.collect_moved_rows.
+func FormatEviction(oldRows string) string {
+	return "SELECT pgrekey.evict_follower_rows(" + postgres.QuoteLiteral(oldRows) + ")"
+}
+
+// formatEviction returns the statement that replaces the table's part of pgrekey.evict_follower_rows. The function deletes
+// the follower rows that have both keys of the given row and conflict with it in a unique index, which makes them its copy.
+func (i *installer) formatEviction(table *catalog.Table) string {
+	name := table.FormatName()
+	nameDigest := sha256.Sum256([]byte(name))
+	function := fmt.Sprintf("pgrekey.evict_row_%x(old_values jsonb)", nameDigest[:8])
+	var deletions []string
+	for _, index := range table.UniqueIndexes {
+		if i.rangeLayout == nil || index.CoversKey(i.rangeLayout.TableKeys[name]) {
+			continue
+		}
+		condition := fmt.Sprintf("get_bit((SELECT readable FROM pgrekey.shard_state), %s) = 0", formatRangeCall(i.rangeLayout.ID, i.rangeLayout.TableKeys[name], "pgrekey_other."))
+		for _, key := range i.listKeys(name) {
+			for _, column := range key.Columns {
+				condition += fmt.Sprintf(" AND pgrekey_other.%s IS NOT DISTINCT FROM pgrekey_old.%[1]s", postgres.QuoteIdentifier(column.Name))
+			}
+		}
+		deletions = append(deletions, fmt.Sprintf("DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(SELECT pgrekey_other.ctid %s AND %s));",
+			name, table.FormatConflictSource(&index, "pgrekey_old."), condition))
+	}
+	if deletions == nil {
+		return "DROP FUNCTION IF EXISTS " + function
+	}
+	var values []string
+	for _, column := range table.ListStoredColumns() {
+		values = append(values, fmt.Sprintf("(old_values ->> %s)::%s AS %s", postgres.QuoteLiteral(column.Name), column.TypeName, postgres.QuoteIdentifier(column.Name)))
+	}
+	body := fmt.Sprintf(`#variable_conflict use_column
+DECLARE
+    pgrekey_old record;
+BEGIN
+    IF NOT has_table_privilege(session_user, coalesce(pg_partition_root(%[1]s), %[1]s), 'DELETE')
+        OR (SELECT relrowsecurity FROM pg_class WHERE oid = coalesce(pg_partition_root(%[1]s), %[1]s)) THEN
+        RETURN;
+    END IF;
+    SELECT %[2]s INTO pgrekey_old;
+    %[3]s
+END`, postgres.QuoteLiteral(name)+"::regclass", strings.Join(values, ", "), strings.Join(deletions, "\n    "))
+	return fmt.Sprintf(`CREATE OR REPLACE FUNCTION %s RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+		SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS %s`, function, postgres.QuoteLiteral(body))
 }

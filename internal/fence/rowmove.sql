@@ -15,8 +15,12 @@ BEGIN
     END IF;
 END $$;
 
+-- The text of a value, exact and in a form that the router can compute a key from.
+CREATE FUNCTION pgrekey.format_value(value anyelement) RETURNS text LANGUAGE sql STABLE
+SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS 'SELECT value::text';
+
 -- Runs in the RETURNING list of the DELETE of old_row, so before any foreign key action. It deletes the rows that
--- refer to old_row, and returns all of them as the UPDATE would have left them: an array of {depth, table, values}.
+-- refer to old_row, and returns all of them as the UPDATE would have left them: an array of {depth, table, values, old}.
 -- assignments has the text of the columns that the UPDATE sets. partition is the tableoid of old_row.
 CREATE FUNCTION pgrekey.collect_moved_rows(old_row anyelement, partition oid, assignments jsonb, depth integer DEFAULT 0) RETURNS jsonb
 LANGUAGE plpgsql SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
@@ -32,7 +36,10 @@ BEGIN
              FROM pg_catalog.pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
         INTO old_values USING old_row, ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute
                                              WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum);
-    collected := jsonb_build_array(jsonb_build_object('depth', depth, 'values', old_values || assignments, 'table',
+    collected := jsonb_build_array(jsonb_build_object('depth', depth, 'values', old_values || assignments,
+        'old', jsonb_build_object('values', old_values, 'partition', (SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""'))
+            FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = partition)),
+        'table',
         (SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class WHERE oid = relation)));
     FOR referring IN
         SELECT conname, conrelid::regclass AS child, confupdtype, condeferrable, conrelid = confrelid AS is_recursive,
@@ -61,6 +68,26 @@ BEGIN
         collected := collected || coalesce(descendants, '[]');
     END LOOP;
     RETURN collected;
+END $$;
+
+-- A row that moves to the other layout can find its own follower row in a unique index that lacks the new key. The stream
+-- deletes that only after this transaction has committed, so the transaction deletes it first. The owner ignores
+-- the change, and the stream's delete then finds nothing. The refresh leaves no earlier change of the row in the stream.
+CREATE FUNCTION pgrekey.evict_follower_rows(old_rows jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    old_row jsonb;
+    eviction regproc;
+    is_refreshed boolean := false;
+BEGIN
+    FOR old_row IN SELECT pg_catalog.jsonb_array_elements(old_rows) FROM pgrekey.shard_state WHERE assigned <> readable LOOP
+        eviction := pg_catalog.to_regproc('pgrekey.evict_row_' || left(encode(sha256(convert_to(old_row ->> 'partition', 'UTF8')), 'hex'), 16));
+        CONTINUE WHEN eviction IS NULL;
+        IF NOT is_refreshed THEN
+            PERFORM pgrekey.refresh_follower_rows();
+            is_refreshed := true;
+        END IF;
+        EXECUTE format('SELECT %s($1)', eviction) USING old_row -> 'values';
+    END LOOP;
 END $$;
 
 -- Two shards commit a row move at different moments, and a statement takes their snapshots at different moments.

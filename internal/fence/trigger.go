@@ -64,6 +64,8 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 		statements = append(statements, "DROP FUNCTION IF EXISTS "+function+" CASCADE")
 	}
 
+	statements = append(statements, i.formatEviction(table))
+
 	identity := table.ListIdentityColumns(i.listKeys(name)...)
 	hasToastableColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsToastable })
 	setTrigger(inlineTriggerName, isInMove && hasToastableColumn && !table.IsKeyless(), "BEFORE UPDATE",

@@ -30,7 +30,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		sources[index] = &source{shard: shard, labels: newKeyLabels()}
 		defer sources[index].closeConnection(ctx)
 	}
-	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) error { return source.inspect(ctx, connector, state) })
+	err := inspectSources(ctx, connector, state, sources)
 	if err != nil {
 		return nil, err
 	}

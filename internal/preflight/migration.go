@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,7 +42,7 @@ func InspectSchema(ctx context.Context, conn *pgx.Conn, shard string, referenceT
 	if err != nil {
 		return nil, err
 	}
-	return schema, schema.readDigests(ctx)
+	return schema, cmp.Or(schema.readDigests(ctx), schema.readReferenceDigests(ctx))
 }
 
 // GetSum returns a hash of the shard's definitions.

@@ -41,7 +41,7 @@ func CheckCurrentShards(ctx context.Context, connector *postgres.Connector, stat
 		sources[index] = &source{shard: shard}
 		defer sources[index].closeConnection(ctx)
 	}
-	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) error { return source.inspect(ctx, connector, state) })
+	err := inspectSources(ctx, connector, state, sources)
 	if err != nil {
 		return nil, err
 	}

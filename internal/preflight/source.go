@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/drift"
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/placement"
 	"github.com/pgrekey/pgrekey/internal/postgres"
@@ -148,6 +149,26 @@ func (s *source) readDigests(ctx context.Context) error {
 	for object, digest := range definitions {
 		s.digests[digestKey{object: object}] = digest
 	}
+	return nil
+}
+
+// inspectSources inspects the shards of the current layout, in its order.
+func inspectSources(ctx context.Context, connector *postgres.Connector, state *shardmap.State, sources []*source) error {
+	err := runOnSources(ctx, sources, func(ctx context.Context, source *source) error { return source.inspect(ctx, connector, state) })
+	if err != nil {
+		return err
+	}
+	// The first shard is the leader of the writes to reference tables.
+	if err := fence.HoldReferenceWrites(ctx, sources[0].conn); err != nil {
+		return err
+	}
+	err = runOnSources(ctx, sources, func(ctx context.Context, source *source) error {
+		return cmp.Or(fence.HoldReferenceWrites(ctx, source.conn), source.readReferenceDigests(ctx), fence.ReleaseReferenceWrites(ctx, source.conn))
+	})
+	return cmp.Or(err, fence.ReleaseReferenceWrites(ctx, sources[0].conn))
+}
+
+func (s *source) readReferenceDigests(ctx context.Context) error {
 	for _, table := range s.tables {
 		if !table.IsReference || table.IsPartitioned {
 			continue

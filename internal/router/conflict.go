@@ -33,11 +33,35 @@ func (s *session) classifyConflict(e *execution, err error) error {
 		return err
 	}
 	isRepeatable := !e.isStreamed && !slices.ContainsFunc(e.participants, func(p *participant) bool { return p.isPinned() && !p.hasRetrySavepoint })
-	if !isRepeatable || e.hasConflicted || !canInvolveFollowerRow(e.shardMap, serverError) {
+	switch {
+	case !canInvolveFollowerRow(e.shardMap, serverError):
 		return err
+	case isRepeatable && !e.hasConflicted:
+		e.hasConflicted = true
+		return &transientError{cause: err}
+	case !e.isStep && s.hasChangedOtherLayout(e, serverError):
+		return newRetryableError("could not continue the transaction: the conflict in %q can be with the follower row of a row that the transaction "+
+			"has changed in the other layout of the move", serverError.ConstraintName)
 	}
-	e.hasConflicted = true
-	return &transientError{cause: err}
+	return err
+}
+
+func (p *participant) recordChangedTables(e *execution) {
+	if e.mode == modeJoin && e.getKind() == sqlroute.KindWrite && e.shardMap.Move.IsFencedByRange() {
+		p.changedTables = e.portal.statement.plan.AppendChangedTables(p.changedTables)
+	}
+}
+
+// hasChangedOtherLayout reports whether the other row of violation can be one whose owner has an uncommitted change
+// of this transaction. No stream carries that change before the commit, so the violation is no answer.
+func (s *session) hasChangedOtherLayout(e *execution, violation *pgwire.Error) bool {
+	target := e.shardMap.Move.Target
+	failed := e.participants[max(0, slices.IndexFunc(e.participants, func(p *participant) bool { return p.serverError == violation }))]
+	return slices.ContainsFunc(e.shardMap.Tables, func(table catalog.Table) bool {
+		return table.Schema == violation.SchemaName && table.Name == violation.TableName && slices.ContainsFunc(s.transaction.pinned, func(p *participant) bool {
+			return target.HasShard(p.shard) != target.HasShard(failed.shard) && slices.Contains(p.changedTables, table.GetRootName())
+		})
+	})
 }
 
 func canInvolveFollowerRow(shardMap *shardmap.Map, violation *pgwire.Error) bool {

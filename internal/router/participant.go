@@ -52,6 +52,8 @@ type participant struct {
 	lockedRanges []int
 	// movesRows is true if the transaction has moved a row to or from the shard.
 	movesRows bool
+	// changedTables has the tables in which the transaction may have updated or deleted rows during a move.
+	changedTables []string
 	// reportedEntries must be stored before the transaction commits.
 	reportedEntries []lookup.Entry
 

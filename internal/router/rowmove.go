@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -38,6 +39,8 @@ type movedRow struct {
 	Depth  int                `json:"depth"`
 	Table  string             `json:"table"`
 	Values map[string]*string `json:"values"`
+	// Old identifies the row's follower row.
+	Old json.RawMessage `json:"old"`
 }
 
 // rowMove is one run of moveRows.
@@ -160,7 +163,9 @@ func (m *rowMove) insertRows(rows []movedRow) (err error) {
 	if bound.statement, err = m.createStatement(m.FormatInsert(rows[0].Table, columns, len(rows), isUpdated), []byte(returned.shardParameterTypes[:4*returned.parameterCount])); err != nil {
 		return err
 	}
+	var oldRows []string
 	for _, row := range rows {
+		oldRows = append(oldRows, string(row.Old))
 		for _, column := range columns {
 			var value []byte
 			if text := row.Values[column]; text != nil {
@@ -170,6 +175,9 @@ func (m *rowMove) insertRows(rows []movedRow) (err error) {
 		}
 	}
 	step := &execution{portal: bound}
+	if m.router.View.GetState().Map.Move.IsFencedByRange() {
+		step.prologueSQL = fence.FormatEviction("[" + strings.Join(oldRows, ",") + "]")
+	}
 	if isUpdated {
 		err = m.runAndRelay(step)
 	} else {

@@ -57,6 +57,7 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 	e.participants, p.commitsWrite, p.seesLaterCommits = append(e.participants, p), commitsWrite, e.takesLock
 	s.fenceArguments.encode(e.shardMap.Epoch, &target.Destination)
 	s.queuePrologue(e, p, target)
+	p.recordChangedTables(e)
 	s.queueReportBefore(e, p)
 	p.beginEntryReports(e)
 	if e.copy != nil && e.copy.ShardSQL != "" {
@@ -105,7 +106,7 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 	p.recordLockRequest(target.Range)
 	p.queueStep(pool.Statement{SQL: fence.WriteAssertion}, &s.fenceArguments.Arguments)
 	if e.prologueSQL != "" {
-		p.queueCommand(e.prologueSQL)
+		p.queueSingleUseCommand(e.prologueSQL)
 	}
 }
 

@@ -77,7 +77,7 @@ func TestPlanner_GetPlan_Refusals(t *testing.T) {
 		{"CREATE TABLE copied AS SELECT * FROM lines", "0A000", "stores a query's rows"},
 		{"SELECT * INTO copied FROM lines", "0A000", "SELECT INTO is not supported"},
 		{"EXPLAIN ANALYZE CREATE TABLE copied AS SELECT 1", "0A000", "inside WITH or EXPLAIN"},
-		{"WITH x AS (UPDATE currencies SET rate = 1) SELECT 1", "0A000", "reference table"},
+		{"WITH x AS (UPDATE currencies SET rate = 1) SELECT FROM invoices", "0A000", "reference table"},
 		{"SELECT * FROM currencies FOR UPDATE", "0A000", "reference table"},
 		{"UPDATE pg_settings SET setting = 'off'", "0A000", "system catalog"},
 		{"LISTEN channel", "0A000", "LISTEN"},

@@ -114,7 +114,7 @@ func (a *analyzer) formatAssignment(update *pg.UpdateStmt, column string) string
 // formatAssignedText returns the text of the value that column gets. Where it does not cast, the INSERT's input function converts.
 func formatAssignedText(expression string, column *catalog.Column) string {
 	if column.BuiltInTypeOID != 0 && !slices.Contains(truncatingTypes, column.BuiltInTypeOID) {
-		expression += "::" + column.TypeName
+		return "pgrekey.format_value(" + expression + "::" + column.TypeName + ")"
 	}
 	return expression + "::text"
 }
@@ -167,4 +167,17 @@ func (m *RowMove) FormatInsert(tableName string, columns []string, rowCount int,
 	}
 	return "INSERT INTO " + tableName + alias + " (" + postgres.FormatColumnList("", columns) + ") OVERRIDING SYSTEM VALUE VALUES " +
 		formatParameterRows(skippedCount, rowCount, len(columns)) + returning
+}
+
+// AppendChangedTables adds to names the top-level tables whose existing rows a KindWrite may update or delete.
+func (p *Plan) AppendChangedTables(names []string) []string {
+	if p.query == nil {
+		return names
+	}
+	for _, reference := range p.query.references {
+		if name := reference.table.GetRootName(); !reference.isInserted && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,7 +35,8 @@ type Session struct {
 	// pin is nil before STEP_PIN and after STEP_RELEASE.
 	pin *source.Pin
 	// owner and follower are nil before STEP_PIN.
-	owner, follower *snapshot
+	owner, follower   *snapshot
+	isReferenceLeader bool
 }
 
 // RunStep handles one request. Steps must arrive in the order of their values.
@@ -43,13 +45,11 @@ func (s *Session) RunStep(ctx context.Context, request *moverpb.VerifyRequest) (
 	case step == moverpb.VerifyRequest_STEP_PIN && s.follower == nil:
 		return s.pinStream(ctx)
 	case step == moverpb.VerifyRequest_STEP_SNAPSHOT && s.pin != nil:
-		// The first query of a transaction takes its snapshot.
-		_, err := s.follower.conns[0].Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "+fence.ReleaseReferenceWrites)
-		return &moverpb.VerifyResponse{}, err
+		return &moverpb.VerifyResponse{}, s.takeSecondSnapshot(ctx)
 	case step == moverpb.VerifyRequest_STEP_RELEASE && s.pin != nil:
 		pin := s.pin
 		s.pin = nil
-		return &moverpb.VerifyResponse{}, pin.Release()
+		return &moverpb.VerifyResponse{}, errors.Join(pin.Release(), fence.ReleaseReferenceWrites(ctx, s.follower.conns[0]))
 	case step == moverpb.VerifyRequest_STEP_SCAN && s.owner != nil && int(request.GetScan().GetTableIndex()) < len(s.Tables):
 		return s.scanTable(ctx, request.GetScan())
 	}
@@ -87,11 +87,26 @@ func (s *Session) pinStream(ctx context.Context) (*moverpb.VerifyResponse, error
 		return nil, err
 	}
 	s.owner = &snapshot{config: s.Config, conns: []*pgx.Conn{s.pin.Conn}}
-	// While every shard holds them, no write to a reference table has committed only in part. So the second snapshots have equal copies.
-	if err := fence.HoldReferenceWrites(ctx, conn); err != nil {
+	if s.isReferenceLeader, err = fence.IsReferenceLeader(ctx, conn, s.Schema.Shard, s.Schema.OwnLayout, s.Schema.RangeLayout); s.isReferenceLeader {
+		err = fence.HoldReferenceWrites(ctx, conn)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &moverpb.VerifyResponse{ServerVersion: int32(postgres.GetMajorVersion(conn.PgConn()))}, nil //nolint:gosec // A version is small.
+}
+
+// takeSecondSnapshot finds no write to a reference table half committed, because the leader has held them since STEP_PIN.
+func (s *Session) takeSecondSnapshot(ctx context.Context) error {
+	conn := s.follower.conns[0]
+	if !s.isReferenceLeader {
+		if err := fence.HoldReferenceWrites(ctx, conn); err != nil {
+			return err
+		}
+	}
+	// The first query of a transaction takes its snapshot.
+	_, err := conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT")
+	return err
 }
 
 func (s *Session) scanTable(ctx context.Context, scan *moverpb.Scan) (*moverpb.VerifyResponse, error) {

@@ -166,6 +166,7 @@ func (c *comparison) runStep(current step, minStatementCount int) {
 			require.Equal(c.t, expected.Rows, c.readShards(current.ownerLayout, read), "the stored rows of %s after %s", compared.name, current.script)
 		}
 	}
+	c.compareReferenceCopies(current)
 	c.t.Logf("%d statements after %q", c.totalCount, current.script)
 }
 

@@ -219,12 +219,12 @@ func (g *generator) generateInsert(into table, ids ...int) string {
 		}
 		rows = append(rows, "("+strings.Join(values, ", ")+")")
 	}
-	g.current.mustBeRouted = len(ids) == 1
+	g.current.mustBeRouted = true
 	return fmt.Sprintf("INSERT INTO %s AS a (%s) VALUES %s", into.name, strings.Join(names, ", "), strings.Join(rows, ", "))
 }
 
 func (g *generator) generateCopyIn(into table) string {
-	g.current.mode = modeSimple
+	g.current.mode, g.current.mustBeRouted = modeSimple, true
 	var names, values []string
 	for range 2 {
 		names, _, values = g.generateRow(into, g.generateID())
@@ -289,7 +289,7 @@ func (g *generator) generateInitialInsert() *statement {
 // generateUnit returns one statement or one transaction.
 func (g *generator) generateUnit() []*statement {
 	g.ownerIndex = g.IntN(ownerCount)
-	generateAny := func() *statement { return g.generateStatement(selectOne(g.Rand, g.generateRead, g.generateWrite)) }
+	generateAny := func() *statement { return g.generateStatement(selectOne(g.Rand, g.generateRead, g.generateWrite, g.generateRead, g.generateWrite, g.generateCrossShardWrite)) }
 	zone := g.selectText("UTC", "Asia/Tokyo", "America/St_Johns")
 	switch choice := g.IntN(40); {
 	case choice == 0:
