@@ -37,6 +37,7 @@ func (s *session) retry(attempt func(*shardmap.Map) error) error {
 		}
 		select {
 		case <-replaced:
+			delay = minRetryDelay / 2 // If this is the decision of a cut, the owner opens one commit later.
 		case <-time.After(delay):
 		case <-s.requestCtx.Done():
 			return context.Cause(s.requestCtx)
