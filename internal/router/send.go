@@ -103,8 +103,10 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 		p.queueSingleUseCommand(tx.formatLockTimeout())
 	}
 	s.queueFollowerRefresh(e, p)
-	p.recordLockRequest(target.Range)
-	p.queueStep(pool.Statement{SQL: fence.WriteAssertion}, &s.fenceArguments.Arguments)
+	if !p.holdsLock(target) { // Under the lock, the result of the first assertion stays true.
+		p.recordLockRequest(target.Range)
+		p.queueStep(pool.Statement{SQL: fence.WriteAssertion}, &s.fenceArguments.Arguments)
+	}
 	if e.prologueSQL != "" {
 		p.queueSingleUseCommand(e.prologueSQL)
 	}
