@@ -41,8 +41,8 @@ type lookupResult struct {
 func (s *session) routeWithLookups(e *execution, plan *sqlroute.Plan, request *sqlroute.Request) error {
 	tx := &s.transaction
 	e.lookups = lookupReader{session: s, shardMap: e.shardMap}
-	// The shards that a lookup skips would get no predicate locks, which allows write skew.
-	if tx.isolationLevel != "serializable" || e.isLast && tx.isEmpty() {
+	// The shards that a lookup skips would get no predicate locks, which allows write skew. A lone read has none in a fan-out either.
+	if tx.isolationLevel != "serializable" || e.isLast && tx.isEmpty() && plan.Kind == sqlroute.KindRead {
 		request.Lookups = &e.lookups
 	}
 	if request.PreferredShard == "" && tx.pinned != nil {

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -14,12 +15,17 @@ func (d *driver) runOnLookupShards(ctx context.Context, shards []string, run fun
 	return d.runOnPrimaries(ctx, shards, run)
 }
 
-// flushLookupQueues stores the lookup entries of the rows that the followers of ranges have applied.
-// A call before the cut leaves only the newest entries for the call that holds writes.
+// flushLookupQueues makes the lookup indexes valid for the map that a cut of ranges leads to. A call before the
+// cut finds an unavailable index shard, and leaves only the newest entries for the call that holds writes.
 func (d *driver) flushLookupQueues(ctx context.Context, shardMap *shardmap.Map, ranges []int, isRollback bool) error {
-	layout := shardMap.Move.Target
+	move, layout := shardMap.Move, shardMap.Move.Target
 	if isRollback {
 		layout = shardMap.Current
+	}
+	if isRollback && move.IsFullyMoved() {
+		if err := lookup.RevokeEpochs(ctx, d.runOnLookupShards, move.Target, shardMap.Epoch); err != nil {
+			return fmt.Errorf("update the lookup index: %w", err)
+		}
 	}
 	_, followers := cutover.ListParticipants(shardMap, ranges, isRollback)
 	return lookup.FlushQueues(ctx, d.runOnLookupShards, layout, followers)
@@ -27,11 +33,5 @@ func (d *driver) flushLookupQueues(ctx context.Context, shardMap *shardmap.Map, 
 
 // PrepareFollowers implements cutover.Cluster.
 func (d *driver) PrepareFollowers(ctx context.Context, shardMap *shardmap.Map) error {
-	move := shardMap.Move
-	if !lookup.IsComplete(shardMap, move.Target) {
-		if err := lookup.RevokeEpochs(ctx, d.runOnLookupShards, move.Target, move.Cut.ID); err != nil {
-			return err
-		}
-	}
-	return d.flushLookupQueues(ctx, shardMap, move.Cut.Ranges, move.Cut.IsRollback)
+	return d.flushLookupQueues(ctx, shardMap, shardMap.Move.Cut.Ranges, shardMap.Move.Cut.IsRollback)
 }

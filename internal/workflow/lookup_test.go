@@ -214,6 +214,9 @@ func TestLookup_CostsOneLookupAndTheShardsWithRows(t *testing.T) {
 	require.Equal(t, 0, f.countRows("orders WHERE customer_id = 404"))
 	_, err := f.client.Exec(t.Context(), "COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM orders WHERE customer_id = 404")
 	require.ErrorContains(t, err, "must stay on one shard", "the absence of rows needs predicate locks on every shard")
+	f.execute(f.client, "ROLLBACK; SET default_transaction_isolation = serializable")
+	_, err = f.client.Exec(t.Context(), "INSERT INTO orders (customer_id, tenant_id) SELECT 404, 1 WHERE NOT EXISTS (SELECT FROM orders WHERE customer_id = 404)")
+	require.ErrorContains(t, err, "uses rows of several shards")
 }
 
 func TestLookup_RefusesARouterThatMissedARollback(t *testing.T) {
