@@ -119,7 +119,7 @@ func (d *driver) resolveCut(ctx context.Context, shardMap *shardmap.Map) error {
 
 // runCut freezes nothing unless a probe has just passed through every stream that the cut will drain.
 func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) error {
-	err := d.flushLookupQueues(ctx, shardMap, batch.Ranges, batch.IsRollback)
+	err := d.prepareLookups(ctx, shardMap, batch.Ranges, batch.IsRollback)
 	if err == nil {
 		err = d.probeCut(ctx, shardMap, batch)
 	}

@@ -15,9 +15,9 @@ func (d *driver) runOnLookupShards(ctx context.Context, shards []string, run fun
 	return d.runOnPrimaries(ctx, shards, run)
 }
 
-// flushLookupQueues makes the lookup indexes valid for the map that a cut of ranges leads to. A call before the
+// prepareLookups makes the lookup indexes valid for the map that a cut of ranges leads to. A call before the
 // cut finds an unavailable index shard, and leaves only the newest entries for the call that holds writes.
-func (d *driver) flushLookupQueues(ctx context.Context, shardMap *shardmap.Map, ranges []int, isRollback bool) error {
+func (d *driver) prepareLookups(ctx context.Context, shardMap *shardmap.Map, ranges []int, isRollback bool) error {
 	move, layout := shardMap.Move, shardMap.Move.Target
 	if isRollback {
 		layout = shardMap.Current
@@ -33,5 +33,5 @@ func (d *driver) flushLookupQueues(ctx context.Context, shardMap *shardmap.Map, 
 
 // PrepareFollowers implements cutover.Cluster.
 func (d *driver) PrepareFollowers(ctx context.Context, shardMap *shardmap.Map) error {
-	return d.flushLookupQueues(ctx, shardMap, shardMap.Move.Cut.Ranges, shardMap.Move.Cut.IsRollback)
+	return d.prepareLookups(ctx, shardMap, shardMap.Move.Cut.Ranges, shardMap.Move.Cut.IsRollback)
 }

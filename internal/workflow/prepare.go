@@ -148,6 +148,12 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 	if err := d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag); err != nil {
 		return err
 	}
+	// One flush of every shard's backfill costs each index shard one commit, where the cuts would cost one for each shard.
+	if layout := shardMap.Move.Target; nextPhase == shardmap.PhaseReversing {
+		if err := lookup.FlushQueues(ctx, d.runOnLookupShards, layout, layout.Shards); err != nil {
+			return err
+		}
+	}
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
 		newest.Move.CopiedBytes = max(newest.Move.CopiedBytes, progress.sumCopiedBytes(newest.Move.Target))
 		setPhase(newest, nextPhase)
