@@ -52,8 +52,6 @@ So the index is complete only for the ranges that its layout owns, and the appli
 
 The backfill does not fire the trigger. One scan of distinct values per table runs with the deferred DDL. It took 0.27 CPU-seconds on all 8 new shards of a 1 GB move that used 86, or 0.3%, so piggybacking on `COPY` had nothing left to gain.
 
-MOVECOST
-
 ## Wrong guesses
 
 - **A queued entry can count as a receipt, since its range is closed.** True in a first move. In a second one the old shard also owns rows with the same value and the same old range, and their insert would have trusted an entry that was not stored. Receipts are written by the flush.
