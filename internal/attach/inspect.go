@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -27,6 +28,8 @@ type Inspector struct {
 	mutex    sync.Mutex
 	problems []preflight.Problem
 	warnings []string
+	// lacksPreparedTransactions is true once a server has max_prepared_transactions = 0.
+	lacksPreparedTransactions atomic.Bool
 	// shardsByServer has the shard of each primary that was inspected.
 	shardsByServer map[serverIdentity]string
 }
@@ -151,6 +154,7 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 			i.addWarning(group.Name, "standby %s has no synchronous_standby_names; its failover must set them before it promotes the server", address)
 		}
 		if errs[index] == nil && other.MaxPreparedCount == 0 {
+			i.lacksPreparedTransactions.Store(true)
 			i.addWarning(group.Name, "max_prepared_transactions is 0 on %s, so routers refuse the transactions that write there and on another shard, "+
 				"which a move can make of any transaction with several keys; set it to 100 and restart the server", addresses[index])
 		}

@@ -75,7 +75,7 @@ func CheckMove(ctx context.Context, installation *postgres.Installation, connect
 			return err
 		}
 	}
-	plan.Warnings = append(plan.Warnings, i.GetWarnings()...)
+	plan.Warnings, plan.LacksPreparedTransactions = append(plan.Warnings, i.GetWarnings()...), i.lacksPreparedTransactions.Load()
 	return i.GetRefusal()
 }
 

@@ -73,6 +73,8 @@ type Plan struct {
 	SampledWriteCount  int              `json:"sampled_write_count"`
 	SampledTenantCount int              `json:"sampled_tenant_count"`
 	HeaviestTenants    []TenantEstimate `json:"heaviest_tenants,omitempty"`
+	// LacksPreparedTransactions is true if an attached server of either layout cannot take part in a two-phase commit.
+	LacksPreparedTransactions bool `json:"-"`
 	// Traffic is the effect of the move on the routers' traffic. CheckTraffic sets it.
 	Traffic *shadow.Report `json:"traffic,omitempty"`
 	// SplitTenantCount is the number of values of the first key column that are in more than one range.

@@ -12,6 +12,9 @@ const brokenTrafficRemedy = "give it the columns of both keys or a routing hint 
 func (p *Plan) CheckTraffic(traffic *shadow.Report, allowsBrokenTraffic bool) error {
 	var findings report
 	var warnings []string
+	if p.LacksPreparedTransactions {
+		traffic.RefuseSpanningWrites("it can write on several shards, but a server has max_prepared_transactions = 0")
+	}
 	for _, finding := range traffic.Findings {
 		if finding.BreaksLiveTraffic() && !allowsBrokenTraffic {
 			findings.addProblem(finding.FormatRefusal(), brokenTrafficRemedy)

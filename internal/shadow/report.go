@@ -103,6 +103,16 @@ func (r *Report) mergeFindings() {
 	r.Findings = merged
 }
 
+// RefuseSpanningWrites makes a refusal of each finding that stays on one shard now and would need a two-phase commit.
+func (r *Report) RefuseSpanningWrites(refusal string) {
+	for index := range r.Findings {
+		if finding := &r.Findings[index]; finding.Effect == EffectSpansShards && finding.ShardCountBefore == 1 {
+			finding.Effect, finding.Refusal = EffectRefused, refusal
+		}
+	}
+	r.mergeFindings()
+}
+
 // BreaksLiveTraffic reports whether the finding is a refusal of something that has run repeatedly.
 func (f *Finding) BreaksLiveTraffic() bool { return f.Effect.IsRefusal() && f.Count >= minLiveCount }
 
