@@ -82,8 +82,20 @@ more for rows that share a page), and the prediction is the expected maximum of 
 
 `docs/preflight.md` has the real moves.
 
+## Shrinking the counts
+
+I expected regression to the mean to matter: packing fills a busy tenant's shard with the tenants that were written least, and most of those were only unlucky.
+Commit 577dc44 replaces each small count by its posterior mean under a fitted mixture. It gains too little to keep.
+These are means of 20 simulated plans for 64 shards, scored on 60,000 later writes of the generator:
+
+| Sampled writes | Predicted | Counts | Shrunk counts |
+|---|---|---|---|
+| 11,000 | 1.184 | 1.216 | 1.209 |
+| 54,000 | 1.083 | 1.137 | 1.129 |
+
 ## What is still wrong
 
 - A transaction counts once, whatever its size, and rows that are inserted and soon deleted (a queue) have no key.
 - A whale's ranges go to whichever shards they fill best, which is more shards than its load needs. A statement with only its tenant reads all of them.
-- Shrinking small tenants' counts towards their mean should lower the error of a short sample. It was not tried.
+- After only 13 s of traffic, four moves measured 1.22 to 1.30 where the plan predicted 1.17. A simulation with the generator's own mix and a similar count gives 1.22, so about 0.05 is unexplained.
+  Two moves to 16 shards after 500 writes measured 1.36 and 1.38 against 1.17, with 1.14 to 1.17 from counting alone.
