@@ -9,6 +9,7 @@ require (
 	github.com/hashicorp/golang-lru/v2 v2.0.7
 	github.com/jackc/pglogrepl v0.0.0-20251213150135-2e8d0df862c1
 	github.com/jackc/pgx/v5 v5.14.1
+	github.com/libp2p/go-buffer-pool v0.1.0
 	github.com/pganalyze/pg_query_go/v6 v6.2.5
 	github.com/prometheus/procfs v0.16.1
 	github.com/spf13/cobra v1.10.2

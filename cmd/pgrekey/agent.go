@@ -9,6 +9,9 @@ import (
 	"github.com/pgrekey/pgrekey/internal/agent"
 )
 
+// agentGCPercent spaces the collections of a small heap through which every copied byte passes.
+const agentGCPercent = 400
+
 // agentMemoryLimit is the default GOMEMLIMIT. Without one, the heap grows to twice the buffered rows.
 const agentMemoryLimit = 400 << 20
 
@@ -17,6 +20,7 @@ func newAgentCommand() *cobra.Command {
 	command.PreRun = func(*cobra.Command, []string) {
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(agentMemoryLimit)
+			debug.SetGCPercent(agentGCPercent)
 		}
 	}
 	return command

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/target"
@@ -74,6 +75,8 @@ func newShardWorkers(m *Mover, state *shardmap.State, shard string, primary prim
 	config := m.Connector.WithLogin(group.GetLogin()).BuildConfig(state.FormatPrimaryAddress(group), state.Map.Database)
 	if group.Attachment != nil {
 		config.RuntimeParams["application_name"] = termNamePrefix + strconv.FormatInt(group.Term, 10)
+	} else {
+		postgres.UseLocalSocket(config)
 	}
 	return &shardWorkers{
 		mover: m, shard: shard, primary: primary, shardMap: state.Map, logger: m.Logger.With("shard", shard),

@@ -31,6 +31,7 @@ const StandbySignalName = "standby.signal"
 
 const hostBasedAuthentication = `hostssl all all all scram-sha-256
 hostssl replication all all scram-sha-256
+local all all scram-sha-256
 `
 
 // Instance is one PostgreSQL server on this machine. Its state is entirely in
@@ -158,7 +159,7 @@ func (i *Instance) Initialize(ctx context.Context, database string, statements .
 func (i *Instance) WriteConfiguration(settings map[string]string) error {
 	host, port := splitAddress(i.Address)
 	settings = maps.Clone(settings)
-	maps.Copy(settings, map[string]string{"listen_addresses": host, "port": strconv.Itoa(int(port)), "unix_socket_directories": "", "ssl": "on"})
+	maps.Copy(settings, map[string]string{"listen_addresses": host, "port": strconv.Itoa(int(port)), "unix_socket_directories": formatSocketDirectory(host), "ssl": "on"})
 	var content strings.Builder
 	content.WriteString("# pgrekey overwrites this file.\n")
 	for _, name := range slices.Sorted(maps.Keys(settings)) {

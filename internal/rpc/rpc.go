@@ -77,7 +77,7 @@ func (d *Dialer) GetConnection(address string) (*grpc.ClientConn, error) {
 		return connection, nil
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(grpccredentials.NewTLS(d.credentials.BuildClientTLSConfig())),
+		grpc.WithTransportCredentials(coalescingCredentials{grpccredentials.NewTLS(d.credentials.BuildClientTLSConfig())}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize), grpc.MaxCallSendMsgSize(maxMessageSize)),
 		grpc.WithInitialWindowSize(streamWindowSize), grpc.WithInitialConnWindowSize(connectionWindowSize),
 		grpc.WithReadBufferSize(socketBufferSize), grpc.WithWriteBufferSize(socketBufferSize),

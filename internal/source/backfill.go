@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/change"
@@ -19,7 +20,7 @@ import (
 )
 
 // CopyBudgetBytes bounds the rows that a process has read and its destinations have not committed.
-const CopyBudgetBytes = 128 << 20
+const CopyBudgetBytes = 64 << 20
 
 const (
 	// A chunk gives each destination about pieceBytes, within the bounds. A large piece becomes a burst of WAL that the application's commits queue behind.
@@ -27,7 +28,9 @@ const (
 	minChunkBytes, maxChunkBytes = 1 << 20, 8 << 20
 	// oversizedChunkBytes is the size from which a chunk of several blocks is read again in halves.
 	oversizedChunkBytes = 4 * maxChunkBytes
-	blockBytes          = 8192
+	// destinationBudgetBytes bounds the rows that all sources together have in flight to one destination, which holds them in memory.
+	destinationBudgetBytes = 24 << 20
+	blockBytes             = 8192
 )
 
 // tableCopy is the backfill of one table.
@@ -137,7 +140,17 @@ func isComplete(loaded []*shufflepb.BlockInterval) bool {
 	return len(loaded) == 1 && loaded[0].GetFirst() == 0 && loaded[0].GetEnd() == math.MaxInt64
 }
 
+// getPairBudgetBytes returns this source's share of destinationBudgetBytes. A larger piece is sent alone.
+func (r *Reader) getPairBudgetBytes() int64 {
+	return destinationBudgetBytes / int64(len(r.Schema.OwnLayout.Shards))
+}
+
 func (c *tableCopy) loadRows(ctx context.Context, peerIndex int, firstBlock, endBlock int64, rows []byte) error {
+	budget, byteCount := c.reader.destinationBudgets[peerIndex], min(int64(len(rows)), c.reader.getPairBudgetBytes())
+	if err := budget.Acquire(ctx, byteCount); err != nil {
+		return err
+	}
+	defer budget.Release(byteCount)
 	request := &shufflepb.LoadRowsRequest{
 		Stream: c.reader.createStream(peerIndex), TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
 		Blocks: &shufflepb.BlockInterval{First: firstBlock, End: endBlock}, Rows: rows,
@@ -219,7 +232,7 @@ func (c *tableCopy) copyChunk(ctx context.Context, conn *pgx.Conn, deliveries *e
 	if err := budget.Acquire(ctx, chunkBytes); err != nil {
 		return err
 	}
-	splitter := &rowSplitter{copy: c, chunk: next, values: make([]change.Value, len(c.table.Columns)), pieces: make([][]byte, len(next.isNeeded))}
+	splitter := &rowSplitter{copy: c, chunk: next, values: make([]change.Value, len(c.table.Columns)), pieces: make([]pool.Buffer, len(next.isNeeded))}
 	_, err := conn.PgConn().CopyTo(ctx, splitter, fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)') TO STDOUT (FORMAT binary)",
 		c.table.FormatColumnList(), c.table.QuotedName, next.firstBlock, next.endBlock))
 	if err != nil {
@@ -246,18 +259,20 @@ func (c *tableCopy) deliverPieces(ctx context.Context, deliveries *errgroup.Grou
 	budget, read, chunkBytes := c.reader.CopyBudget, splitter.chunk, c.planner.targetBytes
 	unusedBytes := chunkBytes
 	defer func() { budget.Release(unusedBytes) }()
-	for peerIndex, rows := range splitter.pieces {
+	for peerIndex := range splitter.pieces {
+		piece := &splitter.pieces[peerIndex]
 		if !read.isNeeded[peerIndex] {
 			continue
 		}
-		if err := c.reader.Pacer.WaitForBytes(ctx, len(rows)); err != nil {
+		if err := c.reader.Pacer.WaitForBytes(ctx, piece.Len()); err != nil {
 			return err
 		}
-		share := int64(len(rows)) * chunkBytes / max(splitter.byteCount, chunkBytes)
+		share := int64(piece.Len()) * chunkBytes / max(splitter.byteCount, chunkBytes)
 		unusedBytes -= share
 		deliveries.Go(func() error {
 			defer budget.Release(share)
-			return c.loadRows(ctx, peerIndex, read.firstBlock, read.endBlock, rows)
+			defer piece.Reset() // The request has been encoded when its call returns.
+			return c.loadRows(ctx, peerIndex, read.firstBlock, read.endBlock, piece.Bytes())
 		})
 	}
 	return nil
@@ -268,7 +283,7 @@ type rowSplitter struct {
 	copy      *tableCopy
 	chunk     chunk
 	values    []change.Value
-	pieces    [][]byte
+	pieces    []pool.Buffer
 	byteCount int64
 }
 
@@ -296,10 +311,10 @@ func (s *rowSplitter) Write(message []byte) (int, error) {
 	}
 	if s.copy.ranges.Contains(location.Range) && s.chunk.isNeeded[location.PeerIndex] {
 		piece := &s.pieces[location.PeerIndex]
-		if *piece == nil {
-			*piece = make([]byte, 0, int(s.copy.planner.targetBytes)/len(s.pieces))
+		if piece.Cap() == 0 {
+			piece.Grow(int(s.copy.planner.targetBytes) / len(s.pieces))
 		}
-		*piece = append(*piece, row...)
+		_, _ = piece.Write(row) // It cannot fail.
 	}
 	return len(message), nil
 }

@@ -65,6 +65,8 @@ type Reader struct {
 	generation int64
 	// copyWorkerCount is the number of parallel COPY statements.
 	copyWorkerCount int
+	// destinationBudgets has the rows in flight to each destination.
+	destinationBudgets []*semaphore.Weighted
 	// tail is nil until the stream is open.
 	tail atomic.Pointer[tail]
 	// readBytes is the COPY data that this Reader has read.
@@ -75,7 +77,13 @@ type Reader struct {
 var errNotRunning = errors.New("the stream is not running")
 
 // NewReader returns a Reader on which Run can be called once.
-func NewReader(options Options) *Reader { return &Reader{Options: options} }
+func NewReader(options Options) *Reader {
+	r := &Reader{Options: options}
+	for range r.Schema.PeerLayout.Shards {
+		r.destinationBudgets = append(r.destinationBudgets, semaphore.NewWeighted(r.getPairBudgetBytes()))
+	}
+	return r
+}
 
 // Run sends the shard's rows and changes until ctx ends or an error requires a new Reader.
 func (r *Reader) Run(ctx context.Context) error {

@@ -19,10 +19,10 @@ import (
 )
 
 // Every commit flushes three disks, so the loader waits up to maxLoadDelay for minLoadBytes of rows.
-// It commits at most about maxLoadBytes at once, because the application's commits queue behind each flush.
+// A paced backfill thus arrives in small flushes, which the application's commits queue behind only briefly.
 const (
 	minLoadBytes = 192 << 10
-	maxLoadBytes = 2 << 20
+	maxLoadBytes = 8 << 20
 	maxLoadDelay = 30 * time.Millisecond
 )
 
