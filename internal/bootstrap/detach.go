@@ -35,6 +35,9 @@ func (s *Session) Detach(ctx context.Context) ([]string, error) {
 		if shardMap.Move != nil || shardMap.LastLayoutID != state.Map.LastLayoutID {
 			return errors.New("a move is running; end it with `pgrekey reshard abort` or `pgrekey reshard retire` first")
 		}
+		if shardMap.Migration != nil {
+			return fmt.Errorf("a migration of role %q is running; run the command again when it has ended", shardMap.Migration.User)
+		}
 		shardMap.IsDetached = shardMap.IsDetached || state.IsAttached(shardMap.Current)
 		return nil
 	})

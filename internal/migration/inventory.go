@@ -48,9 +48,8 @@ type inventory struct {
 	schema    *preflight.ShardSchema
 	// createdSequences has the sequences that the previous inventory lacks.
 	createdSequences []sequence.State
-	// tables and definitions are read from the first shard only.
-	tables      []catalog.Table
-	definitions *catalog.Definitions
+	// tables is read from the first shard only.
+	tables []catalog.Table
 }
 
 // state is the schema at one point of the transaction.
@@ -104,10 +103,7 @@ func (m *Migration) readInventory(ctx context.Context, conn *pgx.Conn, shardInde
 	if result.schema, err = preflight.InspectSchema(ctx, conn, m.shards[shardIndex], result.listAlteredReferenceTables(previous, shardIndex)); err != nil || shardIndex > 0 {
 		return result, err
 	}
-	if result.tables, err = catalog.ReadTables(ctx, conn, nil); err != nil {
-		return nil, err
-	}
-	result.definitions, err = catalog.ReadDefinitions(ctx, conn)
+	result.tables, err = catalog.ReadTables(ctx, conn, nil)
 	return result, err
 }
 

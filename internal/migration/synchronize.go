@@ -31,7 +31,9 @@ func (m *Migration) ApplySchema(shardMap *shardmap.Map) *shardmap.Map {
 }
 
 // GetDefinitions returns the views and functions of the last Synchronize.
-func (m *Migration) GetDefinitions() *catalog.Definitions { return m.getState().shards[0].definitions }
+func (m *Migration) GetDefinitions() *catalog.Definitions {
+	return m.getState().shards[0].schema.GetDefinitions()
+}
 
 // synchronize appends a state if the DDL since the last one has changed anything. With isFinal it also sets the shards' schema version.
 func (m *Migration) synchronize(client Client, isFinal bool) error {

@@ -45,6 +45,9 @@ func InspectSchema(ctx context.Context, conn *pgx.Conn, shard string, referenceT
 	return schema, cmp.Or(schema.readDigests(ctx), schema.readReferenceDigests(ctx))
 }
 
+// GetDefinitions returns the shard's views and functions.
+func (s *ShardSchema) GetDefinitions() *catalog.Definitions { return s.definitions }
+
 // GetSum returns a hash of the shard's definitions.
 func (s *ShardSchema) GetSum() string { return s.schemaSum }
 

@@ -1,7 +1,7 @@
 package router
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"strings"
 	"sync"
@@ -266,6 +266,7 @@ func (c *builderClient) RunOnShards(shards []string, run migration.ShardFunc) er
 }
 
 // runWithPgx calls run for each of participants in parallel. The client gets the notices of the first.
+// The first error cancels the other statements.
 func (s *session) runWithPgx(participants []*participant, run migration.ShardFunc) error {
 	for _, p := range participants {
 		if p.hasRetrySavepoint || len(p.closedPortalNames) > 0 {
@@ -274,31 +275,37 @@ func (s *session) runWithPgx(participants []*participant, run migration.ShardFun
 			}
 		}
 	}
-	failed, fail := context.WithCancelCause(context.Background())
-	defer fail(nil)
-	var running sync.WaitGroup
+	var firstError error
+	fail := func(err error) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		firstError = cmp.Or(firstError, err)
+		for _, p := range participants {
+			p.cancelBatch()
+		}
+	}
 	for index, p := range participants {
 		if err := p.beginCancelableBatch(); err != nil {
-			fail(err)
-			break
+			for _, begun := range participants[:index] {
+				begun.finishBatch()
+			}
+			return err
 		}
+	}
+	var running sync.WaitGroup
+	for index, p := range participants {
 		running.Go(func() {
-			defer p.finishBatch()
-			defer context.AfterFunc(failed, func() {
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				p.cancelBatch()
-			})()
 			onNotice := func(notice *pgconn.Notice) {
 				if index == 0 {
 					s.send(new(pgproto3.NoticeResponse(convertPgError((*pgconn.PgError)(notice)))))
 				}
 			}
-			if err := p.connection.RunWithPgx(s.ctx, onNotice, func(conn *pgx.Conn) error { return run(s.ctx, conn, index) }); err != nil {
+			err := p.connection.RunWithPgx(s.ctx, onNotice, func(conn *pgx.Conn) error { return run(s.ctx, conn, index) })
+			if p.finishBatch(); err != nil {
 				fail(err)
 			}
 		})
 	}
 	running.Wait()
-	return context.Cause(failed)
+	return firstError
 }

@@ -123,6 +123,23 @@ func TestMigration_ReleasesItsLocksWhileItWaits(t *testing.T) {
 	require.Equal(t, []string{"2", "2"}, f.queryOldShards("SELECT count(*)::text FROM pg_attribute WHERE attname = 'rank'"))
 }
 
+func TestMigration_StopsOnEveryShard(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	f.run(fmt.Sprintf(`CREATE FUNCTION is_slow(customer_id bigint) RETURNS boolean LANGUAGE sql
+		BEGIN ATOMIC SELECT pg_sleep(600) WHERE customer_id = %d; SELECT customer_id <> %d; END`, f.findCustomer(0), f.findCustomer(1)))
+	f.requireFailure("ALTER TABLE notes ADD CHECK (is_slow(customer_id))", "23514", "is violated by some row")
+
+	result := f.startStatement(f.client, fmt.Sprintf("ALTER TABLE notes ADD CHECK (customer_id = %d OR is_slow(customer_id))", f.findCustomer(1)))
+	f.waitUntil("the DDL runs", func(*workflow.Status) bool {
+		return len(f.queryOldShards("SELECT state FROM pg_stat_activity WHERE wait_event = 'PgSleep'")) > 0
+	})
+	require.NoError(t, f.client.PgConn().CancelRequest(t.Context()))
+	require.Equal(t, "57014", postgres.GetSQLState(<-result))
+	f.run("ALTER TABLE notes ADD rank integer")
+	require.Empty(t, f.queryOldShards("SELECT conname FROM pg_constraint WHERE conrelid = 'notes'::regclass AND contype = 'c'"))
+}
+
 func TestMigration_RoutersFollowTheSchema(t *testing.T) {
 	t.Parallel()
 	f := newMigrationFixture(t)

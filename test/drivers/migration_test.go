@@ -142,6 +142,7 @@ func writeNewObjects(e *environment, client *pgx.Conn, toolName string, expected
 		require.NoError(e.t, client.QueryRow(e.ctx, "INSERT INTO "+toolName+"_reminders (customer_id, tenant_id, account_id) VALUES ($1, $2, $3) RETURNING id", keys[1:]...).Scan(&reminderID))
 		_, err := client.Exec(e.ctx, fmt.Sprintf("UPDATE invoices SET %s_rank = %d WHERE id = $1 AND customer_id = $2 AND tenant_id = $3 AND account_id = $4", toolName, 100+index), keys...)
 		require.NoError(e.t, err)
+		require.NotContains(e.t, customers, reminderID, "two shards issued the same id")
 		ranks[keys[0].(int64)], customers[reminderID] = int64(100+index), keys[1].(int64)
 	}
 	expected["SELECT id, "+toolName+"_rank FROM public.invoices WHERE id = ANY ($1)"] = ranks
