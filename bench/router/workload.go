@@ -52,7 +52,7 @@ var (
 var workloads = []workload{
 	{name: "read", script: drawKey + selectSQL, protocol: "prepared", clientCount: 64, endpoints: allEndpoints, maxShardCount: 4},
 	{name: "read-literals", script: drawKey + selectSQL, protocol: "simple", clientCount: 64, endpoints: allEndpoints},
-	{name: "read-5000/s", script: drawKey + selectSQL, protocol: "prepared", clientCount: 16, rate: 5000, endpoints: defaultEndpoints},
+	{name: "read-5000/s", script: drawKey + selectSQL, protocol: "prepared", clientCount: 16, rate: 5000, endpoints: allEndpoints},
 	{name: "write", script: drawKey + updateSQL, protocol: "prepared", clientCount: 32, endpoints: defaultEndpoints},
 	{name: "transaction", script: drawKey + "BEGIN;\n" + updateSQL + updateSQL + selectSQL + "COMMIT;\n", protocol: "prepared", clientCount: 32, endpoints: defaultEndpoints},
 	{name: "read-1000-clients", script: drawKey + selectSQL, protocol: "prepared", clientCount: 1000, transactionCount: 100, endpoints: []string{routerName}},

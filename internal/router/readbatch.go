@@ -66,7 +66,7 @@ func (b *readBatch) run() {
 	answeredCount := b.exchangeMessages()
 	timeout.Stop()
 	b.finish(answeredCount)
-	b.queue.finishRoundTrip()
+	b.queue.finishRoundTrip(len(b.members))
 }
 
 // finish lets the members continue, the first answeredCount of them with their replies. Only the first call counts.
@@ -85,7 +85,7 @@ func (b *readBatch) finish(answeredCount int) {
 
 // abandon leaves the connection some time, since a new one would add to the load that may have caused the timeout.
 func (b *readBatch) abandon() {
-	b.queue.pauseBatches(b.founder.router.readClock() + batchPauseDuration)
+	b.queue.pauseBatches()
 	b.finish(0)
 	time.AfterFunc(abandonedBatchTimeout, func() {
 		b.mutex.Lock()

@@ -8,19 +8,18 @@ import (
 // Point reads of different sessions share a round trip while a shard is busy.
 //
 // Goal: the write to a shard, and the wake-up of its backend, cost more than a point read itself.
-// A read runs alone while few are in flight or they arrive rarely, so it never waits on an idle system.
+// A read runs alone while few are in flight, so it never waits on an idle system.
 // Otherwise it joins a batch, which is sent when an earlier request returns, when it is full, or after maxBatchDelay.
 //
 // A batch only ever supplies a valid answer. After anything else (an error, a refusal by the fence,
 // a timeout, a lost connection, a large row) the read runs alone, where those cases are handled.
 
 const (
-	// maxConcurrentReadCount is the number of round trips in flight from which reads wait for a batch.
-	maxConcurrentReadCount = 2
-	// maxArrivalInterval is the mean time between reads up to which waiting is likely to collect several.
-	maxArrivalInterval = 100 * time.Microsecond
-	maxBatchDelay      = 500 * time.Microsecond
-	maxBatchReadCount  = 32
+	// A read waits for a batch if its queue has at least this many reads, and round trips, in flight.
+	busyReadCount, busyRoundTripCount = 6, 2
+
+	maxBatchDelay     = 500 * time.Microsecond
+	maxBatchReadCount = 32
 	// batchServerTime limits a batch by the time that the shard needs for it, since its reads run one after another.
 	batchServerTime = time.Millisecond
 	// batchPauseDuration follows a batch that timed out.
@@ -57,18 +56,19 @@ func (r *readQueues) getQueue(key readQueueKey) *readQueue {
 	return r.queues[key]
 }
 
-// readQueue decides when the point reads with one key are sent. Times are values of router.readClock.
+// readQueue decides when the point reads with one key are sent.
 type readQueue struct {
 	readQueueKey
 
 	mutex sync.Mutex
 	// openBatch accepts reads, or is nil.
 	openBatch *readBatch
-	// runningCount counts the batches that have been started and the reads that run alone.
-	runningCount, batchCount      int
-	lastArrivalTime, pauseEndTime time.Duration
-	// arrivalInterval and serverTimePerRead are moving averages.
-	arrivalInterval, serverTimePerRead time.Duration
+	// readCount and roundTripCount count the started batches and the reads that run alone.
+	readCount, roundTripCount int
+	batchCount                int
+	pauseEndTime              time.Time
+	// serverTimePerRead is a moving average.
+	serverTimePerRead time.Duration
 }
 
 // runPointRead is runOnSingleShard for a point read outside a transaction.
@@ -76,7 +76,7 @@ func (s *session) runPointRead(e *execution) error {
 	queue := s.router.readQueues.getQueue(readQueueKey{shard: s.route.Targets[0].Shard, user: s.user, settingsSQL: s.transaction.effective.settingsSQL})
 	joined, index := queue.admitRead(s, e)
 	if joined == nil {
-		defer queue.finishRoundTrip()
+		defer queue.finishRoundTrip(1)
 		return s.runOnSingleShard(e)
 	}
 	if <-joined.finished; joined.members[index].isAnswered {
@@ -90,13 +90,10 @@ func (s *session) runPointRead(e *execution) error {
 func (q *readQueue) admitRead(s *session, e *execution) (*readBatch, int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := s.router.readClock()
-	q.arrivalInterval += (min(now-q.lastArrivalTime, 2*maxArrivalInterval) - q.arrivalInterval) / 32
-	q.lastArrivalTime = now
 	if q.openBatch == nil {
-		isBusy := q.runningCount >= maxConcurrentReadCount && q.arrivalInterval <= maxArrivalInterval
-		if !isBusy && !s.router.BatchesEveryRead || now < q.pauseEndTime {
-			q.runningCount++
+		isBusy := q.readCount >= busyReadCount && q.roundTripCount >= busyRoundTripCount
+		if !isBusy && !s.router.BatchesEveryRead || time.Now().Before(q.pauseEndTime) {
+			q.readCount, q.roundTripCount = q.readCount+1, q.roundTripCount+1
 			return nil, 0
 		}
 		q.batchCount++
@@ -114,7 +111,7 @@ func (q *readQueue) admitRead(s *session, e *execution) (*readBatch, int) {
 func (q *readQueue) startOpenBatch() {
 	started := q.openBatch
 	q.openBatch = nil
-	q.runningCount++
+	q.readCount, q.roundTripCount = q.readCount+len(started.members), q.roundTripCount+1
 	started.delayTimer.Stop()
 	go started.run()
 }
@@ -128,10 +125,11 @@ func (q *readQueue) startDelayedBatch(delayed *readBatch) {
 	}
 }
 
-func (q *readQueue) finishRoundTrip() {
+func (q *readQueue) finishRoundTrip(readCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.runningCount--; q.openBatch != nil && q.runningCount < maxConcurrentReadCount {
+	q.readCount, q.roundTripCount = q.readCount-readCount, q.roundTripCount-1
+	if q.openBatch != nil && q.roundTripCount < busyRoundTripCount {
 		q.startOpenBatch()
 	}
 }
@@ -142,8 +140,8 @@ func (q *readQueue) recordServerTime(timePerRead time.Duration) {
 	q.serverTimePerRead += (min(timePerRead, 2*batchServerTime) - q.serverTimePerRead) / 8
 }
 
-func (q *readQueue) pauseBatches(endTime time.Duration) {
+func (q *readQueue) pauseBatches() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.pauseEndTime = endTime
+	q.pauseEndTime = time.Now().Add(batchPauseDuration)
 }
