@@ -74,6 +74,9 @@ func (r *router) drainSessions() {
 	}
 }
 
+// isDrainable reports whether the end of the session would undo no work and release no lock.
+func (s *session) isDrainable() bool { return s.transaction.isEmpty() && s.lockHolder == nil }
+
 func (s *session) interruptRead() {
 	_ = s.client.SetReadDeadline(time.Now()) // It fails only if the session has ended.
 }
@@ -81,7 +84,7 @@ func (s *session) interruptRead() {
 // readClientMessage returns the next message, or errDrained. isBetweenRequests is true after ReadyForQuery.
 func (s *session) readClientMessage(isBetweenRequests bool) (pgwire.Message, error) {
 	var since int64
-	if isBetweenRequests && !s.transaction.isExplicit {
+	if isBetweenRequests && s.isDrainable() {
 		since = int64(s.router.readClock())
 		s.idleSince.CompareAndSwap(sessionBusy, since)
 	}
@@ -94,7 +97,7 @@ func (s *session) readClientMessage(isBetweenRequests bool) (pgwire.Message, err
 
 // answerEmptyQuery fails the check with which a pool validates a connection, if the router is draining.
 func (s *session) answerEmptyQuery() error {
-	if s.router.drainStartTime.Load() != 0 && s.transaction.isEmpty() {
+	if s.router.drainStartTime.Load() != 0 && s.isDrainable() {
 		return errDrained
 	}
 	s.sendEmpty(pgwire.TypeEmptyQueryResponse)
@@ -112,7 +115,7 @@ func (s *session) sendReadyWhileDraining(wasSingleRead bool) error {
 		s.knowsOfDrain = true
 		s.send(&pgproto3.ParameterStatus{Name: drainingParameter, Value: "on"})
 	}
-	if !wasSingleRead || s.router.readClock()-time.Duration(s.router.drainStartTime.Load()) < drainGraceDuration {
+	if !wasSingleRead || !s.isDrainable() || s.router.readClock()-time.Duration(s.router.drainStartTime.Load()) < drainGraceDuration {
 		return s.sendReady()
 	}
 	s.output = pgwire.AppendMessage(s.output, pgwire.TypeReadyForQuery, pool.StatusFailed)

@@ -111,14 +111,17 @@ func TestRun_Drain(t *testing.T) {
 		})
 	}
 
-	t.Run("a transaction finishes, and idle sessions end", func(t *testing.T) {
+	t.Run("a transaction and an advisory lock last, and idle sessions end", func(t *testing.T) {
 		t.Parallel()
 		address, beginDrain := c.startDrainingRouter(t, testTimeout)
-		open, idle := c.connectTo(address), c.connectTo(address)
+		open, locker, idle := c.connectTo(address), c.connectTo(address), c.connectTo(address)
+		execute(t, locker, "SELECT pg_advisory_lock(1)")
 		execute(t, open, "BEGIN")
 		execute(t, open, incrementSQL, 2, 1, 1)
 		result := beginDrain()
 		requireCode(t, "57P01", idle.PgConn().WaitForNotification(t.Context()))
+		require.NoError(t, locker.Ping(t.Context()))
+		require.Equal(t, []bool{true}, queryColumn[bool](t, locker, "SELECT pg_advisory_unlock(1)"))
 		require.NoError(t, open.Ping(t.Context()))
 		require.Equal(t, "on", open.PgConn().ParameterStatus("pgrekey.draining"))
 		execute(t, open, incrementSQL, 2, 1, 1)
