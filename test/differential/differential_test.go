@@ -156,6 +156,7 @@ func (c *comparison) runStep(current step, minStatementCount int) {
 		c.compareUnit()
 	}
 	require.NoError(c.t, <-result, current.script)
+	c.compareMigrations(current.expectedPhase)
 	for lastCount := c.totalCount + minStatementCount; c.totalCount < lastCount; {
 		c.compareUnit()
 	}
