@@ -197,7 +197,10 @@ func (r *runner) runScript(ctx context.Context, steps []Step) error {
 			return err
 		}
 		r.result.MaxWritePauseMS = max(r.result.MaxWritePauseMS, status.MaxWritePauseMS)
-		r.result.MedianWritePauseMS, r.result.Prediction = status.MedianWritePauseMS, status.Prediction
+		r.result.MedianWritePauseMS, r.result.Prediction = status.MedianWritePauseMS, nil
+		if status.IsCutOver() || status.Phase == harness.PhaseRetired {
+			r.result.Prediction = &status.Prediction
+		}
 		if r.moveEnd == nil && (status.IsCutOver() || index == len(steps)-1) {
 			r.provisioningEnd = cmp.Or(getProvisioningUsage(), r.moveStart)
 			if err := r.endMove(ctx, status); err != nil {

@@ -69,10 +69,11 @@ type Result struct {
 	LatencyBySecond      []checker.Latency  `json:"latency_by_second"`
 	IsWithinLatencyLimit bool               `json:"is_within_latency_limit"`
 
-	BalanceBefore Balance            `json:"balance_before"`
-	BalanceAfter  Balance            `json:"balance_after"`
-	Prediction    harness.Prediction `json:"prediction"`
-	Report        *checker.Report    `json:"checker"`
+	BalanceBefore Balance `json:"balance_before"`
+	BalanceAfter  Balance `json:"balance_after"`
+	// Prediction is nil unless the new layout serves at the end.
+	Prediction *harness.Prediction `json:"prediction,omitempty"`
+	Report     *checker.Report     `json:"checker"`
 }
 
 func newResult(config Config, dataset *workload.Dataset) *Result {
@@ -166,8 +167,10 @@ func (r *Result) WriteDetails(output io.Writer) error {
 	fmt.Fprintf(table, "Step seconds\t%s\nPhase seconds\t%s\n", strings.Join(steps, ", "), formatMap(r.PhaseSeconds))
 	r.writeStreams(table)
 	fmt.Fprintf(table, "Requests over %d ms\t%s\n", latencyLimitMS, strings.Join(slowShares, ", "))
-	fmt.Fprintf(table, "Balance predicted\t%.2fx the mean writes, measured %.2fx (%.2fx from counting alone); %.2fx the mean size, measured %.2fx\n",
-		r.Prediction.WriteRatio, r.BalanceAfter.WriteRatio, r.BalanceAfter.NoiseWriteRatio, r.Prediction.SizeRatio, r.BalanceAfter.RowRatio)
+	if r.Prediction != nil {
+		fmt.Fprintf(table, "Balance predicted\t%.2fx the mean writes, measured %.2fx (%.2fx from counting alone); %.2fx the mean size, measured %.2fx\n",
+			r.Prediction.WriteRatio, r.BalanceAfter.WriteRatio, r.BalanceAfter.NoiseWriteRatio, r.Prediction.SizeRatio, r.BalanceAfter.RowRatio)
+	}
 	fmt.Fprintf(table, "Tenants on one shard\t%.1f%%\n", 100*r.BalanceAfter.SingleShardTenantShare)
 	fmt.Fprintf(table, "CPU-s per GB\t%.1f, or %.1f without the load's rate before the move\n", r.CPUSecondsPerGB, r.NetCPUSecondsPerGB)
 	fmt.Fprintf(table, "CPU-s by role\t%s\nPeak MB per process\t%s\n", formatMap(r.CPUSecondsByRole), formatMap(r.PeakMemoryMBByRole))
