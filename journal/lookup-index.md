@@ -11,14 +11,14 @@ Whatever replaces the fan-out must never miss a row, whichever way the row got i
 
 | Read by the old key | p50 | p99 | New rows missed |
 |---|---|---|---|
-| Fan-out (three runs) | 8.7 to 10.3 ms | 15.9 to 20.4 ms | 0 |
-| Index (two runs) | 1.66, 1.70 ms | 5.5, 6.2 ms | 0 of 200 |
+| Fan-out (four runs) | 8.7 to 11.3 ms | 15.9 to 21.5 ms | 0 |
+| Index (three runs) | 1.66, 1.70, 2.06 ms | 5.5, 6.2, 6.1 ms | 0 of 200 |
 | Cache with a fan-out on a miss (commit cc2fcc6) | 0.86 ms | 15.6 ms | **198 of 200** |
-| For comparison, both keys | 0.84 to 0.91 ms | 2.1 to 3.3 ms | |
+| For comparison, both keys | 0.84 to 0.95 ms | 2.1 to 3.3 ms | |
 
 The cache saves a round trip on a hit, but its p99 is the fan-out's as long as over 1% of reads miss, and each router warms up on its own. It is also wrong in two ways:
 
-- A row that another router adds on a further shard is invisible for as long as the value is cached. The two rows that were found fell on a cached shard by chance.
+- A row that another router adds on a further shard is invisible for as long as the value is cached.
 - It learns from the rows of one statement. A statement with another condition, or with a limit, sees only some of the value's shards, and an aggregate returns a row from every shard.
 
 Can it be made right? The second defect needs a probe by the value alone. The first needs every write with a new pair of value and shard to invalidate all routers before it commits,
@@ -38,12 +38,12 @@ The knowledge that an entry exists is a receipt on the row's own shard, not a ca
 
 | Autocommit insert, same runs | p50 | p99 |
 |---|---|---|
-| No index | 1.51, 1.56 ms | 4.6, 5.9 ms |
-| Entry exists | 1.40, 1.49 ms | 3.7, 4.9 ms |
-| New entry: refused, then repeated in a transaction | 3.51, 3.72 ms | 7.4, 8.3 ms |
-| Index on `id`: a transaction from the start, and no receipt | 2.77, 2.93 ms | 6.5, 7.2 ms |
+| No index | 1.51, 1.56, 1.55 ms | 4.6, 5.9, 3.9 ms |
+| Entry exists | 1.40, 1.49, 1.45 ms | 3.7, 4.9, 3.4 ms |
+| New entry: refused, then repeated in a transaction | 3.51, 3.72, 4.67 ms | 7.4, 8.3, 9.5 ms |
+| Index on `id`: a transaction from the start, and no receipt | 2.77, 2.93, 2.87 ms | 6.5, 7.2, 5.5 ms |
 
-Skipping the first attempt gains 0.8 ms by itself (the last two rows). The insert with an existing entry looks faster than the one without an index because it follows another insert on the same shard; the trigger's cost is below this noise.
+Skipping the first attempt gains 0.7 to 1.8 ms (the last two rows). The insert with an existing entry looks faster than the one without an index, probably because it follows another insert on the same shard; the trigger's cost is below this noise.
 
 ## Rows that arrive by a stream
 
@@ -51,6 +51,16 @@ The old layout does not maintain the new layout's index. Otherwise a dead new sh
 So the index is complete only for the ranges that its layout owns, and the applier's rows are queued by the trigger and flushed inside the cut, after the drain. Removing that flush fails `TestLookup_NeverMissesARow` at once.
 
 The backfill does not fire the trigger. One scan of distinct values per table runs with the deferred DDL. It took 0.27 CPU-seconds on all 8 new shards of a 1 GB move that used 86, or 0.3%, so piggybacking on `COPY` had nothing left to gain.
+
+Whole moves, `bench/move local --shards 4 --target-shards 8 --gigabytes 1` under 300 writes/s and 600 reads/s, unthrottled, on the same ten cores:
+
+| Version | Without the index | With it |
+|---|---|---|
+| Each cut flushes its followers' backfill; 32 cuts | 11.7 s | 13.0, 13.1 s, of which the cutover grew by 0.7 s |
+| One flush at the end of the copy; fewer and larger cuts | 10.5, 11.0, 11.0 s | 9.6, 10.5, 9.8 s |
+
+The first version missed the goal of 5%. The two changes arrived together, so their separate gains are unknown. In the second, the cost is below the noise of the shared machine; the index cannot make a move faster.
+The median write pause was 19 to 26 ms without it and 25 to 31 ms with it. An index on `id` was not measured in a large move.
 
 ## Wrong guesses
 
