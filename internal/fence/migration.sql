@@ -8,7 +8,7 @@ INSERT INTO pgrekey.schema_state VALUES (0);
 CREATE UNLOGGED TABLE pgrekey.approved_script (transaction_id xid8 NOT NULL, script text NOT NULL);
 
 CREATE FUNCTION pgrekey.run_approved_script() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
     approved text := (SELECT script FROM pgrekey.approved_script WHERE transaction_id = pg_current_xact_id());
 BEGIN

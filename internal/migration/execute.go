@@ -65,7 +65,7 @@ func (m *Migration) runStep(ctx context.Context, client Client, step func() erro
 	if record := findMigration(m.cluster.View.GetState().Map, m.id); record == nil || record.IsAborted {
 		return ErrAborted
 	}
-	prologue, steps, pending := "", append(m.replayable, step), []func() error{step}
+	prologue, steps, pending := "", slices.Concat(m.replayable, []func() error{step}), []func() error{step}
 	if len(m.replayable) == 0 {
 		prologue = m.formatMarker("pg_advisory_xact_lock_shared") + "SAVEPOINT " + savepointName + ";"
 	}

@@ -32,6 +32,7 @@ func FuzzPlan_Route(f *testing.F) {
 	f.Add("BEGIN; SET search_path = a; INSERT INTO lines (customer_id) VALUES ($1)", encodeBinary(f, 1700, 7), true, uint32(1700))
 	f.Add("COPY lines (id) FROM STDIN (FORMAT csv, HEADER 1, QUOTE '|'); COPY (TABLE v) TO STDOUT CSV FORCE QUOTE *", []byte("7"), false, uint32(0))
 	f.Add("SELECT set_config($1, 'b'::text, $2); SELECT f(a), x.f FROM v AS x (a) WHERE customer_id = 1 ORDER BY 1", []byte("t"), false, uint32(0))
+	f.Add("ALTER TABLE lines ADD a serial DEFAULT f(), ALTER b TYPE text; DROP INDEX CONCURRENTLY i; SELECT pg_advisory_lock($1)", []byte("7"), false, uint32(0))
 	shardMap, planner := createMap(f, listTestTables(), stateHalfMoved), sqlroute.NewPlanner()
 	planner.SetDefinitions(&catalog.Definitions{
 		Relations: []catalog.Relation{{Schema: "public", Name: "v", ViewQuery: "SELECT id, customer_id FROM public.lines", ViewColumns: []string{"id", "customer_id"}}},

@@ -201,3 +201,39 @@ func TestRouter_AdvisoryLocksExcludeEveryRouter(t *testing.T) {
 	require.ErrorContains(t, err, "lost its advisory locks")
 	require.True(t, isFree(1))
 }
+
+func TestMigration_LookupIndexesFollowTheTables(t *testing.T) {
+	t.Parallel()
+	f := newLookupFixture(t)
+	for _, conn := range f.conns {
+		f.execute(conn, "GRANT CREATE ON SCHEMA public TO PUBLIC")
+	}
+	f.runRequest(shardmap.CommandCutover, 100)
+	f.runRequest(shardmap.CommandRetire, 0)
+	for _, shard := range f.layouts[1] {
+		f.execute(f.conns[shard], "ALTER TABLE orders OWNER TO app; ALTER TABLE events OWNER TO app; ALTER TABLE small_events OWNER TO app; ALTER TABLE large_events OWNER TO app")
+	}
+	const columns = "(id bigint, customer_id bigint, tenant_id bigint NOT NULL, total bigint NOT NULL)"
+	insertRows := func(table string, total int) {
+		for tenantID := range migrationOwnerCount {
+			f.execute(f.client, fmt.Sprintf("INSERT INTO %s VALUES (%d, 77, %[2]d, %d)", table, tenantID, total))
+		}
+		require.Equal(t, migrationOwnerCount, f.countRows(fmt.Sprint(table, " WHERE customer_id = 77 AND total = ", total)))
+	}
+	f.requireFailure("ALTER TABLE orders RENAME customer_id TO buyer_id", "0A000", "a lookup index")
+	f.requireFailure("DROP TABLE orders; CREATE TABLE orders "+columns, "0A000", "replaces a table of that name")
+
+	// The new table has no entries, and must not inherit the index of its name.
+	f.execute(f.client, "ALTER TABLE orders RENAME TO purchases")
+	f.execute(f.client, "CREATE TABLE orders "+columns)
+	insertRows("orders", 20)
+	require.Contains(t, f.getMap().Current.Lookups[0].TableKeys, `"public"."purchases"`)
+	f.execute(f.client, "ALTER TABLE orders ALTER id SET NOT NULL")
+	f.requireFailure("ALTER TABLE events ATTACH PARTITION orders FOR VALUES FROM (20) TO (30)", "0A000", "not in lookup index")
+
+	f.execute(f.client, "CREATE TABLE next_events PARTITION OF events FOR VALUES FROM (30) TO (40)")
+	insertRows("next_events", 30)
+	f.execute(f.client, "ALTER TABLE events DETACH PARTITION small_events")
+	insertRows("small_events", 1)
+	f.requireSuperset()
+}

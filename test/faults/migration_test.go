@@ -1,13 +1,16 @@
 package faults_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/faults"
 )
 
@@ -82,8 +85,8 @@ func TestMigration_IsAtomicUnderCrashes(t *testing.T) {
 			expected migrationOutcome
 		}{
 			{func() func() { return killAt("migration-proposed") }, outcomeNone},
-			// The router dies when the old shards have committed, and a new one has not.
-			{func() func() { return killAt("twophase-finishing-" + newShards[0]) }, outcomeAll},
+			// The router dies when some shards have committed and the others have not.
+			{func() func() { return killAt("twophase-partly-finished") }, outcomeAll},
 			{func() func() { return killAt("migration-outcome-read") }, outcomeAll},
 			{func() func() { return crashShardAt("twophase-decided", newShards[1]) }, outcomeAll},
 			{func() func() { return pauseAt("migration-synchronized") }, outcomeNone},
@@ -109,6 +112,36 @@ func TestMigration_IsAtomicUnderCrashes(t *testing.T) {
 			status, err := f.GetClusterStatus(f.ctx)
 			require.NoError(t, err)
 			f.execute(f.connect(status.Routers[1].DSN), "INSERT INTO "+name+" VALUES ('routable')")
+		}
+		f.requireMatchAfterCutoverAndAbort()
+	})
+}
+
+func TestMigration_OverlapsCutsUnderLoad(t *testing.T) {
+	if !isFullSize {
+		t.Skip("part of the long set")
+	}
+	runLoadedScenario(t, func(f *fixture) {
+		f.runScript("start --wait")
+		status, err := f.GetClusterStatus(f.ctx)
+		require.NoError(t, err)
+		waitForScript := f.startScript("cutover --percent 50; rollback; cutover; verify")
+		var waits []func()
+		for routerIndex, router := range status.Routers {
+			conn := f.connect(router.DSN)
+			waits = append(waits, f.runInBackground(func() error {
+				for round := range 8 {
+					_, err := conn.Exec(f.ctx, fmt.Sprintf(`ALTER TABLE invoice_lines ADD rank_%d_%d integer DEFAULT 7;
+						ALTER TABLE invoices ADD rank_%[1]d_%[2]d integer DEFAULT 7; ALTER TABLE invoices ALTER rank_%[1]d_%[2]d DROP DEFAULT`, routerIndex, round))
+					if err = cmp.Or(err, timeutil.Sleep(f.ctx, time.Duration(2+round)*time.Second)); err != nil {
+						return err
+					}
+				}
+				return nil
+			}))
+		}
+		for _, wait := range append(waits, waitForScript) {
+			wait()
 		}
 		f.requireMatchAfterCutoverAndAbort()
 	})
