@@ -51,6 +51,22 @@ A key update is different: seeing one row twice or not at all breaks P2. Those a
 Wrong guess: verification first locked the reference tables on all shards at once. It deadlocked with writers, which lock the leader first, and
 `TestMove_ReferenceWritesInEveryPhase` failed on its first run. Verification now locks the leader one step earlier. `plan` compares the copies under the same locks.
 
+Wrong guess: routers held these writes for all of `preparing`. The differential test found a transaction that already had a lock: the move's fence waited for it,
+and it waited for the phase to end, for 10 s. The leader now refuses them only once the old shards are fenced, when the move waits for no transaction any more.
+
 ## Measured
 
-Pending.
+`go test ./internal/router -run '^$' -bench CrossShard`: one client, two servers without standbys or `fsync`, on ten reserved cores of a shared machine, two runs each.
+
+| | Time |
+|---|---|
+| `BEGIN`, two updates, `COMMIT` on one shard | 0.89 to 1.24 ms (four runs) |
+| The same on two shards | 1.9 to 3.9 ms (four runs) |
+| `COPY` of 10,000 narrow rows to two shards, as `INSERT` statements | 91 and 94 ms |
+| The same as `COPY` on each shard | 84 and 87 ms |
+| A read of two shards without the report of row moves | 290 and 321 µs |
+| With it | 285 and 303 µs: within the noise |
+
+`COPY` on the shards gains only 8%. A guess, not profiled: the fence's row trigger and the index cost more than parsing did. Batches do not overlap, so router and shards also take turns.
+
+`model/twophase.pml` checks atomicity in 1,397 states, and fails without any one of four rules.

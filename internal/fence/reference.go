@@ -16,15 +16,31 @@ import (
 //go:embed reference.sql
 var referenceSQL string
 
-// The statements and the report of a write to a reference table. reference.sql explains them.
+// The statement and the report of a write to a reference table. reference.sql explains them.
 const (
-	// BeginReferenceWrite precedes the client's statement on the leader.
-	BeginReferenceWrite = "SELECT pgrekey.begin_reference_write('leader')"
 	// CodeReferenceChange marks an INFO message of the leader whose text is one change, in JSON.
 	CodeReferenceChange = "PR030"
 	// ApplyReferenceChanges runs on every other shard. Its parameter is the JSON array of the changes.
 	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json)"
 )
+
+// FormatReferenceWriteStart returns the statement that precedes the client's on the leader. move may be nil.
+func FormatReferenceWriteStart(move *shardmap.Move) string {
+	if move != nil && move.Phase == shardmap.PhasePreparing {
+		return fmt.Sprintf("SELECT pgrekey.begin_uncopied_reference_write(%d)", move.Target.ID)
+	}
+	return "SELECT pgrekey.begin_reference_write('leader')"
+}
+
+// BeginReferenceCopy makes the leader refuse the writes that omit the shards of layoutID, and waits for those that it has accepted.
+// Every old shard must have the move's fence, which refuses the routers that do not know of the move's PhasePreparing.
+func BeginReferenceCopy(ctx context.Context, leader *pgx.Conn, layoutID int) error {
+	return postgres.RunLiveDDL(ctx, leader, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_xact_lock(1380339267, -7);
+			SELECT setval('pgrekey.reference_copy_layout', greatest(last_value, %d)) FROM pgrekey.reference_copy_layout`, layoutID))
+		return err
+	})
+}
 
 const referenceRole = "pg_catalog.current_setting('pgrekey.reference_role', true)"
 

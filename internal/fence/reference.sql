@@ -9,6 +9,19 @@ CREATE FUNCTION pgrekey.begin_reference_write(reference_role text) RETURNS void 
     SELECT pg_catalog.pg_advisory_xact_lock(1380339267, -7), pg_catalog.set_config('pgrekey.reference_role', reference_role, true)
 $$;
 
+-- The newest layout whose shards may have copied the tables. A sequence, so that an old snapshot sees it change.
+CREATE SEQUENCE pgrekey.reference_copy_layout MINVALUE 0;
+GRANT SELECT ON pgrekey.reference_copy_layout TO PUBLIC;
+
+-- begin_reference_write for a leader whose write will omit the shards of layout_id, because they are being prepared.
+CREATE FUNCTION pgrekey.begin_uncopied_reference_write(layout_id integer) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pgrekey.begin_reference_write('leader');
+    IF (SELECT last_value FROM pgrekey.reference_copy_layout) >= layout_id THEN
+        RAISE EXCEPTION 'the new shards are copying the reference tables' USING ERRCODE = 'PR002';
+    END IF;
+END $$;
+
 -- Row trigger of the leader. Its arguments are the columns of the primary key. INFO always reaches the client and is not logged.
 CREATE FUNCTION pgrekey.report_reference_change() RETURNS trigger LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$

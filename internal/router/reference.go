@@ -10,29 +10,21 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
-var (
-	// errWritesReferenceTable ends an execution that must be repeated by writeReferenceTable.
-	errWritesReferenceTable = errors.New("the statement writes a reference table")
-	errCopyingReferences    = errors.New("the new shards are copying the reference tables")
-)
+// errWritesReferenceTable ends an execution that must be repeated by writeReferenceTable.
+var errWritesReferenceTable = errors.New("the statement writes a reference table")
 
 // admitReferenceWrite follows the routing of a write to a reference table.
-//
-// Before PhasePreparing the write holds a lock that delays the move's fence, and the copy for the
-// new shards follows that fence. After PhasePreparing they take part. In between, the write waits.
 func admitReferenceWrite(e *execution) error {
-	switch move := e.shardMap.Move; {
-	case !e.isStep:
+	if !e.isStep {
 		return errWritesReferenceTable
-	case move != nil && move.Phase == shardmap.PhasePreparing:
-		return &transientError{cause: errCopyingReferences}
 	}
+	e.prologueSQL = fence.FormatReferenceWriteStart(e.shardMap.Move)
 	return nil
 }
 
 // writeReferenceTable runs the statement on the leader, and stores the rows that it changed on every other shard.
 func (s *session) writeReferenceTable(e *execution) error {
-	step := e.deriveStep(stepOptions{prologueSQL: fence.BeginReferenceWrite})
+	step := e.deriveStep(stepOptions{})
 	reply, err := s.runStep(step)
 	if err != nil {
 		return err

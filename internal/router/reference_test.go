@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/router"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -55,6 +56,8 @@ func TestRun_ReferenceWrites(t *testing.T) {
 	preparing := c.buildNextMap()
 	preparing.Move = &shardmap.Move{Target: c.target, Phase: shardmap.PhasePreparing}
 	c.publishMap(preparing)
+	execute(t, conn, "INSERT INTO regions (name) VALUES ('early'); DELETE FROM regions")
+	require.NoError(t, fence.BeginReferenceCopy(t.Context(), c.admins[shards[0]], c.target.ID))
 	result := executeAsync(t, conn, "INSERT INTO regions (name) VALUES ('west')")
 	requireHeld(t, result)
 	c.startMove()

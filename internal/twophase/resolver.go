@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -56,6 +57,7 @@ func (r *Resolver) Run(ctx context.Context) {
 	startedTerms := map[string]int64{}
 	for ctx.Err() == nil {
 		state, replaced := r.View.WatchState()
+		maps.DeleteFunc(startedTerms, func(shard string, _ int64) bool { return state.Groups[shard] == nil })
 		for shard, group := range state.Groups {
 			if term, isStarted := startedTerms[shard]; isStarted && term == group.Term || state.Map == nil || !group.HasPrimary() || group.GetAgentHost() != r.Host {
 				continue

@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,7 @@ func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) e
 	return d.enterPhase(ctx, shardMap, shardmap.PhasePreparing)
 }
 
-// prepareShards fences the old shards first, which stops the writes to the reference tables that the new ones copy.
+// prepareShards fences the old shards, and then prepares the new ones. Writes to the reference tables wait during the second part.
 func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) error {
 	err := d.runExclusively(ctx, shardMap, shardMap.Current.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		if err := recordOldSchema(ctx, conn, shardMap); err != nil {
@@ -62,6 +63,11 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 		return err
 	}
 	schema, err := d.getSchema(ctx, shardMap)
+	if err == nil && hasReferenceTable(shardMap) {
+		err = d.runExclusively(ctx, shardMap, shardMap.Current.Shards[:1], func(ctx context.Context, leader *pgx.Conn, _ string) error {
+			return fence.BeginReferenceCopy(ctx, leader, shardMap.Move.Target.ID)
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -84,15 +90,23 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 	return d.enterPhase(ctx, shardMap, shardmap.PhaseCopying)
 }
 
+func hasReferenceTable(shardMap *shardmap.Map) bool {
+	return slices.ContainsFunc(shardMap.Tables, func(table catalog.Table) bool { return table.IsReference })
+}
+
 func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, postData []schemacopy.Statement) error {
 	shardIndex := slices.Index(shardMap.Move.Target.Shards, shard)
 	if err := sequence.ApplyGrants(ctx, conn, shardMap.Move.SequenceGrants, shardIndex); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(shardMap.Tables, func(table catalog.Table) bool { return table.IsReference }) {
+	if hasReferenceTable(shardMap) {
 		// Preflight found the copies equal, so the targets spread their reads over all old shards.
 		oldShard := shardMap.Current.Shards[shardIndex%len(shardMap.Current.Shards)]
 		err := d.runOnPrimaries(ctx, []string{oldShard}, func(ctx context.Context, oldConn *pgx.Conn, _ string) error {
+			// The last write can still be prepared here.
+			if err := cmp.Or(fence.HoldReferenceWrites(ctx, oldConn), fence.ReleaseReferenceWrites(ctx, oldConn)); err != nil {
+				return err
+			}
 			return target.RunWithOrigin(ctx, conn.Config(), func(newConn *pgx.Conn) error {
 				return schemacopy.CopyReferenceTables(ctx, oldConn, newConn, shardMap.Tables)
 			})

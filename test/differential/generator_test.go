@@ -289,7 +289,9 @@ func (g *generator) generateInitialInsert() *statement {
 // generateUnit returns one statement or one transaction.
 func (g *generator) generateUnit() []*statement {
 	g.ownerIndex = g.IntN(ownerCount)
-	generateAny := func() *statement { return g.generateStatement(selectOne(g.Rand, g.generateRead, g.generateWrite, g.generateRead, g.generateWrite, g.generateCrossShardWrite)) }
+	generateAny := func() *statement {
+		return g.generateStatement(selectOne(g.Rand, g.generateRead, g.generateWrite, g.generateRead, g.generateWrite, g.generateCrossShardWrite))
+	}
 	zone := g.selectText("UTC", "Asia/Tokyo", "America/St_Johns")
 	switch choice := g.IntN(40); {
 	case choice == 0:
