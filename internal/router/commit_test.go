@@ -140,6 +140,23 @@ func TestRun_CrossShardWrites(t *testing.T) {
 	})
 }
 
+func TestRun_ShardWithoutPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 0, router.Options{})
+	server := c.servers[1]
+	execute(t, server.Connect(t), "ALTER SYSTEM SET max_prepared_transactions = 0")
+	require.NoError(t, server.Instance.Stop(t.Context()))
+	postmaster, err := server.Instance.Start()
+	require.NoError(t, err)
+	require.NoError(t, server.Instance.WaitUntilReady(t.Context(), postmaster))
+
+	conn := c.connect()
+	err = tryExecute(t, conn, "INSERT INTO items (id, customer_id, tenant_id) VALUES (1, $1, 1), (1, $2, 1)", c.findCustomer(0), c.findCustomer(1))
+	requireCode(t, "0A000", err)
+	require.ErrorContains(t, err, "cannot prepare it")
+	require.Empty(t, queryColumn[int](t, conn, "SELECT id FROM items"))
+}
+
 // BenchmarkRun_CrossShard measures one client on two shards without standbys.
 func BenchmarkRun_CrossShard(b *testing.B) {
 	c := startCluster(b, 2, 0, router.Options{})

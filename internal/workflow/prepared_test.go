@@ -1,0 +1,27 @@
+package workflow_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/workflow"
+)
+
+// The fixture runs no resolver, as if the transaction's coordinator were unavailable.
+func TestWorkflow_EndOfAMoveWaitsForPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(10))
+	f.startMove()
+	f.waitUntilStreaming()
+	conn, name := f.servers[f.layouts[0][0]].Connect(t), "'pgrekey:"+strings.Repeat("0", 32)+":"+f.layouts[1][0]+":"+f.layouts[0][0]+":'"
+	f.execute(conn, "BEGIN; PREPARE TRANSACTION "+name)
+	f.submitRequest(shardmap.CommandAbort, 0)
+	f.waitUntil("the abort names the transaction", func(status *workflow.Status) bool { return strings.Contains(status.BlockedReason, "is in doubt") })
+	require.Equal(t, shardmap.PhaseAborting, f.getStatus().Phase)
+	f.execute(conn, "ROLLBACK PREPARED "+name)
+	require.Empty(t, f.waitForRequest())
+	require.Equal(t, shardmap.PhaseAborted, f.getStatus().Phase)
+}
