@@ -19,8 +19,10 @@ const (
 	// burstDuration is the unused rate that a reader may catch up on, as after a late timer.
 	burstDuration = 5 * time.Millisecond
 	// stepBytes is the most that one reservation takes, since a reservation is not shortened when the rate rises.
-	stepBytes     = 128 << 10
-	probeInterval = throttle.Interval / 10
+	stepBytes = 128 << 10
+	// A probe starts probeSpacingFactor times its latency after the previous one, within the bounds, since a slow commit is also a costly one.
+	probeSpacingFactor               = 4
+	minProbeSpacing, maxProbeSpacing = throttle.Interval / 10, throttle.Interval / 5
 	// probeLinger is how long after the last step the probes continue.
 	probeLinger = 3 * throttle.Interval
 	// scanCostDivisor is the cost of copying a byte to three replicas over that of checksumming it.
@@ -115,8 +117,9 @@ func (p *pacer) probeCommits(ctx context.Context, w *shardWorkers) {
 		if _, err := fence.EmitBarrier(ctx, conn); err != nil {
 			return
 		}
-		p.recordLatency(time.Since(startTime))
-		if timeutil.Sleep(ctx, time.Until(startTime.Add(probeInterval))) != nil {
+		latency := time.Since(startTime)
+		p.recordLatency(latency)
+		if timeutil.Sleep(ctx, min(max(probeSpacingFactor*latency, minProbeSpacing), maxProbeSpacing)-latency) != nil {
 			return
 		}
 	}

@@ -20,14 +20,14 @@ import (
 )
 
 // CopyBudgetBytes bounds the rows that a process has read and its destinations have not committed.
-const CopyBudgetBytes = 64 << 20
+const CopyBudgetBytes = 96 << 20
 
 const (
 	// A chunk gives each destination about pieceBytes, within the bounds. A large piece becomes a burst of WAL that the application's commits queue behind.
 	pieceBytes                   = 256 << 10
-	minChunkBytes, maxChunkBytes = 1 << 20, 8 << 20
+	minChunkBytes, maxChunkBytes = 1 << 20, 16 << 20
 	// oversizedChunkBytes is the size from which a chunk of several blocks is read again in halves.
-	oversizedChunkBytes = 4 * maxChunkBytes
+	oversizedChunkBytes = 2 * maxChunkBytes
 	// destinationBudgetBytes bounds the rows that all sources together have in flight to one destination, which holds them in memory.
 	destinationBudgetBytes = 24 << 20
 	blockBytes             = 8192

@@ -18,12 +18,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
 
-// Every commit flushes three disks, so the loader waits up to maxLoadDelay for minLoadBytes of rows.
-// A paced backfill thus arrives in small flushes, which the application's commits queue behind only briefly.
+// A commit costs three flushes and several round trips whatever its size, so the loader starts one only every
+// loadSpacingFactor times its fastest. Larger batches would be bursts of WAL that the application's commits queue behind.
 const (
-	minLoadBytes = 192 << 10
-	maxLoadBytes = 8 << 20
-	maxLoadDelay = 30 * time.Millisecond
+	loadSpacingFactor = 8
+	maxLoadSpacing    = 100 * time.Millisecond
+	maxLoadBytes      = 8 << 20
 )
 
 // LoadRows implements shufflepb.ShuffleServer.
@@ -37,7 +37,9 @@ func (a *Applier) LoadRows(ctx context.Context, request *shufflepb.LoadRowsReque
 // runLoader merges the waiting rows of all sources into large COPY statements,
 // and between them takes the streams whose copy is complete toward streaming.
 func (a *Applier) runLoader(ctx context.Context) error {
-	hintedBlocks := map[int]uint32{}
+	var vacuum loadVacuum
+	var startTime time.Time
+	spacing := maxLoadSpacing
 	for {
 		hasMoreSteps, err := a.runCatchUpStep(ctx)
 		if err != nil {
@@ -50,14 +52,16 @@ func (a *Applier) runLoader(ctx context.Context) error {
 		}
 		select {
 		case first := <-a.pieces:
-			calls := a.collectPieces(first)
+			calls := a.collectPieces(first, startTime.Add(spacing))
+			startTime = time.Now()
 			if err := a.commitPieces(ctx, calls); err != nil {
 				return fmt.Errorf("load rows: %w", err)
 			}
+			spacing = min(spacing, loadSpacingFactor*time.Since(startTime))
 			failpoint.Reach("chunk-committed")
 			completeCalls(calls)
-			if err := a.setHintBits(ctx, int(first.request.GetTableIndex()), hintedBlocks); err != nil {
-				return fmt.Errorf("read the loaded rows: %w", err)
+			if err := vacuum.recordLoad(ctx, a, calls); err != nil {
+				return fmt.Errorf("freeze the loaded rows: %w", err)
 			}
 		case <-wake:
 		case <-ctx.Done():
@@ -66,16 +70,14 @@ func (a *Applier) runLoader(ctx context.Context) error {
 	}
 }
 
-func (a *Applier) collectPieces(first *call[*shufflepb.LoadRowsRequest]) []*call[*shufflepb.LoadRowsRequest] {
-	calls, timeout := []*call[*shufflepb.LoadRowsRequest]{first}, time.After(maxLoadDelay)
+// collectPieces returns first and the pieces that arrive until deadline, up to about maxLoadBytes.
+func (a *Applier) collectPieces(first *call[*shufflepb.LoadRowsRequest], deadline time.Time) []*call[*shufflepb.LoadRowsRequest] {
+	calls, timeout := []*call[*shufflepb.LoadRowsRequest]{first}, time.After(time.Until(deadline))
 	for byteCount := len(first.request.GetRows()); byteCount < maxLoadBytes; {
 		var next *call[*shufflepb.LoadRowsRequest]
 		select {
-		case next = <-a.pieces:
+		case next = <-a.pieces: // A waiting piece goes before the timeout.
 		default:
-			if byteCount >= minLoadBytes {
-				return calls
-			}
 			select {
 			case next = <-a.pieces:
 			case <-timeout:
