@@ -14,7 +14,7 @@ const (
 )
 
 // Layout assigns every row to one shard. It is immutable once it is in the map,
-// except that the start of a move updates which tables TableKeys has.
+// except that a migration or the start of a move updates which tables it names.
 type Layout struct {
 	// ID is unique over the life of the cluster.
 	ID int `json:"id"`

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/router"
@@ -219,7 +220,13 @@ func TestMigration_ParkedRowsGetTheNewColumn(t *testing.T) {
 		})
 	}
 	f.waitUntil("the row is parked", isParked)
+	// A session like that of an applier whose agent has not seen the new map neither continues nor starts again.
+	server, version := f.servers[f.layouts[1][0]], f.getMap().SchemaVersion
+	staleSession := server.Connect(t)
+	require.NoError(t, fence.HoldSchema(t.Context(), staleSession, version))
 	f.run("ALTER TABLE notes ADD rank integer NOT NULL DEFAULT 7; ALTER TABLE notes ALTER rank DROP DEFAULT")
+	require.Error(t, staleSession.Ping(t.Context()))
+	require.ErrorIs(t, fence.HoldSchema(t.Context(), server.Connect(t), version), fence.ErrSchemaOutdated)
 	f.startAgent(f.layouts[0][0])
 	f.waitUntil("the row is unparked", func(status *workflow.Status) bool { return !isParked(status) })
 	f.requireVerified()
