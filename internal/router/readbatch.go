@@ -2,6 +2,7 @@ package router
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// abandonedBatchTimeout closes the connection. It is below deadlock_timeout, since the batch holds table locks.
 	abandonedBatchTimeout = 500 * time.Millisecond
 	serverTimeSQL         = "SELECT pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.transaction_timestamp()"
+	// batchTenant keeps blocked batches from taking every connection, which their reads need to run alone.
+	batchTenant = math.MaxUint64
 	// intervalBytes is the size of a binary interval, which starts with the microseconds.
 	intervalBytes = 16
 )
@@ -99,7 +102,7 @@ func (b *readBatch) abandon() {
 // exchangeMessages returns the number of leading members that have a reply from within the read lease.
 func (b *readBatch) exchangeMessages() int {
 	s, key := b.founder, b.queue.readQueueKey
-	connection, err := s.router.pool.Acquire(s.ctx, pool.Request{Shard: key.shard, User: key.user, SettingsSQL: key.settingsSQL})
+	connection, err := s.router.pool.Acquire(s.ctx, pool.Request{Shard: key.shard, User: key.user, SettingsSQL: key.settingsSQL, Tenant: batchTenant})
 	if err != nil {
 		return 0
 	}

@@ -18,7 +18,8 @@ import (
 // TestRun_ReadBatches has a router that puts every point read in a batch.
 func TestRun_ReadBatches(t *testing.T) {
 	t.Parallel()
-	const clientCount = 8
+	// batchPauseDuration is the time without batches after one has timed out.
+	const clientCount, batchPauseDuration = 8, time.Second
 	c := startCluster(t, 1, targetShardCount, router.Options{HoldTimeout: testTimeout, BatchesEveryRead: true})
 	shard, tenantIDs := c.view.GetState().Map.Current.Shards[0], c.listTenants(clientCount)
 	var clients []*pgx.Conn
@@ -69,8 +70,25 @@ func TestRun_ReadBatches(t *testing.T) {
 		}))
 	})
 
+	t.Run("a lost connection fails no read", func(t *testing.T) {
+		result := startAsync(func() error {
+			return runClients(func(index int, conn *pgx.Conn) error {
+				for range 100 {
+					require.Equal(t, []int{index}, queryColumn[int](t, conn, formatRead("id"), index, index, tenantIDs[index]))
+				}
+				return nil
+			})
+		})
+		for range 5 {
+			execute(t, c.admins[shard], "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE 'SELECT id FROM items%'")
+			time.Sleep(4 * pollInterval)
+		}
+		require.NoError(t, <-result)
+	})
+
 	t.Run("a blocked read delays no other, and can be canceled", func(t *testing.T) {
 		const blockedSQL = "SELECT code FROM codes WHERE code = $1"
+		time.Sleep(batchPauseDuration)
 		locker, blocked := c.connectTo(c.servers[0].Address), c.connect()
 		execute(t, blocked, blockedSQL, 1)
 		execute(t, locker, "BEGIN; LOCK codes")
@@ -96,7 +114,7 @@ func TestRun_ReadBatches(t *testing.T) {
 	})
 
 	t.Run("every client reads its own writes across cuts", func(t *testing.T) {
-		time.Sleep(time.Second) // The timeout of the previous batch pauses batches.
+		time.Sleep(batchPauseDuration)
 		c.startMove()
 		isFinished := make(chan struct{})
 		result := startAsync(func() error {
