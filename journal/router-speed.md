@@ -54,7 +54,33 @@ The first rule had two stable states: a saturated router that did not batch was 
 | 0.5 ms | 26,500, 29,700 | 29, 26 |
 | 2 ms | 19,300, 23,600 | 30, 23 |
 
-Large batches leave the shard's other cores idle. 1 ms lies between them. With 64 clients on one shard the rate is that of a few backends, 40,000 to 57,000 reads/s, against 53,000 without batches.
+Large batches leave the shard's other cores idle. 1 ms lies between them. With 64 clients on one shard the rate is that of a few backends, so it does not rise: 52,900 against 53,300 reads/s without batches, and 22,700 against 26,500 in a noisier minute.
+
+## Result
+
+One run of the whole benchmark at commit 04a1e00, on one shard unless stated. The ranges are over the three runs with the final rule for batches.
+
+| | PostgreSQL | PgBouncer | Router | Router, 1 core |
+|---|---|---|---|---|
+| Prepared reads per proxy CPU-second | | 19,200 | 18,900 (16,800 to 18,900) | 39,200 (38,900 to 43,500) |
+| The same on 4 shards | | | 15,200 (to 18,800) | 20,200 (to 32,000) |
+| With literals | | 13,600 | 12,300 | 26,900 |
+| PostgreSQL's µs for each read | 55 | 84 | 34 | 37 |
+| p50 and p99 at 5,000 reads/s, µs | 231, 517 | +165, +802 | +138, +443 | +116, +800 |
+| Proxy's and PostgreSQL's µs for each write | 0, 130 | 57, 162 | 91, 240 | |
+| Peak memory with 1,000 clients | | | 76 MB; 205 MB if each reads 1,000 rows at a time | |
+
+An earlier, noisier run added 216 µs at p50, and PgBouncer 115 µs.
+
+| 32,000 rows | PostgreSQL | Router, 1 shard | 4 shards | 64 shards |
+|---|---|---|---|---|
+| One row without a key, p50 ms | 0.12 | 0.27 | 0.54 | 4.5 |
+| All rows, p50 ms | 28 | 20 | 20 | 22 |
+| All rows sorted, p50 ms | 39 | 34 | 23 | 32 |
+| `COPY TO`, rows/s | 983,000 | 1,026,000 | 979,000 | 919,000 |
+| `COPY FROM`, rows/s | 320,000 | 129,000 | 103,000 | 104,000 |
+
+The direct client decrypts TLS itself, which the router's client does not. `COPY FROM` is the worst gap; on 4 shards two thirds of the router's time there is routing.
 
 ## Not kept
 
