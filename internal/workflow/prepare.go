@@ -146,20 +146,33 @@ func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, sh
 	return target.Prepare(ctx, conn, schema, ddl)
 }
 
+// areSchemasComplete reports whether the streams of sources are open and their destinations have built every index.
+func (p clusterProgress) areSchemasComplete(sources, destinations []string) bool {
+	return !slices.ContainsFunc(sources, func(shard string) bool { return p.shards[shard].GetReader() == nil }) &&
+		!slices.ContainsFunc(destinations, func(shard string) bool {
+			return !p.shards[shard].GetIsApplierRunning() || p.shards[shard].GetPendingDdlCount() > 0
+		})
+}
+
 // waitForStreams ends PhaseCopying or PhaseReversing when that direction's streams pass a barrier.
 func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) error {
-	sources, nextPhase := shardMap.Current.Shards, shardmap.PhaseReversing
+	sources, destinations, nextPhase := shardMap.Current.Shards, shardMap.Move.Target.Shards, shardmap.PhaseReversing
 	if shardMap.Move.Phase == shardmap.PhaseReversing {
-		sources, nextPhase = shardMap.Move.Target.Shards, shardmap.PhaseStreaming
+		sources, destinations, nextPhase = destinations, sources, shardmap.PhaseStreaming
 	}
 	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
-	if slices.ContainsFunc(sources, func(shard string) bool {
+	isLoading := slices.ContainsFunc(sources, func(shard string) bool {
 		return progress.shards[shard].GetReader().GetStage() != int32(shufflepb.StreamState_STAGE_STREAMING)
-	}) {
-		time.Sleep(progressInterval + progressIntervalPerShard*time.Duration(len(progress.shards)))
-		return waitingError{errors.New("the streams are loading")}
+	})
+	// A source would learn that its destinations are done only at its next poll. The probe makes it ask at once.
+	err := errors.New("the streams are loading")
+	if !isLoading || progress.areSchemasComplete(sources, destinations) {
+		err = d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag)
 	}
-	if err := d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag); err != nil {
+	if err != nil && isLoading {
+		time.Sleep(progressInterval + progressIntervalPerShard*time.Duration(len(progress.shards)))
+		return waitingError{err}
+	} else if err != nil {
 		return err
 	}
 	// One flush of every shard's backfill costs each index shard one commit, where the cuts would cost one for each shard.
