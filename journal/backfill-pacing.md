@@ -30,4 +30,34 @@ Waiting before each destination's piece is smooth, but made every 128 kB piece i
 **Fewer copies at once.** Each agent copied 8 data directories at a time on 32 cores. With 2, the write p99 while the new shards start fell from 183 to 479 ms to 149 to 223 ms
 (three alternating runs each, with other changes in between), and starting them took no longer: 11.9 to 15.4 s against 10.8 to 19.9 s.
 
-**Open.** p99 under 10 ms is not reached on this machine, and the index builds and the verification are not paced. The probe sees only the source's host and its standbys.
+## The second controller
+
+The controller above sat at its floor nearly everywhere: on one machine at 24 to 47 MB/s in all, and on virtual machines whose bare write p99 is 30 ms at 8 MB/s for each host.
+The slowest of four probes mostly measures a tail that the backfill does not cause, and the best recent interval is an outlier in the other direction.
+
+| Option | Outcome |
+|---|---|
+| Count probes above 10 ms, and aim at 1% | Needs hundreds of probes for one decision, and is always at the floor where bare PostgreSQL misses 10 ms. Not built. |
+| The routers' p99 | The right quantity, but seconds late, and it must travel to every agent. Not built. |
+| Mean of the probes against the best recent interval | The baseline creeps up by one margin whenever its window has passed under load. |
+| Treat any interval at the floor as the baseline | With hosts that share a disk, one host's floor is another's load, so they raise each other's baselines. |
+| Mean against quiet intervals that the wall clock aligns on all hosts | Chosen. It costs 4% of the time. |
+
+**Write size.** Four files took an 8 kB write and `fdatasync` every 3 ms while 24 others took the bulk writes, each followed by `fdatasync` (2 s each, one run):
+
+| Bulk writes | MB/s | Small write p50, p99 |
+|---|---|---|
+| None | 0 | 0.6, 1.1 ms |
+| 256 kB | 500 | 0.6, 1.6 ms |
+| 256 kB | 1,000 | 1.1, 6.0 ms |
+| 4 MB | 540 | 0.7, 10.8 ms |
+| 4 MB | 1,030 | 1.3, 19.6 ms |
+| 4 MB, unpaced | 1,440 | 45, 85 ms |
+
+So the loader's 4 MB commits were wrong for this disk. They became 192 kB, which was wrong for virtual machines, where a quorum commit costs 2.5 ms of CPU whatever its size.
+The loader now starts a commit every eight times its own fastest one, which gives small batches where commits are cheap.
+
+**A wrong guess.** In that test, small writes to a sparse file took 2.8 ms at p50 under load, against 1.1 ms to a preallocated one, so I expected `wal_init_zero = on` on the serving shards to help.
+In three alternating 4-to-8 moves it changed nothing: write p99 6.8 to 8.7 ms without a move and 16 to 89 ms with one, against 7.0 to 7.3 and 16 to 24 ms. The setting stays off.
+
+**Verification** was one unpaced statement for each shard, and on virtual machines had the worst latency of the move. It now reads 16 MB chunks through the same pacer.

@@ -21,3 +21,24 @@ backend still waits for its standby: that row would be in neither the copy nor t
 **Parking.** The first plan was to retry a conflicting batch until the other source caught up. Two sources that exchange two values in one batch each would wait for each other forever,
 and coalescing makes even one source conflict with itself when it swaps two values. The slow path therefore moves every changed row to a table without constraints, applies the changes there
 with the same statements, and moves back what fits with one `INSERT ... ON CONFLICT DO NOTHING`.
+
+## Replacing the snapshot on purpose
+
+A snapshot of four hours keeps 160 million dead row versions on a shard with 11,000 writes/s. The reader now ends its snapshot after 5 minutes and takes the path of a restart.
+
+- A bound in transactions would follow the harm more closely, but a time is what operators reason about, and the replacement is cheap.
+- Each new snapshot used to extend the copy to the table's new end. A backfill slower than the inserts would never finish, and every appended row was a duplicate of one in the inbox.
+  The blocks after the first snapshot's end are now recorded as loaded at once.
+- Verification cannot do the same. A range's rows are spread over the whole heap, so a pass for some ranges reads as much as one for all, and passes by primary key are random I/O. It keeps its snapshots for one scan.
+
+**The first 30-minute run failed.** With `max_slot_wal_keep_size = 16MB` the slots survived the backfill, through 399 and 129 times that much WAL, and both were lost in the 134 s after it.
+The inbox was drained under the mutex that the tail needs, and each row that the snapshots had missed cost one request and one quorum commit on its source. A path for rare restarts had become the common one.
+The drain now runs beside the tail, and rows are fetched in batches.
+
+A slot also restarts only at a record of the running transactions, which PostgreSQL writes every 15 s. The watchdog now writes one each second while a slot has over 1 MB to release.
+
+## A full disk
+
+The host that fills up is rarely the one that should stop: it may hold only a standby. Agents therefore publish a level in the map, and every reader obeys it.
+Stopping the streams at the first threshold would only move the growth from the inboxes to the sources' WAL, which is worse. Dropping every slot at the second would discard hours of copying,
+so only a slot that really retains WAL on that host is dropped. Once a range has moved the streams never stop, because the abort that frees the disk needs them.
