@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -142,6 +143,7 @@ func (r *runner) prepareCluster(ctx context.Context) (distribution, error) {
 	if err := WaitForStandbys(ctx, dsns, r.Cluster.ReplicaCount-1); err != nil {
 		return nil, err
 	}
+	syscall.Sync() // The kernel would write the standbys' copies of the seed in one burst, 30 s later.
 	return readDistribution(ctx, dsns)
 }
 
