@@ -47,11 +47,13 @@ func newClusterAttachCommand() *cobra.Command {
 			return err
 		}
 		options.Attach = func(ctx context.Context, session *bootstrap.Session) error {
-			warnings, err := session.Attach(ctx, request)
-			for _, warning := range warnings {
-				command.PrintErrln("warning:", warning)
-			}
-			return err
+			return session.RunAudited(ctx, "cluster attach", func() error {
+				warnings, err := session.Attach(ctx, request)
+				for _, warning := range warnings {
+					command.PrintErrln("warning:", warning)
+				}
+				return err
+			})
 		}
 		if cluster.applyEnvironment(); cluster.dataDirectory == "" || cluster.configPath != "" {
 			err = cluster.runInSession(command.Context(), options.Attach)

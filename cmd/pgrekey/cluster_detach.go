@@ -15,11 +15,13 @@ func newClusterDetachCommand() *cobra.Command {
 	cluster := declareClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runInSession(command.Context(), func(ctx context.Context, session *bootstrap.Session) error {
-			shards, err := session.Detach(ctx)
-			if err == nil {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "Detached %d shards: %s\n", len(shards), strings.Join(shards, " "))
-			}
-			return err
+			return session.RunAudited(ctx, "cluster detach", func() error {
+				shards, err := session.Detach(ctx)
+				if err == nil {
+					_, err = fmt.Fprintf(command.OutOrStdout(), "Detached %d shards: %s\n", len(shards), strings.Join(shards, " "))
+				}
+				return err
+			})
 		})
 	}
 	return command

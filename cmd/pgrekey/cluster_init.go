@@ -33,7 +33,7 @@ func newClusterInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := session.Initialize(ctx, request); err != nil {
+		if err := session.RunAudited(ctx, "cluster init", func() error { return session.Initialize(ctx, request) }); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), "The cluster is initialized.")

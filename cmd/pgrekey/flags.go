@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -105,31 +104,6 @@ func addConfigFlag(command *cobra.Command) func(name string) (*config.Node, erro
 		}
 		return config.LoadNode(*path, name)
 	}
-}
-
-// newRoleCommand returns the command of a long-running role. A signal ends it with status 0.
-func newRoleCommand(role, description string, run func(context.Context, *config.Node, *slog.Logger) error) *cobra.Command {
-	command := &cobra.Command{Use: role, Short: description, Args: cobra.NoArgs}
-	loadNode := addConfigFlag(command)
-	hostname, _ := os.Hostname() // Without it, --name has no default.
-	name := command.Flags().String("name", cmp.Or(os.Getenv("PGREKEY_NAME"), hostname), "name of this node in the configuration file (PGREKEY_NAME)")
-	logLevel := command.Flags().String("log-level", cmp.Or(os.Getenv("PGREKEY_LOG_LEVEL"), "info"), "debug, info, warn or error (PGREKEY_LOG_LEVEL)")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		var level slog.Level
-		if err := level.UnmarshalText([]byte(*logLevel)); err != nil {
-			return fmt.Errorf("--log-level %q is invalid; use debug, info, warn or error", *logLevel)
-		}
-		node, err := loadNode(*name)
-		if err != nil {
-			return err
-		}
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-		if err := run(command.Context(), node, logger); command.Context().Err() == nil {
-			return err
-		}
-		return nil
-	}
-	return command
 }
 
 // addTableKeyFlag adds --table-key, and returns a function that parses its values after those of a file.

@@ -16,9 +16,9 @@ import (
 
 // reshardInvocation is what every reshard subcommand works with.
 type reshardInvocation struct {
-	client *api.Client
-	isJSON bool
-	stdin  io.Reader
+	client                  *api.Client
+	isJSON, showsAllStreams bool
+	stdin                   io.Reader
 	// stdout has the result, and stderr the progress and the prompts.
 	stdout, stderr io.Writer
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/api"
 	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/movestatus"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
@@ -44,8 +44,8 @@ func describeActivity(status *workflow.Status) activity {
 	rangeCount, movedCount := int64(status.RangeCount), int64(status.MovedRangeCount)
 	request := status.Request
 	switch {
-	case status.Phase == shardmap.PhaseCopying && hasSourceInState(status, workflow.StateCopying, workflow.StateStarting):
-		return activity{"copying", status.CopiedBytes, max(status.EstimatedBytes, status.CopiedBytes), formatByteCount}
+	case status.Phase == shardmap.PhaseCopying && status.HasSourceInState(workflow.StateCopying, workflow.StateStarting):
+		return activity{"copying", status.CopiedBytes, max(status.EstimatedBytes, status.CopiedBytes), movestatus.FormatByteCount}
 	case status.Phase == shardmap.PhaseCopying:
 		return activity{name: "building indexes and catching up"}
 	case status.Phase != shardmap.PhaseStreaming:
@@ -57,11 +57,7 @@ func describeActivity(status *workflow.Status) activity {
 	case request.Command == shardmap.CommandRollback, request.Command == shardmap.CommandAbort && movedCount > 0:
 		return activity{"rolling back", rangeCount - movedCount, rangeCount, formatRanges}
 	}
-	return activity{"verifying", status.VerificationScannedBytes, status.VerificationTotalBytes, formatByteCount}
-}
-
-func hasSourceInState(status *workflow.Status, states ...string) bool {
-	return slices.ContainsFunc(status.Sources, func(source workflow.SourceStatus) bool { return slices.Contains(states, source.State) })
+	return activity{"verifying", status.VerificationScannedBytes, status.VerificationTotalBytes, movestatus.FormatByteCount}
 }
 
 // progressReporter shows one bar per activity on a terminal, and periodic lines elsewhere.

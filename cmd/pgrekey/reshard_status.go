@@ -2,22 +2,43 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"math"
+	"os"
 	"strings"
-	"text/tabwriter"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
+	"github.com/pgrekey/pgrekey/internal/api"
+	"github.com/pgrekey/pgrekey/internal/movestatus"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
 
+const (
+	terminalWatchInterval = time.Second
+	clearScreen           = "\x1b[H\x1b[2J"
+	// watchSummaryLineCount is the part of a terminal's height that the table of the streams leaves free.
+	watchSummaryLineCount = 18
+	minWatchStreamCount   = 3
+)
+
 func newReshardStatusCommand(newCommand reshardFactory) *cobra.Command {
-	return newCommand("status", "Show the running move, or the last one", func(ctx context.Context, r *reshardInvocation) error { return r.printStatus(ctx) })
+	var isWatching, showsAll bool
+	command := newCommand("status", "Show the running move, or the last one", func(ctx context.Context, r *reshardInvocation) error {
+		if r.showsAllStreams = showsAll; isWatching {
+			return r.repeatStatus(ctx)
+		}
+		return r.printStatus(ctx)
+	})
+	command.Flags().BoolVar(&isWatching, "watch", false, "repeat until the move ends or Ctrl-C; with --json, one object per line")
+	command.Flags().BoolVar(&showsAll, "all", false, "list every stream, not only those that are furthest behind")
+	return command
 }
 
 func (r *reshardInvocation) printStatus(ctx context.Context) error {
@@ -28,86 +49,69 @@ func (r *reshardInvocation) printStatus(ctx context.Context) error {
 	if r.isJSON {
 		return r.printJSON(status)
 	}
-	if status.Phase == workflow.PhaseNone {
-		_, err := fmt.Fprintln(r.stdout, "no move has been started; see `pgrekey reshard plan --help`")
-		return err
-	}
-	table := tabwriter.NewWriter(r.stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "move\tto %d shards on (%s)\n", status.ShardCount, strings.Join(status.KeyColumns, ", "))
-	fmt.Fprintf(table, "phase\t%s (epoch %d)\n", status.Phase, status.Epoch)
-	fmt.Fprintf(table, "copied\t%s\n", formatByteCount(status.CopiedBytes))
-	fmt.Fprintf(table, "verified\t%t\n", status.IsVerified)
-	fmt.Fprintf(table, "moved ranges\t%d of %d\n", status.MovedRangeCount, status.RangeCount)
-	fmt.Fprintf(table, "longest write pause\t%.1f ms (median %d ms)\n", status.MaxWritePauseMS, status.MedianWritePauseMS)
-	if len(status.Sources) > 0 {
-		fmt.Fprintf(table, "highest lag\t%.2f s\n", status.MaxLagSeconds)
-	}
-	for _, source := range status.Sources {
-		if source.DivergenceReason != "" {
-			fmt.Fprintf(table, "not converging\t%s stream of %s: %s\n", source.Direction, source.Shard, source.DivergenceReason)
-		}
-	}
-	if status.BlockedReason != "" {
-		fmt.Fprintf(table, "blocked\t%s\n", status.BlockedReason)
-	}
-	if request := status.Request; request != nil && request.Error != "" {
-		fmt.Fprintf(table, "last %s\t%s\n", request.Command, strings.ReplaceAll(request.Error, "\n", "\n\t"))
-	}
-	if next := describeNextStep(status); next != "" {
-		fmt.Fprintf(table, "next\t%s\n", next)
-	}
-	if err := table.Flush(); err != nil {
-		return err
-	}
-	return printStreams(r.stdout, status.Sources)
+	return movestatus.Print(r.stdout, status, movestatus.Options{MaxStreamCount: r.limitStreamCount(movestatus.DefaultStreamCount)})
 }
 
-// printStreams prints a table of the streams. It omits the reverse streams that are idle and caught up.
-func printStreams(output io.Writer, sources []workflow.SourceStatus) error {
-	if len(sources) == 0 {
-		return nil
+func (r *reshardInvocation) limitStreamCount(maxCount int) int {
+	if r.showsAllStreams {
+		return 0
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nSOURCE\tDIRECTION\tSTATE\tLAG\tWRITES/S\tAPPLIED/S\tINBOX\tRETAINED WAL\tCONVERGES")
-	for _, source := range sources {
-		convergence := describeConvergence(&source)
-		if source.Direction == "reverse" && source.WriteRate == 0 && convergence == caughtUp {
+	return maxCount
+}
+
+// getTerminalHeight returns 0 unless output is a terminal that knows its size.
+func getTerminalHeight(output io.Writer) (height int) {
+	if file, isFile := output.(*os.File); isFile {
+		_, height, _ = term.GetSize(int(file.Fd())) //nolint:gosec // A descriptor is small.
+	}
+	return height
+}
+
+// repeatStatus prints the status until the move or ctx ends. It outlasts an outage of all controllers.
+func (r *reshardInvocation) repeatStatus(ctx context.Context) error {
+	interval := progressLineInterval
+	if getTerminalHeight(r.stdout) > 0 {
+		interval = terminalWatchInterval
+	}
+	reporter := &progressReporter{output: io.Discard}
+	for ctx.Err() == nil {
+		status, err := r.client.GetStatus(ctx)
+		if errors.Is(err, api.ErrUnavailable) {
+			fmt.Fprintf(r.stderr, "still waiting: %s\n", err)
 			continue
+		} else if err == nil {
+			err = r.printFrame(status, reporter)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%.2f s\t%.0f\t%.0f\t%d\t%s\t%s\n", source.Shard, source.Direction, source.State, source.LagSeconds,
-			source.WriteRate, source.ApplyRate, source.InboxChangeCount, formatByteCount(source.RetainedWALBytes), convergence)
+		if ctx.Err() == nil && (err != nil || status.HasEnded()) {
+			return err
+		}
+		_ = timeutil.Sleep(ctx, interval) // The loop's condition checks ctx.
 	}
-	return table.Flush()
+	return nil
 }
 
-const caughtUp = "caught up"
-
-func describeConvergence(source *workflow.SourceStatus) string {
-	switch {
-	case source.DivergenceReason != "":
-		return "no"
-	case source.ConvergeSeconds == nil:
-		return "unknown"
-	case *source.ConvergeSeconds == 0:
-		return caughtUp
+// printFrame replaces the screen of a terminal, and appends plain text to any other output.
+func (r *reshardInvocation) printFrame(status *workflow.Status, reporter *progressReporter) error {
+	if r.isJSON {
+		return json.NewEncoder(r.stdout).Encode(status)
 	}
-	return "in " + (time.Duration(math.Ceil(*source.ConvergeSeconds)) * time.Second).String()
-}
-
-func formatByteCount(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) }
-
-func describeNextStep(status *workflow.Status) string {
-	switch {
-	case status.Phase == shardmap.PhaseAborted, status.Phase == shardmap.PhaseRetired:
-		return "`pgrekey reshard cleanup` deletes the closed shards"
-	case status.IsPaused:
-		return "the move is paused until `pgrekey reshard resume`"
-	case status.Request != nil && !status.Request.IsDone:
-		return fmt.Sprintf("`pgrekey reshard %s` is running", status.Request.Command)
-	case status.Phase != shardmap.PhaseStreaming:
-		return ""
-	case status.MovedRangeCount < status.RangeCount:
-		return "`pgrekey reshard cutover`, or `abort`"
+	var frame strings.Builder
+	options, height := movestatus.Options{MaxStreamCount: r.limitStreamCount(movestatus.DefaultStreamCount)}, getTerminalHeight(r.stdout)
+	if height > 0 {
+		frame.WriteString(clearScreen)
+		options.MaxStreamCount = r.limitStreamCount(max(height-watchSummaryLineCount, minWatchStreamCount))
 	}
-	return "`pgrekey reshard retire`, or `rollback`"
+	// The time that a verification or a cutover has left comes from the progress between frames.
+	if request := status.Request; status.Phase == shardmap.PhaseStreaming && request != nil && !request.IsDone {
+		reporter.reportActivity(describeActivity(status))
+		options.Progress = reporter.first.name + ": " + reporter.formatProgress()
+	} else {
+		reporter.first = activity{}
+	}
+	fmt.Fprintf(&frame, "--- %s\n", time.Now().Format(time.DateTime))
+	if err := movestatus.Print(&frame, status, options); err != nil {
+		return err
+	}
+	_, err := io.WriteString(r.stdout, frame.String())
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/internal/movestatus"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
@@ -69,7 +70,7 @@ func formatRate(rate int64) string {
 	if rate >= shardmap.UnlimitedRate {
 		return unlimitedRateText
 	}
-	return formatByteCount(rate) + "/s"
+	return movestatus.FormatByteCount(rate) + "/s"
 }
 
 func (r *reshardInvocation) printThrottle(limits shardmap.Throttle) error {
@@ -78,7 +79,7 @@ func (r *reshardInvocation) printThrottle(limits shardmap.Throttle) error {
 	}
 	reserve := "2% of each disk, from 1 GB to 64 GB"
 	if limits.DiskReserveBytes > 0 {
-		reserve = formatByteCount(limits.DiskReserveBytes)
+		reserve = movestatus.FormatByteCount(limits.DiskReserveBytes)
 	}
 	table := tabwriter.NewWriter(r.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "min-rate\t%s\nmax-rate\t%s\n", formatRate(limits.MinRate), formatRate(limits.MaxRate))

@@ -16,6 +16,8 @@ func newRootCommand() *cobra.Command {
 		newReshardCommand(),
 		newClusterCommand(),
 		newExplainCommand(),
+		newConsoleCommand(),
+		newAuditCommand(),
 		newControllerCommand(),
 		newAgentCommand(),
 		newRouterCommand(),

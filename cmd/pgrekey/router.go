@@ -13,6 +13,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/monitoring"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/router"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -21,7 +22,8 @@ import (
 func newRouterCommand() *cobra.Command {
 	var address, adminAddress string
 	var options router.Options
-	command := newRoleCommand("router", "Run a router, which applications connect to", func(ctx context.Context, node *config.Node, logger *slog.Logger) error {
+	command := newRoleCommand("router", "Run a router, which applications connect to", func(ctx context.Context, node *config.Node, logger *slog.Logger, endpoint *monitoring.Endpoint) error {
+		options.Monitoring = endpoint
 		if address == "" {
 			entry, err := node.FindRouter()
 			if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/monitoring"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/replica"
 	"github.com/pgrekey/pgrekey/internal/rpc"
@@ -30,10 +31,11 @@ type agent struct {
 	installation *postgres.Installation
 	connector    *postgres.Connector
 	dialer       *rpc.Dialer
+	monitoring   *monitoring.Endpoint
 }
 
 // Run runs the agent of the host that node names until ctx ends. The instances keep running afterwards.
-func Run(ctx context.Context, node *config.Node, logger *slog.Logger) error {
+func Run(ctx context.Context, node *config.Node, logger *slog.Logger, endpoint *monitoring.Endpoint) error {
 	host, err := node.FindHost()
 	if err != nil {
 		return err
@@ -44,7 +46,7 @@ func Run(ctx context.Context, node *config.Node, logger *slog.Logger) error {
 		return fmt.Errorf("%w; check the address and agent_port of %s, and that its agent is not already running", err, node.Name)
 	}
 	defer listener.Close()
-	a := &agent{node: node, logger: logger, dialer: rpc.NewDialer(node.Credentials)}
+	a := &agent{node: node, logger: logger, dialer: rpc.NewDialer(node.Credentials), monitoring: endpoint}
 	defer a.dialer.Close()
 	if a.installation, err = postgres.OpenInstallation(node.Postgres.BinDirectory); err != nil {
 		return err
@@ -87,6 +89,7 @@ func (a *agent) startReplicaManager(ctx context.Context, group *errgroup.Group, 
 		Node: a.node, Store: a.store, View: a.view, Installation: a.installation, Connector: a.connector, Logger: a.logger,
 	})
 	group.Go(func() error { return manager.Run(ctx) })
+	a.registerMonitoring(manager.BuildReports)
 	clusterstatus.RegisterAgent(server, func() clusterstatus.NodeReport {
 		return clusterstatus.NodeReport{
 			Name: a.node.Name, PID: os.Getpid(), Topology: clusterstatus.ExtractTopology(a.view.GetState()), Replicas: manager.BuildReports(),

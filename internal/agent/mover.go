@@ -16,6 +16,7 @@ func (a *agent) startMover(ctx context.Context, group *errgroup.Group, server *g
 		Host: a.node.Name, DataDirectory: a.node.GetDirectory(),
 		Store: a.store, Shuffle: &shuffle.Client{View: a.view, Dialer: a.dialer}, Connector: a.connector, Logger: a.logger,
 	}, server)
+	a.monitoring.AddCollector(hostMover.CollectMetrics)
 	group.Go(func() error {
 		hostMover.Run(ctx)
 		return nil

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/conflict"
+	"github.com/pgrekey/pgrekey/internal/eventlog"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -35,13 +37,14 @@ var ErrUnavailable = errors.New("the cluster is unavailable")
 type Client struct {
 	http      *http.Client
 	endpoints []string
+	operator  string
 	// endpointIndex selects the controller that answered last.
 	endpointIndex int
 }
 
 // NewClient returns a client of the cluster that configuration names.
 func NewClient(configuration *config.Client) *Client {
-	return &Client{http: rpc.NewHTTPClient(configuration.Credentials), endpoints: configuration.Endpoints}
+	return &Client{http: rpc.NewHTTPClient(configuration.Credentials), endpoints: configuration.Endpoints, operator: eventlog.GetOperator()}
 }
 
 // GetStatus returns the status of the running or the last move.
@@ -154,6 +157,7 @@ func (c *Client) postJSON(ctx context.Context, path string, timeout time.Duratio
 	if err != nil {
 		return err
 	}
+	request.Header.Set(operatorHeader, url.PathEscape(c.operator))
 	response, err := c.http.Do(request)
 	if err != nil {
 		return err

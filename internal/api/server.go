@@ -8,8 +8,9 @@ import (
 	"net/http"
 
 	"github.com/pgrekey/pgrekey/internal/conflict"
+	"github.com/pgrekey/pgrekey/internal/eventlog"
+	"github.com/pgrekey/pgrekey/internal/latency"
 	"github.com/pgrekey/pgrekey/internal/preflight"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
 
@@ -40,20 +41,20 @@ type command[Arguments any] struct {
 
 // Register adds the API to mux. Status 409 is a refusal with its reason as text;
 // after status 503 the request can be repeated, on any controller.
-func Register(mux *http.ServeMux, w *workflow.Workflow) {
+func Register(mux *http.ServeMux, w *workflow.Workflow, history *latency.History) {
 	handleCommand(mux, statusPath, func(ctx context.Context, _ int64, _ struct{}) (*workflow.Status, error) { return w.GetStatus(ctx) })
 	handleCommand(mux, planPath, func(ctx context.Context, _ int64, request preflight.Request) (*preflight.Plan, error) {
 		return w.CreatePlan(ctx, request)
 	})
-	handleCommand(mux, startPath, w.StartMove)
-	handleCommand[shardmap.Request](mux, requestPath, w.SubmitRequest)
-	handleCommand(mux, pausePath, func(ctx context.Context, seenEpoch int64, isPaused bool) (struct{}, error) {
+	handleCommand(mux, startPath, auditCommand(w, describeStart, w.StartMove))
+	handleCommand(mux, requestPath, auditCommand(w, describeRequest, w.SubmitRequest))
+	handleCommand(mux, pausePath, auditCommand(w, describePause, func(ctx context.Context, seenEpoch int64, isPaused bool) (struct{}, error) {
 		return struct{}{}, w.SetPaused(ctx, seenEpoch, isPaused)
-	})
-	handleCommand(mux, throttlePath, w.SetThrottle)
-	handleCommand(mux, resyncPath, func(ctx context.Context, seenEpoch int64, sources []string) (struct{}, error) {
+	}))
+	handleCommand(mux, throttlePath, auditCommand(w, describeThrottle, w.SetThrottle))
+	handleCommand(mux, resyncPath, auditCommand(w, describeResync, func(ctx context.Context, seenEpoch int64, sources []string) (struct{}, error) {
 		return struct{}{}, w.Resynchronize(ctx, seenEpoch, sources)
-	})
+	}))
 	handleCommand(mux, conflictsPath, func(ctx context.Context, _ int64, _ struct{}) ([]conflict.Conflict, error) {
 		return w.ListConflicts(ctx)
 	})
@@ -63,15 +64,21 @@ func Register(mux *http.ServeMux, w *workflow.Workflow) {
 	handleCommand(mux, explainPath, func(ctx context.Context, _ int64, request workflow.ExplainRequest) ([]workflow.ExplainedRoute, error) {
 		return w.ExplainStatement(ctx, request)
 	})
-	handleCommand(mux, resolvePath, func(ctx context.Context, _ int64, rowID string) (*conflict.Row, error) {
+	handleCommand(mux, resolvePath, auditCommand(w, describeResolve, func(ctx context.Context, _ int64, rowID string) (*conflict.Row, error) {
 		return w.ResolveConflict(ctx, rowID)
-	})
-	handleCommand(mux, cleanupPath, func(ctx context.Context, _ int64, isDryRun bool) ([]string, error) {
+	}))
+	handleCommand(mux, cleanupPath, auditCommand(w, describeCleanup, func(ctx context.Context, _ int64, isDryRun bool) ([]string, error) {
 		return w.DeleteRetiredShards(ctx, isDryRun)
+	}))
+	handleCommand(mux, auditPath, func(ctx context.Context, _ int64, maxCount int) ([]eventlog.Action, error) {
+		return eventlog.ListActions(ctx, w.Store, maxCount)
 	})
+	handleCommand(mux, overviewPath, (&overviewBuilder{workflow: w, history: history}).buildOverview)
 }
 
-func handleCommand[Arguments, Result any](mux *http.ServeMux, path string, run func(context.Context, int64, Arguments) (Result, error)) {
+type commandFunc[Arguments, Result any] = func(ctx context.Context, seenEpoch int64, arguments Arguments) (Result, error)
+
+func handleCommand[Arguments, Result any](mux *http.ServeMux, path string, run commandFunc[Arguments, Result]) {
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
 		var body command[Arguments]
 		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
@@ -80,7 +87,7 @@ func handleCommand[Arguments, Result any](mux *http.ServeMux, path string, run f
 			http.Error(writer, "the request is invalid: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		result, err := run(request.Context(), body.SeenEpoch, body.Arguments)
+		result, err := run(addCaller(request), body.SeenEpoch, body.Arguments)
 		if _, isRefused := errors.AsType[workflow.RefusedError](err); isRefused {
 			http.Error(writer, err.Error(), http.StatusConflict)
 			return

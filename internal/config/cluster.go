@@ -44,6 +44,8 @@ type Cluster struct {
 	Hosts         []Host       `yaml:"hosts"`
 	Routers       []Router     `yaml:"routers,omitempty"`
 	Postgres      Postgres     `yaml:"postgres,omitempty"`
+	// MonitoringAddresses has, by node name, the host:port of its metrics and health checks.
+	MonitoringAddresses map[string]string `yaml:"monitoring_addresses,omitempty"`
 }
 
 // Controller is one controller process.
@@ -139,6 +141,11 @@ func (c *Cluster) validate() error {
 	}
 	for _, node := range c.Routers {
 		errs = append(errs, validator.validateNode(node.Name, node.Address, node.Port))
+	}
+	for name, address := range c.MonitoringAddresses {
+		if !validator.names[name] || !hasPort(address) {
+			errs = append(errs, fmt.Errorf("monitoring_addresses has %q: %q; use the name of a controller, host or router, and host:port", name, address))
+		}
 	}
 	for name := range c.Postgres.Settings {
 		if !settingNamePattern.MatchString(name) {

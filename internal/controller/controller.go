@@ -3,7 +3,7 @@ package controller
 
 import (
 	"context"
-	"errors"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,7 +11,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +18,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/latency"
+	"github.com/pgrekey/pgrekey/internal/monitoring"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -34,10 +35,12 @@ type controller struct {
 	installation *postgres.Installation
 	connector    *postgres.Connector
 	dialer       *rpc.Dialer
+	// latencies is kept by every controller, so that it outlasts a change of the leader.
+	latencies latency.History
 }
 
 // Run runs the controller that node names until ctx ends or its etcd member fails.
-func Run(ctx context.Context, node *config.Node, logger *slog.Logger) (err error) {
+func Run(ctx context.Context, node *config.Node, logger *slog.Logger, endpoint *monitoring.Endpoint) (err error) {
 	c := &controller{node: node, logger: logger, dialer: rpc.NewDialer(node.Credentials)}
 	defer c.dialer.Close()
 	// The port also keeps a second controller of the same name away from the data directory.
@@ -71,6 +74,11 @@ func Run(ctx context.Context, node *config.Node, logger *slog.Logger) (err error
 			return err
 		}
 		mux.Store(c.createMux())
+		c.registerMonitoring(endpoint)
+		group.Go(func() error {
+			c.latencies.Run(ctx, rpc.NewHTTPClient(node.Credentials), c.store.ListRouters)
+			return nil
+		})
 		logger.Info("controller is ready")
 		c.store.RunAsLeader(ctx, c.runLeaderTasks)
 		return nil
@@ -83,7 +91,7 @@ func (c *controller) createMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+etcdstore.MemberStatusPath, rpc.ServeJSON(c.member.GetStatus))
 	mux.Handle("GET "+clusterstatus.ControllerReportPath, rpc.ServeJSON(c.buildReport))
-	api.Register(mux, c.createWorkflow())
+	api.Register(mux, c.createWorkflow(), &c.latencies)
 	return mux
 }
 
@@ -128,13 +136,8 @@ func listen(ctx context.Context, node *config.Node) (net.Listener, error) {
 }
 
 func (c *controller) serveAPI(ctx context.Context, listener net.Listener, mux *atomic.Pointer[http.ServeMux]) error {
-	server := &http.Server{
-		Handler:   http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { mux.Load().ServeHTTP(writer, request) }),
-		TLSConfig: c.node.Credentials.BuildServerTLSConfig(), ReadHeaderTimeout: 10 * time.Second,
-		ErrorLog: slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { mux.Load().ServeHTTP(writer, request) })
+	if err := rpc.ServeHTTP(ctx, tls.NewListener(listener, c.node.Credentials.BuildServerTLSConfig()), handler, c.logger); err != nil {
 		return fmt.Errorf("serve the admin API: %w", err)
 	}
 	return nil

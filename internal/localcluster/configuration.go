@@ -24,7 +24,9 @@ const (
 	routerAddress   = "127.0.0.1"
 	// Free router ports are drawn from below the ephemeral range, so that they are still free after a restart.
 	minRouterPort, routerPortCount = 10000, 6000
-	portAttemptCount               = 100
+	// firstMonitoringPort leaves room for maxRouterCount routers below config.DefaultFirstPostgresPort.
+	firstMonitoringPort = 7404
+	portAttemptCount    = 100
 )
 
 // Options are the flags of `cluster up`.
@@ -126,12 +128,28 @@ func (d dataDirectory) writeConfiguration(options *Options) error {
 	if cluster.Routers, err = chooseRouters(options.RouterCount, options.FirstRouterPort); err != nil {
 		return err
 	}
+	cluster.MonitoringAddresses = chooseMonitoringAddresses(cluster)
 	if err := config.WriteYAML(d.getPath(manifestFileName), options.buildManifest()); err != nil {
 		return err
 	}
 	return errors.Join(
 		os.Mkdir(d.getPath(nodesDirectoryName), 0o755), //nolint:gosec // The OS user of PostgreSQL must be able to enter it.
 		credentials.Save(d.getPath(credentialsFileName)), config.WriteYAML(d.getPath(config.ClusterFileName), cluster))
+}
+
+// chooseMonitoringAddresses puts the routers on the address of a controller, because all clusters share routerAddress.
+func chooseMonitoringAddresses(cluster *config.Cluster) map[string]string {
+	addresses := map[string]string{}
+	for _, controller := range cluster.Controllers {
+		addresses[controller.Name] = fmt.Sprint(controller.Address, ":", firstMonitoringPort)
+	}
+	for _, host := range cluster.Hosts {
+		addresses[host.Name] = fmt.Sprint(host.Address, ":", firstMonitoringPort)
+	}
+	for index, router := range cluster.Routers {
+		addresses[router.Name] = fmt.Sprint(cluster.Controllers[0].Address, ":", firstMonitoringPort+1+index)
+	}
+	return addresses
 }
 
 func chooseRouters(routerCount, firstPort int) (routers []config.Router, err error) {

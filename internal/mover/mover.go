@@ -18,6 +18,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 	"github.com/pgrekey/pgrekey/internal/source"
+	"github.com/pgrekey/pgrekey/internal/throttle"
 )
 
 // Store is the durable shared state.
@@ -44,6 +45,7 @@ type Mover struct {
 	Options
 	copyBudget *semaphore.Weighted
 	pacer      *pacer
+	pacerMeter throttle.Meter
 	// diskLevel is the host's shardmap.DiskLevel during a move.
 	diskLevel atomic.Int32
 

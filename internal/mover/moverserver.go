@@ -24,7 +24,8 @@ func (s *moverServer) GetProgress(context.Context, *moverpb.GetProgressRequest) 
 	m := s.mover
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	progress := &moverpb.HostProgress{Epoch: m.epoch, Shards: map[string]*moverpb.ShardProgress{}}
+	usage := m.pacerMeter.MeasureUsage(time.Now())
+	progress := &moverpb.HostProgress{Epoch: m.epoch, PacedBytesPerSecond: usage.BytesPerSecond, PacerWaitShare: usage.WaitShare, Shards: map[string]*moverpb.ShardProgress{}}
 	for shard, workers := range m.shards {
 		progress.Shards[shard] = workers.getProgress()
 	}

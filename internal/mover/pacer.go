@@ -59,11 +59,13 @@ func (p *pacer) waitForBytes(ctx context.Context, w *shardWorkers, byteCount int
 		return context.Cause(ctx)
 	}
 	for ; byteCount > 0; byteCount -= stepBytes {
+		startTime := time.Now()
 		p.prepareStep(ctx, w)
 		if err := p.limiter.WaitN(ctx, min(byteCount, stepBytes)); err != nil {
 			return err
 		}
 		p.sentBytes.Add(int64(min(byteCount, stepBytes)))
+		w.mover.pacerMeter.RecordStep(startTime, time.Now(), min(byteCount, stepBytes))
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/monitoring"
 	"github.com/pgrekey/pgrekey/internal/pool"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shadow"
@@ -63,7 +64,9 @@ type Options struct {
 	Listener net.Listener
 	// AdminListener gets the HTTPS server of admin.go. It may be nil.
 	AdminListener net.Listener
-	View          *shardmap.View
+	// Monitoring gets the metrics and the readiness check. It may be nil.
+	Monitoring *monitoring.Endpoint
+	View       *shardmap.View
 	// Store records migrations. Nothing else waits for it.
 	Store       cutover.MapStore
 	Credentials *config.Credentials
@@ -102,6 +105,8 @@ type router struct {
 	oidMaps    sync.Map
 	readQueues readQueues
 
+	metrics *requestMetrics
+
 	finishedCommits finishedCommits
 	// hasSeenRowMoves is true once a shard has reported a row move.
 	hasSeenRowMoves atomic.Bool
@@ -133,6 +138,9 @@ func Run(acceptCtx context.Context, options Options) error {
 	goroutines.Go(func() { r.runDefinitionsRefresh(ctx) })
 	if r.AdminListener != nil {
 		goroutines.Go(func() { r.serveAdmin(ctx) })
+	}
+	if r.Monitoring != nil {
+		r.registerMonitoring(acceptCtx)
 	}
 	goroutines.Go(func() { r.runRecorderRotation(ctx) })
 	for {
@@ -167,6 +175,7 @@ func newRouter(ctx context.Context, options Options) *router {
 	r := &router{
 		Options:        options,
 		startTime:      time.Now(),
+		metrics:        &requestMetrics{},
 		planner:        sqlroute.NewPlanner(),
 		recorder:       shadow.NewRecorder(),
 		verifiers:      newVerifierCache(options),

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -58,6 +59,8 @@ type session struct {
 	shardArguments pgwire.Arguments
 	fenceArguments fenceArguments
 
+	// requestStartTime is the router's clock at the first message of the running request.
+	requestStartTime time.Duration
 	// knowsOfDrain is true once the client has been sent drainingParameter.
 	knowsOfDrain bool
 
@@ -123,6 +126,9 @@ func (s *session) serve() error {
 		if err != nil {
 			return err
 		}
+		if endsRequest {
+			s.requestStartTime = s.router.readClock()
+		}
 		if isIdle {
 			s.forgetCancellation()
 		}
@@ -146,7 +152,7 @@ func (s *session) serve() error {
 
 // finishMessage reports the result of a message. With endsRequest, it ends the implicit transaction and sends ReadyForQuery.
 func (s *session) finishMessage(result error, endsRequest bool) error {
-	wasSingleRead := endsRequest && result == nil && s.execution.isSingleRead()
+	wasSingleRead, kind := endsRequest && result == nil && s.execution.isSingleRead(), s.execution.classifyRequest()
 	if endsRequest {
 		s.execution.portal = nil
 	}
@@ -160,7 +166,11 @@ func (s *session) finishMessage(result error, endsRequest bool) error {
 		}
 		s.failTransaction()
 		s.send(clientError)
+		s.router.metrics.recordError(clientError.Code)
 		s.isSkippingToSync = !endsRequest
+	}
+	if endsRequest {
+		s.router.metrics.durations.RecordRequest(s.processID, kind, s.router.readClock()-s.requestStartTime)
 	}
 	switch {
 	case endsRequest && s.router.drainStartTime.Load() != 0:

@@ -112,7 +112,7 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 	if err != nil {
 		return nil, RefusedError{err}
 	}
-	return plan, w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
+	err = w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
 		if shardMap.LastLayoutID+1 != plan.Target.ID {
 			return errors.New("another move was started during the planning")
 		}
@@ -137,6 +137,10 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 		setPhase(shardMap, shardmap.PhaseProvisioning)
 		return nil
 	})
+	if err == nil {
+		w.recordPlan(ctx, plan)
+	}
+	return plan, err
 }
 
 // isEnding reports whether an abort is running, or a retirement has passed its verification.

@@ -134,6 +134,7 @@ func (d *driver) runCut(ctx context.Context, shardMap *shardmap.Map, batch cutov
 	// A new command does not interrupt a cut, which would hold its writes for longer.
 	timing, err := cutover.Run(context.WithoutCancel(ctx), d, batch)
 	d.cuts.recordCut(shardMap.Move, batch, timing.WritePause, err)
+	d.recordCutEvent(ctx, shardMap.Move, batch, timing.WritePause, err)
 	d.Logger.Info("cut", "range_count", len(batch.Ranges), "is_rollback", batch.IsRollback, "write_pause", timing.WritePause, "steps", timing.String(), "error", err)
 	if err != nil {
 		_ = timeutil.Sleep(ctx, failedCutDelayFactor*timing.WritePause)

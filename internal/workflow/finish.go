@@ -57,10 +57,10 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 	}
 	// A worker that is still running could create its slot again.
 	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
-	if index := slices.IndexFunc(serving.Shards, func(shard string) bool { return progress.epochs[shard] == 0 }); index >= 0 {
+	if index := slices.IndexFunc(serving.Shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() == 0 }); index >= 0 {
 		return fmt.Errorf("the agent of shard %s does not answer", serving.Shards[index])
 	}
-	if slices.ContainsFunc(serving.Shards, func(shard string) bool { return progress.epochs[shard] < shardMap.Move.PhaseEpoch }) {
+	if slices.ContainsFunc(serving.Shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() < shardMap.Move.PhaseEpoch }) {
 		time.Sleep(progressInterval)
 		return waitingError{errors.New("the agents are stopping the streams")}
 	}

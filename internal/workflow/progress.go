@@ -16,13 +16,13 @@ const progressTimeout = time.Second
 // clusterProgress is what the agents report of a move, by shard name. A shard whose agent did not answer has no entries.
 type clusterProgress struct {
 	shards map[string]*moverpb.ShardProgress
-	// epochs has the moverpb.HostProgress.Epoch of the host of each shard's primary.
-	epochs map[string]int64
+	// hosts has the report of the host of each shard's primary.
+	hosts map[string]*moverpb.HostProgress
 }
 
 // collectProgress asks each host that has a primary of the running move once.
 func (w *Workflow) collectProgress(ctx context.Context, state *shardmap.State) clusterProgress {
-	progress := clusterProgress{shards: map[string]*moverpb.ShardProgress{}, epochs: map[string]int64{}}
+	progress := clusterProgress{shards: map[string]*moverpb.ShardProgress{}, hosts: map[string]*moverpb.HostProgress{}}
 	if state.Map.Move == nil {
 		return progress
 	}
@@ -50,7 +50,7 @@ func (w *Workflow) collectProgress(ctx context.Context, state *shardmap.State) c
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, shard := range shards {
-				progress.shards[shard], progress.epochs[shard] = report.GetShards()[shard], report.GetEpoch()
+				progress.shards[shard], progress.hosts[shard] = report.GetShards()[shard], report
 			}
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/throttle"
 )
 
 // PhaseNone is the Status.Phase of a cluster that never had a move.
@@ -34,6 +35,12 @@ type Status struct {
 	IsVerified      bool           `json:"is_verified"`
 	BlockedReason   string         `json:"blocked_reason"`
 
+	// NextStep tells the operator what to do or to run.
+	NextStep string `json:"next_step"`
+	// ETASeconds is the time until the rows are copied or, after that, until the streams catch up. It is nil if unknown, and outside shardmap.PhaseCopying.
+	ETASeconds *float64       `json:"eta_seconds"`
+	Backfill   BackfillStatus `json:"backfill"`
+
 	MedianWritePauseMS int64               `json:"median_write_pause_ms"`
 	Prediction         shardmap.Prediction `json:"prediction"`
 
@@ -47,8 +54,7 @@ type Status struct {
 
 // SourceStatus describes the outgoing stream of one shard.
 type SourceStatus struct {
-	Shard string `json:"shard"`
-	// Direction is "forward" or "reverse".
+	Shard            string  `json:"shard"`
 	Direction        string  `json:"direction"`
 	State            string  `json:"state"`
 	Generation       int64   `json:"generation"`
@@ -66,6 +72,12 @@ type SourceStatus struct {
 	// DivergenceReason is empty unless the stream does not converge at the present rates.
 	DivergenceReason string `json:"divergence_reason"`
 }
+
+// The values of SourceStatus.Direction.
+const (
+	DirectionForward = "forward"
+	DirectionReverse = "reverse"
+)
 
 // The values of SourceStatus.State.
 const (
@@ -88,16 +100,33 @@ func (w *Workflow) GetStatus(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	status := &Status{Phase: PhaseNone, Epoch: state.Map.Epoch, KeyColumns: []string{}, PhaseSeconds: map[shardmap.Phase]float64{}, Sources: []SourceStatus{}}
+	return buildStatus(state, w.collectStreamProgress(ctx, state)), nil
+}
+
+// collectStreamProgress is collectProgress, but asks no agent in the phases without streams.
+func (w *Workflow) collectStreamProgress(ctx context.Context, state *shardmap.State) clusterProgress {
+	if !state.Map.Move.IsFencedByRange() {
+		return clusterProgress{}
+	}
+	return w.collectProgress(ctx, state)
+}
+
+func buildStatus(state *shardmap.State, progress clusterProgress) *Status {
+	status := &Status{
+		Phase: PhaseNone, Epoch: state.Map.Epoch, KeyColumns: []string{}, PhaseSeconds: map[shardmap.Phase]float64{}, Sources: []SourceStatus{},
+		Backfill: BackfillStatus{Limits: map[throttle.Limit]int{}}, NextStep: "`pgrekey reshard plan` checks a move",
+	}
 	move := cmp.Or(state.Map.Move, state.Map.LastMove)
 	if move == nil {
-		return status, nil
+		return status
 	}
 	status.addMove(move)
 	if move.IsFencedByRange() {
-		status.addProgress(state.Map, w.collectProgress(ctx, state))
+		status.addProgress(state.Map, progress)
+		status.addBackfill(state, progress)
 	}
-	return status, nil
+	status.ETASeconds, status.NextStep = status.estimateRemainingSeconds(), status.describeNextStep(state.Map, progress)
+	return status
 }
 
 func (s *Status) addMove(move *shardmap.Move) {
@@ -130,14 +159,14 @@ func (s *Status) addProgress(shardMap *shardmap.Map, progress clusterProgress) {
 		report := progress.shards[shard]
 		s.VerificationTotalBytes += report.GetVerificationTotalBytes()
 		s.VerificationScannedBytes += report.GetVerificationScannedBytes()
-		if s.BlockedReason == "" && progress.epochs[shard] == 0 {
+		if s.BlockedReason == "" && progress.hosts[shard].GetEpoch() == 0 {
 			s.BlockedReason = fmt.Sprintf("the agent of shard %s does not answer", shard)
 		} else if s.BlockedReason == "" && len(report.GetErrors()) > 0 {
 			s.BlockedReason = fmt.Sprintf("shard %s: %s", shard, report.GetErrors()[0])
 		}
-		source := SourceStatus{Shard: shard, Direction: "forward"}
+		source := SourceStatus{Shard: shard, Direction: DirectionForward}
 		if move.Target.HasShard(shard) {
-			if source.Direction = "reverse"; move.Phase == shardmap.PhaseCopying {
+			if source.Direction = DirectionReverse; move.Phase == shardmap.PhaseCopying {
 				continue
 			}
 		}

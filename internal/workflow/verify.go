@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -35,8 +36,10 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 		return err
 	}
 	d.setBlockedReason(ctx, shardMap, "")
+	startTime := time.Now()
 	err = verify.Run(ctx, shardMap, ranges, d.openVerification)
 	if _, isMismatch := errors.AsType[*verify.MismatchError](err); isMismatch {
+		d.recordVerification(ctx, shardMap.Move, ranges, startTime, err)
 		return d.completeRequest(ctx, shardMap, err)
 	} else if err != nil {
 		return fmt.Errorf("verify: %w", err)
@@ -45,6 +48,7 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 	if latest, err := d.readCatalogVersions(ctx, shardMap, listMoveShards(shardMap)); err != nil || !slices.Equal(latest, versions) {
 		return cmp.Or(err, errors.New("a shard ran DDL during the verification, which is therefore repeated"))
 	}
+	d.recordVerification(ctx, shardMap.Move, ranges, startTime, nil)
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
 		if isComplete {
 			newest.Move.IsVerified, newest.Move.VerifiedCatalogVersions = true, versions

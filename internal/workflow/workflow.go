@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/eventlog"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shadow"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -32,6 +33,7 @@ const (
 // Store is the durable shared state.
 type Store interface {
 	cutover.MapStore
+	eventlog.Store
 	LoadState(ctx context.Context) (*shardmap.State, error)
 	CreateGroups(ctx context.Context, layout *shardmap.Layout) error
 	DeleteGroup(ctx context.Context, name string) error
@@ -80,9 +82,10 @@ type waitingError struct{ error }
 func (w *Workflow) Run(ctx context.Context) {
 	d := &driver{Workflow: w}
 	defer d.connections.closeAll(ctx)
-	var resolver sync.WaitGroup
-	defer resolver.Wait()
-	resolver.Go(func() { w.resolveMigrations(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { w.resolveMigrations(ctx) })
+	tasks.Go(func() { w.recordOutcomes(ctx) })
 	for {
 		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
 			return state.Map != nil && state.Map.Epoch >= d.writtenEpoch && (state.Map.Move == nil && d.connections.isInUse() || chooseStep(state.Map.Move) != nil)

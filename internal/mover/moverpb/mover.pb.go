@@ -271,9 +271,12 @@ type HostProgress struct {
 	// The host runs exactly the readers and appliers that the map at this epoch requires.
 	Epoch int64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// By name, the shards of the move whose primary is on the host.
-	Shards        map[string]*ShardProgress `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards map[string]*ShardProgress `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The fields of the throttle.Usage of the backfill and the verification.
+	PacedBytesPerSecond float64 `protobuf:"fixed64,3,opt,name=paced_bytes_per_second,json=pacedBytesPerSecond,proto3" json:"paced_bytes_per_second,omitempty"`
+	PacerWaitShare      float64 `protobuf:"fixed64,4,opt,name=pacer_wait_share,json=pacerWaitShare,proto3" json:"pacer_wait_share,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HostProgress) Reset() {
@@ -318,6 +321,20 @@ func (x *HostProgress) GetShards() map[string]*ShardProgress {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *HostProgress) GetPacedBytesPerSecond() float64 {
+	if x != nil {
+		return x.PacedBytesPerSecond
+	}
+	return 0
+}
+
+func (x *HostProgress) GetPacerWaitShare() float64 {
+	if x != nil {
+		return x.PacerWaitShare
+	}
+	return 0
 }
 
 type ShardProgress struct {
@@ -944,10 +961,12 @@ const file_mover_proto_rawDesc = "" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x03 \x01(\x05R\tcoreCount\x12&\n" +
-	"\x0ffree_disk_bytes\x18\x04 \x01(\x03R\rfreeDiskBytes\"\xc4\x01\n" +
+	"\x0ffree_disk_bytes\x18\x04 \x01(\x03R\rfreeDiskBytes\"\xa3\x02\n" +
 	"\fHostProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12B\n" +
-	"\x06shards\x18\x02 \x03(\v2*.pgrekey.mover.v1.HostProgress.ShardsEntryR\x06shards\x1aZ\n" +
+	"\x06shards\x18\x02 \x03(\v2*.pgrekey.mover.v1.HostProgress.ShardsEntryR\x06shards\x123\n" +
+	"\x16paced_bytes_per_second\x18\x03 \x01(\x01R\x13pacedBytesPerSecond\x12(\n" +
+	"\x10pacer_wait_share\x18\x04 \x01(\x01R\x0epacerWaitShare\x1aZ\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
 	"\x05value\x18\x02 \x01(\v2\x1f.pgrekey.mover.v1.ShardProgressR\x05value:\x028\x01\"\xbb\x03\n" +

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pgrekey/pgrekey/internal/api"
+	"github.com/pgrekey/pgrekey/internal/eventlog"
+)
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{Use: "audit", Short: "Show who ran which command on the cluster, and its result", Args: cobra.NoArgs}
+	loadClient := addClientFlags(command)
+	maxCount := command.Flags().Int("limit", 50, "number of the newest entries to show")
+	isJSON := command.Flags().Bool("json", false, "print the entries as JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *maxCount < 1 || *maxCount > eventlog.MaxActionCount {
+			return fmt.Errorf("--limit is %d; use 1 to %d, which is the size of the audit log", *maxCount, eventlog.MaxActionCount)
+		}
+		configuration, err := loadClient()
+		if err != nil {
+			return err
+		}
+		actions, err := api.NewClient(configuration).ListActions(command.Context(), *maxCount)
+		if err != nil {
+			return err
+		}
+		if slices.Reverse(actions); *isJSON {
+			return (&reshardInvocation{stdout: command.OutOrStdout()}).printJSON(actions)
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "TIME\tOPERATOR\tADDRESS\tCOMMAND\tRESULT")
+		for _, action := range actions {
+			if action.Error != "" {
+				action.Result += ": " + action.Error
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", action.Time.UTC().Format(time.RFC3339), replaceControlCharacters(action.Operator),
+				cmp.Or(action.Address, "-"), replaceControlCharacters(action.Command), replaceControlCharacters(action.Result))
+		}
+		return table.Flush()
+	}
+	return command
+}
+
+// replaceControlCharacters keeps text on one line, and keeps it from controlling the terminal.
+func replaceControlCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return ' '
+		}
+		return character
+	}, text)
+}

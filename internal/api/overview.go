@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/eventlog"
+	"github.com/pgrekey/pgrekey/internal/latency"
+	"github.com/pgrekey/pgrekey/internal/workflow"
+)
+
+const (
+	overviewPath        = "/v1/overview"
+	overviewActionCount = 8
+	// flowIntervalPerShard spaces the measurements of the flow, each of which opens one connection to every new shard.
+	flowIntervalPerShard = 100 * time.Millisecond
+)
+
+// Overview is what the console shows. Its parts belong to the running move or, without one, to the last.
+type Overview struct {
+	Time time.Time `json:"time"`
+	workflow.Snapshot
+	// Plan and Flow are nil if unknown.
+	Plan *eventlog.Plan `json:"plan"`
+	Flow *workflow.Flow `json:"flow"`
+	// Latencies is oldest first, and the other lists are newest first.
+	Latencies     []latency.Sample        `json:"latencies"`
+	Cuts          []eventlog.Cut          `json:"cuts"`
+	Verifications []eventlog.Verification `json:"verifications"`
+	Actions       []eventlog.Action       `json:"actions"`
+}
+
+// GetOverview returns the data of the console.
+func (c *Client) GetOverview(ctx context.Context) (overview *Overview, err error) {
+	err = c.retryCall(ctx, func() error { return c.postJSON(ctx, overviewPath, attemptTimeout, command[struct{}]{}, &overview) })
+	return overview, err
+}
+
+type overviewBuilder struct {
+	workflow *workflow.Workflow
+	history  *latency.History
+	// flow is the last result of workflow.MeasureFlow that was not nil.
+	flow atomic.Pointer[workflow.Flow]
+	// isMeasuring is true during a measurement of the flow, and the interval after it.
+	isMeasuring atomic.Bool
+}
+
+func (b *overviewBuilder) buildOverview(ctx context.Context, _ int64, _ struct{}) (*Overview, error) {
+	snapshot, err := b.workflow.GetSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	store, layoutID := b.workflow.Store, snapshot.Status.LayoutID
+	plans, planErr := eventlog.Plans.ListRecords(ctx, store, 1)
+	cuts, cutErr := eventlog.Cuts.ListRecords(ctx, store, 0)
+	verifications, verificationErr := eventlog.Verifications.ListRecords(ctx, store, 0)
+	actions, actionErr := eventlog.ListActions(ctx, store, overviewActionCount)
+	overview := &Overview{
+		Time: time.Now(), Snapshot: *snapshot, Flow: b.getFlow(ctx, snapshot.Status), Latencies: b.history.ListSamples(), Actions: actions,
+		Cuts:          slices.DeleteFunc(cuts, func(cut eventlog.Cut) bool { return cut.LayoutID != layoutID }),
+		Verifications: slices.DeleteFunc(verifications, func(verification eventlog.Verification) bool { return verification.LayoutID != layoutID }),
+	}
+	if len(plans) > 0 && plans[0].LayoutID == layoutID {
+		overview.Plan = &plans[0]
+	}
+	return overview, errors.Join(planErr, cutErr, verificationErr, actionErr)
+}
+
+// getFlow returns the last measurement, and starts the next in the background. So the
+// shards get no query while no console is open, and no more from many consoles than from one.
+func (b *overviewBuilder) getFlow(ctx context.Context, status *workflow.Status) *workflow.Flow {
+	flow := b.flow.Load()
+	if flow != nil && flow.LayoutID != status.LayoutID {
+		flow = nil
+	}
+	if (flow == nil || !flow.IsFinal) && b.isMeasuring.CompareAndSwap(false, true) {
+		go func() {
+			defer b.isMeasuring.Store(false)
+			if measured := b.workflow.MeasureFlow(context.WithoutCancel(ctx)); measured != nil {
+				b.flow.Store(measured)
+				time.Sleep(time.Duration(status.ShardCount) * flowIntervalPerShard)
+			}
+		}()
+	}
+	return flow
+}
