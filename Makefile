@@ -30,7 +30,7 @@ fuzz: postgres
 # The long set of fault tests.
 faults: postgres
 	go run ./bench/faults
-	PGREKEY_TEST_FULL_SIZE=1 go test -count 1 -timeout 60m -v -run 'LargeTransactions|LaggingSource|PausedApplier' ./test/faults ./internal/workflow
+	PGREKEY_TEST_FULL_SIZE=1 go test -count 1 -timeout 60m -v -run 'LargeTransactions|LaggingSource|PausedApplier|TestCommit_' ./test/faults ./internal/workflow
 
 audit: postgres
 	go test -count 1 -timeout 0 -v ./test/audit -seed $(AUDIT_SEED) -duration $(AUDIT_DURATION)

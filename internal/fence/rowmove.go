@@ -1,10 +1,13 @@
 package fence
 
 import (
+	"context"
 	"crypto/sha256"
 	_ "embed"
 	"fmt"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/postgres"
@@ -38,9 +41,27 @@ func FormatRowMoveRecord(peer string, tag int64) string {
 	return fmt.Sprintf("SELECT pgrekey.record_row_move(%s, %d)", postgres.QuoteLiteral(peer), tag)
 }
 
-// FormatMovableCheck returns the statement that raises unless the router can move rows of the table called tableName.
-func FormatMovableCheck(tableName string) string {
-	return "SELECT pgrekey.check_movable(" + postgres.QuoteLiteral(tableName) + ")"
+// FormatRemovalStart returns the statement that precedes the DELETE of the rows that leave a shard.
+// It raises unless the router can move rows of the table called tableName. move may be nil.
+func FormatRemovalStart(tableName string, move *shardmap.Move) string {
+	sql := "SELECT pgrekey.check_movable(" + postgres.QuoteLiteral(tableName) + ")"
+	if move.IsFencedByRange() && move.Moved.CountRanges() > 0 && move.Moved.CountRanges() < move.Target.CountRanges() {
+		sql += ", pgrekey.exclude_verification()"
+	}
+	return sql
+}
+
+// HoldEvictions waits for the transactions that move a row away from the shard of conn and can evict
+// its follower row, and delays later ones until ReleaseEvictions or the end of conn.
+func HoldEvictions(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SELECT pg_advisory_lock(1380339267, -8)")
+	return err
+}
+
+// ReleaseEvictions ends HoldEvictions.
+func ReleaseEvictions(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SELECT pg_advisory_unlock(1380339267, -8)")
+	return err
 }
 
 // FormatOwnershipCondition returns the condition under which the row trigger of shard accepts the key

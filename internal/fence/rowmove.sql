@@ -70,6 +70,15 @@ BEGIN
     RETURN collected;
 END $$;
 
+-- Precedes the DELETE while both layouts own ranges. Verification holds the lock, object -8 of the fence's lock class, from before this
+-- shard's snapshot until the followers have theirs. It would otherwise find the row here, and miss the follower row that was evicted.
+CREATE FUNCTION pgrekey.exclude_verification() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1380339267, -8) THEN
+        RAISE EXCEPTION 'a verification is taking its snapshots' USING ERRCODE = 'PR002';
+    END IF;
+END $$;
+
 -- A row that moves to the other layout can find its own follower row in a unique index that lacks the new key. The stream
 -- deletes that only after this transaction has committed, so the transaction deletes it first. The owner ignores
 -- the change, and the stream's delete then finds nothing. The refresh leaves no earlier change of the row in the stream.

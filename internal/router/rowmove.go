@@ -109,7 +109,7 @@ func (m *rowMove) removeRows() (rows []movedRow, err error) {
 	if m.RowMove, err = m.execution.portal.statement.plan.PlanRowMove(); err != nil {
 		return nil, err
 	}
-	step := m.deriveDeparture(stepOptions{prologueSQL: fence.FormatMovableCheck(m.TableName), departure: sqlroute.DepartureRemoval})
+	step := m.deriveDeparture(stepOptions{prologueSQL: fence.FormatRemovalStart(m.TableName, m.router.View.GetState().Map.Move), departure: sqlroute.DepartureRemoval})
 	reply, err := m.runStep(step)
 	if err != nil {
 		return nil, err

@@ -47,9 +47,9 @@ func (s *Session) RunStep(ctx context.Context, request *moverpb.VerifyRequest) (
 	case step == moverpb.VerifyRequest_STEP_SNAPSHOT && s.pin != nil:
 		return &moverpb.VerifyResponse{}, s.takeSecondSnapshot(ctx)
 	case step == moverpb.VerifyRequest_STEP_RELEASE && s.pin != nil:
-		pin := s.pin
+		pin, conn := s.pin, s.follower.conns[0]
 		s.pin = nil
-		return &moverpb.VerifyResponse{}, errors.Join(pin.Release(), fence.ReleaseReferenceWrites(ctx, s.follower.conns[0]))
+		return &moverpb.VerifyResponse{}, errors.Join(pin.Release(), fence.ReleaseReferenceWrites(ctx, conn), fence.ReleaseEvictions(ctx, conn))
 	case step == moverpb.VerifyRequest_STEP_SCAN && s.owner != nil && int(request.GetScan().GetTableIndex()) < len(s.Tables):
 		return s.scanTable(ctx, request.GetScan())
 	}
@@ -83,6 +83,9 @@ func (s *Session) pinStream(ctx context.Context) (*moverpb.VerifyResponse, error
 		return nil, err
 	}
 	s.TotalBytes.Store(totalBytes)
+	if err := fence.HoldEvictions(ctx, conn); err != nil {
+		return nil, err
+	}
 	if s.pin, err = s.Reader.Pin(ctx); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/pgrekey/pgrekey/test/workload"
 )
 
-// One invoice with a line keeps getting new tenants, so it meets cuts, its own follower row and lookups that lack its new range.
+// One invoice with a line keeps getting new tenants, so it meets cuts, its own follower row, verifications and lookups that lack its new range.
 func TestMove_KeyUpdatesAreSeenOnce(t *testing.T) {
 	f := startFixture(t, oldShardCount, workload.ShapeNarrow)
 	f.execute(f.connectRouter(0), `INSERT INTO invoices (id, customer_id, tenant_id, account_id) VALUES (-900000, -1, 0, 1);
@@ -44,7 +45,7 @@ func TestMove_KeyUpdatesAreSeenOnce(t *testing.T) {
 			return nil
 		})
 	}
-	f.runScript("start --wait; verify; cutover --percent 50; sleep 3s; cutover; sleep 2s; retire --yes")
+	f.runScript("start --wait; verify; cutover --percent 50; " + strings.Repeat("verify; ", 3) + "cutover; sleep 2s; retire --yes")
 	cancel()
 	require.NoError(t, clients.Wait())
 	t.Logf("successful executions: %v", successCounts)
