@@ -41,7 +41,7 @@ The walsender would still produce the value. Out-of-line values are omitted by P
 ## The result
 
 An otherwise idle 32-core machine, on disk, `--rows 60000 --backlog 70000`, two runs at 6b9752e and its parent. Thousands of changes per second, and in parentheses the bare walsender's.
-A drain lasts only 1 to 3 s here, and the bare figure varies by up to 70% between the runs. The jsonb figures are one run on the shared machine, with `--backlog 60000`.
+A drain lasts only 1 to 3 s here, and the bare figure varies by up to 70% between the runs. The jsonb and narrow figures are one run on the shared machine, with backlogs of 60,000 and 50,000, since the time limit ended both runs before them.
 
 | Shape | Writes | `forward` | `reverse` | `reverse-single` |
 |---|---|---|---|---|
@@ -51,8 +51,8 @@ A drain lasts only 1 to 3 s here, and the bare figure varies by up to 70% betwee
 | random-text | mix | 30, 32 (51, 54) | 52, 48 (103, 102) | 26, 33 (50, 49) |
 | jsonb | small | 16 (16) | 29 (32) | 17 (18) |
 | jsonb | mix | 24 (25) | 38 (39) | 25 (28) |
-
-The narrow shape was not measured: the time limit ended both runs before it.
+| narrow | small | 31 (47) | 53 (96) | 35 (59) |
+| narrow | mix | 37 (59) | 73 (110) | 47 (60) |
 
 The floor is missed where one walsender is below it (small updates of inline jsonb, once of text). Only several slots per source could change that.
 From a single source the target is mostly missed. The likely reason is that one request is in flight per pair, so its transfer does not overlap with the previous one's apply.

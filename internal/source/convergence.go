@@ -44,12 +44,15 @@ func (t *tail) recordRates() {
 		sample.appliedCount -= q.state.GetInboxChangeCount()
 		sample.drainingCounts = append(sample.drainingCounts, q.state.GetDrainingChangeCount())
 	}
+	if count := len(t.rateSamples); count > 0 {
+		previous := t.rateSamples[count-1]
+		t.isBusy.Store(float64(sample.decodedCount-previous.decodedCount) >= busyChangeRate*sample.time.Sub(previous.time).Seconds()*float64(len(t.queues)))
+	}
 	t.rateSamples = append(t.rateSamples, sample)
 	for len(t.rateSamples) > 2 && sample.time.Sub(t.rateSamples[1].time) >= rateWindow {
 		t.rateSamples = t.rateSamples[1:]
 	}
 	first := t.rateSamples[0]
-	t.isBusy.Store(float64(sample.decodedCount-first.decodedCount) >= busyChangeRate*rateWindow.Seconds()*float64(len(t.queues)))
 	// While decoding is blocked, the last density remains.
 	if sample.decoded > first.decoded {
 		t.changesPerLogByte = float64(sample.decodedCount-first.decodedCount) / float64(sample.decoded-first.decoded)

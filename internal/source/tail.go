@@ -28,7 +28,7 @@ type tail struct {
 	queues []*queue
 	// releaseSignal wakes releaseChanges, and flushSignal ends its pause between releases.
 	releaseSignal, flushSignal signal
-	// isBusy is true if the changes of the last rateWindow reach busyChangeRate.
+	// isBusy is true if the changes between the last two rateSamples reach busyChangeRate.
 	isBusy atomic.Bool
 
 	mutex sync.Mutex
