@@ -40,7 +40,7 @@ type Config struct {
 	HistoryPath string
 	// KeepCluster leaves the cluster running.
 	KeepCluster bool
-	// Progress receives one line for each stage.
+	// Progress receives one line for each stage, and the figures of a script that fails or is interrupted.
 	Progress io.Writer
 }
 
@@ -96,11 +96,11 @@ func (r *runner) runStages(ctx context.Context, steps []Step) error {
 	}
 	getStreamSamples := r.watchStreams(ctx)
 	defer getStreamSamples()
-	if err := r.runScript(ctx, steps); err != nil {
-		return err
+	if err = r.runScript(ctx, steps); err == nil {
+		err = timeutil.Sleep(ctx, r.FinalDuration)
 	}
-	if err := timeutil.Sleep(ctx, r.FinalDuration); err != nil {
-		return err
+	if err != nil {
+		return errors.Join(err, r.reportIncompleteRun(getStreamSamples()))
 	}
 	r.computeStreams(getStreamSamples())
 	r.testbed.StopLoad()
@@ -161,8 +161,13 @@ func (r *runner) runBaseline(ctx context.Context) (err error) {
 	if err := timeutil.Sleep(ctx, r.BaselineDuration); err != nil {
 		return err
 	}
-	r.moveStart, err = measureUsage(ctx, r.testbed.Cluster)
-	return err
+	if r.moveStart, err = measureUsage(ctx, r.testbed.Cluster); err != nil {
+		return err
+	}
+	for role, seconds := range r.moveStart.cpuSeconds {
+		r.result.CoresBeforeByRole[role] = divide(seconds-r.baselineStart.cpuSeconds[role], computeSeconds(r.baselineStart.time, r.moveStart.time))
+	}
+	return nil
 }
 
 // watchProvisioning measures the usage when the target shards have started.

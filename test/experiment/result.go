@@ -57,6 +57,7 @@ type Result struct {
 	CPUSecondsPerGB      float64            `json:"cpu_seconds_per_gb"`
 	NetCPUSecondsPerGB   float64            `json:"net_cpu_seconds_per_gb"`
 	CPUSecondsByRole     map[string]float64 `json:"cpu_seconds_by_role"`
+	CoresBeforeByRole    map[string]float64 `json:"cores_before_by_role"`
 	WrittenBytesPerByte  float64            `json:"written_bytes_per_logical_byte"`
 	PeakMemoryMBByRole   map[string]float64 `json:"peak_memory_mb_by_role"`
 	MaxWritePauseMS      float64            `json:"max_write_pause_ms"`
@@ -81,7 +82,7 @@ func newResult(config Config, dataset *workload.Dataset) *Result {
 		CoreCount: runtime.GOMAXPROCS(0), ShardCount: config.Cluster.ShardCount, TargetShardCount: config.TargetShardCount,
 		ReplicaCount: config.Cluster.ReplicaCount, Shape: config.Shape, RowCount: dataset.CountRows(),
 		WriteRate: config.Load.WriteRate, ReadRate: config.Load.ReadRate,
-		CPUSecondsByRole: map[string]float64{}, PeakMemoryMBByRole: map[string]float64{},
+		CPUSecondsByRole: map[string]float64{}, CoresBeforeByRole: map[string]float64{}, PeakMemoryMBByRole: map[string]float64{},
 	}
 }
 
@@ -156,17 +157,23 @@ func (r *Result) WriteSummary(output io.Writer) error {
 	return table.Flush()
 }
 
-// WriteDetails prints the figures that WriteSummary omits.
-func (r *Result) WriteDetails(output io.Writer) error {
+// writeSteps prints the figures that do not need a finished script.
+func (r *Result) writeSteps(table io.Writer) {
 	var steps, slowShares []string
 	for _, step := range r.Steps {
 		steps = append(steps, fmt.Sprintf("%s %.2f", step.Text, step.Seconds))
 		slowShares = append(slowShares, fmt.Sprintf("%s %.2f%%", step.Text, 100*step.SlowShare))
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
+	fmt.Fprintf(table, "Cores before\t%s\n", formatMap(r.CoresBeforeByRole))
 	fmt.Fprintf(table, "Step seconds\t%s\nPhase seconds\t%s\n", strings.Join(steps, ", "), formatMap(r.PhaseSeconds))
 	r.writeStreams(table)
 	fmt.Fprintf(table, "Requests over %d ms\t%s\n", latencyLimitMS, strings.Join(slowShares, ", "))
+}
+
+// WriteDetails prints the figures that WriteSummary omits.
+func (r *Result) WriteDetails(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
+	r.writeSteps(table)
 	if r.Prediction != nil {
 		fmt.Fprintf(table, "Balance predicted\t%.2fx the mean writes, measured %.2fx (%.2fx from counting alone); %.2fx the mean size, measured %.2fx\n",
 			r.Prediction.WriteRatio, r.BalanceAfter.WriteRatio, r.BalanceAfter.NoiseWriteRatio, r.Prediction.SizeRatio, r.BalanceAfter.RowRatio)

@@ -60,7 +60,7 @@ func (r *runner) computeStreams(samples []streamSample) {
 	if first := slices.IndexFunc(samples, streamSample.isCopying); first >= 0 {
 		if count := slices.IndexFunc(samples[first:], func(sample streamSample) bool { return !sample.isCopying() }); count > 0 {
 			result.BackfillSeconds = computeSeconds(samples[first].time, samples[first+count].time)
-			result.BackfillMBPerSecond = divide(float64(r.result.CopiedBytes)/bytesPerMB, result.BackfillSeconds)
+			result.BackfillMBPerSecond = divide(float64(samples[first+count].status.CopiedBytes)/bytesPerMB, result.BackfillSeconds)
 		}
 	}
 	lags := make([][]time.Duration, len(r.result.Steps)+1)
