@@ -92,6 +92,12 @@ type Session struct {
 	installation *postgres.Installation
 }
 
+// GetStore returns the store, which the end of the session closes.
+func (s *Session) GetStore() *etcdstore.Store { return s.store }
+
+// GetCredentials returns the cluster's credentials.
+func (s *Session) GetCredentials() *config.Credentials { return s.node.Credentials }
+
 // OpenSession waits for a majority of the controllers. The session is usable until ctx ends.
 func OpenSession(ctx context.Context, node *config.Node) (session *Session, err error) {
 	session = &Session{node: node}

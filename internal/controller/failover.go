@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,7 +46,7 @@ func (c *controller) runFailover(ctx context.Context) {
 		for name, group := range state.Groups {
 			if !isMonitored[name] && len(group.Replicas) > 1 && group.TimelineStart.Timeline != 0 {
 				isMonitored[name] = true
-				tasks.Go(func() { monitor.monitorGroup(ctx, state, group) })
+				tasks.Go(func() { monitor.monitorGroup(ctx, name) })
 			}
 		}
 		return false
@@ -81,7 +82,14 @@ func (m *failoverMonitor) storeWatermarks(ctx context.Context) bool {
 }
 
 // monitorGroup returns when ctx ends or the group is deleted.
-func (m *failoverMonitor) monitorGroup(ctx context.Context, state *shardmap.State, group *shardmap.Group) {
+func (m *failoverMonitor) monitorGroup(ctx context.Context, name string) {
+	for state := m.view.GetState(); state.Groups[name] != nil && ctx.Err() == nil; state = m.view.GetState() {
+		m.monitorReplicas(ctx, state, state.Groups[name])
+	}
+}
+
+// monitorReplicas also returns when a replica is replaced, whose probes say nothing about its successor.
+func (m *failoverMonitor) monitorReplicas(ctx context.Context, state *shardmap.State, group *shardmap.Group) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	probes := make(chan replicaProbe, len(group.Replicas))
@@ -94,9 +102,9 @@ func (m *failoverMonitor) monitorGroup(ctx context.Context, state *shardmap.Stat
 	ticker := time.NewTicker(decisionInterval)
 	defer ticker.Stop()
 	var blocked blockedElection
-	for name := group.Name; ; {
+	for name, replicas := group.Name, group.Replicas; ; {
 		state, replaced := m.view.WatchState()
-		if group = state.Groups[name]; group == nil {
+		if group = state.Groups[name]; group == nil || !slices.Equal(group.Replicas, replicas) {
 			return
 		}
 		decision := decider.Decide(time.Now(), group)

@@ -35,8 +35,12 @@ type replicaProbe struct {
 // probeReplica sends the answers of one replica to probes until ctx ends. It
 // asks PostgreSQL itself, so the failure of an agent does not look like that of its instances.
 func (c *controller) probeReplica(ctx context.Context, state *shardmap.State, group *shardmap.Group, replicaIndex int, probes chan<- replicaProbe) {
-	for {
-		connConfig := c.connector.BuildConfig(c.view.GetState().FormatReplicaAddress(group.Replicas[replicaIndex]), state.Settings.Database)
+	for replica := group.Replicas[replicaIndex]; ; {
+		// The host's address can change, and the host can be removed before ctx ends.
+		if newest := c.view.GetState(); newest.Hosts[replica.Host] != nil {
+			state = newest
+		}
+		connConfig := c.connector.BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database)
 		connConfig.RuntimeParams["application_name"] = "pgrekey_probe"
 		connConfig.RuntimeParams["plan_cache_mode"] = "force_generic_plan"
 		if conn, err := pgx.ConnectConfig(ctx, connConfig); err == nil {

@@ -34,6 +34,33 @@ func (s *Store) PutHost(ctx context.Context, host config.Host) error {
 	return err
 }
 
+// DeleteHost deletes a host that no group uses.
+func (s *Store) DeleteHost(ctx context.Context, name string) error {
+	for {
+		if _, err := s.LoadState(ctx); err != nil {
+			return err
+		}
+		state, revision := s.cache.getState()
+		if state.Hosts[name] == nil {
+			return nil
+		}
+		for _, group := range state.Groups {
+			if _, index := group.FindMember(name); index >= 0 {
+				return fmt.Errorf("host %s has a replica of shard %s; repeat the command that is building or replacing it", name, group.Name)
+			} else if group.Attachment != nil && group.Attachment.AgentHost == name {
+				return fmt.Errorf("host %s runs the streams of attached shard %s; stop its agent, so that another takes over, and repeat the command", name, group.Name)
+			}
+		}
+		hasSameGroups := clientv3.Compare(clientv3.ModRevision(groupPrefix), "<", revision+1).WithPrefix()
+		_, err := callWithRetry(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+			return client.Txn(ctx).If(hasSameGroups).Then(clientv3.OpDelete(hostPrefix + name)).Commit()
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // CreateGroups creates the missing replica groups of layout. Agents then start their instances.
 func (s *Store) CreateGroups(ctx context.Context, layout *shardmap.Layout) error {
 	for {
@@ -54,9 +81,12 @@ func (s *Store) CreateGroups(ctx context.Context, layout *shardmap.Layout) error
 			operations[index] = clientv3.OpPut(groupPrefix+group.Name, encoded)
 		}
 		// A group that was created since revision may have taken the same ports.
-		hasNoNewGroup := clientv3.Compare(clientv3.CreateRevision(groupPrefix), "<", revision+1).WithPrefix()
+		conditions := []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(groupPrefix), "<", revision+1).WithPrefix()}
+		for name := range state.Hosts { // DeleteHost may have removed one.
+			conditions = append(conditions, clientv3.Compare(clientv3.CreateRevision(hostPrefix+name), ">", 0))
+		}
 		_, err = callWithRetry(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-			return client.Txn(ctx).If(hasNoNewGroup).Then(operations...).Commit()
+			return client.Txn(ctx).If(conditions...).Then(operations...).Commit()
 		})
 		if err != nil {
 			return err

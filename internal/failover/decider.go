@@ -20,6 +20,8 @@ const (
 	leaseWait = shardmap.ReadLeaseDuration * 105 / 100
 	// absenteeTimeout is the wait for the last replicas when a voter has restarted.
 	absenteeTimeout = 5 * time.Second
+	// targetVoteTimeout is the wait for the target of a switchover when a quorum has voted without it.
+	targetVoteTimeout = 300 * time.Millisecond
 	// promotionTimeout is multiplied by the number of the attempt, so that a slow promotion finishes eventually.
 	promotionTimeout = 3 * time.Second
 )
@@ -151,6 +153,9 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	// After a restart, the previous primary is not the only replica that was promoted.
 	sinceQuorum := measureSince(now, &d.quorumTime)
 	if sinceQuorum < leaseWait && (election.RestartCount > 0 || !election.IsPrimaryStopped && !d.haveLeasesExpired(now, group)) {
+		return Decision{}
+	}
+	if isPlanned(group) && election.Votes[group.Switchover.TargetIndex] == nil && sinceQuorum < targetVoteTimeout {
 		return Decision{}
 	}
 	winner, isFound := findWinner(group, sinceQuorum > absenteeTimeout)

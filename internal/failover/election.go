@@ -90,7 +90,7 @@ func PublishWinner(term int64) Step {
 	return newStep(term, func(group *shardmap.Group) {
 		group.PrimaryIndex = *group.Election.WinnerIndex
 		group.TimelineStart = shardmap.WALPosition{Timeline: group.LastTimeline, LSN: group.Election.Votes[group.PrimaryIndex].Position.LSN}
-		group.Term, group.Election = term+1, nil
+		group.Term, group.Election, group.Switchover, group.RestartIndex = term+1, nil, nil, nil
 	})
 }
 
@@ -110,13 +110,12 @@ func listVoters(group *shardmap.Group, isSelected func(*shardmap.Vote) bool) []i
 	return indexes
 }
 
-// findLongestWAL returns the voter with the highest position. The previous
-// primary wins a tie, which keeps its logical slots and the spread of primaries.
+// findLongestWAL returns the voter with the highest position.
 func findLongestWAL(group *shardmap.Group, voters []int) int {
 	best := voters[0]
 	for _, index := range voters {
 		order := group.Election.Votes[index].Position.Compare(group.Election.Votes[best].Position)
-		if order > 0 || order == 0 && index == group.PrimaryIndex {
+		if order > 0 || order == 0 && index == getPreferredIndex(group) {
 			best = index
 		}
 	}

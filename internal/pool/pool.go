@@ -63,6 +63,8 @@ type Request struct {
 	// Tenant groups the requests that share a limit, which admission.go describes.
 	// Zero is exempt: use it for short internal queries, and for a holder of locks that others may wait for.
 	Tenant uint64
+	// IsInTransaction is true if the holder has an open transaction on another connection. A switchover lets it finish.
+	IsInTransaction bool
 }
 
 type rolePoolKey struct{ shard, user string }
@@ -77,16 +79,19 @@ type Pool struct {
 	keys      map[string]scram.Keys
 	servers   map[string]*server
 	rolePools map[rolePoolKey]*rolePool
+	// holds has the switchovers in progress, by shard.
+	holds map[string]switchoverHold
 }
 
 // New returns a pool that closes all its connections when ctx ends.
 func New(ctx context.Context, options Options) *Pool {
 	p := &Pool{
 		ctx: ctx, options: options,
-		keys: map[string]scram.Keys{}, servers: map[string]*server{}, rolePools: map[rolePoolKey]*rolePool{},
+		keys: map[string]scram.Keys{}, servers: map[string]*server{}, rolePools: map[rolePoolKey]*rolePool{}, holds: map[string]switchoverHold{},
 	}
 	go p.watchState(p.closeDeposedServers)
 	go p.watchState(p.resizeRolePools)
+	go p.watchState(p.startDrains)
 	return p
 }
 
@@ -145,6 +150,9 @@ func (p *Pool) findRolePool(key rolePoolKey) (*rolePool, error) {
 	defer p.mutex.Unlock()
 	if p.servers[key.shard] == nil {
 		state := p.options.View.GetState()
+		if p.isHeld(state, key.shard) {
+			return nil, newSwitchoverError(key.shard)
+		}
 		identity, err := findPrimary(state, key.shard)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
@@ -182,6 +190,11 @@ func (p *Pool) closeDeposedServers() {
 			delete(p.servers, shard)
 		}
 	}
+	p.deleteClosedRolePools()
+}
+
+// deleteClosedRolePools requires mutex.
+func (p *Pool) deleteClosedRolePools() {
 	maps.DeleteFunc(p.rolePools, func(_ rolePoolKey, rolePool *rolePool) bool { return rolePool.server.ctx.Err() != nil })
 }
 

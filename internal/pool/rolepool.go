@@ -48,6 +48,10 @@ func (r *rolePool) acquire(ctx context.Context, request Request) (*Connection, e
 	if err := r.takeSlot(ctx, taken); err != nil {
 		return nil, err
 	}
+	if err := r.server.checkAdmission(request); err != nil {
+		r.admission.releaseSlot(taken)
+		return nil, err
+	}
 	connection, err := r.getConnection(ctx, request.SettingsSQL)
 	if err != nil {
 		r.admission.releaseSlot(taken)

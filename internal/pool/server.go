@@ -50,6 +50,8 @@ type server struct {
 
 	// lease is that of the most recent heartbeat. It changes only under mutex.
 	lease atomic.Pointer[lease]
+	// drainState changes only under Pool.mutex.
+	drainState atomic.Int32
 	// lastUseTime is a value of readClock.
 	lastUseTime atomic.Int64
 	isUsed      chan struct{}

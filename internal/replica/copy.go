@@ -110,7 +110,7 @@ func (r *replica) replaceWithBaseBackup(ctx context.Context, group *shardmap.Gro
 		}
 		r.manager.Connector.AddConnection(command.Cmd, primaryAddress, r.database)
 		// The first start syncs every file, before incompleteMarker is removed.
-		err = command.Execute("--pgdata", filepath.Join(command.Directory, stagingDirectoryName), "--slot", formatStandbyName(r.shard, r.index),
+		err = command.Execute("--pgdata", filepath.Join(command.Directory, stagingDirectoryName), "--slot", r.formatOwnName(),
 			"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-sync", "--no-estimate-size", "--no-password")
 		if err != nil {
 			return err

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -71,9 +70,8 @@ func (m *Manager) Run(ctx context.Context) error {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		for name, group := range state.Groups {
-			index := slices.IndexFunc(group.Replicas, func(candidate shardmap.Replica) bool { return candidate.Host == m.Node.Name })
-			if index >= 0 && m.replicas[name] == nil {
-				created := newReplica(m, state, group, index)
+			if member, index := group.FindMember(m.Node.Name); index >= 0 && m.replicas[name] == nil {
+				created := newReplica(m, state, group, member, index)
 				m.replicas[name] = created
 				tasks.Go(func() { m.runReplica(ctx, created) })
 			}
@@ -120,7 +118,7 @@ func (m *Manager) runCleanup(ctx context.Context) {
 	}
 }
 
-// deleteUnusedInstances deletes the instances whose groups have been deleted.
+// deleteUnusedInstances deletes the instances whose groups have been deleted or have moved to other hosts.
 func (m *Manager) deleteUnusedInstances() error {
 	entries, err := os.ReadDir(m.getShardsDirectory())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -132,7 +130,7 @@ func (m *Manager) deleteUnusedInstances() error {
 		m.mutex.Lock()
 		isManaged := m.replicas[entry.Name()] != nil
 		m.mutex.Unlock()
-		if isManaged || !state.WasGroupDeleted(entry.Name()) {
+		if isManaged || !state.WasGroupDeleted(entry.Name()) && !state.Groups[entry.Name()].WasRemovedFrom(m.Node.Name) {
 			continue
 		}
 		instance := m.newInstance(filepath.Join(m.getShardsDirectory(), entry.Name()), "")

@@ -59,6 +59,8 @@ func (r *replica) servePrimary(ctx context.Context, group *shardmap.Group) (bool
 		}
 		r.logger.Info("the primary is not running; starting an election", "term", group.Term+1)
 		return false, r.updateGroup(ctx, failover.StartElection(group.Term, true))
+	case group.GetSwitchoverID() != "" && group.Switchover.ID != r.failedSwitchoverID:
+		return false, r.handOverPrimary(ctx, group)
 	}
 	r.server.isAccepting = true
 	if !r.server.isConfigured {

@@ -37,11 +37,12 @@ type replica struct {
 	instance *postgres.Instance
 	shard    string
 	database string
-	// index is the index in Group.Replicas.
-	index int
+	// member is, or as a learner will be, at index in Group.Replicas.
+	member shardmap.Replica
+	index  int
 
 	mutex sync.Mutex
-	// group is nil once it has been deleted.
+	// group is nil once it has been deleted or no longer has member.
 	group *shardmap.Group
 	// cancelTerm interrupts the reconciliation when the term changes.
 	cancelTerm   context.CancelFunc
@@ -53,6 +54,10 @@ type replica struct {
 	// The remaining fields belong to the goroutine of run.
 	server       server
 	failureCount int
+	// knownReplicas is Group.Replicas at the last reconciliation.
+	knownReplicas []shardmap.Replica
+	// failedSwitchoverID keeps a late view from repeating a switchover after the routers have resumed.
+	failedSwitchoverID string
 	// errorCount is the number of consecutive failed reconciliations, which began at errorSince.
 	errorCount int
 	errorSince time.Time
@@ -79,10 +84,11 @@ type server struct {
 	primaryConn *pgx.Conn
 }
 
-func newReplica(manager *Manager, state *shardmap.State, group *shardmap.Group, index int) *replica {
+func newReplica(manager *Manager, state *shardmap.State, group *shardmap.Group, member shardmap.Replica, index int) *replica {
 	return &replica{
 		manager: manager, logger: manager.Logger.With("shard", group.Name), shard: group.Name, database: state.Settings.Database, index: index,
-		instance: manager.newInstance(filepath.Join(manager.getShardsDirectory(), group.Name), state.FormatReplicaAddress(group.Replicas[index])),
+		member: member, knownReplicas: group.Replicas,
+		instance: manager.newInstance(filepath.Join(manager.getShardsDirectory(), group.Name), state.FormatReplicaAddress(member)),
 		group:    group, cancelTerm: func() {}, groupChanged: make(chan struct{}, 1),
 	}
 }
@@ -92,6 +98,11 @@ func (r *replica) setGroup(group *shardmap.Group) {
 	defer r.mutex.Unlock()
 	if group == r.group || r.group == nil {
 		return
+	}
+	if group != nil {
+		if member, _ := group.FindMember(r.member.Host); member != r.member {
+			group = nil
+		}
 	}
 	if group == nil || group.Term != r.group.Term {
 		r.cancelTerm()
@@ -121,6 +132,7 @@ func (r *replica) run(ctx context.Context) {
 		isReady, err := r.reconcile(termCtx, group)
 		if isReady {
 			r.recordDisk(termCtx, group)
+			r.finishReplacement(termCtx, group)
 		}
 		if termCtx.Err() == nil {
 			r.recordResult(isReady, err)
@@ -156,6 +168,9 @@ func (r *replica) reconcile(ctx context.Context, group *shardmap.Group) (bool, e
 	if err := r.discardFailedServer(); err != nil {
 		return false, err
 	}
+	if r.applyMembership(group); r.isLearner(group) {
+		return false, r.followAsLearner(ctx, group)
+	}
 	isPrimary := r.index == group.PrimaryIndex
 	if group.TimelineStart.Timeline == 0 {
 		if isPrimary {
@@ -171,6 +186,8 @@ func (r *replica) reconcile(ctx context.Context, group *shardmap.Group) (bool, e
 		return false, r.takePartInElection(ctx, group)
 	case isPrimary:
 		return r.servePrimary(ctx, group)
+	case group.RestartIndex != nil && *group.RestartIndex == r.index:
+		return false, r.restartStandby(ctx, group)
 	default:
 		return r.followPrimary(ctx, group)
 	}

@@ -21,8 +21,15 @@ const (
 )
 
 // formatStandbyName returns the application_name and the slot name of a replica.
-func formatStandbyName(shard string, replicaIndex int) string {
-	return fmt.Sprintf("%s_replica%d", shard, replicaIndex)
+func formatStandbyName(shard string, replicaIndex, generation int) string {
+	if generation == 0 {
+		return fmt.Sprintf("%s_replica%d", shard, replicaIndex)
+	}
+	return fmt.Sprintf("%s_replica%d_%d", shard, replicaIndex, generation)
+}
+
+func (r *replica) formatOwnName() string {
+	return formatStandbyName(r.shard, r.index, r.member.Generation)
 }
 
 // buildSettings returns the content of postgresql.conf. A non-empty primaryAddress makes a standby stream from there.
@@ -35,15 +42,15 @@ func (r *replica) buildSettings(group *shardmap.Group, primaryAddress string) ma
 	// A standby has the setting too, so that no commit after its promotion is acknowledged without a quorum.
 	if count := group.CountSynchronousStandbys(); count > 0 {
 		var names []string
-		for index := range group.Replicas {
+		for index, other := range group.Replicas {
 			if index != r.index {
-				names = append(names, formatStandbyName(r.shard, index))
+				names = append(names, formatStandbyName(r.shard, index, other.Generation))
 			}
 		}
 		settings["synchronous_standby_names"] = fmt.Sprintf("ANY %d (%s)", count, strings.Join(names, ", "))
 	}
 	if primaryAddress != "" {
-		name := formatStandbyName(r.shard, r.index)
+		name := r.formatOwnName()
 		maps.Copy(settings, map[string]string{"primary_conninfo": r.instance.FormatPrimaryConnection(primaryAddress, r.database, name), "primary_slot_name": name})
 		if installation.MajorVersion >= 17 {
 			settings["sync_replication_slots"] = "on"

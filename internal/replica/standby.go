@@ -73,6 +73,9 @@ func (r *replica) attachStandby(ctx context.Context, group *shardmap.Group) erro
 		return err
 	}
 	defer primary.Close(ctx)
+	if err := r.fencePredecessors(ctx, group, primary); err != nil {
+		return err
+	}
 	catchUpLSN, err := readPrimaryLSN(ctx, primary, group.TimelineStart.Timeline)
 	if err != nil {
 		return err
@@ -98,7 +101,7 @@ func (r *replica) isAlreadyStreaming(ctx context.Context, group *shardmap.Group,
 	}
 	var isStreaming bool
 	err := primary.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = $1 AND state = 'streaming')",
-		formatStandbyName(group.Name, r.index)).Scan(&isStreaming)
+		r.formatOwnName()).Scan(&isStreaming)
 	r.server.isConfigured = err == nil && isStreaming
 	return r.server.isConfigured
 }
@@ -145,7 +148,7 @@ func (r *replica) prepareSlot(ctx context.Context, primary *pgx.Conn) error {
 		"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND wal_status = 'lost'",
 		"SELECT pg_create_physical_replication_slot($1, true) WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)",
 	} {
-		if _, err := primary.Exec(ctx, statement, formatStandbyName(r.shard, r.index)); err != nil {
+		if _, err := primary.Exec(ctx, statement, r.formatOwnName()); err != nil {
 			return fmt.Errorf("prepare the replication slot: %w", err)
 		}
 	}

@@ -43,18 +43,7 @@ func (s *State) PlanLimitedGroups(layout *Layout, replicaLimits map[string]float
 	if s.Settings == nil {
 		return nil, errors.New("the cluster is not initialized; run `pgrekey cluster init`")
 	}
-	loads := map[string]*hostLoad{}
-	for name, host := range s.Hosts {
-		loads[name] = &hostLoad{host: host, nextPort: host.FirstPostgresPort, replicaLimit: math.Inf(1)}
-		if limit, isLimited := replicaLimits[name]; isLimited {
-			loads[name].replicaLimit = limit
-		}
-	}
-	for _, group := range s.Groups {
-		for index, replica := range group.Replicas {
-			loads[replica.Host].addReplica(replica.Port, group.LayoutID == layout.ID, index == group.PrimaryIndex)
-		}
-	}
+	loads := s.measureLoads(layout.ID, replicaLimits)
 	var groups []*Group
 	for _, shard := range layout.Shards {
 		if s.Groups[shard] != nil {
@@ -69,6 +58,48 @@ func (s *State) PlanLimitedGroups(layout *Layout, replicaLimits map[string]float
 	return groups, nil
 }
 
+func (s *State) measureLoads(layoutID int, replicaLimits map[string]float64) map[string]*hostLoad {
+	loads := map[string]*hostLoad{}
+	for name, host := range s.Hosts {
+		loads[name] = &hostLoad{host: host, nextPort: host.FirstPostgresPort, replicaLimit: math.Inf(1)}
+		if limit, isLimited := replicaLimits[name]; isLimited {
+			loads[name].replicaLimit = limit
+		}
+	}
+	for _, group := range s.Groups {
+		for index, replica := range group.Replicas {
+			loads[replica.Host].addReplica(replica.Port, group.LayoutID == layoutID, index == group.PrimaryIndex)
+		}
+		if learner, exists := group.GetLearner(); exists {
+			loads[learner.Host].addReplica(learner.Port, group.LayoutID == layoutID, false)
+		}
+	}
+	return loads
+}
+
+// PlanSuccessor returns a replica to replace the one at replicaIndex, on the least loaded of
+// candidateHosts that shares no failure domain with the group's other replicas.
+func (s *State) PlanSuccessor(group *Group, replicaIndex int, candidateHosts []string) (Replica, error) {
+	var usedDomains []string
+	for index, replica := range group.Replicas {
+		if index != replicaIndex {
+			usedDomains = append(usedDomains, s.Hosts[replica.Host].Domain)
+		}
+	}
+	candidates := slices.DeleteFunc(slices.Collect(maps.Values(s.measureLoads(group.LayoutID, nil))), func(load *hostLoad) bool {
+		return !slices.Contains(candidateHosts, load.host.Name) || slices.Contains(usedDomains, load.host.Domain) || group.FindReplicaIndex(load.host.Name) >= 0
+	})
+	if len(candidates) == 0 {
+		return Replica{}, fmt.Errorf("its other replicas are in the failure domains %v, and none of the hosts %v is in another; add a host and start its agent", usedDomains, candidateHosts)
+	}
+	chosen := slices.MinFunc(candidates, compareReplicaCounts)
+	return Replica{Host: chosen.host.Name, Port: chosen.nextPort}, nil
+}
+
+func compareReplicaCounts(a, b *hostLoad) int {
+	return cmp.Or(cmp.Compare(a.layoutReplicaCount, b.layoutReplicaCount), cmp.Compare(a.replicaCount, b.replicaCount), cmp.Compare(a.host.Name, b.host.Name))
+}
+
 // chooseReplicas returns the replicas of one group, the primary first, and adds them to candidates' loads.
 func chooseReplicas(candidates []*hostLoad, replicaCount int) ([]Replica, error) {
 	var replicas []Replica
@@ -81,7 +112,7 @@ func chooseReplicas(candidates []*hostLoad, replicaCount int) ([]Replica, error)
 			if index == 0 {
 				order = cmp.Or(order, cmp.Compare(a.layoutPrimaryCount, b.layoutPrimaryCount), cmp.Compare(a.primaryCount, b.primaryCount))
 			}
-			return cmp.Or(order, cmp.Compare(a.layoutReplicaCount, b.layoutReplicaCount), cmp.Compare(a.replicaCount, b.replicaCount), cmp.Compare(a.host.Name, b.host.Name))
+			return cmp.Or(order, compareReplicaCounts(a, b))
 		})
 		replicas = append(replicas, Replica{Host: chosen.host.Name, Port: chosen.nextPort})
 		chosen.addReplica(chosen.nextPort, true, index == 0)

@@ -34,6 +34,8 @@ type Replica struct {
 	// Host is a Host.Name.
 	Host string `json:"host"`
 	Port int    `json:"port"`
+	// Generation is higher than that of every replica that had the same index in the group.
+	Generation int `json:"generation,omitempty"`
 }
 
 // Group is the replica group of one shard.
@@ -56,6 +58,14 @@ type Group struct {
 	DiskIDs map[int]string `json:"disk_ids,omitempty"`
 	// Election is set while the group has no primary. PrimaryIndex is then the previous primary.
 	Election *Election `json:"election,omitempty"`
+	// Switchover is the last request in this primary's term, or nil.
+	Switchover *Switchover `json:"switchover,omitempty"`
+	// RestartIndex is the standby that its agent must restart, or nil.
+	RestartIndex *int `json:"restart_index,omitempty"`
+	// Replacement is set while a replica moves to another host.
+	Replacement *Replacement `json:"replacement,omitempty"`
+	// RemovedHosts have no replica any more. Their agents delete the group's data.
+	RemovedHosts []string `json:"removed_hosts,omitempty"`
 }
 
 // GetPrimary returns the replica that is the primary of a managed group.

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/failover"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+func (r *replica) isLearner(group *shardmap.Group) bool { return group.Replicas[r.index] != r.member }
+
+// applyMembership discards what was derived from other replicas than those of group.
+func (r *replica) applyMembership(group *shardmap.Group) {
+	if slices.Equal(group.Replicas, r.knownReplicas) {
+		return
+	}
+	// synchronous_standby_names has changed. A standby rewrites it when it detaches.
+	r.server.isConfigured, r.server.detachedPosition = false, nil
+	if r.knownReplicas[r.index] != r.member {
+		// A learner may lack commits that its predecessor acknowledged.
+		r.server.isCaughtUp, r.server.attachment = false, nil
+	}
+	r.knownReplicas = group.Replicas
+}
+
+// followAsLearner builds the replica, and makes it a voter when it has caught up.
+func (r *replica) followAsLearner(ctx context.Context, group *shardmap.Group) error {
+	if !group.HasPrimary() {
+		return nil
+	}
+	if isReady, err := r.followPrimary(ctx, group); !isReady {
+		return err
+	}
+	return r.updateGroup(ctx, failover.PromoteLearner(group.Term, r.member))
+}
+
+// finishReplacement requires that the replica is ready. The next reconciliation repeats it after a failure.
+func (r *replica) finishReplacement(ctx context.Context, group *shardmap.Group) {
+	if group.Replacement == nil || group.Replacement.Replica != r.member {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	if err := r.updateGroup(ctx, failover.FinishReplacement(group.Term, r.member)); err != nil {
+		r.logger.Debug("cannot finish the replacement", "error", err)
+	}
+}
+
+// fencePredecessors returns nil once no earlier replica with this index can acknowledge a commit of primary.
+// Such a replica may still run, on a host that cannot reach the controllers.
+func (r *replica) fencePredecessors(ctx context.Context, group *shardmap.Group, primary *pgx.Conn) error {
+	if r.member.Generation == 0 || r.isLearner(group) {
+		return nil
+	}
+	var isListed bool
+	err := primary.QueryRow(ctx, `SELECT $1 = ANY (regexp_split_to_array(current_setting('synchronous_standby_names'), '[(), ]+'))`, r.formatOwnName()).Scan(&isListed)
+	if err != nil {
+		return err
+	}
+	if !isListed {
+		return errors.New("the primary's agent has not yet added this replica to synchronous_standby_names")
+	}
+	var names []string
+	for generation := range r.member.Generation {
+		names = append(names, formatStandbyName(r.shard, r.index, generation))
+	}
+	for _, statement := range []string{
+		// A sender that started before the reload may not have processed it.
+		"SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_replication WHERE application_name = ANY ($1)",
+		"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ANY ($1)",
+	} {
+		if _, err := primary.Exec(ctx, statement, names); err != nil {
+			return fmt.Errorf("disconnect the replaced replica: %w", err)
+		}
+	}
+	return nil
+}
