@@ -14,10 +14,11 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	command := newCommandGroup("cluster", "Create, inspect and stop a cluster")
+	command := newCommandGroup("cluster", "Create, inspect, maintain and stop a cluster")
 	command.AddCommand(
 		newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand(), newClusterSuperviseCommand(),
 		newClusterCredentialsCommand(), newClusterInitCommand(), newClusterAttachCommand(), newClusterDetachCommand(),
+		newClusterSwitchoverCommand(), newClusterRestartCommand(), newClusterReplaceHostCommand(),
 	)
 	return command
 }

@@ -22,6 +22,7 @@ func newRootCommand() *cobra.Command {
 		newAgentCommand(),
 		newRouterCommand(),
 		newDemoCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

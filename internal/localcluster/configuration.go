@@ -60,7 +60,7 @@ func (o *Options) validate() error {
 
 func (o *Options) buildManifest() *manifest {
 	return &manifest{
-		FormatVersion: formatVersion, ShardCount: o.ShardCount, ReplicaCount: o.ReplicaCount, KeyColumns: o.KeyColumns,
+		FormatVersion: FormatVersion, ShardCount: o.ShardCount, ReplicaCount: o.ReplicaCount, KeyColumns: o.KeyColumns,
 		SchemaSHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(o.Schema.SQL))), ReferenceTables: slices.Sorted(slices.Values(o.ReferenceTables)),
 	}
 }

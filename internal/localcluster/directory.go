@@ -17,8 +17,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/replica"
 )
 
-// formatVersion is the version of the layout of a data directory.
-const formatVersion = 1
+// FormatVersion is the version of the layout of a data directory.
+const FormatVersion = 1
 
 // The entries of a data directory.
 const (
@@ -91,9 +91,9 @@ func (d dataDirectory) readManifest() (*manifest, error) {
 	var header struct {
 		FormatVersion int `yaml:"format_version"`
 	}
-	if yaml.Unmarshal(content, &header) != nil || header.FormatVersion != formatVersion {
+	if yaml.Unmarshal(content, &header) != nil || header.FormatVersion != FormatVersion {
 		return nil, fmt.Errorf("%s has format version %d, but this pgrekey reads version %d; use the release that created it, or another --data-dir",
-			path, header.FormatVersion, formatVersion)
+			path, header.FormatVersion, FormatVersion)
 	}
 	stored := &manifest{}
 	return stored, config.ReadYAML(path, stored)

@@ -18,7 +18,7 @@ const (
 	switchoverShutdownTimeout = 400 * time.Millisecond
 )
 
-// openSessionsQuery describes the application's sessions that a shutdown could fail, or returns ''.
+// openSessionsQuery describes the application's sessions that a shutdown could fail, or returns ”.
 // A router closes its connections once it has read its last reply, and sends heartbeats until then.
 // So a session that has been idle for longer than a heartbeat interval is of a client that is not active.
 const openSessionsQuery = `

@@ -106,7 +106,7 @@ func (s *session) getParticipant(shard string, st *statement, mode participantMo
 	}
 	// A pinned session must be able to finish while others wait for its locks, so it may use the reserve.
 	request := pool.Request{Shard: shard, User: s.user, SettingsSQL: settings.settingsSQL, MayHoldLocks: mayHoldLocks && tx.pinned == nil}
-	if tx.pinned == nil {
+	if request.IsInTransaction = tx.pinned != nil; !request.IsInTransaction {
 		request.Tenant = st.tenant
 	}
 	connection, err := s.router.pool.Acquire(s.requestCtx, request)

@@ -48,6 +48,9 @@ type Config struct {
 	OmitsWhales bool
 	// ConnectionCount is the number of connections for reads, and again for writes. 0 derives it from the rate.
 	ConnectionCount int
+	// ValidatesConnections replaces a connection before its next request, as a pool does,
+	// if its router has reported a drain, or if it was idle and fails a ping.
+	ValidatesConnections bool
 	// RequestTimeout is the time after which a request's outcome is unknown. 0 means 30 s.
 	RequestTimeout time.Duration
 	// ClientIndex must differ between all generators that ever write to one cluster. It also seeds the random choices.
@@ -74,6 +77,8 @@ type worker struct {
 	isWriter  bool
 	random    *rand.Rand
 	conn      *pgx.Conn
+	// useTime is when conn was last about to be used.
+	useTime   time.Time
 	payload   []byte
 	chunks    []history.History
 	transfers []history.Transfer
@@ -181,6 +186,12 @@ func (g *Generator) closeConnections() {
 }
 
 func (w *worker) connect(ctx context.Context) (err error) {
+	if w.conn != nil && w.generator.config.ValidatesConnections {
+		if w.conn.PgConn().ParameterStatus("pgrekey.draining") == "on" || time.Since(w.useTime) > time.Second && w.conn.Ping(ctx) != nil {
+			_ = w.conn.Close(ctx) // The router may have closed it.
+		}
+		w.useTime = time.Now()
+	}
 	if w.conn == nil || w.conn.IsClosed() {
 		w.conn, err = pgx.Connect(ctx, w.dsn)
 	}
