@@ -12,17 +12,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// The rates of the duration estimate, in bytes of COPY data. journal/plan-estimates.md has their source.
 const (
-	sourceBytesPerSecond = 100e6
-	targetBytesPerSecond = 50e6
-	// coreBytesPerSecond covers reading, loading, indexing, replaying and verifying.
-	coreBytesPerSecond = 2e6
-	// copyShare is the part of a move's time in which one source or target is the limit.
-	copyShare = 0.5
-	// fixedSeconds covers starting the servers and the cuts.
-	fixedSeconds = 15
-
 	// defaultMaxWALBytes is the max_wal_size of a managed instance. A load fills it if it has that much data.
 	defaultMaxWALBytes = 4 << 30
 	// emptyInstanceBytes is the size of an instance without rows.
@@ -54,9 +44,9 @@ func ParseMaxWALBytes(settings map[string]string) float64 {
 }
 
 // ComputeReplicaLimits returns, for each of hosts, how many replicas of the largest new shard its share of its disk has space for.
-func (p *Plan) ComputeReplicaLimits(hosts map[string]HostCapacity) map[string]float64 {
-	p.EstimatedSeconds = p.estimateSeconds(hosts)
-	replicaBytes := p.estimateReplicaBytes(slices.MaxFunc(p.After, func(a, b ShardEstimate) int { return cmp.Compare(a.Bytes, b.Bytes) }))
+// groups is a preliminary placement, from which it estimates the duration.
+func (p *Plan) ComputeReplicaLimits(groups []*shardmap.Group, hosts map[string]HostCapacity) map[string]float64 {
+	replicaBytes := p.estimateReplicaBytes(slices.MaxFunc(p.After, func(a, b ShardEstimate) int { return cmp.Compare(a.Bytes, b.Bytes) }), p.EstimateDurations(groups, hosts))
 	hostCounts := map[string]float64{}
 	for _, host := range hosts {
 		hostCounts[host.DiskID]++
@@ -71,12 +61,13 @@ func (p *Plan) ComputeReplicaLimits(hosts map[string]HostCapacity) map[string]fl
 // CheckCapacity sets the estimates of duration and disk. It returns a *RefusalError if a disk is too small
 // for the replicas that groups puts on it, unless ignoresDiskSpace. A host that is not in hosts is not checked.
 func (p *Plan) CheckCapacity(groups []*shardmap.Group, hosts map[string]HostCapacity, ignoresDiskSpace bool) error {
-	p.EstimatedSeconds = p.estimateSeconds(hosts)
+	durations := p.EstimateDurations(groups, hosts)
+	p.EstimatedSeconds, p.FloorSeconds = durations.TotalSeconds, durations.FloorSeconds
 	var findings report
 	neededBytes, hostsByDisk := map[string]float64{}, map[string][]string{}
 	var uncheckedHosts []string
 	for _, group := range groups {
-		replicaBytes := p.estimateReplicaBytes(p.After[slices.Index(p.Target.Shards, group.Name)])
+		replicaBytes := p.estimateReplicaBytes(p.After[slices.Index(p.Target.Shards, group.Name)], durations)
 		for _, replica := range group.Replicas {
 			p.EstimatedDiskBytes += int64(replicaBytes)
 			if host, isKnown := hosts[replica.Host]; isKnown {
@@ -102,32 +93,11 @@ func (p *Plan) CheckCapacity(groups []*shardmap.Group, hosts map[string]HostCapa
 	return findings.getRefusal()
 }
 
-// estimateSeconds returns the time that the slowest of the largest source, the largest target and all cores needs.
-func (p *Plan) estimateSeconds(hosts map[string]HostCapacity) float64 {
-	var seconds, coreCount float64
-	for _, shard := range p.Before {
-		seconds = max(seconds, float64(shard.Bytes)/sourceBytesPerSecond/copyShare)
-	}
-	for _, shard := range p.After {
-		seconds = max(seconds, float64(shard.Bytes)/targetBytesPerSecond/copyShare)
-	}
-	isCounted := map[string]bool{}
-	for _, host := range hosts {
-		if !isCounted[host.MachineID] {
-			isCounted[host.MachineID], coreCount = true, coreCount+float64(host.CoreCount)
-		}
-	}
-	if coreCount > 0 {
-		seconds = max(seconds, float64(p.EstimatedBytes)/coreBytesPerSecond/coreCount)
-	}
-	return fixedSeconds + seconds
-}
-
 // estimateReplicaBytes returns the peak size on disk of one replica of shard: its share of the tables,
 // indexes and inbox, the reference tables, and WAL. The inbox has at most the sources' WAL of the copy's duration.
-func (p *Plan) estimateReplicaBytes(shard ShardEstimate) float64 {
+func (p *Plan) estimateReplicaBytes(shard ShardEstimate, durations Durations) float64 {
 	share := float64(shard.Bytes) / float64(max(p.EstimatedBytes, 1))
-	dataBytes := share*(p.ShardedDiskBytes+p.WALBytesPerSecond*p.EstimatedSeconds*copyShare) + p.ReferenceDiskBytes
+	dataBytes := share*(p.ShardedDiskBytes+p.WALBytesPerSecond*durations.CopySeconds) + p.ReferenceDiskBytes
 	return emptyInstanceBytes + dataBytes + min(dataBytes, cmp.Or(p.MaxWALBytes, defaultMaxWALBytes))
 }
 

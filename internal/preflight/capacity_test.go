@@ -28,7 +28,7 @@ func TestPlan_CheckCapacity(t *testing.T) {
 	checked, err := check("second", 200e6, false)
 	require.NoError(t, err)
 	requireSubstrings(t, checked.Warnings, []string{"not checked on silent"})
-	require.Greater(t, checked.EstimatedSeconds, 20.0)
+	require.Greater(t, checked.EstimatedSeconds, 7.0)
 	require.InEpsilon(t, 3*115e6, checked.EstimatedDiskBytes, 0.2)
 	_, err = check("second", 100e6, false)
 	requireProblems(t, err, "the disk of a has 100 MB free", "the disk of b has")
@@ -37,7 +37,7 @@ func TestPlan_CheckCapacity(t *testing.T) {
 	_, err = check("first", 0, true)
 	require.NoError(t, err)
 
-	limits := plan.ComputeReplicaLimits(map[string]preflight.HostCapacity{
+	limits := plan.ComputeReplicaLimits(groups, map[string]preflight.HostCapacity{
 		"a": {DiskID: "shared", FreeDiskBytes: 1150e6}, "b": {DiskID: "shared", FreeDiskBytes: 1150e6}, "c": {FreeDiskBytes: 1150e6},
 	})
 	require.InEpsilon(t, 10, limits["c"], 0.2)

@@ -57,6 +57,8 @@ type Plan struct {
 	// EstimatedSeconds is the time until every range is cut over, and EstimatedDiskBytes the peak size of all new replicas. CheckCapacity sets them.
 	EstimatedSeconds   float64 `json:"estimated_seconds"`
 	EstimatedDiskBytes int64   `json:"estimated_disk_bytes"`
+	// FloorSeconds is as in Durations.
+	FloorSeconds float64 `json:"floor_seconds"`
 	// The sizes on disk include the indexes. ReferenceDiskBytes is for one shard, and the others are for all.
 	ShardedDiskBytes   float64 `json:"sharded_disk_bytes"`
 	ReferenceDiskBytes float64 `json:"reference_disk_bytes"`
@@ -80,6 +82,9 @@ type Plan struct {
 	// SplitTenantCount is the number of values of the first key column that are in more than one range.
 	SplitTenantCount int      `json:"split_tenant_count"`
 	Warnings         []string `json:"warnings,omitempty"`
+	// SourceHosts has the host that reads each old shard, and Throttle is that of the map.
+	SourceHosts map[string]string `json:"-"`
+	Throttle    shardmap.Throttle `json:"-"`
 	// MaxWALBytes is the max_wal_size of the new instances, or 0 for the default.
 	MaxWALBytes float64 `json:"-"`
 	// ReplicaLimits is a result of ComputeReplicaLimits.

@@ -24,7 +24,8 @@ func (p *Plan) WriteText(writer io.Writer) error {
 		len(p.Before), strings.Join(p.CurrentKeyColumns, ", "), len(p.After), strings.Join(p.Target.KeyColumns, ", "), p.Target.CountRanges())
 	fmt.Fprintf(&text, "About %s in %s rows will be copied.\n", formatBytes(float64(p.EstimatedBytes)), humanize.Comma(p.EstimatedRows))
 	if p.EstimatedSeconds > 0 {
-		fmt.Fprintf(&text, "The move takes roughly %s, if the disks keep up.\n", time.Duration(p.EstimatedSeconds)*time.Second)
+		fmt.Fprintf(&text, "The move takes roughly %s, or up to %s if slow commits keep the throttle at its minimum rate.\n",
+			time.Duration(p.EstimatedSeconds)*time.Second, time.Duration(p.FloorSeconds)*time.Second)
 	}
 	if p.EstimatedDiskBytes > 0 {
 		fmt.Fprintf(&text, "The new replicas need up to %s of disk in all.\n", formatBytes(float64(p.EstimatedDiskBytes)))

@@ -11,13 +11,20 @@ import (
 
 // checkCapacity is preflight.Plan.CheckCapacity for the replicas that the move would create.
 func (w *Workflow) checkCapacity(ctx context.Context, state *shardmap.State, request preflight.Request, plan *preflight.Plan) error {
-	if request.Targets != nil { // No agent reports the machines of attached servers.
-		return plan.CheckCapacity(nil, nil, request.IgnoresDiskSpace)
+	plan.Throttle, plan.SourceHosts = state.Map.Throttle, map[string]string{}
+	for _, shard := range state.Map.Current.Shards {
+		plan.SourceHosts[shard] = state.Groups[shard].GetAgentHost()
 	}
 	hosts := w.fetchCapacities(ctx, state)
+	if request.Targets != nil { // No agent reports the machines of attached servers.
+		return plan.CheckCapacity(nil, hosts, request.IgnoresDiskSpace)
+	}
 	plan.MaxWALBytes = preflight.ParseMaxWALBytes(w.PostgresSettings)
-	plan.ReplicaLimits = plan.ComputeReplicaLimits(hosts)
-	groups, err := state.PlanLimitedGroups(plan.Target, plan.ReplicaLimits)
+	groups, err := state.PlanGroups(plan.Target)
+	if err == nil {
+		plan.ReplicaLimits = plan.ComputeReplicaLimits(groups, hosts)
+		groups, err = state.PlanLimitedGroups(plan.Target, plan.ReplicaLimits)
+	}
 	if err != nil {
 		return RefusedError{err}
 	}

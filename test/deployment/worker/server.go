@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/test/checker"
+	"github.com/pgrekey/pgrekey/test/faults"
 	"github.com/pgrekey/pgrekey/test/history"
 	"github.com/pgrekey/pgrekey/test/workload"
 )
@@ -116,7 +118,22 @@ func (s *Server) seedShards(ctx context.Context, dsns []string) (Empty, error) {
 	if err != nil {
 		return false, err
 	}
-	return false, dataset.Seed(ctx, dsns)
+	// The vacuum after the seeding would otherwise write every page to the WAL again, faster than a slow standby receives it.
+	if err := alterSystem(ctx, dsns, "SET full_page_writes = off"); err != nil {
+		return false, err
+	}
+	return false, errors.Join(dataset.Seed(ctx, dsns), alterSystem(ctx, dsns, "RESET full_page_writes"))
+}
+
+// alterSystem changes a setting of the servers at dsns, and skips each empty DSN.
+func alterSystem(ctx context.Context, dsns []string, clause string) error {
+	dsns = slices.DeleteFunc(slices.Clone(dsns), func(dsn string) bool { return dsn == "" })
+	for _, sql := range []string{"ALTER SYSTEM " + clause, "SELECT pg_reload_conf()"} {
+		if _, err := faults.QueryColumn[bool](ctx, dsns, sql); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // stopGenerators requires mutex.

@@ -1,0 +1,65 @@
+package preflight
+
+import (
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// The model of a move's duration. docs/capacity.md describes it, and journal/plan-estimates.md has the runs that it was fitted to.
+const (
+	// The costs are seconds of a core per byte of COPY data. They include the share of the cores that the application keeps.
+	readCoreSeconds    = 52e-9
+	replicaCoreSeconds = 47e-9
+	verifyCoreSeconds  = 9e-9
+	// The rates bound one shard, however many cores its machine has.
+	sourceBytesPerSecond = 200e6
+	targetBytesPerSecond = 50e6
+	verifyBytesPerSecond = 400e6
+	// The fixed times cover planning, preparing, the reverse streams and the cuts.
+	fixedSeconds         = 7
+	fixedSecondsPerShard = 0.07
+)
+
+// Durations is the estimated time of a move, after its new servers have started.
+type Durations struct {
+	// CopySeconds includes the indexes. TotalSeconds lasts until every range is verified and cut over.
+	CopySeconds, TotalSeconds float64
+	// FloorSeconds is TotalSeconds if slow commits keep every host at the throttle's minimum rate.
+	FloorSeconds float64
+}
+
+// EstimateDurations takes the time of each stage from the machine, the shard or the throttled host that needs longest.
+// groups has the new shards. A host that is not in hosts limits nothing.
+func (p *Plan) EstimateDurations(groups []*shardmap.Group, hosts map[string]HostCapacity) Durations {
+	var copySeconds, verifySeconds, floorSeconds float64
+	copyWork, verifyWork, readBytes := map[string]float64{}, map[string]float64{}, map[string]float64{}
+	addWork := func(work map[string]float64, hostName string, coreSeconds float64) float64 {
+		host := hosts[hostName]
+		if host.CoreCount == 0 {
+			return 0
+		}
+		work[host.MachineID] += coreSeconds
+		return work[host.MachineID] / float64(host.CoreCount)
+	}
+	throttle := p.Throttle.WithDefaults()
+	for _, shard := range p.Before {
+		byteCount, host := float64(shard.Bytes), p.SourceHosts[shard.Shard]
+		readBytes[host] += byteCount
+		copySeconds = max(copySeconds, byteCount/sourceBytesPerSecond, readBytes[host]/float64(throttle.MaxRate), addWork(copyWork, host, byteCount*readCoreSeconds))
+		verifySeconds = max(verifySeconds, byteCount/verifyBytesPerSecond, addWork(verifyWork, host, byteCount*verifyCoreSeconds))
+		floorSeconds = max(floorSeconds, readBytes[host]/float64(throttle.MinRate))
+	}
+	for _, shard := range p.After {
+		byteCount := float64(shard.Bytes)
+		copySeconds, verifySeconds = max(copySeconds, byteCount/targetBytesPerSecond), max(verifySeconds, byteCount/verifyBytesPerSecond)
+		if index := slices.IndexFunc(groups, func(group *shardmap.Group) bool { return group.Name == shard.Shard }); index >= 0 {
+			verifySeconds = max(verifySeconds, addWork(verifyWork, groups[index].GetPrimary().Host, byteCount*verifyCoreSeconds))
+			for _, replica := range groups[index].Replicas {
+				copySeconds = max(copySeconds, addWork(copyWork, replica.Host, byteCount*replicaCoreSeconds))
+			}
+		}
+	}
+	otherSeconds := fixedSeconds + fixedSecondsPerShard*float64(len(p.Before)+len(p.After)) + verifySeconds
+	return Durations{CopySeconds: copySeconds, TotalSeconds: copySeconds + otherSeconds, FloorSeconds: max(copySeconds, floorSeconds) + otherSeconds}
+}
