@@ -32,6 +32,11 @@ func FormatReferenceWriteStart(move *shardmap.Move) string {
 	return "SELECT pgrekey.begin_reference_write('leader')"
 }
 
+// FormatReferenceWriteEnd returns the statement that follows the client's on the leader, which has reported changeCount changes.
+func FormatReferenceWriteEnd(changeCount int) string {
+	return fmt.Sprintf("SELECT pgrekey.finish_reference_write(%d)", changeCount)
+}
+
 // BeginReferenceCopy makes the leader refuse the writes that omit the shards of layoutID, and waits for those that it has accepted.
 // Every old shard must have the move's fence, which refuses the routers that do not know of the move's PhasePreparing.
 func BeginReferenceCopy(ctx context.Context, leader *pgx.Conn, layoutID int) error {
@@ -62,7 +67,7 @@ func formatReferenceTriggers(table *catalog.Table, isInMove bool) string {
 	}
 	return statements + fmt.Sprintf(`;
 		CREATE OR REPLACE TRIGGER pgrekey_report_reference_change AFTER INSERT OR UPDATE OR DELETE ON %[1]s
-			FOR EACH ROW WHEN (%[2]s = 'leader') EXECUTE FUNCTION pgrekey.report_reference_change(%[3]s);
+			FOR EACH ROW WHEN (%[2]s IN ('leader', 'finished')) EXECUTE FUNCTION pgrekey.report_reference_change(%[3]s);
 		CREATE OR REPLACE TRIGGER "~pgrekey_copy_reference_row" BEFORE INSERT OR UPDATE OR DELETE ON %[1]s
 			FOR EACH ROW WHEN (%[2]s = 'copy') EXECUTE FUNCTION pgrekey.copy_reference_row()`, name, referenceRole, strings.Join(keyColumns, ", "))
 }

@@ -1,13 +1,24 @@
 -- A write to a reference table runs on one shard, the leader. Its triggers report the changed rows
 -- to the router, which has every other shard store exactly those rows in the same transaction.
 -- So defaults, sequences and the clock are evaluated once, and a new shard needs no index yet.
--- The setting pgrekey.reference_role is 'leader' or 'copy' in such a transaction.
+-- The setting pgrekey.reference_role is 'copy' on those shards. On the leader it is 'leader' during the statement, and then 'finished'.
 
 -- The lock, object -7 of the fence's lock class, orders these transactions, and
 -- lets verification find a moment at which none has committed only in part.
 CREATE FUNCTION pgrekey.begin_reference_write(reference_role text) RETURNS void LANGUAGE sql AS $$
-    SELECT pg_catalog.pg_advisory_xact_lock(1380339267, -7), pg_catalog.set_config('pgrekey.reference_role', reference_role, true)
+    SELECT pg_catalog.pg_advisory_xact_lock(1380339267, -7), pg_catalog.set_config('pgrekey.reference_role', reference_role, true),
+        pg_catalog.set_config('pgrekey.reference_change_count', '0', true)
 $$;
+
+-- The rollback of a subtransaction restores the count of changes, but cannot take back their reports.
+CREATE FUNCTION pgrekey.finish_reference_write(reported_count bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_catalog.current_setting('pgrekey.reference_change_count')::bigint <> reported_count THEN
+        RAISE EXCEPTION 'an EXCEPTION block has undone a write to a reference table, which the router cannot copy to the other shards'
+            USING ERRCODE = 'feature_not_supported', HINT = 'Make that write the last statement of the block, or move it after the block.';
+    END IF;
+    PERFORM pg_catalog.set_config('pgrekey.reference_role', 'finished', true);
+END $$;
 
 -- The newest layout whose shards may have copied the tables. A sequence, so that an old snapshot sees it change.
 CREATE SEQUENCE pgrekey.reference_copy_layout MINVALUE 0;
@@ -26,6 +37,11 @@ END $$;
 CREATE FUNCTION pgrekey.report_reference_change() RETURNS trigger LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
 BEGIN
+    IF current_setting('pgrekey.reference_role') = 'finished' THEN
+        RAISE EXCEPTION 'reference table % is written after the end of the statement, as by a deferred trigger, so its other copies would not change', TG_RELID::regclass
+            USING ERRCODE = 'feature_not_supported', HINT = 'Run SET CONSTRAINTS ALL IMMEDIATE before the statement.';
+    END IF;
+    PERFORM set_config('pgrekey.reference_change_count', (current_setting('pgrekey.reference_change_count')::bigint + 1)::text, true);
     RAISE INFO '%', json_build_object('relation', TG_RELID::regclass, 'key_columns', TG_ARGV, 'old_row', OLD::text, 'new_row', NEW::text)
         USING ERRCODE = 'PR030';
     RETURN NULL;
@@ -55,10 +71,18 @@ DECLARE
     settable_columns text;
     selection text;
     changed_count bigint;
+    deleted_from regclass;
 BEGIN
     PERFORM pgrekey.begin_reference_write('copy');
     FOR change IN SELECT * FROM pg_catalog.json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text) LOOP
         root := coalesce(pg_catalog.pg_partition_root(change.relation), change.relation);
+        -- An update across partitions is reported as a delete and an insert, but the leader has run ON UPDATE actions for it.
+        IF change.old_row IS NULL AND deleted_from <> change.relation AND pg_catalog.pg_partition_root(deleted_from) = root
+            AND EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE confrelid = deleted_from AND confdeltype IN ('c', 'n', 'd')) THEN
+            RAISE EXCEPTION 'a row of reference table % cannot move to another partition, because the other shards would run the ON DELETE action of a foreign key', root
+                USING ERRCODE = 'feature_not_supported', HINT = 'Insert the new row, update the rows that refer to the old one, and delete that.';
+        END IF;
+        deleted_from := CASE WHEN change.new_row IS NULL THEN change.relation END;
         SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum), string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE attidentity <> 'a')
         INTO stored_columns, settable_columns
         FROM pg_catalog.pg_attribute WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';

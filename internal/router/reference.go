@@ -43,8 +43,11 @@ func (s *session) writeReferenceTable(e *execution) error {
 			sqlroute.RouteReferenceCopies(step.shardMap, leader, route)
 		}
 	}
-	if computeRoute(step.shardMap, &s.route); len(changes) == 0 || len(s.route.Targets) == 0 {
+	if computeRoute(step.shardMap, &s.route); len(s.route.Targets) == 0 {
 		return nil
+	}
+	if err := step.participants[0].runCommands(fence.FormatReferenceWriteEnd(len(changes))); err != nil || len(changes) == 0 {
+		return err
 	}
 	apply := &statement{
 		plan:           &sqlroute.Plan{Kind: sqlroute.KindWrite, SQL: fence.ApplyReferenceChanges, CommandTag: selectCommandTag},

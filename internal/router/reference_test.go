@@ -75,3 +75,44 @@ func TestRun_ReferenceWrites(t *testing.T) {
 	execute(t, conn, "UPDATE regions SET weight = random()")
 	requireEqualCopies(1)
 }
+
+const uncopiableSchemaSQL = `CREATE TABLE plans (name text PRIMARY KEY);
+	CREATE TABLE plan_log (name text);
+	CREATE FUNCTION log_plan() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO plan_log VALUES (NEW.name);
+		PERFORM 1 / (NEW.name <> 'undone')::integer;
+		RETURN NULL;
+	EXCEPTION WHEN division_by_zero THEN
+		RETURN NULL;
+	END $$;
+	CREATE TRIGGER log_now AFTER INSERT ON plans FOR EACH ROW WHEN (NEW.name <> 'deferred') EXECUTE FUNCTION log_plan();
+	CREATE CONSTRAINT TRIGGER log_later AFTER INSERT ON plans INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.name = 'deferred') EXECUTE FUNCTION log_plan();
+	CREATE TABLE zones (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+	CREATE TABLE low_zones PARTITION OF zones FOR VALUES FROM (0) TO (10);
+	CREATE TABLE high_zones PARTITION OF zones DEFAULT;
+	CREATE TABLE sites (customer_id bigint, tenant_id bigint, zone_id integer REFERENCES zones ON UPDATE CASCADE ON DELETE CASCADE)`
+
+// The leader's reports of changed rows are not transactional, and describe an update across partitions as a delete and an insert.
+func TestRun_UncopiableReferenceWritesAreRefused(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, uncopiableSchemaSQL, "plans", "plan_log", "zones")
+	conn := c.connect()
+	execute(t, conn, "INSERT INTO plans VALUES ('first'); INSERT INTO plans VALUES ('second'); INSERT INTO zones VALUES (1)")
+	execute(t, conn, "INSERT INTO sites VALUES ($1, 1, 1), ($2, 1, 1)", c.findCustomer(0), c.findCustomer(1))
+	execute(t, conn, "UPDATE zones SET id = 2")
+	for name, sql := range map[string]string{
+		"exception block":  "INSERT INTO plans VALUES ('undone')",
+		"deferred trigger": "INSERT INTO plans VALUES ('deferred')",
+		"other partition":  "UPDATE zones SET id = 20",
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := tryExecute(t, conn, sql)
+			require.Equal(t, 2, c.countOnAllShards("SELECT count(*) FROM public.sites"))
+			for shard, admin := range c.admins {
+				require.Equal(t, []string{"2", "first", "second"},
+					queryColumn[string](t, admin, "SELECT name FROM public.plan_log UNION ALL SELECT zone_id::text FROM public.sites ORDER BY 1"), shard)
+			}
+			requireCode(t, "0A000", err)
+		})
+	}
+}
