@@ -43,13 +43,14 @@ BEGIN
         (SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class WHERE oid = relation)));
     FOR referring IN
         SELECT conname, conrelid::regclass AS child, confupdtype, condeferrable, conrelid = confrelid AS is_recursive,
-            string_agg(format('referring.%I = ($1).%I', child_column.attname, parent_column.attname), ' AND ') AS condition,
+            string_agg(format('($1).%I OPERATOR(%s.%s) referring.%I', parent_column.attname, oprnamespace::regnamespace, oprname, child_column.attname), ' AND ') AS condition,
             jsonb_object_agg(child_column.attname, assignments -> parent_column.attname::text)
                 FILTER (WHERE assignments -> parent_column.attname::text <> old_values -> parent_column.attname::text) AS changes
-        FROM pg_catalog.pg_constraint, unnest(conkey, confkey) AS pair (child_number, parent_number),
+        FROM pg_catalog.pg_constraint, unnest(conkey, confkey, conpfeqop) AS pair (child_number, parent_number, operator_oid), pg_catalog.pg_operator,
             pg_catalog.pg_attribute AS child_column, pg_catalog.pg_attribute AS parent_column
         WHERE contype = 'f' AND conparentid = 0 AND (confrelid = partition OR confrelid IN (SELECT relid FROM pg_catalog.pg_partition_ancestors(partition)))
             AND (child_column.attrelid, child_column.attnum, parent_column.attrelid, parent_column.attnum) = (conrelid, child_number, confrelid, parent_number)
+            AND pg_operator.oid = operator_oid
         GROUP BY conname, conrelid, confrelid, confupdtype, condeferrable
     LOOP
         EXECUTE format('SELECT EXISTS (SELECT FROM %s AS referring WHERE %s)', referring.child, referring.condition) INTO has_rows USING old_row;

@@ -85,7 +85,7 @@ func startClusterWithSchema(t testing.TB, shardCount, spareCount int, options ro
 			shard = shardmap.FormatShardName(2, index-shardCount)
 		}
 		c.admins[shard] = server.Connect(t)
-		execute(t, c.admins[shard], "GRANT CREATE ON SCHEMA public TO PUBLIC")
+		execute(t, c.admins[shard], "GRANT CREATE ON SCHEMA public TO PUBLIC; GRANT CREATE ON DATABASE "+postgrestest.Database+" TO PUBLIC")
 		// The types have other OIDs on each server.
 		execute(t, c.admins[shard], strings.Repeat("CREATE TYPE public.unused AS ENUM (); DROP TYPE public.unused;", index))
 		execute(t, c.connectTo(server.Address), schemaSQL+";"+extraSQL)

@@ -105,3 +105,17 @@ func TestRun_KeyUpdate(t *testing.T) {
 		}
 	})
 }
+
+// A foreign key compares with the operator of the referenced index, whether or not search_path finds it.
+func TestRun_KeyUpdateUsesTheForeignKeyOperator(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
+		CREATE TABLE members (customer_id bigint, tenant_id bigint, email extensions.citext, PRIMARY KEY (customer_id, tenant_id, email));
+		CREATE TABLE logins (customer_id bigint, tenant_id bigint, email extensions.citext,
+			FOREIGN KEY (customer_id, tenant_id, email) REFERENCES members ON UPDATE CASCADE ON DELETE CASCADE)`)
+	conn, oldID, newID := c.connect(), c.findCustomer(0), c.findCustomer(1)
+	execute(t, conn, "INSERT INTO members VALUES ($1, 1, 'ann@example.com')", oldID)
+	execute(t, conn, "INSERT INTO logins VALUES ($1, 1, 'ANN@example.com')", oldID)
+	execute(t, conn, "UPDATE members SET customer_id = $1 WHERE customer_id = $2", newID, oldID)
+	require.Equal(t, []int64{newID}, queryColumn[int64](t, conn, "SELECT customer_id FROM logins"))
+}
