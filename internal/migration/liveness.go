@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
@@ -74,11 +75,11 @@ func (r *Resolver) waitUntilRouterLeaves(ctx context.Context, shardMap *shardmap
 	return context.Cause(ctx)
 }
 
-// terminateSessions returns errPending until the shard has no session of migration id.
+// terminateSessions returns errPending until the shard has no session of migration id. It spares one that has passed postgres.CommitGuard.
 func terminateSessions(ctx context.Context, conn *pgx.Conn, id int64) error {
 	var sessionCount int
-	err := conn.QueryRow(ctx, `SELECT count(pg_terminate_backend(pid)) FROM pg_locks
-		WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ($1, $2, 2) AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`,
+	err := conn.QueryRow(ctx, `SELECT count(CASE WHEN pg_try_advisory_xact_lock(`+postgres.CommitLockClass+`, pid) THEN pg_terminate_backend(pid) ELSE false END) FROM pg_locks
+		WHERE pid IS NOT NULL AND locktype = 'advisory' AND (classid, objid, objsubid) = ($1, $2, 2) AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`,
 		markerLockClass, id).Scan(&sessionCount)
 	if err == nil && sessionCount > 0 {
 		return errPending

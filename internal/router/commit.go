@@ -29,6 +29,9 @@ const (
 
 const codeOutOfMemory = "53200"
 
+// disableSessionTimeoutSQL is disableTimeoutSQL for COMMIT PREPARED, which runs after every SET LOCAL has ended and allows no new one.
+const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
+
 var errSuspectedDeadlock = newRetryableError("suspected deadlock across shards: the transaction waited over %s for a lock on one shard while it held locks on another", minPinnedLockTimeout)
 
 func (tx *transaction) formatLockTimeout() string {
@@ -67,6 +70,9 @@ func (s *session) commitAcrossShards() error {
 	participants := make([]twophase.Participant, len(tx.pinned))
 	for index, p := range tx.pinned {
 		participants[index] = committer{p}
+		if s.environment.hasStatementTimeout {
+			p.connection.ForgetSettings()
+		}
 	}
 	coordinator, commit := tx.pinned[0].shard, twophase.NewTransaction(participants)
 	if slices.ContainsFunc(tx.pinned, func(p *participant) bool { return p.movesRows }) {
@@ -103,6 +109,9 @@ func (s *session) commitAcrossShards() error {
 func (s *session) listCommitPrologue() []string {
 	tx := &s.transaction
 	prologue := []string{disableTimeoutSQL, "SET CONSTRAINTS ALL IMMEDIATE"}
+	if s.environment.hasStatementTimeout {
+		prologue[0] = disableSessionTimeoutSQL
+	}
 	if !tx.effective.hasLockTimeout {
 		prologue = slices.Insert(prologue, 0, tx.formatLockTimeout())
 	}
@@ -122,7 +131,7 @@ func (s *session) listCommitPrologue() []string {
 
 // repeatFinish returns nil once shard has durably committed its part, whether by this call or by an agent.
 func (s *session) repeatFinish(commit *twophase.Transaction, shard string) error {
-	connection, err := s.router.pool.Acquire(s.ctx, pool.Request{Shard: shard, User: s.user, SettingsSQL: s.environment.settingsSQL})
+	connection, err := s.router.pool.Acquire(s.ctx, pool.Request{Shard: shard, User: s.user, SettingsSQL: s.environment.settingsSQL + disableSessionTimeoutSQL})
 	if err != nil {
 		return err
 	}

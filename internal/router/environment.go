@@ -22,7 +22,8 @@ const (
 	// current_schemas omits the schemas that the role may not use, as the resolution of names does.
 	environmentSQL = `SELECT (SELECT pg_catalog.string_agg(pg_catalog.quote_ident(name), ',') FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) AS name),
 		pg_catalog.current_setting('default_transaction_isolation'),
-		pg_catalog.current_setting('default_transaction_read_only'), pg_catalog.current_setting('lock_timeout'), current_user`
+		pg_catalog.current_setting('default_transaction_read_only'), pg_catalog.current_setting('lock_timeout'), current_user,
+		pg_catalog.current_setting('statement_timeout')`
 )
 
 var literalEscaper = strings.NewReplacer(`'`, `''`, `\`, `\\`)
@@ -39,11 +40,12 @@ type environment struct {
 	// parameters has the values of ParameterStatus.
 	parameters map[string]string
 	// parserSettings is pool.Statement.ParserSettings.
-	parserSettings string
-	searchPath     sqlroute.SearchPath
-	isolationLevel string
-	isReadOnly     bool
-	hasLockTimeout bool
+	parserSettings      string
+	searchPath          sqlroute.SearchPath
+	isolationLevel      string
+	isReadOnly          bool
+	hasLockTimeout      bool
+	hasStatementTimeout bool
 	// hint is set only in a transaction's own copy.
 	hint sqlroute.Hint
 }
@@ -91,6 +93,7 @@ func (s *session) readEnvironment(resolved *environment, shard string) error {
 	resolved.parameters = parameters
 	resolved.searchPath = sqlroute.ParseSearchPath(values[0], values[4])
 	resolved.isolationLevel, resolved.isReadOnly, resolved.hasLockTimeout = values[1], values[2] == "on", values[3] != "0"
+	resolved.hasStatementTimeout = values[5] != "0"
 	resolved.parserSettings = strings.Join([]string{string(resolved.searchPath), parameters["TimeZone"], parameters["DateStyle"], parameters["IntervalStyle"]}, "\x00")
 	return nil
 }

@@ -60,3 +60,29 @@ func TestRun_CommitsWithoutStatementTimeout(t *testing.T) {
 	require.Equal(t, []string{"0"}, queryColumn[string](t, conn, "SELECT body FROM items"))
 	require.Equal(t, []string{"1min"}, queryColumn[string](t, conn, "SHOW statement_timeout"))
 }
+
+// PREPARE TRANSACTION ends every SET LOCAL, and the timer of statement_timeout runs while COMMIT PREPARED waits for the standbys.
+func TestRun_StatementTimeoutExposesNoPreparedCommit(t *testing.T) {
+	t.Parallel()
+	const statementTimeout = time.Second
+	c := startCluster(t, 2, 0, router.Options{})
+	conn, shards := c.connect(), c.view.GetState().Map.Current.Shards
+	execute(t, conn, "SET statement_timeout = '"+statementTimeout.String()+"'")
+	execute(t, conn, "BEGIN; SET LOCAL statement_timeout = 0")
+	for shardIndex := range shards {
+		execute(t, conn, insertSQL, 1, c.findCustomer(shardIndex), 1)
+	}
+	// The coordinator's commit waits until the other shard has prepared and has lost its standbys.
+	c.setShardStandbyNames(shards[0], "missing")
+	result := executeAsync(t, conn, "COMMIT")
+	c.waitForBackend(shards[0], "wait_event = 'SyncRep' AND query = 'COMMIT'")
+	c.setShardStandbyNames(shards[1], "missing")
+	c.setShardStandbyNames(shards[0], "")
+	c.waitForBackend(shards[1], "query LIKE 'COMMIT PREPARED%'")
+	time.Sleep(statementTimeout * 3 / 2)
+	require.Empty(t, queryColumn[int](t, c.admins[shards[1]], "SELECT id FROM public.items"))
+
+	c.setShardStandbyNames(shards[1], "")
+	require.NoError(t, <-result)
+	require.Equal(t, []string{"1s", "1s"}, queryColumn[string](t, conn, "SELECT current_setting('statement_timeout') FROM items"))
+}

@@ -17,8 +17,10 @@ import (
 var onlyShard = shardmap.FormatShardName(1, 0)
 
 // setStandbyNames makes every commit wait for a standby that does not exist or, with an empty value, for none.
-func (c *cluster) setStandbyNames(names string) {
-	admin := c.admins[onlyShard]
+func (c *cluster) setStandbyNames(names string) { c.setShardStandbyNames(onlyShard, names) }
+
+func (c *cluster) setShardStandbyNames(shard, names string) {
+	admin := c.admins[shard]
 	execute(c.t, admin, "ALTER SYSTEM SET synchronous_standby_names = '"+names+"'")
 	execute(c.t, admin, "SELECT pg_reload_conf()")
 	require.Eventually(c.t, func() bool {

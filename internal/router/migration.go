@@ -151,7 +151,7 @@ func (s *session) commitMigration() error {
 		s.rollBackTransaction()
 		return err
 	}
-	s.migration = nil
+	s.migration, s.transaction.pinned[0].isMigrating = nil, true
 	err := s.commitTransaction()
 	if committed.Close(s.ctx); err != nil {
 		return err

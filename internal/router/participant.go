@@ -9,6 +9,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/oidmap"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
 // participantMode says which transaction a connection runs its statement in.
@@ -50,6 +51,8 @@ type participant struct {
 	closedPortalNames []string
 	// lockedRanges has the range locks that are certainly held. shardmap.NoRange stands for the whole shard.
 	lockedRanges []int
+	// isMigrating is true in the transaction of a migration, which a controller can terminate.
+	isMigrating bool
 	// movesRows is true if the transaction has moved a row to or from the shard.
 	movesRows bool
 	// changedTables has the tables in which the transaction may have updated or deleted rows during a move.
@@ -271,6 +274,9 @@ func (p *participant) commit() error {
 	p.hasRetrySavepoint = false
 	p.beginBatch()
 	p.queueCommand(disableTimeoutSQL)
+	if p.isMigrating {
+		p.queueCommand(postgres.CommitGuard)
+	}
 	p.statementStep, p.commitsWrite, p.seesLaterCommits = p.stepCount, true, true
 	p.queueCommand("COMMIT")
 	p.sendBatch()
