@@ -8,6 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// BeginReaderSQL begins a transaction that keeps its table locks until other connections of the same process have finished.
+// If one of those queues behind a request for an exclusive lock, as of VACUUM FULL, the server cannot see the
+// deadlock, and the application queues too. lock_timeout ends it. pg_dump --jobs has the same problem.
+const BeginReaderSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '10s'"
+
 // ImportSnapshot returns connCount new connections, each in a read-only transaction with the exported snapshot of that name.
 func ImportSnapshot(ctx context.Context, config *pgx.ConnConfig, name string, connCount int) ([]*pgx.Conn, error) {
 	conns := make([]*pgx.Conn, connCount)
@@ -15,7 +20,7 @@ func ImportSnapshot(ctx context.Context, config *pgx.ConnConfig, name string, co
 	for connIndex := range conns {
 		group.Go(func() (err error) {
 			if conns[connIndex], err = pgx.ConnectConfig(ctx, config); err == nil {
-				_, err = conns[connIndex].Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+QuoteLiteral(name))
+				_, err = conns[connIndex].Exec(ctx, BeginReaderSQL+"; SET TRANSACTION SNAPSHOT "+QuoteLiteral(name))
 			}
 			return err
 		})

@@ -108,7 +108,7 @@ func (s *Session) takeSecondSnapshot(ctx context.Context) error {
 		}
 	}
 	// The first query of a transaction takes its snapshot.
-	_, err := conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT")
+	_, err := conn.Exec(ctx, postgres.BeginReaderSQL+"; SELECT")
 	return err
 }
 
