@@ -22,7 +22,7 @@ const (
 // BinDirectoryVariable is the environment variable that selects the installation.
 const BinDirectoryVariable = "PGREKEY_POSTGRES_BIN"
 
-var versionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
+var versionPattern = regexp.MustCompile(`\(PostgreSQL\) ((\d+)\S*)`)
 
 // Installation is a directory with the PostgreSQL server and client programs.
 type Installation struct {
@@ -54,7 +54,7 @@ func FindInstallation() (*Installation, error) {
 		}
 	}
 	if newest == nil {
-		return nil, fmt.Errorf("found no PostgreSQL %d to %d server; install one, or set %s to the directory that contains initdb",
+		return nil, fmt.Errorf("found no PostgreSQL %d to %d server with a recent minor version; install one, or set %s to the directory that contains initdb",
 			MinMajorVersion, MaxMajorVersion, BinDirectoryVariable)
 	}
 	return newest, nil
@@ -75,9 +75,12 @@ func OpenInstallation(binDirectory string) (*Installation, error) {
 	if match == nil {
 		return nil, errors.Join(fmt.Errorf("directory %s has no working postgres program", binDirectory), err)
 	}
-	installation.MajorVersion, err = strconv.Atoi(string(match[1]))
+	installation.MajorVersion, err = strconv.Atoi(string(match[2]))
 	if err != nil || installation.MajorVersion < MinMajorVersion || installation.MajorVersion > MaxMajorVersion {
 		return nil, fmt.Errorf("directory %s has PostgreSQL %s; use version %d to %d", binDirectory, match[1], MinMajorVersion, MaxMajorVersion)
+	}
+	if update := FindRequiredUpdate(string(match[1])); update != "" {
+		return nil, fmt.Errorf("directory %s has PostgreSQL %s, whose replication can lose writes; update it to %s or later", binDirectory, match[1], update)
 	}
 	return installation, nil
 }

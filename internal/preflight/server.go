@@ -31,6 +31,10 @@ func ListUnsupported(ctx context.Context, conn *pgx.Conn) ([]Problem, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the unsupported objects and settings: %w", err)
 	}
+	version := conn.PgConn().ParameterStatus("server_version")
+	if update := postgres.FindRequiredUpdate(version); update != "" {
+		problems = append(problems, Problem{Reason: "the server is PostgreSQL " + version + ", whose replication can lose writes", Remedy: "update it to " + update + " or later"})
+	}
 	return problems, nil
 }
 
