@@ -127,7 +127,7 @@ func (t *tail) computeCost(encoded []byte) int64 {
 func (t *tail) enqueueChange(ctx context.Context, peerIndex int, next *change.Change) error {
 	encoded := next.Encode()
 	cost := t.computeCost(encoded)
-	if err := t.budget.Acquire(ctx, cost); err != nil {
+	if err := t.acquireBudget(ctx, cost); err != nil {
 		return err
 	}
 	t.mutex.Lock()
