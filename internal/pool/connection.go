@@ -78,6 +78,8 @@ type Connection struct {
 
 	statementNames     *simplelru.LRU[Statement, string]
 	lastStatementIndex int
+	// warmedStatements has the statements that Pool.WarmUp has attempted.
+	warmedStatements map[Statement]bool
 	// unconfirmed has the Parse messages of the batch without a ParseComplete yet, in order.
 	unconfirmed []Statement
 	// evictedNames are closed at the start of the next batch, where no error can skip the Close.

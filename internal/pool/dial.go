@@ -26,7 +26,7 @@ func (r *rolePool) dial() (*Connection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	connection := &Connection{Parameters: map[string]string{}, owner: r, socket: socket.(*net.TCPConn)}
+	connection := &Connection{Parameters: map[string]string{}, warmedStatements: map[Statement]bool{}, owner: r, socket: socket.(*net.TCPConn)}
 	connection.statementNames, _ = simplelru.NewLRU(maxCachedStatementCount, func(_ Statement, name string) { // The size is positive.
 		connection.evictedNames = append(connection.evictedNames, name)
 	})

@@ -9,11 +9,8 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/scram"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -23,10 +20,6 @@ const (
 	// internalQueryTimeout limits connecting, and each query that the pool itself sends.
 	internalQueryTimeout = 5 * time.Second
 	maintenanceInterval  = 500 * time.Millisecond
-	// warmConnectionCount is the minimum for each shard and role while cuts are possible.
-	warmConnectionCount = 3
-	// warmConcurrency limits the load that warming puts on the servers.
-	warmConcurrency = 4
 )
 
 // ErrExhausted means that no connection became free within Options.WaitTimeout.
@@ -43,9 +36,7 @@ type Options struct {
 	WaitTimeout time.Duration
 	// IdleTimeout is the time after which an unused connection is closed.
 	IdleTimeout time.Duration
-	// WarmUpSQL runs on each connection that is opened in advance, to fill the backend's caches.
-	WarmUpSQL string
-	Logger    *slog.Logger
+	Logger      *slog.Logger
 }
 
 // Request selects a connection.
@@ -74,6 +65,8 @@ type rolePoolKey struct{ shard, user string }
 type Pool struct {
 	ctx     context.Context
 	options Options
+	// meanUsedCounts has, by role, the mean number of connections in use on all shards. Only resizeRolePools uses it.
+	meanUsedCounts map[string]float64
 
 	mutex     sync.RWMutex
 	keys      map[string]scram.Keys
@@ -86,7 +79,7 @@ type Pool struct {
 // New returns a pool that closes all its connections when ctx ends.
 func New(ctx context.Context, options Options) *Pool {
 	p := &Pool{
-		ctx: ctx, options: options,
+		ctx: ctx, options: options, meanUsedCounts: map[string]float64{},
 		keys: map[string]scram.Keys{}, servers: map[string]*server{}, rolePools: map[rolePoolKey]*rolePool{}, holds: map[string]switchoverHold{},
 	}
 	go p.watchState(p.closeDeposedServers)
@@ -125,7 +118,7 @@ func (p *Pool) Preconnect(user string, shards []string) {
 	var group sync.WaitGroup
 	for _, shard := range shards {
 		if rolePool, err := p.findRolePool(rolePoolKey{shard: shard, user: user}); err == nil && rolePool.countConnections() == 0 {
-			group.Go(func() { rolePool.warm(1) })
+			group.Go(func() { rolePool.openIdleConnections(1) })
 		}
 	}
 	group.Wait()
@@ -196,46 +189,4 @@ func (p *Pool) closeDeposedServers() {
 // deleteClosedRolePools requires mutex.
 func (p *Pool) deleteClosedRolePools() {
 	maps.DeleteFunc(p.rolePools, func(_ rolePoolKey, rolePool *rolePool) bool { return rolePool.server.ctx.Err() != nil })
-}
-
-// isWarm reports whether a cut can send requests to shard at any moment.
-func isWarm(state *shardmap.State, shard string) bool {
-	return slices.Contains(listWarmShards(state), shard)
-}
-
-func listWarmShards(state *shardmap.State) []string {
-	if state.Map == nil || state.Map.Move == nil || state.Map.Move.Phase != shardmap.PhaseStreaming {
-		return nil
-	}
-	return slices.Concat(state.Map.Move.Target.Shards, state.Map.Current.Shards)
-}
-
-// resizeRolePools closes idle connections, and opens those that a cut will need for the roles in use.
-func (p *Pool) resizeRolePools() {
-	warmShards := listWarmShards(p.options.View.GetState())
-	p.mutex.RLock()
-	rolePools := maps.Clone(p.rolePools)
-	p.mutex.RUnlock()
-
-	activeUsers := map[string]bool{}
-	for key, rolePool := range rolePools {
-		retainedCount := 0
-		if slices.Contains(warmShards, key.shard) {
-			retainedCount = warmConnectionCount
-		}
-		rolePool.closeExpired(retainedCount)
-		if rolePool.countConnections() > 0 {
-			activeUsers[key.user] = true
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(warmConcurrency)
-	for user := range activeUsers {
-		for _, shard := range warmShards {
-			if rolePool, err := p.findRolePool(rolePoolKey{shard: shard, user: user}); err == nil && rolePool.countConnections() < warmConnectionCount {
-				group.Go(func() error { rolePool.warm(warmConnectionCount); return nil })
-			}
-		}
-	}
-	_ = group.Wait() // No function returns an error.
 }

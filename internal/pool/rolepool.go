@@ -12,6 +12,8 @@ import (
 const (
 	// livenessCheckIdleDuration is the idle time from which a connection is checked before use.
 	livenessCheckIdleDuration = 10 * time.Millisecond
+	// stallDuration is the time without a handover after which waiters no longer expect a release.
+	stallDuration = 50 * time.Millisecond
 	// resetSettingsSQL restores the settings of a new connection. RESET ALL omits the first two.
 	resetSettingsSQL = "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; "
 )
@@ -21,8 +23,10 @@ type rolePool struct {
 	server      *server
 	user        string
 	admission   *admission
-	isWarming   atomic.Bool
+	isOpening   atomic.Bool
 	openedCount atomic.Int64
+	// warmCount is the number of connections that are kept for a cut.
+	warmCount atomic.Int64
 
 	mutex sync.Mutex
 	// idle is ordered by release time.
@@ -32,6 +36,8 @@ type rolePool struct {
 	// They are empty unless idle is, and dialCount is positive unless they are empty.
 	waiters   []chan delivery
 	dialCount int
+	// lastHandoverTime is the value of readClock when an existing connection was last taken or released.
+	lastHandoverTime time.Duration
 }
 
 type delivery struct {
@@ -95,16 +101,26 @@ func (r *rolePool) getConnection(ctx context.Context, settingsSQL string) (*Conn
 	if err != nil {
 		return nil, err
 	}
-	if connection.settingsSQL != settingsSQL {
-		// The statements form one transaction, so a failure changes nothing.
-		if _, err := connection.queryWithTimeout(resetSettingsSQL + settingsSQL); err != nil {
-			r.pushIdle(connection)
-			return nil, err
-		}
-		connection.settingsSQL = settingsSQL
+	if err := connection.applySettings(settingsSQL); err != nil {
+		r.pushIdle(connection)
+		return nil, err
 	}
 	return connection, nil
 }
+
+func (c *Connection) applySettings(settingsSQL string) error {
+	if c.settingsSQL != settingsSQL {
+		// The statements form one transaction, so a failure changes nothing.
+		if _, err := c.queryWithTimeout(resetSettingsSQL + settingsSQL); err != nil {
+			return err
+		}
+		c.settingsSQL = settingsSQL
+	}
+	return nil
+}
+
+// isReady reports whether the connection can become idle.
+func (c *Connection) isReady() bool { return !c.isClosed.Load() && !c.isBusy && c.status == StatusIdle }
 
 func (c *Connection) isReusable(now time.Duration) bool {
 	return !c.isClosed.Load() && c.lease == c.owner.server.lease.Load() && (now-c.releaseTime < livenessCheckIdleDuration || c.IsAlive())
@@ -131,6 +147,7 @@ func (r *rolePool) takeConnection(ctx context.Context, settingsSQL string) (*Con
 	r.mutex.Lock()
 	if len(r.idle) > 0 {
 		defer r.mutex.Unlock()
+		r.lastHandoverTime = readClock()
 		return r.popIdle(settingsSQL), nil
 	}
 	waiter := make(chan delivery, 1)
@@ -152,11 +169,16 @@ func (r *rolePool) takeConnection(ctx context.Context, settingsSQL string) (*Con
 	return received.connection, received.err
 }
 
-// startDials opens a connection for each waiter, but at most doubles the number that were ever opened.
-// On a new primary, a handshake for every held request would delay its standby's attachment and the first commits.
-// It requires mutex.
+// startDials opens one connection at a time while the existing ones are in circulation: a new backend costs
+// as much CPU time as a hundred requests, so a handshake for each request of a burst would prolong the burst.
+// Otherwise it opens one for each waiter, but at most doubles the number that were ever opened, which
+// leaves a new primary the time to attach its standby. It requires mutex.
 func (r *rolePool) startDials() {
-	for len(r.waiters) > r.dialCount && int64(r.dialCount) <= r.openedCount.Load() {
+	maxDialCount := 1
+	if readClock()-r.lastHandoverTime > stallDuration {
+		maxDialCount += int(r.openedCount.Load())
+	}
+	for r.dialCount < min(len(r.waiters), maxDialCount) {
 		r.dialCount++
 		go r.openForWaiter()
 	}
@@ -167,12 +189,22 @@ func (r *rolePool) openForWaiter() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.dialCount--; err == nil {
-		r.deliver(delivery{connection: connection})
+		r.deliverNew(connection)
 		r.startDials()
 	}
 	for err != nil && len(r.waiters) > r.dialCount {
 		r.deliver(delivery{err: err})
 	}
+}
+
+// deliverNew is deliver, but an idle new connection is used last, since its caches are cold. It requires mutex.
+func (r *rolePool) deliverNew(connection *Connection) {
+	if len(r.idle) == 0 {
+		r.deliver(delivery{connection: connection})
+		return
+	}
+	connection.releaseTime = r.idle[0].releaseTime - 1
+	r.idle = slices.Insert(r.idle, 0, connection)
 }
 
 // deliver passes result to the first waiter, or makes its connection idle. It requires mutex.
@@ -203,13 +235,14 @@ func (r *rolePool) popIdle(settingsSQL string) *Connection {
 }
 
 func (r *rolePool) pushIdle(connection *Connection) {
-	if connection.isClosed.Load() || connection.isBusy || connection.status != StatusIdle {
+	if !connection.isReady() {
 		connection.close()
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.deliver(delivery{connection: connection})
+	r.lastHandoverTime = connection.releaseTime
 }
 
 // Release returns the connection to its pool. An open transaction is rolled back
@@ -255,23 +288,4 @@ func (r *rolePool) countConnections() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return len(r.idle) + usedCount
-}
-
-// warm opens connections until the pool has minCount.
-func (r *rolePool) warm(minCount int) {
-	if r.isWarming.Swap(true) {
-		return
-	}
-	defer r.isWarming.Store(false)
-	for r.countConnections() < min(minCount, r.admission.limit) && r.takeSlot(r.server.ctx, slot{}) == nil {
-		r.server.recordUse(readClock())
-		connection, err := r.openConnection()
-		if err != nil {
-			r.admission.releaseSlot(slot{})
-			return
-		}
-		// A failure only leaves the caches cold.
-		_, _ = connection.queryWithTimeout(r.server.pool.options.WarmUpSQL)
-		connection.returnToPool()
-	}
 }

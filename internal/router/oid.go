@@ -45,22 +45,28 @@ type resultColumn struct {
 }
 
 // loadOIDMap sets p.oids, on an idle connection. A catalog statement can name any new object, so it needs a recent map.
-func (p *participant) loadOIDMap(usesCatalog bool) error {
-	oidMaps := &p.session.router.oidMaps
-	if value, isCached := oidMaps.Load(p.shard); isCached {
+func (p *participant) loadOIDMap(usesCatalog bool) (err error) {
+	if value, isCached := p.session.router.oidMaps.Load(p.shard); isCached {
 		if cached := value.(*cachedOIDMap); !usesCatalog && !cached.IsIncomplete() || time.Since(cached.readTime) < minOIDMapAge {
 			p.oids = cached.Map
 			return nil
 		}
 	}
-	values, err := p.connection.Query(oidmap.ObjectsSQL)
-	if err != nil {
-		return classifyPoolError(err)
-	}
-	if p.oids, err = oidmap.Parse(values[0]); err == nil {
-		oidMaps.Store(p.shard, &cachedOIDMap{Map: p.oids, readTime: time.Now()})
-	}
+	p.oids, err = p.session.router.readOIDMap(p.shard, p.connection)
 	return err
+}
+
+// readOIDMap replaces the cached map of shard.
+func (r *router) readOIDMap(shard string, connection *pool.Connection) (*oidmap.Map, error) {
+	values, err := connection.Query(oidmap.ObjectsSQL)
+	if err != nil {
+		return nil, classifyPoolError(err)
+	}
+	oids, err := oidmap.Parse(values[0])
+	if err == nil {
+		r.oidMaps.Store(shard, &cachedOIDMap{Map: oids, readTime: time.Now()})
+	}
+	return oids, err
 }
 
 // translateStatement returns shardStatement, which is a form of st, with the shard's OIDs.

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	_ "embed"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -55,9 +54,6 @@ const (
 	connectionIdleTimeout   = 30 * time.Second
 	acceptRetryDelay        = 50 * time.Millisecond
 )
-
-//go:embed warmup.sql
-var warmUpSQL string
 
 // Options configures a router. A limit that is zero has its default value.
 type Options struct {
@@ -104,6 +100,7 @@ type router struct {
 	// oidMaps has a *cachedOIDMap for each shard.
 	oidMaps    sync.Map
 	readQueues readQueues
+	samples    statementSamples
 
 	metrics *requestMetrics
 
@@ -143,6 +140,7 @@ func Run(acceptCtx context.Context, options Options) error {
 		r.registerMonitoring(acceptCtx)
 	}
 	goroutines.Go(func() { r.runRecorderRotation(ctx) })
+	goroutines.Go(func() { r.runWarmUp(ctx) })
 	for {
 		client, err := options.Listener.Accept()
 		switch {
@@ -183,7 +181,7 @@ func newRouter(ctx context.Context, options Options) *router {
 		hasDefinitions: make(chan struct{}),
 		sessions:       map[uint32]*session{},
 		pool: pool.New(ctx, pool.Options{
-			View: options.View, Logger: options.Logger, WarmUpSQL: warmUpSQL,
+			View: options.View, Logger: options.Logger,
 			BuildTLSConfig:     func(address string) *tls.Config { return options.Connector.BuildConfig(address, "").TLSConfig },
 			MaxConnectionCount: options.MaxShardConnectionCount, WaitTimeout: options.HoldTimeout, IdleTimeout: connectionIdleTimeout,
 		}),

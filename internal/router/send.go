@@ -121,14 +121,19 @@ func (tx *transaction) queueOpening(p *participant) {
 	}
 }
 
+// appendShardArguments appends the parameters of a statement's rewritten text to arguments.
+func appendShardArguments(arguments, clientArguments *pgwire.Arguments, fenceValues *fenceArguments, route *sqlroute.Route) {
+	arguments.Values = append(append(arguments.Values, clientArguments.Values...), fenceValues.Values...)
+	arguments.Formats = append(append(arguments.Formats, clientArguments.Formats...), fenceValues.Formats...)
+	if route.HintArgument != nil {
+		arguments.Append(route.HintArgument, pgwire.FormatText)
+	}
+}
+
 func (s *session) queueStatement(e *execution, p *participant, target *sqlroute.Target) {
 	st, clientArguments := e.portal.selectPart(target)
 	arguments := &s.shardArguments
-	arguments.Values = append(append(arguments.Values, clientArguments.Values...), s.fenceArguments.Values...)
-	arguments.Formats = append(append(arguments.Formats, clientArguments.Formats...), s.fenceArguments.Formats...)
-	if s.route.HintArgument != nil {
-		arguments.Append(s.route.HintArgument, pgwire.FormatText)
-	}
+	appendShardArguments(arguments, clientArguments, &s.fenceArguments, &s.route)
 	arguments.ResultFormats = append(arguments.ResultFormats, clientArguments.ResultFormats...)
 	if len(clientArguments.ResultFormats) > 1 {
 		arguments.ResultFormats = append(arguments.ResultFormats, make([]int16, s.route.HiddenColumnCount)...)

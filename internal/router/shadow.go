@@ -28,6 +28,7 @@ func (s *session) observeStatement(e *execution, isAlone bool) {
 	if !st.plan.Kind.IsRouted() || e.isStep {
 		return
 	}
+	s.sampleStatement(e)
 	observed := shadow.Statement{
 		Fingerprint: st.plan.Fingerprint, SQL: st.plan.SQL, SearchPath: st.searchPath, Hint: tx.effective.hint,
 		Values: e.portal.arguments.Values, Formats: e.portal.arguments.Formats, TypeOIDs: st.parameterTypes,
