@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -101,11 +100,20 @@ func describeThrottle(change workflow.ThrottleChange) string {
 	if change == (workflow.ThrottleChange{}) {
 		return ""
 	}
-	limits, _ := json.Marshal(change.Limits) // It has only integers.
-	if change.IsReset {
-		return fmt.Sprintf("reshard throttle --reset %s", limits)
+	text := "reshard throttle"
+	addFlag := func(isSet bool, name string, value any) {
+		if isSet {
+			text += fmt.Sprintf(" --%s=%v", name, value)
+		}
 	}
-	return fmt.Sprintf("reshard throttle %s", limits)
+	limits := change.Limits
+	addFlag(change.IsReset, "reset", true)
+	addFlag(limits.MinRate != 0, "min-rate", limits.MinRate)
+	addFlag(limits.MaxRate != 0, "max-rate", limits.MaxRate)
+	addFlag(limits.LatencyMargin != 0, "latency-margin", limits.LatencyMargin)
+	addFlag(limits.MaxSnapshotAge != 0, "max-snapshot-age", limits.MaxSnapshotAge)
+	addFlag(limits.DiskReserveBytes != 0, "disk-reserve", limits.DiskReserveBytes)
+	return text
 }
 
 func describeResync(sources []string) string {

@@ -80,7 +80,7 @@ func (s *Status) describeNextStep(shardMap *shardmap.Map, progress clusterProgre
 	case describeFullDisks(move) != "":
 		return "free disk space, or lower the reserve with `pgrekey reshard throttle --disk-reserve SIZE`"
 	case s.HasSourceInState(StateUnreachable):
-		return "`pgrekey cluster status` shows the agent or the primary that is down; restart it"
+		return "`pgrekey cluster status` shows whether an agent or a primary is down; if none is, check the load of the host"
 	case request != nil && request.Error != "":
 		return fmt.Sprintf("act on the error of the last command, then repeat `pgrekey reshard %s`", request.Command)
 	case s.IsPaused:
