@@ -35,6 +35,8 @@ type pacer struct {
 	limiter   *rate.Limiter
 	sentBytes atomic.Int64
 	stepTime  atomic.Pointer[time.Time]
+	// The bytes of changes since adjustTime that the host has sent to inboxes, and stored in its own.
+	inboxSentBytes, inboxStoredBytes atomic.Int64
 	// turn is held while a reservation waits, so that all later ones get the newest rate.
 	turn chan struct{}
 
@@ -90,6 +92,7 @@ func (p *pacer) prepareStep(ctx context.Context, w *shardWorkers) {
 func (p *pacer) restartIfIdle() {
 	if time.Since(p.adjustTime) > probeLinger {
 		p.controller.Restart()
+		p.takeInboxBytes()
 		p.latencies, p.adjustTime = nil, time.Now()
 	}
 }
@@ -120,20 +123,31 @@ func (p *pacer) probeCommits(ctx context.Context, w *shardWorkers) {
 			return
 		}
 		latency := time.Since(startTime)
-		p.recordLatency(latency)
+		p.recordLatency(latency, w.mover.hasDefaultMinRate())
 		if timeutil.Sleep(ctx, min(max(probeSpacingFactor*latency, minProbeSpacing), maxProbeSpacing)-latency) != nil {
 			return
 		}
 	}
 }
 
-func (p *pacer) recordLatency(latency time.Duration) {
+// takeInboxBytes resets both counters. The stored bytes tell a host with idle sources of a hot source elsewhere.
+func (p *pacer) takeInboxBytes() int64 {
+	return max(p.inboxSentBytes.Swap(0), p.inboxStoredBytes.Swap(0))
+}
+
+func (p *pacer) recordLatency(latency time.Duration, followsInboxRate bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
 	p.latencies = append(p.latencies, latency)
 	if elapsed := now.Sub(p.adjustTime); elapsed >= throttle.Interval {
-		p.controller.AdjustRate(now, p.latencies, p.sentBytes.Swap(0)*int64(throttle.Interval)/int64(elapsed))
+		scaleToInterval := func(byteCount int64) int64 { return byteCount * int64(throttle.Interval) / int64(elapsed) }
+		inboxBytes := p.takeInboxBytes()
+		if !followsInboxRate {
+			inboxBytes = 0
+		}
+		p.controller.RecordInboxBytes(scaleToInterval(inboxBytes))
+		p.controller.AdjustRate(now, p.latencies, scaleToInterval(p.sentBytes.Swap(0)))
 		p.latencies, p.adjustTime = p.latencies[:0], now
 	}
 }
@@ -146,6 +160,10 @@ type readerPacer struct {
 
 func (r *readerPacer) WaitForBytes(ctx context.Context, byteCount int) error {
 	return r.workers.mover.pacer.waitForBytes(ctx, r.workers, byteCount)
+}
+
+func (r *readerPacer) RecordInboxBytes(byteCount int64) {
+	r.workers.mover.pacer.inboxSentBytes.Add(byteCount)
 }
 
 // WaitUntilResumed never holds a reverse copy, because a rollback waits for it.
@@ -169,3 +187,6 @@ func (w *shardWorkers) waitForScan(ctx context.Context, byteCount int64) error {
 func (m *Mover) getThrottle() shardmap.Throttle {
 	return m.Shuffle.View.GetState().Map.Throttle.WithDefaults()
 }
+
+// hasDefaultMinRate reports whether the operator has left the floor to the agents.
+func (m *Mover) hasDefaultMinRate() bool { return m.Shuffle.View.GetState().Map.Throttle.MinRate == 0 }

@@ -52,7 +52,11 @@ func (s *shuffleServer) FinishCopy(ctx context.Context, request *shufflepb.Strea
 }
 
 func (s *shuffleServer) ApplyChanges(ctx context.Context, request *shufflepb.ApplyChangesRequest) (*shufflepb.StreamState, error) {
-	return callApplier(ctx, s.mover, request.GetStream(), (*target.Applier).ApplyChanges, request)
+	state, err := callApplier(ctx, s.mover, request.GetStream(), (*target.Applier).ApplyChanges, request)
+	if err == nil {
+		s.mover.pacer.inboxStoredBytes.Add(shuffle.CountInboxBytes(request, state))
+	}
+	return state, err
 }
 
 func (s *shuffleServer) FetchRows(ctx context.Context, request *shufflepb.FetchRowsRequest) (*shufflepb.FetchRowsResponse, error) {

@@ -31,6 +31,8 @@ import (
 type Pacer interface {
 	// WaitForBytes blocks until the backfill may send byteCount more bytes.
 	WaitForBytes(ctx context.Context, byteCount int) error
+	// RecordInboxBytes reports that the tail has added byteCount bytes to an inbox.
+	RecordInboxBytes(byteCount int64)
 	// WaitUntilResumed blocks while the backfill is suspended.
 	WaitUntilResumed(ctx context.Context) error
 	GetMaxSnapshotAge() time.Duration

@@ -44,6 +44,7 @@ func (t *tail) sendChanges(ctx context.Context, q *queue) error {
 		if err != nil {
 			return err
 		}
+		t.reader.Pacer.RecordInboxBytes(shuffle.CountInboxBytes(request, state))
 		t.acknowledgeRequest(q, request, state)
 	}
 }

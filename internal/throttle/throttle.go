@@ -37,6 +37,8 @@ const (
 	minFactor       = 0.7
 	// maxHeadroom bounds the rate by the achieved one, so that a decrease takes effect at once.
 	maxHeadroom = 2
+	// inboxRateLength is the number of intervals that the moving average of the inbox rate spans.
+	inboxRateLength = 10
 )
 
 // Controller raises the rate while commits are fast and lowers it while they are slow.
@@ -48,8 +50,8 @@ type Controller struct {
 	quietLatencies []time.Duration
 	// quietCount is the number of consecutive quiet intervals, including the running one.
 	quietCount int
-	// achievedRate is a moving average.
-	achievedRate float64
+	// achievedRate and inboxRate are moving averages.
+	achievedRate, inboxRate float64
 }
 
 // NewController returns a Controller that begins with quiet intervals.
@@ -62,13 +64,19 @@ func NewController() *Controller {
 // Restart makes the Controller find the rate again, for work of another kind. It keeps the baseline.
 func (c *Controller) Restart() {
 	c.rate, c.isSlowStart = max(c.rate, initialRate), true
-	c.achievedRate = c.rate
+	c.achievedRate, c.inboxRate = c.rate, 0
 }
 
 // SetLimits takes effect at once. limits must have its defaults.
 func (c *Controller) SetLimits(limits shardmap.Throttle) {
 	c.limits = limits
-	c.rate = min(max(c.rate, float64(limits.MinRate)), float64(limits.MaxRate))
+	c.rate = min(max(c.rate, float64(limits.MinRate), c.inboxRate), float64(limits.MaxRate))
+}
+
+// RecordInboxBytes records the byteCount of changes that entered inboxes in one interval. Their rate is
+// a second floor: a slower backfill would write more to the inboxes than to the tables, and have to drain it.
+func (c *Controller) RecordInboxBytes(byteCount int64) {
+	c.inboxRate += (float64(byteCount)/Interval.Seconds() - c.inboxRate) / inboxRateLength
 }
 
 // GetRate returns the permitted bytes per second.

@@ -74,3 +74,20 @@ func TestController_AdjustRate(t *testing.T) {
 		require.InEpsilon(t, 1.1*shardmap.DefaultMinRate, rate, 0.1)
 	})
 }
+
+func TestController_RecordInboxBytes(t *testing.T) {
+	t.Parallel()
+	const inboxRate = 5 * shardmap.DefaultMinRate
+	controller := throttle.NewController()
+	// Any rate above the floor slows the commits.
+	measureRate := func(inboxRate float64) float64 {
+		return simulateHost(controller, capacity, func(rate float64) time.Duration {
+			controller.RecordInboxBytes(int64(inboxRate * throttle.Interval.Seconds()))
+			return time.Duration(rate/shardmap.DefaultMinRate*rate/shardmap.DefaultMinRate*100) * time.Millisecond
+		})
+	}
+	require.InEpsilon(t, inboxRate, measureRate(inboxRate), 0.1)
+	require.InEpsilon(t, 1.1*shardmap.DefaultMinRate, measureRate(0), 0.1)
+	controller.SetLimits(shardmap.Throttle{MaxRate: inboxRate / 2}.WithDefaults())
+	require.InEpsilon(t, inboxRate/2, measureRate(inboxRate), 0.1)
+}
