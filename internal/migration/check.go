@@ -83,6 +83,9 @@ func (d *difference) checkRelation(previousMap *shardmap.Map, earlier, present *
 			d.problems = append(d.problems, newPinnedColumnProblem(earlier.Name, name))
 		}
 	}
+	if d.shardMap.Move != nil && earlier.IsColumnType && len(present.Columns) != len(earlier.Columns) {
+		d.addProblem(additiveRemedy, "columns use the row type of table %s, and their values in the streams of the move would lack the new field", present.Name)
+	}
 	switch {
 	case earlier.GuardedDefinition == present.GuardedDefinition, d.hasChangedRoot(present.Name):
 	case present.IsSequence:

@@ -25,6 +25,8 @@ type relation struct {
 	IsSequence bool   `json:"is_sequence"`
 	// FileNode changes when a table is rewritten.
 	FileNode uint32 `json:"file_node"`
+	// IsColumnType is true if a column, a domain or a range uses the table's row type.
+	IsColumnType bool `json:"is_column_type"`
 	// GuardedDefinition has what only pgrekey may change: the state of its triggers, and the interval of a sequence.
 	GuardedDefinition string               `json:"guarded_definition"`
 	Columns           map[string]attribute `json:"columns"`

@@ -4,6 +4,9 @@ SELECT json_build_object(
     'name', formatted_name,
     'is_sequence', relkind = 'S',
     'file_node', relfilenode::bigint,
+    'is_column_type', EXISTS (
+        SELECT FROM pg_type JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, typarray)
+        WHERE pg_type.oid = relation.reltype AND deptype = 'n' AND classid IN ('pg_class'::regclass, 'pg_type'::regclass)),
     'guarded_definition', concat(
         (SELECT string_agg(tgname || tgenabled::text, ' ' ORDER BY tgname) FROM pg_trigger WHERE tgrelid = relation.oid AND tgname ~ '^~?pgrekey_'),
         (SELECT ROW(seqmin, seqmax, seqincrement, seqcycle)::text FROM pg_sequence WHERE seqrelid = relation.oid)),

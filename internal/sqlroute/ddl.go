@@ -32,10 +32,12 @@ func IsUnknownObject(err error) bool {
 // classifyDDL reports whether statement is DDL that a migration can run, and whether it only adds an object, a comment or a privilege.
 func classifyDDL(statement *pg.Node) (isDDL, isAdditive bool) {
 	switch typed := statement.GetNode().(type) {
-	case *pg.Node_CreateStmt, *pg.Node_IndexStmt, *pg.Node_AlterTableStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateEnumStmt, *pg.Node_CompositeTypeStmt,
+	case *pg.Node_CreateStmt, *pg.Node_IndexStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateEnumStmt, *pg.Node_CompositeTypeStmt,
 		*pg.Node_CreateDomainStmt, *pg.Node_CreateRangeStmt, *pg.Node_CreateExtensionStmt, *pg.Node_CreateStatsStmt, *pg.Node_CreateSchemaStmt,
 		*pg.Node_DefineStmt, *pg.Node_CommentStmt, *pg.Node_GrantStmt, *pg.Node_AlterDefaultPrivilegesStmt:
 		return true, true
+	case *pg.Node_AlterTableStmt: // A composite value that was logged before ADD ATTRIBUTE cannot be read after it.
+		return true, typed.AlterTableStmt.Objtype != pg.ObjectType_OBJECT_TYPE
 	case *pg.Node_ViewStmt:
 		return true, !typed.ViewStmt.Replace
 	case *pg.Node_CreateFunctionStmt:

@@ -280,3 +280,14 @@ func TestMigration_RefusesWhatAMoveCannotFollow(t *testing.T) {
 	f.run("INSERT INTO drafts VALUES ('first')", "COMMIT")
 	f.requireVerified()
 }
+
+// record_recv refuses a value that was logged with fewer fields, which would stop its stream.
+func TestMigration_RefusesToExtendTheTypeOfAColumn(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	f.run("CREATE TYPE address AS (city text)", "CREATE TABLE labels (name text)", "ALTER TABLE notes ADD address address, ADD labels labels[]")
+	f.startMove()
+	f.waitUntilStreaming()
+	f.requireFailure("ALTER TYPE address ADD ATTRIBUTE street text", "0A000", "not additive")
+	f.requireFailure("ALTER TABLE labels ADD color text", "0A000", `the row type of table "public"."labels"`)
+}
