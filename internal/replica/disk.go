@@ -27,8 +27,8 @@ const (
 	recordTimeout    = time.Second
 )
 
-// identifiableFileSystems cannot return to a snapshot while they are mounted, unlike ZFS and network file systems.
-var identifiableFileSystems = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
+// identifiableFileSystems cannot return to a snapshot while they are mounted, unlike Btrfs, ZFS and network file systems.
+var identifiableFileSystems = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
 
 // readDiskID returns a value that changes with a reboot, a new mount and a replacement of the data directory, or "" if there is none.
 func (r *replica) readDiskID() string {
