@@ -1,0 +1,233 @@
+package localcluster_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/fileutil"
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
+	"github.com/pgrekey/pgrekey/internal/process"
+)
+
+// startStrictWriters runs single statements and transactions until the returned function is called, which requires that none failed.
+func (c *testCluster) startStrictWriters() (stop func()) {
+	var writers sync.WaitGroup
+	ctx, stopped, errs := c.t.Context(), make(chan struct{}), make([]error, 2)
+	for writerIndex := range errs {
+		conn := connect(c.t, c.routerDSN)
+		writers.Go(func() {
+			for errs[writerIndex] == nil {
+				select {
+				case <-stopped:
+					return
+				default:
+				}
+				c.mutex.Lock()
+				c.lastID++
+				id := c.lastID
+				c.acknowledgedIDs = append(c.acknowledgedIDs, id)
+				c.mutex.Unlock()
+				if writerIndex == 0 {
+					_, errs[writerIndex] = conn.Exec(ctx, "INSERT INTO items VALUES ($1, pg_sleep(0.003))", id)
+					continue
+				}
+				errs[writerIndex] = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+					if _, err := tx.Exec(ctx, "INSERT INTO items VALUES ($1, '')", id); err != nil {
+						return err
+					}
+					_, err := tx.Exec(ctx, "UPDATE items SET body = pg_sleep(0.01) WHERE id = $1", id)
+					return err
+				})
+			}
+		})
+	}
+	return func() {
+		c.t.Helper()
+		close(stopped)
+		writers.Wait()
+		require.Equal(c.t, []error{nil, nil}, errs)
+	}
+}
+
+func (c *testCluster) requireCommand(subcommand string, flags ...string) {
+	c.t.Helper()
+	output, err := c.run(subcommand, flags...)
+	require.NoError(c.t, err)
+	c.t.Log(output)
+}
+
+func (c *testCluster) requireRefusal(expectedMessage, subcommand string, flags ...string) {
+	c.t.Helper()
+	_, err := c.run(subcommand, flags...)
+	require.ErrorContains(c.t, err, expectedMessage)
+}
+
+func (c *testCluster) countPrimaries() map[string]int {
+	counts := map[string]int{}
+	for _, shard := range c.getStatus().Shards {
+		for _, replica := range shard.Replicas {
+			if replica.Role == clusterstatus.RolePrimary {
+				counts[replica.Host]++
+			}
+		}
+	}
+	return counts
+}
+
+func (c *testCluster) updateConfiguration(update func(*config.Cluster)) (configPath string) {
+	c.t.Helper()
+	configPath = filepath.Join(c.directory, config.ClusterFileName)
+	node, err := config.LoadNode(configPath, "")
+	require.NoError(c.t, err)
+	update(node.Cluster)
+	require.NoError(c.t, config.WriteYAML(configPath, node.Cluster))
+	return configPath
+}
+
+// addHost adds a host to the configuration file and starts its agent, which `cluster down` stops.
+func (c *testCluster) addHost(name string) {
+	c.t.Helper()
+	configPath := c.updateConfiguration(func(configuration *config.Cluster) {
+		configuration.Hosts = append(configuration.Hosts, config.Host{Name: name, Address: postgrestest.GenerateLoopbackHost()})
+	})
+	_, err := process.Start(exec.Command(executable, "agent", "--config", configPath, "--name", name))
+	require.NoError(c.t, err)
+	c.waitForStatus("the agent of "+name+" answers", func(status *clusterstatus.Status) bool {
+		return slices.ContainsFunc(status.Agents, func(agent clusterstatus.Node) bool { return agent.Name == name && agent.IsReachable })
+	})
+}
+
+func (c *testCluster) requireHosts(expectedHosts ...string) {
+	c.t.Helper()
+	status := c.waitUntilHealthy()
+	var agents, replicaHosts []string
+	for _, agent := range status.Agents {
+		agents = append(agents, agent.Name)
+	}
+	for _, replica := range status.Shards[0].Replicas {
+		replicaHosts = append(replicaHosts, replica.Host)
+	}
+	require.ElementsMatch(c.t, expectedHosts, agents)
+	require.ElementsMatch(c.t, expectedHosts, replicaHosts)
+}
+
+func TestSwitchover_MovesAndSpreadsPrimariesWithoutAClientError(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t)
+	cluster.start("--shards", "3", "--key", "id", "--routers", "1", "--schema", writeFile(t, testSchema))
+	cluster.requireRefusal(`has no shard "other"`, "switchover", "--shard", "other")
+	cluster.requireRefusal(`has no host "other"`, "switchover", "--host", "other")
+	cluster.requireRefusal(`has no replica on host "other"`, "switchover", "--shard", "shard1_000", "--to", "other")
+	completions, err := runCommand("__complete", "cluster", "switchover", "--data-dir", cluster.directory, "--host", "")
+	require.NoError(t, err)
+	require.Contains(t, completions, "host0\nhost1\nhost2\n")
+
+	stopWriters := cluster.startStrictWriters()
+	cluster.requireCommand("switchover", "--host", "host0")
+	require.Zero(t, cluster.countPrimaries()["host0"])
+	for index := range 3 {
+		cluster.requireCommand("switchover", "--shard", fmt.Sprint("shard1_00", index), "--to", "host2")
+	}
+	require.Equal(t, map[string]int{"host2": 3}, cluster.countPrimaries())
+	cluster.requireCommand("switchover", "--spread")
+	require.Equal(t, []int{1, 1, 1}, slices.Collect(maps.Values(cluster.countPrimaries())))
+	stopWriters()
+	require.Equal(t, len(cluster.acknowledgedIDs), requireValue[int](t, cluster.routerDSN, "SELECT count(*) FROM items"))
+}
+
+func TestSwitchover_LeavesAnOpenTransactionAloneUnlessForced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	primary, standbys := cluster.getReplicas()
+	conn := connect(t, cluster.routerDSN)
+	execute := func(statements ...string) (err error) {
+		for _, sql := range statements {
+			if _, err = conn.Exec(t.Context(), sql); err != nil {
+				break
+			}
+		}
+		return err
+	}
+	require.NoError(t, execute("BEGIN", "INSERT INTO items VALUES (-1, '')"))
+	stopWriters := cluster.startStrictWriters()
+	cluster.requireRefusal("of role app (idle in transaction)", "switchover", "--shard", "shard1_000")
+	stopWriters()
+	require.Equal(t, map[string]int{primary.Host: 1}, cluster.countPrimaries())
+	require.NoError(t, execute("COMMIT", "BEGIN", "INSERT INTO items VALUES (-2, '')"))
+
+	cluster.requireCommand("switchover", "--shard", "shard1_000", "--to", standbys[1].Host, "--force")
+	require.Equal(t, map[string]int{standbys[1].Host: 1}, cluster.countPrimaries())
+	require.ErrorContains(t, execute("COMMIT"), "40001")
+	require.Equal(t, -1, requireValue[int](t, cluster.routerDSN, "SELECT min(id) FROM items"))
+	cluster.requireConsistency()
+}
+
+func TestReplaceHost_OfALivePrimaryAndOfAHostWithoutItsAgent(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	first, standbys := cluster.getReplicas()
+	cluster.requireRefusal("add a host and start its agent", "replace-host", "--host", first.Host)
+	cluster.addHost("spare1")
+	stopWriters := cluster.startStrictWriters()
+	cluster.requireCommand("replace-host", "--host", first.Host)
+	cluster.requireHosts(standbys[0].Host, standbys[1].Host, "spare1")
+	waitUntil(t, "the removed host has deleted its instance", func() bool { return !fileutil.IsPresent(first.DataDirectory) })
+
+	// Without its agent, the replaced standby keeps running and tries to stream.
+	primary, standbys := cluster.getReplicas()
+	replaced, kept := standbys[0], standbys[1]
+	sendSignal(t, syscall.SIGSTOP, replaced.agentPID)
+	cluster.addHost("spare2")
+	cluster.requireCommand("replace-host", "--host", replaced.Host, "--to", "spare2")
+	stopWriters()
+	cluster.requireHosts(primary.Host, kept.Host, "spare2")
+	require.Equal(t, 2, requireValue[int](t, primary.DSN, "SELECT count(*) FROM pg_replication_slots"))
+
+	// Even with a slot again, it acknowledges no commit.
+	requireValue[string](t, primary.DSN, "SELECT slot_name::text FROM pg_create_physical_replication_slot($1, true)", requireValue[string](t, replaced.DSN, "SHOW primary_slot_name"))
+	waitUntil(t, "the replaced standby streams", func() bool {
+		return requireValue[int](t, primary.DSN, "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'") == 3
+	})
+	require.Equal(t, 2, requireValue[int](t, primary.DSN, "SELECT count(*) FROM pg_stat_replication WHERE sync_priority > 0"))
+	sendSignal(t, syscall.SIGCONT, replaced.agentPID)
+	waitUntil(t, "the returned host has deleted its instance", func() bool { return !fileutil.IsPresent(replaced.DataDirectory) })
+
+	// The host of the primary dies.
+	cluster.addHost("spare3")
+	primary.takeOffline()
+	cluster.requireCommand("replace-host", "--host", primary.Host)
+	cluster.requireHosts(kept.Host, "spare2", "spare3")
+	cluster.requireConsistency()
+}
+
+func TestController_IsReplacedAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.killControllers(func() {
+		cluster.updateConfiguration(func(configuration *config.Cluster) {
+			configuration.Controllers[0].Address = postgrestest.GenerateLoopbackHost()
+		})
+		require.NoError(t, os.RemoveAll(filepath.Join(cluster.directory, "nodes", "controller0")))
+	}, 0)
+	cluster.waitUntilHealthy()
+	cluster.requireCommand("restart") // The other processes read the new address.
+
+	primary, _ := cluster.getReplicas()
+	pausedPID := cluster.getStatus().Controllers[2].PID
+	sendSignal(t, syscall.SIGSTOP, pausedPID)
+	cluster.requireFailover(primary)
+	sendSignal(t, syscall.SIGCONT, pausedPID)
+	cluster.requireConsistency()
+}

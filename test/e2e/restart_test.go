@@ -1,0 +1,86 @@
+package e2e_test
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/test/workload"
+)
+
+// listFailoverDSNs returns one DSN for each router, which has the other routers as fallbacks.
+func (f *fixture) listFailoverDSNs() (dsns []string) {
+	f.t.Helper()
+	var addresses []string
+	var dsn *url.URL
+	for _, router := range f.getClusterStatus().Routers {
+		var err error
+		dsn, err = url.Parse(router.DSN)
+		require.NoError(f.t, err)
+		addresses = append(addresses, dsn.Host)
+	}
+	for index := range addresses {
+		dsn.Host = strings.Join(slices.Concat(addresses[index:], addresses[:index]), ",")
+		dsns = append(dsns, dsn.String())
+	}
+	return dsns
+}
+
+// listPIDs returns the pid of every router, controller, agent and postmaster.
+func (f *fixture) listPIDs() (pids []int) {
+	status := f.getClusterStatus()
+	nodes := slices.Concat(status.Routers, status.Controllers, status.Agents)
+	for _, shard := range status.Shards {
+		nodes = append(nodes, shard.Replicas...)
+	}
+	for _, node := range nodes {
+		require.Positive(f.t, node.PID)
+		pids = append(pids, node.PID)
+	}
+	return pids
+}
+
+// listSlots names the shard and the generation of each stream.
+func (f *fixture) listSlots() (slots []string) {
+	for _, layout := range []string{harness.LayoutCurrent, harness.LayoutTarget} {
+		slots = append(slots, queryColumn[string](f, f.connectPrimaries(layout),
+			"SELECT format('%s %s', current_setting('cluster_name'), slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'pgrekey_move')")...)
+	}
+	return slots
+}
+
+func TestRestart_OfEverythingInTheMiddleOfAMove(t *testing.T) {
+	f := startFixture(t, oldShardCount, workload.ShapeNarrow, workload.AccountSchema)
+	require.NoError(t, workload.SeedAccounts(f.ctx, f.getClusterStatus().Routers[0].DSN))
+	load := testLoad
+	load.DSNs, load.ValidatesConnections, load.TransferRate = f.listFailoverDSNs(), true, 40
+	require.NoError(t, f.StartLoad(f.ctx, load))
+	f.runScript("start --wait; cutover --percent 50")
+
+	arguments := []string{"cluster", "restart"}
+	synchronizesSlots := queryColumn[bool](f, f.connectPrimaries(harness.LayoutCurrent), "SELECT current_setting('server_version_num')::integer >= 170000")[0]
+	if !synchronizesSlots {
+		_, err := f.RunCommand(f.ctx, "cluster", "switchover", "--host", "host0")
+		require.ErrorContains(t, err, "pass --allow-recopy")
+		arguments = append(arguments, "--allow-recopy")
+	}
+	previousPIDs, previousSlots, previousPrimaries := f.listPIDs(), f.listSlots(), f.listPrimaryDSNs(harness.LayoutTarget)
+	output, err := f.RunCommand(f.ctx, arguments...)
+	require.NoError(t, err)
+	t.Log(string(output))
+	for _, pid := range f.listPIDs() {
+		require.NotContains(t, previousPIDs, pid)
+	}
+	require.Equal(t, previousPrimaries, f.listPrimaryDSNs(harness.LayoutTarget))
+
+	f.runScript("verify; cutover")
+	if synchronizesSlots {
+		require.Len(t, previousSlots, oldShardCount+newShardCount)
+		require.Equal(t, previousSlots, f.listSlots(), "a shard was copied again")
+	}
+	f.requireMatch(harness.LayoutTarget, newShardCount)
+}
