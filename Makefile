@@ -5,12 +5,20 @@ TEST_FLAGS ?=
 FUZZ_DURATION ?= 10m
 AUDIT_DURATION ?= 10m
 AUDIT_SEED ?= $(shell date +%s)
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
 SHELL_SCRIPTS := .ci/run model/check $(wildcard scripts/*)
 
-.PHONY: build test fuzz faults audit demo lint model generate postgres
+.PHONY: build test fuzz faults audit demo lint model generate postgres release reference
 
 build:
 	go build -o bin/pgrekey ./cmd/pgrekey
+
+release:
+	scripts/release $(VERSION)
+
+# Rewrites docs/reference.md from the commands' help.
+reference:
+	go test ./cmd/pgrekey -run TestReference_HasEveryCommandAndFlag -update
 
 postgres:
 	@scripts/install-postgres

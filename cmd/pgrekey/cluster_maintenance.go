@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/pgrekey/pgrekey/internal/bootstrap"
 	"github.com/pgrekey/pgrekey/internal/localcluster"
@@ -28,10 +29,21 @@ func addMaintenanceFlags(command *cobra.Command, run func(context.Context, *main
 			operator.Store, operator.View, operator.Connector = session.GetStore(), session.View, session.Connector
 			operator.Dialer, operator.Progress = rpc.NewDialer(session.GetCredentials()), command.OutOrStdout()
 			defer operator.Dialer.Close()
-			return run(ctx, operator, cluster)
+			return session.RunAudited(ctx, describeCommand(command), func() error { return run(ctx, operator, cluster) })
 		})
 	}
 	return cluster
+}
+
+// describeCommand returns the command line for the audit log, without the flags that name the cluster.
+func describeCommand(command *cobra.Command) string {
+	description := "cluster " + command.Name()
+	command.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			description += fmt.Sprintf(" --%s=%s", flag.Name, flag.Value)
+		}
+	})
+	return description
 }
 
 func newClusterSwitchoverCommand() *cobra.Command {

@@ -10,13 +10,12 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/failover"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
 	switchoverAttemptCount = 3
-	// switchoverRetryDelay lets the held requests finish before the next attempt holds more.
-	switchoverRetryDelay = time.Second
+	// switchoverSpacing lets the held requests finish, so that none is held by two attempts in a row.
+	switchoverSpacing = 500 * time.Millisecond
 	// agentResponseTimeout is the time in which the primary's agent must start the election or give up.
 	agentResponseTimeout = 5 * time.Second
 )
@@ -91,9 +90,6 @@ func (o *Operator) switchPrimary(ctx context.Context, shard, targetHost string) 
 		default:
 			o.reportProgress("%s: retrying: %v", shard, err)
 		}
-		if err := timeutil.Sleep(ctx, switchoverRetryDelay); err != nil {
-			return err
-		}
 	}
 }
 
@@ -111,7 +107,7 @@ func (o *Operator) checkSwitchable(ctx context.Context, shard string) error {
 
 func (o *Operator) attemptSwitchover(ctx context.Context, group *shardmap.Group, targetHost string, isForced bool) error {
 	o.switchoverMutex.Lock()
-	defer o.switchoverMutex.Unlock()
+	defer func() { time.AfterFunc(switchoverSpacing, o.switchoverMutex.Unlock) }()
 	request := shardmap.Switchover{ID: rand.Text(), TargetIndex: group.FindReplicaIndex(targetHost), IsForced: isForced}
 	startTime := time.Now()
 	requested, err := o.Store.UpdateGroup(ctx, group.Name, func(stored *shardmap.Group) error {
