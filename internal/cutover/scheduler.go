@@ -17,6 +17,8 @@ const (
 	maxRollbackBatchCount = 8
 	minBatchCount         = 4
 	growthFactor          = 4
+	// maxGrownShardCount is the number of new shards' worth of ranges up to which a batch grows. A cut waits for the slowest of them.
+	maxGrownShardCount = 16
 	// heldWriteLimit is the expected number of held writes, each on an application's connection, up to which a batch grows.
 	heldWriteLimit = 32
 	// A batch shrinks after a pause above both pauseTarget and pauseToleranceFactor times the shortest one.
@@ -65,7 +67,7 @@ func (s *Scheduler) ChooseBatch(move *shardmap.Move, isRollback bool, blockedRan
 	slices.SortStableFunc(ranges, func(a, b int) int {
 		return cmp.Or(cmp.Compare(getFailureNumber(a), getFailureNumber(b)), cmp.Compare(target.RangeShards[a], target.RangeShards[b]))
 	})
-	ranges = ranges[:min(count, s.computeBatchSize(target.CountRanges(), isRollback), len(ranges))]
+	ranges = ranges[:min(count, s.computeBatchSize(target, isRollback), len(ranges))]
 	if end := slices.IndexFunc(ranges, func(rangeIndex int) bool {
 		return getFailureNumber(rangeIndex) != getFailureNumber(ranges[0]) || s.isIsolating && target.RangeShards[rangeIndex] != target.RangeShards[ranges[0]]
 	}); end >= 0 {
@@ -74,12 +76,12 @@ func (s *Scheduler) ChooseBatch(move *shardmap.Move, isRollback bool, blockedRan
 	return Batch{LayoutID: target.ID, Ranges: ranges, IsRollback: isRollback}
 }
 
-func (s *Scheduler) computeBatchSize(rangeCount int, isRollback bool) int {
-	batchCount := maxForwardBatchCount
+func (s *Scheduler) computeBatchSize(target *shardmap.Layout, isRollback bool) int {
+	rangeCount, batchCount := target.CountRanges(), maxForwardBatchCount
 	if isRollback {
 		batchCount = maxRollbackBatchCount
 	}
-	s.share = max(s.share, 1/float64(batchCount))
+	s.share = max(min(s.share, maxGrownShardCount/float64(len(target.Shards))), 1/float64(batchCount))
 	return max(int(s.share*float64(rangeCount)), (rangeCount+batchCount-1)/batchCount)
 }
 

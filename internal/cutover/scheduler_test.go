@@ -66,3 +66,18 @@ func TestScheduler_DefersUnidentifiedFailure(t *testing.T) {
 	}
 	require.Equal(t, []string{unhealthyShard}, move.Target.ListShards(scheduler.ChooseBatch(move, false).Ranges))
 }
+
+func TestScheduler_LimitsNewShardsOfABatch(t *testing.T) {
+	t.Parallel()
+	move := createMove(t)
+	uniform, err := placement.CreateUniformLayout(2, 256, []string{"tenant_id"}, nil)
+	require.NoError(t, err)
+	move.Target = placement.Balance(*uniform, nil, true)
+	move.Moved = shardmap.NewRangeSet(move.Target.CountRanges())
+	var scheduler cutover.Scheduler
+	for range 4 {
+		scheduler.ChooseBatch(move, false)
+		scheduler.RecordCut(10*time.Millisecond, 100)
+	}
+	require.Len(t, move.Target.ListShards(scheduler.ChooseBatch(move, false).Ranges), 16)
+}
