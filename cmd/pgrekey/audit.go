@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pgrekey/pgrekey/internal/api"
 	"github.com/pgrekey/pgrekey/internal/eventlog"
+	"github.com/pgrekey/pgrekey/internal/movestatus"
 )
 
 func newAuditCommand() *cobra.Command {
@@ -38,23 +37,16 @@ func newAuditCommand() *cobra.Command {
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "TIME\tOPERATOR\tADDRESS\tCOMMAND\tRESULT")
 		for _, action := range actions {
+			if action.RetryCount > 0 {
+				action.Result += fmt.Sprintf(" at attempt %d", action.RetryCount+1)
+			}
 			if action.Error != "" {
 				action.Result += ": " + action.Error
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", action.Time.UTC().Format(time.RFC3339), replaceControlCharacters(action.Operator),
-				cmp.Or(action.Address, "-"), replaceControlCharacters(action.Command), replaceControlCharacters(action.Result))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", action.Time.UTC().Format(time.RFC3339), movestatus.ReplaceControlCharacters(action.Operator),
+				cmp.Or(action.Address, "-"), movestatus.ReplaceControlCharacters(action.Command), movestatus.ReplaceControlCharacters(action.Result))
 		}
 		return table.Flush()
 	}
 	return command
-}
-
-// replaceControlCharacters keeps text on one line, and keeps it from controlling the terminal.
-func replaceControlCharacters(text string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsControl(character) {
-			return ' '
-		}
-		return character
-	}, text)
 }

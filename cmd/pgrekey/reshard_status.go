@@ -102,7 +102,7 @@ func (r *reshardInvocation) printFrame(status *workflow.Status, reporter *progre
 		options.MaxStreamCount = r.limitStreamCount(max(height-watchSummaryLineCount, minWatchStreamCount))
 	}
 	// The time that a verification or a cutover has left comes from the progress between frames.
-	if request := status.Request; status.Phase == shardmap.PhaseStreaming && request != nil && !request.IsDone {
+	if request := status.Request; status.Phase == shardmap.PhaseStreaming && request != nil && !request.IsDone && status.BlockedReason == "" {
 		reporter.reportActivity(describeActivity(status))
 		options.Progress = reporter.first.name + ": " + reporter.formatProgress()
 	} else {

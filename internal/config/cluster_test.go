@@ -51,6 +51,8 @@ func TestLoadCluster_NamesCause(t *testing.T) {
 		{"db1.internal", "10.0.0.1, agent_port: 7400", "both listen on 10.0.0.1:7400"},
 		{"db1.internal", "db1, agent_port: 70000", "outside 1 to 65535"},
 		{"hosts:", "  - {name: second, address: 10.0.0.2}\nhosts:", "odd number"},
+		{"hosts:", "monitoring_addresses: {other: \":7404\"}\nhosts:", `monitoring_addresses has "other"`},
+		{"hosts:", "monitoring_addresses: {host: 7404}\nhosts:", `monitoring_addresses has "host": "7404"`},
 		{"jit", `"a b"`, "not the name of a PostgreSQL setting"},
 		{"jit", "Synchronous_Standby_Names", "is managed by pgrekey"},
 	} {

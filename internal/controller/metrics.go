@@ -77,7 +77,7 @@ func collectShardMetrics(scrape monitoring.Scrape, state *shardmap.State) {
 func collectMoveMetrics(scrape monitoring.Scrape, status *workflow.Status) {
 	scrape.Add(phaseMetric, 1, string(status.Phase))
 	scrape.AddBool(blockedMetric, status.BlockedReason != "" && !status.IsPaused)
-	scrape.AddBool(pausedMetric, status.IsPaused && !status.HasEnded())
+	scrape.AddBool(pausedMetric, status.IsPaused)
 	scrape.AddBool(commandFailedMetric, status.Request != nil && status.Request.Error != "")
 	scrape.Add(rangeMetric, float64(status.RangeCount))
 	scrape.Add(movedRangeMetric, float64(status.MovedRangeCount))

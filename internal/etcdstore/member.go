@@ -146,8 +146,10 @@ func (m *Member) startServer(members []config.Controller, clusterState string) e
 	// The strict check refuses changes for 5 s after any reconnection. A member replaces itself only after a quorum read.
 	settings.StrictReconfigCheck, settings.MaxLearners = false, len(m.node.Controllers)
 	settings.EnableGRPCGateway = false
+	// Each entry of etcd becomes the message of one record, so the output keeps one format.
+	logWriter := slog.NewLogLogger(m.logger.With("component", "etcd").Handler(), slog.LevelError).Writer()
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(
-		zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), zapcore.Lock(os.Stderr), m.etcdLogLevel)))
+		zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg"}), zapcore.AddSync(logWriter), m.etcdLogLevel)))
 	server, err := embed.StartEtcd(settings)
 	if err != nil {
 		return fmt.Errorf("start etcd member %s: %w", m.controller.Name, err)

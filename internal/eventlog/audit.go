@@ -11,8 +11,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// MaxActionCount is the number of actions that the audit log keeps.
-const MaxActionCount = 5000
+const (
+	// MaxActionCount is the number of actions that the audit log keeps.
+	MaxActionCount = 5000
+	// retryWindow covers the retries of one command, hundreds of which would otherwise displace older entries.
+	retryWindow = time.Minute
+)
 
 var (
 	actions = Log[Action]{"audit", MaxActionCount}
@@ -44,6 +48,8 @@ type Action struct {
 	Command string `json:"command"`
 	Result  string `json:"result"`
 	Error   string `json:"error,omitempty"`
+	// RetryCount is the number of failed attempts that directly preceded the one with Result.
+	RetryCount int `json:"retry_count,omitempty"`
 	// RequestID is the shardmap.Request.ID of a command that continues after its acceptance.
 	RequestID int64 `json:"request_id,omitempty"`
 }
@@ -64,11 +70,22 @@ func GetOperator() string {
 	return cmp.Or(os.Getenv("PGREKEY_OPERATOR"), cmp.Or(os.Getenv("SUDO_USER"), userName)+"@"+hostname)
 }
 
+func (a Action) isRetryOf(earlier Action) bool {
+	return earlier.Result == ResultFailed && a.Operator == earlier.Operator && a.Command == earlier.Command && a.Time.Sub(earlier.Time) < retryWindow
+}
+
 // RunAction records action, calls run, and records its result. Nothing runs unless the first record is durable.
 // run returns the ID of the request that it submitted, or 0 if the action is complete.
 func RunAction(ctx context.Context, store Store, action Action, run func() (requestID int64, err error)) error {
 	action.Time, action.Result = time.Now(), ResultUnknown
 	action.Operator, action.Command = TruncateText(action.Operator), TruncateText(action.Command)
+	newest, err := actions.ListRecords(ctx, store, 1)
+	if err != nil {
+		return err
+	}
+	if len(newest) > 0 && action.isRetryOf(newest[0]) {
+		action.Time, action.RetryCount = newest[0].Time, newest[0].RetryCount+1
+	}
 	if err := actions.PutRecord(ctx, store, action.Time.UnixNano(), action); err != nil {
 		return err
 	}

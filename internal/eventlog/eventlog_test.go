@@ -3,6 +3,7 @@ package eventlog_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -69,6 +70,25 @@ func TestRunAction_RecordsEachResult(t *testing.T) {
 	}
 }
 
+func TestRunAction_MergesRetries(t *testing.T) {
+	t.Parallel()
+	store, _ := etcdstoretest.StartStore(t)
+	unavailable := errors.New("unavailable")
+	for _, attempt := range []struct {
+		operator string
+		result   error
+	}{{"a", unavailable}, {"b", unavailable}, {"b", unavailable}, {"b", nil}, {"b", nil}} {
+		require.Equal(t, attempt.result, eventlog.RunAction(t.Context(), store, eventlog.Action{Operator: attempt.operator}, func() (int64, error) { return 0, attempt.result }))
+	}
+	actions, err := eventlog.ListActions(t.Context(), store, 10)
+	require.NoError(t, err)
+	var entries []string
+	for _, action := range actions {
+		entries = append(entries, fmt.Sprint(action.Operator, " ", action.Result, " ", action.RetryCount))
+	}
+	require.Equal(t, []string{"b succeeded 0", "b succeeded 2", "a failed 0"}, entries)
+}
+
 func TestRunAction_RunsNothingWithoutARecord(t *testing.T) {
 	t.Parallel()
 	store, _ := etcdstoretest.StartStore(t)
@@ -77,5 +97,5 @@ func TestRunAction_RunsNothingWithoutARecord(t *testing.T) {
 	require.ErrorContains(t, eventlog.RunAction(ctx, store, eventlog.Action{}, func() (int64, error) {
 		t.Error("the action ran")
 		return 0, nil
-	}), "write to the audit log")
+	}), "the audit log")
 }

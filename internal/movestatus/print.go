@@ -11,6 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -51,8 +52,9 @@ func Print(output io.Writer, status *workflow.Status, options Options) error {
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	addRow := func(name, text string) {
-		if text != "" {
-			fmt.Fprintf(table, "%s\t%s\n", name, strings.ReplaceAll(text, "\n", "\n\t"))
+		for line := range strings.Lines(text) {
+			fmt.Fprintf(table, "%s\t%s\n", name, ReplaceControlCharacters(strings.TrimSuffix(line, "\n")))
+			name = ""
 		}
 	}
 	addRow("move", fmt.Sprintf("to %d shards on (%s)", status.ShardCount, strings.Join(status.KeyColumns, ", ")))
@@ -77,6 +79,16 @@ func Print(output io.Writer, status *workflow.Status, options Options) error {
 		return err
 	}
 	return printStreams(output, status.Sources, options.MaxStreamCount)
+}
+
+// ReplaceControlCharacters keeps a user's text on one line, and keeps it from controlling the terminal.
+func ReplaceControlCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return ' '
+		}
+		return character
+	}, text)
 }
 
 // FormatByteCount uses decimal units.

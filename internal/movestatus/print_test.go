@@ -13,7 +13,7 @@ import (
 
 func TestPrint_FitsAWideMoveOnOneScreen(t *testing.T) {
 	t.Parallel()
-	status := &workflow.Status{Phase: shardmap.PhaseStreaming, ShardCount: 256, BlockedReason: "a reason", NextStep: "a command"}
+	status := &workflow.Status{Phase: shardmap.PhaseStreaming, ShardCount: 256, BlockedReason: "a\x1breason", NextStep: "a command"}
 	for index := range 64 {
 		status.Sources = append(status.Sources, workflow.SourceStatus{
 			Shard: shardmap.FormatShardName(1, index), Direction: workflow.DirectionForward, State: workflow.StateStreaming,

@@ -38,15 +38,15 @@ func (s *Status) addBackfill(state *shardmap.State, progress clusterProgress) {
 		}
 		isCounted[host] = true
 		usage := throttle.Usage{BytesPerSecond: report.GetPacedBytesPerSecond(), WaitShare: report.GetPacerWaitShare()}
-		limit := usage.FindLimit(limits)
-		if source.Direction == DirectionForward && s.IsPaused {
-			limit = throttle.LimitPaused
-		} else if source.Direction == DirectionForward && len(state.Map.Move.DiskLevels) > 0 {
-			limit = throttle.LimitDiskSpace
-		} else {
+		switch isForward := source.Direction == DirectionForward; {
+		case isForward && s.IsPaused:
+			s.Backfill.Limits[throttle.LimitPaused]++
+		case isForward && len(state.Map.Move.DiskLevels) > 0:
+			s.Backfill.Limits[throttle.LimitDiskSpace]++
+		default:
+			s.Backfill.Limits[usage.FindLimit(limits)]++
 			s.Backfill.BytesPerSecond += usage.BytesPerSecond
 		}
-		s.Backfill.Limits[limit]++
 	}
 }
 

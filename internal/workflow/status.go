@@ -135,7 +135,7 @@ func (s *Status) addMove(move *shardmap.Move) {
 	s.CopiedBytes, s.EstimatedBytes = move.CopiedBytes, move.EstimatedBytes
 	s.MaxWritePauseMS = float64(move.MaxWritePause.Microseconds()) / 1000
 	s.MedianWritePauseMS, s.Prediction = move.WritePauses.ComputeMedianMS(), move.Prediction
-	s.IsPaused, s.IsVerified, s.BlockedReason, s.Request = move.IsPaused, move.IsVerified, cmp.Or(describeFullDisks(move), move.BlockedReason), move.Request
+	s.IsPaused, s.IsVerified, s.BlockedReason, s.Request = move.IsPaused && !s.HasEnded(), move.IsVerified, cmp.Or(describeFullDisks(move), move.BlockedReason), move.Request
 
 	startTimes := move.PhaseStartTimes
 	phases := slices.SortedFunc(maps.Keys(startTimes), func(a, b shardmap.Phase) int { return startTimes[a].Compare(startTimes[b]) })

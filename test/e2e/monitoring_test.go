@@ -192,7 +192,6 @@ func TestMonitoring_FollowsAMove(t *testing.T) {
 	require.NoError(t, watch.Wait())
 	require.Regexp(t, `(?s)phase +(provisioning|preparing|copying).*phase +aborted`, string(frames))
 	require.NotContains(t, string(frames)+f.getOutput("audit"), "\x1b")
-	// An attempt that a controller could not complete, and that the client repeated, is an entry too.
 	require.Subset(t, f.listAuditResults(), []string{
 		"reshard throttle --max-rate=300000: succeeded", "reshard start --shards 3 --key tenant_id,account_id: succeeded", "reshard pause: succeeded",
 		"reshard cutover --percent 50: succeeded", "reshard retire: failed", "reshard verify: failed",
