@@ -65,8 +65,6 @@ type rolePoolKey struct{ shard, user string }
 type Pool struct {
 	ctx     context.Context
 	options Options
-	// meanUsedCounts has, by role, the mean number of connections in use on all shards. Only resizeRolePools uses it.
-	meanUsedCounts map[string]float64
 
 	mutex     sync.RWMutex
 	keys      map[string]scram.Keys
@@ -79,11 +77,11 @@ type Pool struct {
 // New returns a pool that closes all its connections when ctx ends.
 func New(ctx context.Context, options Options) *Pool {
 	p := &Pool{
-		ctx: ctx, options: options, meanUsedCounts: map[string]float64{},
+		ctx: ctx, options: options,
 		keys: map[string]scram.Keys{}, servers: map[string]*server{}, rolePools: map[rolePoolKey]*rolePool{}, holds: map[string]switchoverHold{},
 	}
 	go p.watchState(p.closeDeposedServers)
-	go p.watchState(p.resizeRolePools)
+	go p.watchState((&resizer{pool: p, meanUsedCounts: map[string]float64{}, nextDialTime: readClock() + firstDialDelay}).resizeRolePools)
 	go p.watchState(p.startDrains)
 	return p
 }

@@ -22,9 +22,13 @@ const (
 	maxWarmConnectionCount = 16
 	burstFactor            = 3
 	// usageSampleWeight is the weight of the newest sample in that mean.
-	usageSampleWeight = 0.125
+	usageSampleWeight = 0.25
 	// warmDialConcurrency limits the load that opening them puts on the servers.
 	warmDialConcurrency = 2
+	// firstDialDelay avoids the start of the copy, when the agents open their own sessions.
+	firstDialDelay = time.Second
+	// minDialInterval is below maintenanceInterval, so that it skips only the calls for changes of the view.
+	minDialInterval = maintenanceInterval / 2
 	// maxWarmUpStepCount limits how long a connection is unavailable to requests.
 	maxWarmUpStepCount = 4
 	// warmUpBeginSQL prevents writes, and keeps the warm-up from queueing behind DDL.
@@ -53,15 +57,60 @@ func isWarm(state *shardmap.State, shard string) bool {
 	return slices.Contains(listWarmShards(state), shard)
 }
 
+// resizer has the state of one goroutine that sizes the role pools.
+type resizer struct {
+	pool *Pool
+	// meanUsedCounts has, by role, the mean number of connections in use on all shards.
+	meanUsedCounts map[string]float64
+	// nextDialTime is a value of readClock.
+	nextDialTime time.Duration
+}
+
 // resizeRolePools closes idle connections, and opens those that a cut will need for the roles in use.
-func (p *Pool) resizeRolePools() {
-	state := p.options.View.GetState()
+func (z *resizer) resizeRolePools() {
+	state := z.pool.options.View.GetState()
 	warmShards := listWarmShards(state)
+	usedCounts := z.pool.closeExpired(warmShards)
+	switch {
+	case warmShards == nil:
+		z.nextDialTime = readClock() + firstDialDelay
+	case state.Map.Move.Cut != nil:
+		// A cut inflates the usage, and must not compete with handshakes. The first answer after it needs a lease.
+		z.pool.renewLeases()
+	case readClock() >= z.nextDialTime:
+		z.nextDialTime = readClock() + minDialInterval
+		for user, usedCount := range usedCounts {
+			z.meanUsedCounts[user] += usageSampleWeight * (float64(usedCount) - z.meanUsedCounts[user])
+			z.growRolePools(state.Map, user, warmShards)
+		}
+	}
+}
+
+// growRolePools opens at most one connection to each of shards, which spreads the handshakes over time.
+func (z *resizer) growRolePools(shardMap *shardmap.Map, user string, shards []string) {
+	var group errgroup.Group
+	group.SetLimit(warmDialConcurrency)
+	for _, shard := range shards {
+		rolePool, err := z.pool.findRolePool(rolePoolKey{shard: shard, user: user})
+		if err != nil {
+			continue
+		}
+		share := z.meanUsedCounts[user] / float64(len(shardMap.FindLayout(shard).Shards))
+		warmCount := min(minWarmConnectionCount+int(math.Round(burstFactor*share)), maxWarmConnectionCount)
+		rolePool.warmCount.Store(int64(warmCount))
+		if connectionCount := rolePool.countConnections(); connectionCount < warmCount {
+			group.Go(func() error { rolePool.openIdleConnections(connectionCount + 1); return nil })
+		}
+	}
+	_ = group.Wait() // No function returns an error.
+}
+
+// closeExpired returns the number of connections in use for each role that still has a connection.
+func (p *Pool) closeExpired(warmShards []string) (usedCounts map[string]int) {
 	p.mutex.RLock()
 	rolePools := maps.Clone(p.rolePools)
 	p.mutex.RUnlock()
-
-	usedCounts := map[string]int{}
+	usedCounts = map[string]int{}
 	for key, rolePool := range rolePools {
 		if !slices.Contains(warmShards, key.shard) {
 			rolePool.warmCount.Store(0)
@@ -72,31 +121,16 @@ func (p *Pool) resizeRolePools() {
 			usedCounts[key.user] += usedCount
 		}
 	}
-	var group errgroup.Group
-	group.SetLimit(warmDialConcurrency)
-	for user, usedCount := range usedCounts {
-		// A cut inflates the usage, and must not compete with handshakes.
-		isCutting := state.Map.Move.GetCut() != nil
-		if !isCutting {
-			p.meanUsedCounts[user] += usageSampleWeight * (float64(usedCount) - p.meanUsedCounts[user])
-		}
-		for _, shard := range warmShards {
-			rolePool, err := p.findRolePool(rolePoolKey{shard: shard, user: user})
-			if err != nil {
-				continue
-			}
-			if isCutting { // The first answer after the cut needs a lease.
-				rolePool.server.recordUse(readClock())
-			}
-			share := p.meanUsedCounts[user] / float64(len(state.Map.FindLayout(shard).Shards))
-			warmCount := min(minWarmConnectionCount+int(math.Round(burstFactor*share)), maxWarmConnectionCount)
-			rolePool.warmCount.Store(int64(warmCount))
-			if !isCutting && rolePool.countConnections() < warmCount {
-				group.Go(func() error { rolePool.openIdleConnections(warmCount); return nil })
-			}
-		}
+	return usedCounts
+}
+
+// renewLeases starts the heartbeats of every idle server.
+func (p *Pool) renewLeases() {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for _, server := range p.servers {
+		server.recordUse(readClock())
 	}
-	_ = group.Wait() // No function returns an error.
 }
 
 // openIdleConnections opens connections until the pool has minCount.

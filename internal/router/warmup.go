@@ -35,10 +35,10 @@ const (
 	maxWarmUpStatementCount = 64
 	// genericPlanBindCount is the Bind at which PostgreSQL first builds a generic plan.
 	genericPlanBindCount = 6
-	// frequentStatementPercent is the share of the executions from which a statement gets that plan.
-	frequentStatementPercent = 1
+	// minStatementShare is the share of the executions below which a statement delays too few requests to be worth planning.
+	minStatementShare = 0.002
 	// shardsPerWarmUpWorker keeps the warm-up's duration independent of the shard count.
-	shardsPerWarmUpWorker = 4
+	shardsPerWarmUpWorker = 8
 )
 
 //go:embed warmup.sql
@@ -97,9 +97,9 @@ func (s *session) sampleStatement(e *execution) {
 	}
 }
 
-// listSamples returns the samples in descending order of count, and drops those that shardMap has outdated.
-func (s *statementSamples) listSamples(shardMap *shardmap.Map, halvesCounts bool) (samples []*statementSample, totalCount int64) {
-	counts := map[*statementSample]int64{}
+// listFrequentSamples returns samples in descending order of count, and drops those that shardMap has outdated.
+func (s *statementSamples) listFrequentSamples(shardMap *shardmap.Map, halvesCounts bool) (samples []*statementSample) {
+	counts, totalCount := map[*statementSample]int64{}, int64(0)
 	for key, value := range s.Range {
 		sample := value.(*statementSample)
 		count := sample.executionCount.Load()
@@ -114,11 +114,17 @@ func (s *statementSamples) listSamples(shardMap *shardmap.Map, halvesCounts bool
 		samples, counts[sample], totalCount = append(samples, sample), count, totalCount+count
 	}
 	slices.SortFunc(samples, func(first, second *statementSample) int { return cmp.Compare(counts[second], counts[first]) })
-	return samples, totalCount
+	return slices.DeleteFunc(samples, func(sample *statementSample) bool {
+		return float64(counts[sample]) < minStatementShare*float64(totalCount)
+	})
 }
 
 // computeForms routes the sample with all, none, the even and the odd ranges moved.
-func (sample *statementSample) computeForms(shardMap *shardmap.Map, bindCount int) {
+func (sample *statementSample) computeForms(shardMap *shardmap.Map) {
+	bindCount := genericPlanBindCount
+	if sample.statement.IsSingleUse {
+		bindCount = 1
+	}
 	sample.forms = map[int][]pool.WarmUpStep{shardMap.Move.Target.ID: nil}
 	rangeCount := shardMap.Move.Target.CountRanges()
 	for _, pattern := range [][2]bool{{true, true}, {false, false}, {true, false}, {false, true}} {
@@ -159,7 +165,7 @@ func (r *router) runWarmUp(ctx context.Context) {
 		if halvesCounts {
 			lastHalvingTime = time.Now()
 		}
-		samples, totalCount := r.samples.listSamples(shardMap, halvesCounts)
+		samples := r.samples.listFrequentSamples(shardMap, halvesCounts)
 		if !canWarmUp(shardMap) {
 			continue
 		}
@@ -171,30 +177,27 @@ func (r *router) runWarmUp(ctx context.Context) {
 			continue
 		}
 		if !move.IsFullyMoved() {
-			r.warmUpLayout(ctx, move.Target, listWarmUpSteps(shardMap, move.Target, samples, totalCount))
+			r.warmUpLayout(ctx, move.Target, listWarmUpSteps(shardMap, move.Target, samples))
 		}
 		if lastMovedCount > 0 {
-			r.warmUpLayout(ctx, shardMap.Current, listWarmUpSteps(shardMap, shardMap.Current, samples, totalCount))
+			r.warmUpLayout(ctx, shardMap.Current, listWarmUpSteps(shardMap, shardMap.Current, samples))
 		}
 	}
 }
 
-// canWarmUp is false while a plan would lack indexes or statistics, and while a cut needs the CPU.
+// canWarmUp is false while a cut needs the CPU, and during a migration.
 func canWarmUp(shardMap *shardmap.Map) bool {
 	move := shardMap.Move
-	return move.IsFencedByRange() && move.Phase != shardmap.PhaseCopying && move.Cut == nil && !shardMap.IsSchemaChanging()
+	return move.IsFencedByRange() && move.Cut == nil && !shardMap.IsSchemaChanging()
 }
 
 // listWarmUpSteps returns the steps for the shards of layout. The keys have no shard.
-func listWarmUpSteps(shardMap *shardmap.Map, layout *shardmap.Layout, samples []*statementSample, totalCount int64) map[pool.Request][]pool.WarmUpStep {
+func listWarmUpSteps(shardMap *shardmap.Map, layout *shardmap.Layout, samples []*statementSample) map[pool.Request][]pool.WarmUpStep {
 	steps, statementCount := map[pool.Request][]pool.WarmUpStep{}, 0
 	for _, sample := range samples {
-		if _, isComputed := sample.forms[shardMap.Move.Target.ID]; !isComputed {
-			bindCount := 1
-			if !sample.statement.IsSingleUse && 100*sample.executionCount.Load() >= frequentStatementPercent*totalCount {
-				bindCount = genericPlanBindCount
-			}
-			sample.computeForms(shardMap, bindCount)
+		// Until this phase the new shards gain indexes and statistics, each of which invalidates the plans.
+		if _, isComputed := sample.forms[shardMap.Move.Target.ID]; !isComputed && shardMap.Move.Phase == shardmap.PhaseStreaming {
+			sample.computeForms(shardMap)
 		}
 		if statementCount += len(sample.forms[layout.ID]); statementCount > maxWarmUpStatementCount {
 			break
@@ -210,7 +213,7 @@ func listWarmUpSteps(shardMap *shardmap.Map, layout *shardmap.Layout, samples []
 
 func (r *router) warmUpLayout(ctx context.Context, layout *shardmap.Layout, steps map[pool.Request][]pool.WarmUpStep) {
 	var group errgroup.Group
-	group.SetLimit(1 + len(layout.Shards)/shardsPerWarmUpWorker)
+	group.SetLimit(1 + (len(layout.Shards)-1)/shardsPerWarmUpWorker)
 	for _, shard := range layout.Shards {
 		group.Go(func() error {
 			for request, requestSteps := range steps {
