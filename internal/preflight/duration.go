@@ -13,9 +13,9 @@ const (
 	replicaCoreSeconds = 47e-9
 	verifyCoreSeconds  = 9e-9
 	// The rates bound one shard, however many cores its machine has.
-	sourceBytesPerSecond = 200e6
+	sourceBytesPerSecond = 250e6
 	targetBytesPerSecond = 50e6
-	verifyBytesPerSecond = 400e6
+	verifyBytesPerSecond = 1400e6
 	// The fixed times cover planning, preparing, the reverse streams and the cuts.
 	fixedSeconds         = 7
 	fixedSecondsPerShard = 0.07

@@ -34,6 +34,8 @@ type Move struct {
 	CopiedBytes        int64   `json:"copied_bytes"`
 	MaxWritePauseMS    float64 `json:"max_write_pause_ms"`
 	MedianWritePauseMS float64 `json:"median_write_pause_ms"`
+	// Seconds is the time of During and of the planning.
+	Seconds float64 `json:"seconds"`
 	// PredictedSeconds is the estimate of `reshard plan`.
 	PredictedSeconds float64 `json:"predicted_seconds"`
 	// Bare is the same load sent straight to the primaries, and Before is the load through the routers without a move.
@@ -53,13 +55,12 @@ func (m *Move) measurePhases(s *sampler, changes []PhaseChange, startTime, endTi
 	for index, change := range changes[:len(changes)-1] {
 		m.Phases = append(m.Phases, Phase{Name: change.Phase, Interval: s.measureInterval(change.Time, changes[index+1].Time)})
 	}
-	// The clock includes the planning, so it starts that long before the end of provisioning.
 	clockTime, planningSeconds := startTime, 0.0
 	if len(changes) > 3 && changes[1].Phase == "provisioning" {
 		clockTime, planningSeconds = changes[2].Time, m.Phases[0].Seconds
 	}
 	m.During = s.measureInterval(clockTime, endTime)
-	m.During.Seconds += planningSeconds
+	m.Seconds = m.During.Seconds + planningSeconds
 	windows := []checker.Latency{m.During.Latency}
 	for windowTime := clockTime; windowTime+int64(latencyWindow) <= endTime; windowTime += int64(time.Second) {
 		windows = append(windows, s.measureInterval(windowTime, windowTime+int64(latencyWindow)).Latency)
@@ -92,14 +93,15 @@ func (m *Move) WriteSummary(output io.Writer) error {
 		fmt.Fprintf(table, "%d %s machines\t%d cores, %d TCP sockets, %s\n", usage.MachineCount, kind, usage.CoreCount, usage.TCPConnectionCount, usage.formatRates())
 	}
 	fmt.Fprintf(table, "CPU-s/peak MB/open files\t%s\n", m.During.formatRoles())
-	if gigabytes, seconds := float64(m.CopiedBytes)/bytesPerGB, m.During.Seconds; m.IsCutOver {
+	if gigabytes, seconds := float64(m.CopiedBytes)/bytesPerGB, m.Seconds; m.IsCutOver {
 		getCores := func(usage *MachineUsage) Rate { return usage.BusyCores }
 		getWrittenBytes := func(usage *MachineUsage) Rate { return usage.WrittenBytes }
 		fmt.Fprintf(table, "Throughput\t%.2f GB in %.1f s (planned: %.0f s): %.0f GB/h, %.0f MB/s\n",
 			gigabytes, seconds, m.PredictedSeconds, gigabytes/seconds*time.Hour.Seconds(), gigabytes*1e3/seconds)
 		fmt.Fprintf(table, "Cost\t%.0f CPU-s per GB, or %.0f without the load; %.1f bytes written per logical byte\n",
-			m.During.sumRate(getCores)*seconds/gigabytes, (m.During.sumRate(getCores)-m.Before.sumRate(getCores))*seconds/gigabytes,
-			m.During.sumRate(getWrittenBytes)*seconds/float64(m.CopiedBytes))
+			m.During.sumRate(getCores)*m.During.Seconds/gigabytes,
+			(m.During.sumRate(getCores)-m.Before.sumRate(getCores))*m.During.Seconds/gigabytes,
+			m.During.sumRate(getWrittenBytes)*m.During.Seconds/float64(m.CopiedBytes))
 	}
 	return table.Flush()
 }
