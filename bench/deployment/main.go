@@ -3,18 +3,15 @@
 package main
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/bench/internal/benchcmd"
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/test/deployment"
 	"github.com/pgrekey/pgrekey/test/deployment/worker"
@@ -42,18 +39,12 @@ type configuration struct {
 func main() {
 	root := newRunCommand("deployment", "Initialize an empty deployed cluster, run moves on it under load and faults, and check the result",
 		configuration{4, 8, 0.2, 200, 600, 0.01, faultScript, 0, 5 * time.Minute, true})
-	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newWorkerCommand(),
 		newRunCommand("full", "Measure a move of 200 GB from 16 to 64 shards",
 			configuration{16, 64, 200, 900, 4500, workload.DefaultPartialKeyShare, "retire", 20 * time.Second, 30 * time.Minute, false}),
 		newRunCommand("wide", "Measure a move of 1 GB from 64 to 256 shards",
 			configuration{64, 256, 1, 900, 4500, workload.DefaultPartialKeyShare, "retire", 20 * time.Second, 10 * time.Minute, false}))
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	benchcmd.Execute(root)
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -76,7 +67,7 @@ func newWorkerCommand() *cobra.Command {
 
 func newRunCommand(name, description string, defaults configuration) *cobra.Command {
 	run := deployment.Config{Progress: os.Stderr, PartialKeyShare: defaults.partialKeyShare}
-	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, SilenceUsage: true}
+	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}
 	flags := command.Flags()
 	flags.StringVar(&run.Cluster.ConfigPath, "config", "pgrekey.yaml", "the cluster's configuration file; empty for a temporary local cluster")
 	flags.StringSliceVar(&run.LoadMachines, "load-machines", nil,
@@ -107,17 +98,9 @@ func newRunCommand(name, description string, defaults configuration) *cobra.Comm
 		if result == nil {
 			return err
 		}
-		return errors.Join(err, saveResult(result, *jsonPath), reportResult(result, run.SendsProbes))
+		return errors.Join(err, benchcmd.SaveJSON(*jsonPath, result), reportResult(result, run.SendsProbes))
 	}
 	return command
-}
-
-func saveResult(result *deployment.Result, path string) error {
-	if path == "" {
-		return nil
-	}
-	encoded, err := json.Marshal(result)
-	return errors.Join(err, os.WriteFile(path, encoded, 0o600))
 }
 
 func reportResult(result *deployment.Result, hasProbes bool) (err error) {

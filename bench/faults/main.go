@@ -8,18 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/bench/internal/benchcmd"
 	"github.com/pgrekey/pgrekey/test/faults"
 	"github.com/pgrekey/pgrekey/test/harness"
 )
@@ -37,7 +36,7 @@ type options struct {
 func main() {
 	var o options
 	command := &cobra.Command{
-		Use: "faults", Short: "Run seeded moves with injected faults", Args: cobra.NoArgs, SilenceUsage: true,
+		Use: "faults", Short: "Run seeded moves with injected faults", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command.Context()) },
 	}
 	flags := command.Flags()
@@ -48,12 +47,7 @@ func main() {
 	flags.StringVar(&o.binary, "binary", "", "a pgrekey built with -tags "+faults.FailpointTag+" (default: build the work tree)")
 	flags.StringVar(&o.outputDirectory, "output", "fault-results", "directory for results.json and the logs of failed moves")
 	flags.BoolVar(&o.isVerbose, "verbose", false, "print the fault log of moves that pass, too")
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := command.ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	benchcmd.Execute(command)
 }
 
 func (o *options) run(ctx context.Context) error {
@@ -139,8 +133,7 @@ func (o *options) runMoveInSandbox(ctx context.Context, seed uint64) *faults.Mov
 
 func (o *options) reportResults(results []*faults.MoveResult) error {
 	fmt.Println()
-	encoded, err := json.Marshal(results)
-	err = errors.Join(err, os.WriteFile(filepath.Join(o.outputDirectory, "results.json"), encoded, 0o600), faults.WriteSummary(os.Stdout, results))
+	err := errors.Join(benchcmd.SaveJSON(filepath.Join(o.outputDirectory, "results.json"), results), faults.WriteSummary(os.Stdout, results))
 	switch {
 	case err != nil:
 		return err

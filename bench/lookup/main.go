@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/signal"
 	"strconv"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/bench/internal/benchcmd"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/workload"
 )
@@ -32,22 +30,15 @@ type options struct {
 func main() {
 	o := options{cluster: harness.ClusterOptions{ShardCount: 4, RouterCount: 2, ExtraSchema: extraSchema}}
 	command := &cobra.Command{
-		Use: "lookup", Short: "Measure statements by the old key after a move", Args: cobra.NoArgs, SilenceUsage: true,
+		Use: "lookup", Short: "Measure statements by the old key after a move", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runBenchmark(command.Context(), o) },
 	}
+	benchcmd.AddClusterFlags(command, &o.cluster, 3)
 	flags := command.Flags()
-	flags.StringVar(&o.cluster.Binary, "binary", "bin/pgrekey", "the pgrekey program to measure")
-	flags.StringVar(&o.cluster.ParentDirectory, "work-directory", "", "parent of the cluster's directory (default: the temporary directory)")
-	flags.IntVar(&o.cluster.ReplicaCount, "replicas", 3, "replicas per shard")
 	flags.IntVar(&o.targetShardCount, "target-shards", 64, "new shard count")
 	flags.IntVar(&o.operationCount, "operations", 2000, "executions of each statement")
 	flags.Int64Var(&o.megabytes, "megabytes", 100, "logical size of the data")
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	err := command.ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	benchcmd.Execute(command)
 }
 
 func runBenchmark(ctx context.Context, o options) (err error) {

@@ -3,20 +3,16 @@ package main
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"os"
-	"os/signal"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/bench/internal/benchcmd"
 	"github.com/pgrekey/pgrekey/test/experiment"
 	"github.com/pgrekey/pgrekey/test/workload"
 )
@@ -37,30 +33,21 @@ var configurations = map[string]configuration{
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	root := &cobra.Command{Use: "move", Short: "Measure a move under load on a temporary local cluster", SilenceUsage: true}
-	root.CompletionOptions.DisableDefaultCmd = true
+	root := &cobra.Command{Use: "move", Short: "Measure a move under load on a temporary local cluster"}
 	for name, defaults := range configurations {
 		root.AddCommand(newConfigurationCommand(name, defaults))
 	}
-	err := root.ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	benchcmd.Execute(root)
 }
 
 func newConfigurationCommand(name string, defaults configuration) *cobra.Command {
 	command := &cobra.Command{Use: name, Args: cobra.NoArgs, Short: fmt.Sprintf("%d to %d shards, %g GB, %g writes/s + %g reads/s",
 		defaults.shardCount, defaults.targetShardCount, defaults.gigabytes, defaults.writeRate, defaults.readRate)}
 	config := experiment.Config{Progress: os.Stderr}
+	benchcmd.AddClusterFlags(command, &config.Cluster, 3)
 	flags := command.Flags()
-	flags.StringVar(&config.Cluster.Binary, "binary", "bin/pgrekey", "the pgrekey program to measure")
-	flags.StringVar(&config.Cluster.ParentDirectory, "work-directory", "", "parent of the cluster's directory (default: the temporary directory)")
-	flags.StringArrayVar(&config.Cluster.ExtraArguments, "up-argument", nil, "extra argument of 'cluster up'; repeatable")
 	flags.IntVar(&config.Cluster.ShardCount, "shards", defaults.shardCount, "old shard count")
 	flags.IntVar(&config.TargetShardCount, "target-shards", defaults.targetShardCount, "new shard count")
-	flags.IntVar(&config.Cluster.ReplicaCount, "replicas", 3, "replicas per shard")
 	flags.IntVar(&config.Cluster.RouterCount, "routers", 2, "router count")
 	gigabytes := flags.Float64("gigabytes", defaults.gigabytes, "logical size of the data")
 	flags.StringVar((*string)(&config.Shape), "shape", string(defaults.shape), fmt.Sprintf("row shape, one of %v", workload.Shapes))
@@ -92,15 +79,7 @@ func newConfigurationCommand(name string, defaults configuration) *cobra.Command
 		if err != nil {
 			return err
 		}
-		return cmp.Or(result.WriteDetails(os.Stdout), result.WriteSummary(os.Stdout), saveResult(result, *jsonPath), result.GetViolationError())
+		return cmp.Or(result.WriteDetails(os.Stdout), result.WriteSummary(os.Stdout), benchcmd.SaveJSON(*jsonPath, result), result.GetViolationError())
 	}
 	return command
-}
-
-func saveResult(result *experiment.Result, path string) error {
-	if path == "" {
-		return nil
-	}
-	encoded, err := json.Marshal(result)
-	return errors.Join(err, os.WriteFile(path, append(encoded, '\n'), 0o600))
 }

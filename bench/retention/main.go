@@ -7,15 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/bench/internal/benchcmd"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/workload"
@@ -37,7 +36,7 @@ type benchmark struct {
 func main() {
 	b := &benchmark{}
 	command := &cobra.Command{
-		Use: "retention", Short: "Run a slow backfill under heavy writes with a small max_slot_wal_keep_size", Args: cobra.NoArgs, SilenceUsage: true,
+		Use: "retention", Short: "Run a slow backfill under heavy writes with a small max_slot_wal_keep_size", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
 	}
 	flags := command.Flags()
@@ -47,12 +46,7 @@ func main() {
 	flags.Int64Var(&b.keepMegabytes, "keep-megabytes", 16, "max_slot_wal_keep_size")
 	flags.Float64Var(&b.load.WriteRate, "write-rate", 600, "writes per second")
 	flags.Float64Var(&b.load.ReadRate, "read-rate", 100, "reads per second")
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	err := command.ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	benchcmd.Execute(command)
 }
 
 func (b *benchmark) run(ctx context.Context) (err error) {

@@ -7,13 +7,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/signal"
 	"regexp"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/bench/internal/benchcmd"
 	"github.com/pgrekey/pgrekey/test/harness"
 )
 
@@ -27,26 +25,19 @@ type options struct {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	o := options{cluster: harness.ClusterOptions{RouterCount: 1, ExtraSchema: schemaSQL}}
 	command := &cobra.Command{
-		Use: "router", Short: "Measure a router beside PostgreSQL and PgBouncer on temporary local clusters", Args: cobra.NoArgs, SilenceUsage: true,
+		Use: "router", Short: "Measure a router beside PostgreSQL and PgBouncer on temporary local clusters", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runBenchmark(command.Context(), o) },
 	}
+	benchcmd.AddClusterFlags(command, &o.cluster, 1)
 	flags := command.Flags()
-	flags.StringVar(&o.cluster.Binary, "binary", "bin/pgrekey", "the pgrekey program to measure")
 	flags.StringVar(&o.pgBouncerPath, "pgbouncer", "/usr/sbin/pgbouncer", "the PgBouncer program")
-	flags.StringVar(&o.cluster.ParentDirectory, "work-directory", "", "parent of the clusters' directories (default: the temporary directory)")
-	flags.IntVar(&o.cluster.ReplicaCount, "replicas", 1, "replicas per shard")
 	flags.IntSliceVar(&o.shardCounts, "shards", []int{1, 4, 64}, "shard count of each cluster; PostgreSQL and PgBouncer are measured on one shard")
 	flags.IntVar(&o.seconds, "seconds", 2, "duration of each measurement")
 	flags.StringVar(&o.filter, "run", "", "regular expression that selects measurements by 'WORKLOAD/ENDPOINT'")
 	flags.BoolVar(&o.isInMove, "move", false, "measure while a move is streaming and no range is cut over")
-	err := command.ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	benchcmd.Execute(command)
 }
 
 func runBenchmark(ctx context.Context, o options) error {

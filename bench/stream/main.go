@@ -2,42 +2,31 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"os"
-	"os/signal"
 	"slices"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/bench/internal/benchcmd"
 	"github.com/pgrekey/pgrekey/test/experiment"
 	"github.com/pgrekey/pgrekey/test/workload"
 )
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	err := newCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	benchcmd.Execute(newCommand())
 }
 
 func newCommand() *cobra.Command {
-	command := &cobra.Command{Use: "stream", Short: "Measure how fast streams drain a backlog on a temporary local cluster", Args: cobra.NoArgs, SilenceUsage: true}
+	command := &cobra.Command{Use: "stream", Short: "Measure how fast streams drain a backlog on a temporary local cluster", Args: cobra.NoArgs}
 	var config experiment.DrainConfig
 	var shapes []string
 	for _, shape := range workload.Shapes {
 		shapes = append(shapes, string(shape))
 	}
 	writeKinds := []string{experiment.WritesSmall, experiment.WritesMix}
+	benchcmd.AddClusterFlags(command, &config.Cluster, 3)
 	flags := command.Flags()
-	flags.StringVar(&config.Cluster.Binary, "binary", "bin/pgrekey", "the pgrekey program to measure")
-	flags.StringVar(&config.Cluster.ParentDirectory, "work-directory", "", "parent of the cluster's directory (default: the temporary directory)")
-	flags.StringArrayVar(&config.Cluster.ExtraArguments, "up-argument", nil, "extra argument of 'cluster up'; repeatable")
 	flags.IntVar(&config.TargetShardCount, "target-shards", 4, "new shard count; there is one old shard")
-	flags.IntVar(&config.Cluster.ReplicaCount, "replicas", 3, "replicas per shard")
 	flags.Int64Var(&config.RowCount, "rows", 100_000, "seeded row count")
 	flags.Int64Var(&config.WriteCount, "backlog", 150_000, "write count of each backlog")
 	flags.StringSliceVar(&shapes, "shapes", shapes, "row shapes, each on its own cluster")

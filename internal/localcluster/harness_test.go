@@ -20,6 +20,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/process"
+	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 const (
@@ -31,16 +32,10 @@ const (
 var executable string
 
 func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "pgrekey-test-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(directory)
-	executable = filepath.Join(directory, "pgrekey")
-	if output, err := exec.Command("go", "build", "-o", executable, "github.com/pgrekey/pgrekey/cmd/pgrekey").CombinedOutput(); err != nil {
-		panic(string(output))
-	}
-	m.Run()
+	harness.RunWithBinary(context.Background(), "", nil, func(path string) {
+		executable = path
+		m.Run()
+	})
 }
 
 func runCommand(arguments ...string) (string, error) {

@@ -3,7 +3,6 @@ package attach_test
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"testing"
 
@@ -12,29 +11,14 @@ import (
 
 var (
 	// binaryPath is $PGREKEY_TEST_BINARY, or a build of the work tree.
-	binaryPath = os.Getenv("PGREKEY_TEST_BINARY")
+	binaryPath string
 	// clusterSlots has one element for each running cluster.
 	clusterSlots = make(chan struct{}, harness.CountConcurrentClusters())
 )
 
 func TestMain(m *testing.M) {
-	if err := runTests(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
-
-func runTests(m *testing.M) error {
-	if binaryPath == "" {
-		directory, err := os.MkdirTemp("", "pgrekey-binary-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(directory)
-		if binaryPath, err = harness.BuildBinary(context.Background(), directory); err != nil {
-			return err
-		}
-	}
-	m.Run() // The test binary exits with this result when TestMain returns.
-	return nil
+	harness.RunWithBinary(context.Background(), os.Getenv("PGREKEY_TEST_BINARY"), nil, func(path string) {
+		binaryPath = path
+		m.Run()
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/process"
 	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/workload"
 )
@@ -97,8 +98,7 @@ func (f *fixture) stallStream(primary *pgx.Conn) (resume func()) {
 // restartAgent kills the agent that runs the primary of shard, and waits for its replacement.
 func (f *fixture) restartAgent(shard harness.Shard) {
 	f.t.Helper()
-	agentPID, err := harness.GetParentPID(shard.GetPrimary().PID)
-	require.NoError(f.t, err)
+	agentPID := process.ReadParentPID(shard.GetPrimary().PID)
 	agentIndex := slices.IndexFunc(f.getClusterStatus().Agents, func(agent harness.Node) bool { return agent.PID == agentPID })
 	require.GreaterOrEqual(f.t, agentIndex, 0, "the parent %d of the primary of %s is not an agent", agentPID, shard.Name)
 	require.NoError(f.t, harness.KillProcess(agentPID))

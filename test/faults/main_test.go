@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/signal"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,37 +28,21 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if err := runTests(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
-
-func runTests(m *testing.M) error {
 	var stop context.CancelFunc
-	interruptContext, stop = signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	interruptContext, stop = harness.NotifyInterrupt(context.Background())
 	defer stop()
 	if !faults.IsInSandbox() {
 		errUnsupported = faults.CheckSandboxSupport(interruptContext)
 	}
 	if errUnsupported != nil {
 		fmt.Fprintln(os.Stderr, "skipping the fault tests:", errUnsupported)
-	} else if os.Getenv(binaryVariable) == "" {
-		directory, err := os.MkdirTemp("", "pgrekey-binary-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(directory)
-		path, err := harness.BuildBinary(interruptContext, directory, faults.FailpointTag)
-		if err != nil {
-			return err
-		}
-		if err := os.Setenv(binaryVariable, path); err != nil {
-			return err
-		}
+		m.Run()
+		return
 	}
-	m.Run() // The test binary exits with this result when TestMain returns.
-	return nil
+	harness.RunWithBinary(interruptContext, os.Getenv(binaryVariable), []string{faults.FailpointTag}, func(path string) {
+		_ = os.Setenv(binaryVariable, path) // The sandboxes inherit it. Only an invalid name or value can fail.
+		m.Run()
+	})
 }
 
 // runInSandbox runs the test binary again in a sandbox, for t alone. Only that process calls test.

@@ -2,11 +2,8 @@ package faults
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"time"
@@ -179,7 +176,7 @@ func (c *Cluster) FindLeader(ctx context.Context) (string, error) {
 	defer client.CloseIdleConnections()
 	var leaders []string
 	for _, controller := range c.Config.Controllers {
-		report, err := fetchControllerReport(ctx, client, controller)
+		report, err := rpc.FetchJSON[clusterstatus.NodeReport](ctx, client, controller.FormatAPIAddress(), clusterstatus.ControllerReportPath)
 		if err != nil {
 			return "", fmt.Errorf("%s: %w", controller.Name, err)
 		}
@@ -191,21 +188,4 @@ func (c *Cluster) FindLeader(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("the leading controllers are %v; expected one", leaders)
 	}
 	return leaders[0], nil
-}
-
-func fetchControllerReport(ctx context.Context, client *http.Client, controller config.Controller) (*clusterstatus.NodeReport, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+controller.FormatAPIAddress()+clusterstatus.ControllerReportPath, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, errors.New(response.Status)
-	}
-	report := &clusterstatus.NodeReport{}
-	return report, json.NewDecoder(response.Body).Decode(report)
 }

@@ -73,13 +73,3 @@ func KillProcess(pid int) error {
 	_, err := signalProcess(pid, syscall.SIGKILL)
 	return err
 }
-
-// GetParentPID returns the parent of pid.
-func GetParentPID(pid int) (int, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
-	}
-	stat, err := process.Stat()
-	return stat.PPID, err
-}
