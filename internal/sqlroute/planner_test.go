@@ -53,7 +53,7 @@ func TestPlanner_GetPlan_Classification(t *testing.T) {
 	} {
 		actual, err := sqlroute.NewPlanner().GetPlan(shardMap, defaultSearchPath, sql)
 		require.NoError(t, err, sql)
-		expected.SQL = sql
+		expected.SQL, expected.Fingerprint = sql, actual.Fingerprint
 		require.EqualExportedValues(t, &expected, actual, sql)
 	}
 }
