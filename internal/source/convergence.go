@@ -46,7 +46,10 @@ func (t *tail) recordRates() {
 	}
 	if count := len(t.rateSamples); count > 0 {
 		previous := t.rateSamples[count-1]
-		t.isBusy.Store(float64(sample.decodedCount-previous.decodedCount) >= busyChangeRate*sample.time.Sub(previous.time).Seconds()*float64(len(t.queues)))
+		if float64(sample.decodedCount-previous.decodedCount) >= busyChangeRate*sample.time.Sub(previous.time).Seconds()*float64(len(t.queues)) {
+			t.busyTime = sample.time
+		}
+		t.isBusy.Store(sample.time.Sub(t.busyTime) < minBusyDuration)
 	}
 	t.rateSamples = append(t.rateSamples, sample)
 	for len(t.rateSamples) > 2 && sample.time.Sub(t.rateSamples[1].time) >= rateWindow {

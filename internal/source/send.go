@@ -18,6 +18,8 @@ const (
 	quietSendInterval = 8 * busySendInterval
 	// busyChangeRate is the changes per second and destination from which busySendInterval yields useful batches.
 	busyChangeRate = 100
+	// minBusyDuration keeps a short stall of a busy source from delaying the burst that follows it by quietSendInterval.
+	minBusyDuration = 2 * time.Second
 )
 
 // sendChanges keeps one request in flight, so batches grow with the destination's latency.

@@ -28,7 +28,7 @@ type tail struct {
 	queues []*queue
 	// releaseSignal wakes releaseChanges, and flushSignal ends its pause between releases.
 	releaseSignal, flushSignal signal
-	// isBusy is true if the changes between the last two rateSamples reach busyChangeRate.
+	// isBusy is true for minBusyDuration after busyTime.
 	isBusy atomic.Bool
 
 	mutex sync.Mutex
@@ -60,6 +60,8 @@ type tail struct {
 	// rateSamples covers rateWindow, oldest first.
 	rateSamples       []rateSample
 	changesPerLogByte float64
+	// busyTime is when the changes between two rateSamples last reached busyChangeRate.
+	busyTime time.Time
 }
 
 // queue has the changes of one destination that it has not acknowledged. tail.mutex guards it.

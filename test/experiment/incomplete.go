@@ -1,6 +1,7 @@
 package experiment
 
 import (
+	"cmp"
 	"fmt"
 	"text/tabwriter"
 
@@ -24,6 +25,7 @@ func (r *runner) reportIncompleteRun(samples []streamSample) error {
 		result.PhaseSeconds = status.PhaseSeconds
 		fmt.Fprintf(table, "Last status\t%s, %.0f MB copied, %d of %d ranges moved, longest pause %.0f ms\n",
 			status.Phase, float64(status.CopiedBytes)/bytesPerMB, status.MovedRangeCount, status.RangeCount, status.MaxWritePauseMS)
+		fmt.Fprintf(table, "Blocked by\t%s\n", cmp.Or(status.BlockedReason, "nothing"))
 	}
 	result.writeSteps(table)
 	fmt.Fprintf(table, "Latency before\t%s\nLatency during\t%s\n",
