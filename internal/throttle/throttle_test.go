@@ -44,6 +44,18 @@ func TestController_AdjustRate(t *testing.T) {
 		rate := simulateHost(throttle.NewController(), 10*capacity, getLatency)
 		require.InEpsilon(t, shardmap.DefaultLatencyMargin, getLatency(rate)-getLatency(shardmap.DefaultMinRate), 0.2)
 	})
+	t.Run("stays near the rate at which commits slow down", func(t *testing.T) {
+		t.Parallel()
+		for _, baseline := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+			rate := simulateHost(throttle.NewController(), 10*capacity, func(rate float64) time.Duration {
+				if rate > capacity {
+					return 5 * max(baseline, 10*time.Millisecond)
+				}
+				return baseline
+			})
+			require.InEpsilon(t, capacity, rate, 0.15, "baseline %s", baseline)
+		}
+	})
 	t.Run("is not held at the floor by stalls that it does not cause", func(t *testing.T) {
 		t.Parallel()
 		random := rand.New(rand.NewPCG(1, 0))
@@ -65,6 +77,15 @@ func TestController_AdjustRate(t *testing.T) {
 			controller.SetLimits(limits.WithDefaults())
 			require.InEpsilon(t, limits.MaxRate, simulateHost(controller, capacity, createQueue(time.Millisecond)), 0.05)
 		}
+	})
+	t.Run("keeps the floor however slow commits get", func(t *testing.T) {
+		t.Parallel()
+		latency := 10 * time.Millisecond
+		rate := simulateHost(throttle.NewController(), capacity, func(float64) time.Duration {
+			latency += latency / 3200
+			return latency
+		})
+		require.InEpsilon(t, shardmap.DefaultMinRate, rate, 0.01)
 	})
 	t.Run("keeps the floor if anything above it slows the commits", func(t *testing.T) {
 		t.Parallel()
