@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -28,10 +29,8 @@ func WaitUntilReady(ctx context.Context, view *shardmap.View, connector *postgre
 				if err == nil {
 					return nil
 				}
-				select {
-				case <-ctx.Done():
+				if timeutil.Sleep(ctx, readyPollInterval) != nil {
 					return fmt.Errorf("shard %s is not ready (%v): %w", shard, err, context.Cause(ctx)) //nolint:errorlint // The cause is the context's.
-				case <-time.After(readyPollInterval):
 				}
 			}
 		})
@@ -61,10 +60,8 @@ func waitForStandbys(ctx context.Context, state *shardmap.State, connector *post
 		if err != nil || standbyCount >= len(group.Replicas)-1 {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if timeutil.Sleep(ctx, readyPollInterval) != nil {
 			return fmt.Errorf("%d of its %d standbys stream", standbyCount, len(group.Replicas)-1)
-		case <-time.After(readyPollInterval):
 		}
 	}
 }

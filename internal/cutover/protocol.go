@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/failpoint"
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -71,7 +71,7 @@ func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map, ti
 	defer cancel()
 	cut := shardMap.Move.Cut
 	owners, _ := ListParticipants(shardMap, cut.Ranges, cut.IsRollback)
-	err := RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
+	err := fanout.RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
 		barrier, err := cluster.Freeze(ctx, shard, cut)
 		if err != nil {
 			return fmt.Errorf("freeze: %w", err)
@@ -92,7 +92,7 @@ func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map, ti
 		return err
 	}
 	timing.endStep(stepPrepare, "")
-	err = RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
+	err = fanout.RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
 		if err := cluster.Close(ctx, shard, cut); err != nil {
 			return fmt.Errorf("close: %w", err)
 		}
@@ -133,7 +133,7 @@ func Resolve(ctx context.Context, cluster Cluster, cutID int64) error {
 
 // applyDecision gives every shard its chance, also if another one fails.
 func applyDecision(ctx context.Context, cluster Cluster, decidedMap *shardmap.Map) error {
-	return RunOnShards(ctx, ListServingShards(decidedMap), func(_ context.Context, shard string) error {
+	return fanout.RunOnShards(ctx, ListServingShards(decidedMap), func(_ context.Context, shard string) error {
 		defer failpoint.Reach("cut-partly-applied")
 		return cluster.ApplyDecision(ctx, shard, decidedMap.Move.Cut)
 	})
@@ -145,28 +145,4 @@ func removeCut(ctx context.Context, store MapStore, decidedMap *shardmap.Map, wr
 		return nil
 	}
 	return err
-}
-
-// ShardError is the error of one shard in RunOnShards.
-type ShardError struct {
-	Shard string
-	Err   error
-}
-
-func (e *ShardError) Error() string { return fmt.Sprintf("shard %s: %v", e.Shard, e.Err) }
-
-func (e *ShardError) Unwrap() error { return e.Err }
-
-// RunOnShards calls run for all shards in parallel. The first error, a *ShardError, cancels the others.
-func RunOnShards(ctx context.Context, shards []string, run func(ctx context.Context, shard string) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for _, shard := range shards {
-		group.Go(func() error {
-			if err := run(ctx, shard); err != nil {
-				return &ShardError{shard, err}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

@@ -2,7 +2,6 @@ package cutover_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shardmap/shardmaptest"
 )
 
 // fault is what happens to one call of a step.
@@ -71,14 +71,7 @@ func newCluster() *cluster {
 func (c *cluster) UpdateMap(_ context.Context, update func(*shardmap.Map) error) (*shardmap.Map, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	next := &shardmap.Map{}
-	encoded, err := json.Marshal(c.shardMap)
-	if err == nil {
-		err = json.Unmarshal(encoded, next)
-	}
-	if next.Epoch++; err == nil {
-		err = update(next)
-	}
+	next, err := shardmaptest.ApplyUpdate(c.shardMap, update)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func (s *Store) RunAsLeader(ctx context.Context, lead func(leaderCtx context.Con
 		go func() {
 			defer cancel()
 			for s.member.IsLeader() && leaderCtx.Err() == nil {
-				time.Sleep(leaderPollInterval)
+				_ = timeutil.Sleep(leaderCtx, leaderPollInterval) // The loop's condition checks leaderCtx.
 			}
 		}()
 		lead(leaderCtx)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
@@ -91,10 +91,9 @@ func terminateSessions(ctx context.Context, conn *pgx.Conn, id int64) error {
 func (r *Resolver) terminateReachableSessions(ctx context.Context, shardMap *shardmap.Map) {
 	ctx, cancel := context.WithTimeout(ctx, terminationTimeout)
 	defer cancel()
-	_ = cutover.RunOnShards(ctx, ListShards(shardMap), func(ctx context.Context, shard string) error {
+	fanout.RunOnAll(ListShards(shardMap), func(shard string) {
 		_ = r.runOnShards(ctx, []string{shard}, func(ctx context.Context, conn *pgx.Conn, _ int) error {
 			return terminateSessions(ctx, conn, shardMap.Migration.ID)
 		})
-		return nil
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -54,9 +55,7 @@ func (m *Mover) watchDisk(ctx context.Context) {
 		if err := m.reportDiskLevel(ctx, state); err != nil && ctx.Err() == nil {
 			m.Logger.Debug("cannot report the disk level; retrying", "error", err)
 		}
-		select {
-		case <-time.After(diskCheckInterval):
-		case <-ctx.Done():
+		if timeutil.Sleep(ctx, diskCheckInterval) != nil {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/source"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -18,12 +19,7 @@ const (
 // copy of a dropped slot for up to 30 s. If it is promoted meanwhile, the slot would retain WAL and catalog rows for good.
 func (m *Mover) dropEndedSlots(ctx context.Context) {
 	checked := map[string]primaryKey{}
-	for ticker := time.Tick(slotCheckInterval); ; {
-		select {
-		case <-ticker:
-		case <-ctx.Done():
-			return
-		}
+	for timeutil.Sleep(ctx, slotCheckInterval) == nil {
 		state := m.Shuffle.View.GetState()
 		if state.Map == nil || state.Map.LastMove == nil {
 			continue

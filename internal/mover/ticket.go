@@ -4,10 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"google.golang.org/grpc"
 
-	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -27,12 +26,9 @@ const (
 // confirmTickets serves the writers that wait because they conflict with a follower row; see fence.FindWaitingTicket.
 func (w *shardWorkers) confirmTickets(ctx context.Context) error {
 	// No range is owned by the new layout, and so no shard mixes owned and follower rows, in an earlier phase.
-	if _, err := w.mover.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
+	conn, err := w.connectWhen(ctx, func(state *shardmap.State) bool {
 		return state.Map.Move != nil && state.Map.Move.Phase == shardmap.PhaseStreaming
-	}); err != nil {
-		return err
-	}
-	conn, err := pgx.ConnectConfig(ctx, w.config)
+	})
 	if err != nil {
 		return err
 	}
@@ -77,7 +73,7 @@ func (w *shardWorkers) waitForOwners(ctx context.Context, ranges []int) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, ticketTimeout)
 	defer cancel()
-	return cutover.RunOnShards(ctx, owners, func(ctx context.Context, owner string) error {
+	return fanout.RunOnShards(ctx, owners, func(ctx context.Context, owner string) error {
 		request := moverpb.NewWaitForBarrierRequest(owner, ranges, ticketTimeout)
 		request.IgnoresParkedRows = true
 		return w.mover.Shuffle.CallAgent(ctx, owner, func(ctx context.Context, connection *grpc.ClientConn) error {

@@ -62,13 +62,6 @@ func (m *Mover) abortOverdueCuts(ctx context.Context) {
 	}
 }
 
-func waitWithTimeout(ctx context.Context, view *shardmap.View, timeout time.Duration, condition func(*shardmap.State) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, err := view.WaitUntil(ctx, condition)
-	return err == nil
-}
-
 // watchdog is the state of one connection's watch over a primary.
 type watchdog struct {
 	*shardWorkers
@@ -85,12 +78,9 @@ type watchdog struct {
 
 func (w *shardWorkers) runWatchdog(ctx context.Context) error {
 	view := w.mover.Shuffle.View
-	if _, err := view.WaitUntil(ctx, func(state *shardmap.State) bool {
+	conn, err := w.connectWhen(ctx, func(state *shardmap.State) bool {
 		return state.Map.Move == nil || state.Map.Move.Phase != shardmap.PhaseProvisioning
-	}); err != nil {
-		return err
-	}
-	conn, err := pgx.ConnectConfig(ctx, w.config)
+	})
 	if err != nil {
 		return err
 	}

@@ -36,23 +36,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	}
 
 	plan := &Plan{Tables: sources[0].tables, SchemaSum: sources[0].schemaSum, CurrentKeyColumns: shardMap.Current.KeyColumns}
-	findings.checkSources(sources)
-	for _, view := range sources[0].materializedViews {
-		findings.addWarning("materialized view %s is created without rows; refresh it on each new shard after `pgrekey reshard retire`", view)
-	}
-	plan.CurrentTableKeys = listCurrentKeys(shardMap.Current, plan.Tables)
-	var published []publishedTable
-	for _, source := range sources {
-		published = append(published, source.published...)
-	}
-	tableKeys := findings.checkTables(shardMap, plan, request, published)
-	currentKeys := plan.CurrentTableKeys
-	if len(sources) == 1 {
-		currentKeys = nil
-	}
-	canSplitTenants := findings.checkConstraints(plan.Tables, sources[0].definitions, currentKeys, tableKeys, request)
-	findings.checkSavedLayout(request, shardMap.Current, plan.SchemaSum, canSplitTenants)
-	plan.Sequences = findings.checkSequences(shardMap.Sequences, sources, request.ShardCount)
+	canSplitTenants := findings.checkMove(shardMap, request, sources, plan)
 	if err := findings.getRefusal(); err != nil {
 		return nil, err
 	}
@@ -77,6 +61,28 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	plan.addPrediction(&findings, sources, samples)
 	plan.Warnings = findings.warnings
 	return plan, nil
+}
+
+// checkMove runs every check of the inspected sources, and records the current keys and the sequences in plan.
+func (r *report) checkMove(shardMap *shardmap.Map, request Request, sources []*source, plan *Plan) (canSplitTenants bool) {
+	r.checkSources(sources)
+	for _, view := range sources[0].materializedViews {
+		r.addWarning("materialized view %s is created without rows; refresh it on each new shard after `pgrekey reshard retire`", view)
+	}
+	plan.CurrentTableKeys = listCurrentKeys(shardMap.Current, plan.Tables)
+	var published []publishedTable
+	for _, source := range sources {
+		published = append(published, source.published...)
+	}
+	tableKeys := r.checkTables(shardMap, plan, request, published)
+	currentKeys := plan.CurrentTableKeys
+	if len(sources) == 1 {
+		currentKeys = nil
+	}
+	canSplitTenants = r.checkConstraints(plan.Tables, sources[0].definitions, currentKeys, tableKeys, request)
+	r.checkSavedLayout(request, shardMap.Current, plan.SchemaSum, canSplitTenants)
+	plan.Sequences = r.checkSequences(shardMap.Sequences, sources, request.ShardCount)
+	return canSplitTenants
 }
 
 func (r *report) checkRequest(shardMap *shardmap.Map, request Request) {

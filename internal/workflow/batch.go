@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -49,7 +50,7 @@ func (h *cutHistory) recordFailure(move *shardmap.Move, batch cutover.Batch, err
 	if errors.Is(err, fence.ErrBlocked) { // The same ranges must come next, so that blockedCount reaches their routers.
 		h.blockedCount++
 		suspects = nil
-	} else if shardError, hasShard := errors.AsType[*cutover.ShardError](err); hasShard && slices.Contains(suspects, shardError.Shard) {
+	} else if shardError, hasShard := errors.AsType[*fanout.ShardError](err); hasShard && slices.Contains(suspects, shardError.Shard) {
 		suspects = []string{shardError.Shard}
 	}
 	h.scheduler.RecordFailure(suspects...)

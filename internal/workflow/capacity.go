@@ -2,7 +2,8 @@ package workflow
 
 import (
 	"context"
-	"sync"
+	"maps"
+	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/preflight"
@@ -33,28 +34,10 @@ func (w *Workflow) checkCapacity(ctx context.Context, state *shardmap.State, req
 
 // fetchCapacities omits each host whose agent does not answer.
 func (w *Workflow) fetchCapacities(ctx context.Context, state *shardmap.State) map[string]preflight.HostCapacity {
-	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
-	defer cancel()
-	hosts := map[string]preflight.HostCapacity{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for name, host := range state.Hosts {
-		calls.Go(func() {
-			connection, err := w.Shuffle.Dialer.GetConnection(host.FormatAgentAddress())
-			if err != nil {
-				return
-			}
-			report, err := moverpb.NewMoverClient(connection).GetCapacity(ctx, &moverpb.GetCapacityRequest{})
-			if err != nil {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			hosts[name] = preflight.HostCapacity{
-				MachineID: report.GetMachineId(), DiskID: report.GetDiskId(), CoreCount: int(report.GetCoreCount()), FreeDiskBytes: report.GetFreeDiskBytes(),
-			}
-		})
-	}
-	calls.Wait()
-	return hosts
+	return callAgents(ctx, w, state, slices.Collect(maps.Keys(state.Hosts)), func(ctx context.Context, agent moverpb.MoverClient) (preflight.HostCapacity, error) {
+		report, err := agent.GetCapacity(ctx, &moverpb.GetCapacityRequest{})
+		return preflight.HostCapacity{
+			MachineID: report.GetMachineId(), DiskID: report.GetDiskId(), CoreCount: int(report.GetCoreCount()), FreeDiskBytes: report.GetFreeDiskBytes(),
+		}, err
+	})
 }

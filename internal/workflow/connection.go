@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgrekey/pgrekey/internal/cutover"
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -95,7 +95,7 @@ func (d *driver) findPrimary(shard string) (connector *postgres.Connector, addre
 
 // runOnPrimaries is runOnPrimary for several shards in parallel.
 func (d *driver) runOnPrimaries(ctx context.Context, shards []string, run shardFunc) error {
-	return cutover.RunOnShards(ctx, shards, func(ctx context.Context, shard string) error { return d.runOnPrimary(ctx, shard, run) })
+	return fanout.RunOnShards(ctx, shards, func(ctx context.Context, shard string) error { return d.runOnPrimary(ctx, shard, run) })
 }
 
 // runExclusively is runOnPrimaries for a function that installs or removes the move of shardMap.

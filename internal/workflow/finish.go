@@ -10,12 +10,13 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/change"
-	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/drift"
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/target"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/internal/twophase"
 )
 
@@ -61,7 +62,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		return fmt.Errorf("the agent of shard %s does not answer", serving.Shards[index])
 	}
 	if slices.ContainsFunc(serving.Shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() < shardMap.Move.PhaseEpoch }) {
-		time.Sleep(progressInterval)
+		_ = timeutil.Sleep(ctx, progressInterval) // The caller checks ctx.
 		return waitingError{errors.New("the agents are stopping the streams")}
 	}
 	removeStreams := func(ctx context.Context, conn *pgx.Conn, shard string) error {
@@ -93,11 +94,10 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 	// A closed shard takes no writes, so what a failure leaves there retains no WAL.
 	closedCtx, cancel := context.WithTimeout(ctx, closedShardTimeout)
 	defer cancel()
-	_ = cutover.RunOnShards(closedCtx, closed.Shards, func(ctx context.Context, shard string) error {
-		if err := d.runExclusively(ctx, shardMap, []string{shard}, removeStreams); err != nil {
+	fanout.RunOnAll(closed.Shards, func(shard string) {
+		if err := d.runExclusively(closedCtx, shardMap, []string{shard}, removeStreams); err != nil {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
 		}
-		return nil
 	})
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
 		setPhase(newest, finalPhase)

@@ -2,7 +2,6 @@ package workflow_test
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -29,6 +28,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/sequence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shardmap/shardmaptest"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
@@ -75,14 +75,8 @@ func (s *memoryStore) DeleteGroup(context.Context, string) error { return nil }
 func (s *memoryStore) UpdateMap(_ context.Context, update func(*shardmap.Map) error) (*shardmap.Map, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state, next := *s.view.GetState(), &shardmap.Map{}
-	encoded, err := json.Marshal(state.Map)
-	if err == nil {
-		err = json.Unmarshal(encoded, next)
-	}
-	if next.Epoch++; err == nil {
-		err = update(next)
-	}
+	state := *s.view.GetState()
+	next, err := shardmaptest.ApplyUpdate(state.Map, update)
 	if err != nil {
 		return nil, err
 	}

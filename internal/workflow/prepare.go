@@ -3,7 +3,6 @@ package workflow
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,20 +18,11 @@ import (
 	"github.com/pgrekey/pgrekey/internal/schemacopy"
 	"github.com/pgrekey/pgrekey/internal/sequence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 	"github.com/pgrekey/pgrekey/internal/target"
 )
 
-const (
-	// provisionTimeout is how long shards may take to start before the reason is reported. The step is then repeated.
-	provisionTimeout = time.Minute
-	// caughtUpLag is the lag below which a stream counts as caught up.
-	caughtUpLag = 2 * time.Second
-	// progressInterval is how often the agents are asked whether the streams have caught up.
-	// It grows with the shard count, as the cost of an answer does.
-	progressInterval         = 25 * time.Millisecond
-	progressIntervalPerShard = time.Millisecond
-)
+// provisionTimeout is how long shards may take to start before the reason is reported. The step is then repeated.
+const provisionTimeout = time.Minute
 
 func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) error {
 	layout := shardMap.Move.Target
@@ -144,45 +134,4 @@ func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, sh
 		return err
 	}
 	return target.Prepare(ctx, conn, schema, ddl)
-}
-
-// areSchemasComplete reports whether the streams of sources are open and their destinations have built every index.
-func (p clusterProgress) areSchemasComplete(sources, destinations []string) bool {
-	return !slices.ContainsFunc(sources, func(shard string) bool { return p.shards[shard].GetReader() == nil }) &&
-		!slices.ContainsFunc(destinations, func(shard string) bool {
-			return !p.shards[shard].GetIsApplierRunning() || p.shards[shard].GetPendingDdlCount() > 0
-		})
-}
-
-// waitForStreams ends PhaseCopying or PhaseReversing when that direction's streams pass a barrier.
-func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) error {
-	sources, destinations, nextPhase := shardMap.Current.Shards, shardMap.Move.Target.Shards, shardmap.PhaseReversing
-	if shardMap.Move.Phase == shardmap.PhaseReversing {
-		sources, destinations, nextPhase = destinations, sources, shardmap.PhaseStreaming
-	}
-	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
-	isLoading := slices.ContainsFunc(sources, func(shard string) bool {
-		return progress.shards[shard].GetReader().GetStage() != int32(shufflepb.StreamState_STAGE_STREAMING)
-	})
-	// A source would learn that its destinations are done only at its next poll. The probe makes it ask at once.
-	err := errors.New("the streams are loading")
-	if !isLoading || progress.areSchemasComplete(sources, destinations) {
-		err = d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag)
-	}
-	if err != nil && isLoading {
-		time.Sleep(progressInterval + progressIntervalPerShard*time.Duration(len(progress.shards)))
-		return waitingError{err}
-	} else if err != nil {
-		return err
-	}
-	// One flush of every shard's backfill costs each index shard one commit, where the cuts would cost one for each shard.
-	if layout := shardMap.Move.Target; nextPhase == shardmap.PhaseReversing {
-		if err := lookup.FlushQueues(ctx, d.runOnLookupShards, layout, layout.Shards); err != nil {
-			return err
-		}
-	}
-	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
-		newest.Move.CopiedBytes = max(newest.Move.CopiedBytes, progress.sumCopiedBytes(newest.Move.Target))
-		setPhase(newest, nextPhase)
-	})
 }

@@ -2,10 +2,11 @@ package workflow
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -33,29 +34,30 @@ func (w *Workflow) collectProgress(ctx context.Context, state *shardmap.State) c
 			shardsByHost[host] = append(shardsByHost[host], shard)
 		}
 	}
+	reports := callAgents(ctx, w, state, slices.Collect(maps.Keys(shardsByHost)), func(ctx context.Context, agent moverpb.MoverClient) (*moverpb.HostProgress, error) {
+		return agent.GetProgress(ctx, &moverpb.GetProgressRequest{})
+	})
+	for host, report := range reports {
+		for _, shard := range shardsByHost[host] {
+			progress.shards[shard], progress.hosts[shard] = report.GetShards()[shard], report
+		}
+	}
+	return progress
+}
+
+// callAgents returns the result of call for each of hosts whose agent answers within progressTimeout.
+func callAgents[Result any](ctx context.Context, w *Workflow, state *shardmap.State, hosts []string,
+	call func(context.Context, moverpb.MoverClient) (Result, error),
+) map[string]Result {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for host, shards := range shardsByHost {
-		calls.Go(func() {
-			connection, err := w.Shuffle.Dialer.GetConnection(state.Hosts[host].FormatAgentAddress())
-			if err != nil {
-				return
-			}
-			report, err := moverpb.NewMoverClient(connection).GetProgress(ctx, &moverpb.GetProgressRequest{})
-			if err != nil {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, shard := range shards {
-				progress.shards[shard], progress.hosts[shard] = report.GetShards()[shard], report
-			}
-		})
-	}
-	calls.Wait()
-	return progress
+	return fanout.CollectResults(hosts, func(host string) (result Result, err error) {
+		connection, err := w.Shuffle.Dialer.GetConnection(state.Hosts[host].FormatAgentAddress())
+		if err != nil {
+			return result, err
+		}
+		return call(ctx, moverpb.NewMoverClient(connection))
+	})
 }
 
 func (p clusterProgress) sumCopiedBytes(layout *shardmap.Layout) (byteCount int64) {
