@@ -29,7 +29,7 @@ With the applier paused for 60 s at 11,000 changes/s of narrow rows, the status 
 ## The `hot` benchmark
 
 At 6b9752e and its parent it did not finish within 200 s on an idle 32-core machine, with or without the whales (two runs each). `start --wait` took 117 and 66 s with them and 61 and 58 s without,
-verification 13 to 16 s, and the cutover was still running after 39 to 103 s. The cause is not known. A wrong guess about the benchmark's duration cost its lag and backfill figures, which are printed only at the end.
+verification 13 to 16 s, and the cutover was still running after 39 to 103 s. [hot-shard.md](hot-shard.md) continues from here. A wrong guess about the benchmark's duration cost its lag and backfill figures, which are printed only at the end.
 
 Two smaller runs on ten cores of a shared machine did finish. With 4,000 writes/s (4 to 8 shards) PostgreSQL saturated the cores, the load queued for up to 11 s, a cut took 267 ms (median), and the steady lag was 276 ms (p50).
 That suggests CPU saturation in the full run too. With 2,500 writes/s (4 to 4 shards) the checker passed, and the steady lag was 47 ms (p50) and 164 ms (maximum).

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,10 +22,14 @@ import (
 )
 
 func newRouterCommand() *cobra.Command {
-	var address, adminAddress string
+	var address, adminAddress, connectionCountText string
 	var options router.Options
 	command := newRoleCommand("router", "Run a router, which applications connect to", func(ctx context.Context, node *config.Node, logger *slog.Logger, endpoint *monitoring.Endpoint) error {
-		options.Monitoring = endpoint
+		connectionCount, err := strconv.Atoi(connectionCountText)
+		if err != nil || connectionCount < 2 {
+			return fmt.Errorf("--shard-connections is %q; use an integer of at least 2", connectionCountText)
+		}
+		options.Monitoring, options.MaxShardConnectionCount = endpoint, connectionCount
 		if address == "" {
 			entry, err := node.FindRouter()
 			if err != nil {
@@ -36,6 +42,8 @@ func newRouterCommand() *cobra.Command {
 	command.Flags().StringVar(&address, "listen", "", "host:port to listen on (default: that of the router --name in the configuration file)")
 	command.Flags().StringVar(&adminAddress, "admin-listen", "", "host:port at which the controllers reach this router (default: a free port of the address that reaches them)")
 	command.Flags().DurationVar(&options.DrainTimeout, "drain-timeout", 10*time.Second, "time that open sessions get to finish after SIGTERM or SIGINT")
+	command.Flags().StringVar(&connectionCountText, "shard-connections", cmp.Or(os.Getenv("PGREKEY_SHARD_CONNECTIONS"), strconv.Itoa(router.DefaultMaxShardConnectionCount)),
+		"maximum `count` of connections for each shard and role (PGREKEY_SHARD_CONNECTIONS)")
 	return command
 }
 

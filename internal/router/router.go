@@ -35,7 +35,7 @@ import (
 // The defaults of Options.
 const (
 	defaultMaxClientCount          = 10000
-	defaultMaxShardConnectionCount = 48
+	DefaultMaxShardConnectionCount = 48
 	defaultMaxHeldRequestCount     = 5000
 	defaultHoldTimeout             = 10 * time.Second
 )
@@ -167,7 +167,7 @@ func Run(acceptCtx context.Context, options Options) error {
 func newRouter(ctx context.Context, options Options) *router {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxClientCount = cmp.Or(options.MaxClientCount, defaultMaxClientCount)
-	options.MaxShardConnectionCount = max(2, cmp.Or(options.MaxShardConnectionCount, defaultMaxShardConnectionCount))
+	options.MaxShardConnectionCount = max(2, cmp.Or(options.MaxShardConnectionCount, DefaultMaxShardConnectionCount))
 	options.MaxHeldRequestCount = cmp.Or(options.MaxHeldRequestCount, defaultMaxHeldRequestCount)
 	options.HoldTimeout = cmp.Or(options.HoldTimeout, defaultHoldTimeout)
 	r := &router{
