@@ -80,7 +80,12 @@ func Run(ctx context.Context, node *config.Node, logger *slog.Logger, endpoint *
 			return nil
 		})
 		logger.Info("controller is ready")
-		c.store.RunAsLeader(ctx, c.runLeaderTasks)
+		monitor := &failoverMonitor{controller: c, watermarks: etcdstore.Watermarks{}}
+		group.Go(func() error {
+			monitor.monitorGroups(ctx)
+			return nil
+		})
+		c.store.RunAsLeader(ctx, func(ctx context.Context) { c.runLeaderTasks(ctx, monitor) })
 		return nil
 	})
 	return group.Wait()
@@ -96,11 +101,11 @@ func (c *controller) createMux() *http.ServeMux {
 }
 
 // runLeaderTasks runs the tasks of the leading controller until ctx ends.
-func (c *controller) runLeaderTasks(ctx context.Context) {
+func (c *controller) runLeaderTasks(ctx context.Context, monitor *failoverMonitor) {
 	c.logger.Info("became the leader")
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.createWorkflow().Run(ctx) })
-	tasks.Go(func() { c.runFailover(ctx) })
+	tasks.Go(func() { monitor.runAsLeader(ctx) })
 	tasks.Go(func() { c.createMonitor().Run(ctx) })
 	tasks.Wait()
 	c.logger.Info("stopped leading")

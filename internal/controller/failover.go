@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,32 +20,52 @@ const (
 	blockedLogDelay = 2 * time.Second
 )
 
-// failoverMonitor runs a failover.Decider for each replica group, and stores their watermarks.
+// failoverMonitor runs a failover.Decider for each replica group. It runs on every
+// controller, so that a new leader already knows of a silence that began under its predecessor.
 type failoverMonitor struct {
 	*controller
 	mutex      sync.Mutex
 	watermarks etcdstore.Watermarks
+	// leaderCtx is nil unless this controller leads and watermarks includes the stored ones.
+	leaderCtx context.Context
 }
 
-// runFailover monitors every replica group until ctx ends.
-func (c *controller) runFailover(ctx context.Context) {
-	monitor := &failoverMonitor{controller: c}
-	if !monitor.storeWatermarks(ctx) {
-		return
+// runAsLeader stores the watermarks and lets the decisions take effect, until ctx ends.
+func (m *failoverMonitor) runAsLeader(ctx context.Context) {
+	defer m.setLeaderContext(nil) //nolint:staticcheck // nil is a value of the field, not a context to use.
+	for ctx.Err() == nil {
+		if m.storeWatermarks(ctx) {
+			m.setLeaderContext(ctx)
+		}
+		_ = timeutil.Sleep(ctx, watermarkInterval) // The loop's condition checks ctx.
 	}
+}
+
+func (m *failoverMonitor) setLeaderContext(ctx context.Context) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.leaderCtx = ctx
+}
+
+// exchangeWatermark merges the watermark of shard with that of decider, and returns leaderCtx.
+func (m *failoverMonitor) exchangeWatermark(shard string, decider *failover.Decider) context.Context {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	decider.RaiseWatermark(m.watermarks[shard])
+	m.watermarks[shard] = decider.GetWatermark()
+	return m.leaderCtx
+}
+
+// monitorGroups monitors every replica group until ctx ends.
+func (m *failoverMonitor) monitorGroups(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() {
-		for timeutil.Sleep(ctx, watermarkInterval) == nil {
-			monitor.storeWatermarks(ctx)
-		}
-	})
 	isMonitored := map[string]bool{}
-	_, _ = c.view.WaitUntil(ctx, func(state *shardmap.State) bool { // It returns when ctx ends.
+	_, _ = m.view.WaitUntil(ctx, func(state *shardmap.State) bool { // It returns when ctx ends.
 		for name, group := range state.Groups {
 			if !isMonitored[name] && len(group.Replicas) > 1 && group.TimelineStart.Timeline != 0 {
 				isMonitored[name] = true
-				tasks.Go(func() { monitor.monitorGroup(ctx, name) })
+				tasks.Go(func() { m.monitorGroup(ctx, name) })
 			}
 		}
 		return false
@@ -75,8 +94,10 @@ func (m *failoverMonitor) storeWatermarks(ctx context.Context) bool {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.watermarks == nil {
-		m.watermarks = maps.Clone(stored)
+	for name, watermark := range stored {
+		if watermark.Compare(m.watermarks[name]) > 0 {
+			m.watermarks[name] = watermark
+		}
 	}
 	return true
 }
@@ -84,45 +105,38 @@ func (m *failoverMonitor) storeWatermarks(ctx context.Context) bool {
 // monitorGroup returns when ctx ends or the group is deleted.
 func (m *failoverMonitor) monitorGroup(ctx context.Context, name string) {
 	for state := m.view.GetState(); state.Groups[name] != nil && ctx.Err() == nil; state = m.view.GetState() {
-		m.monitorReplicas(ctx, state, state.Groups[name])
+		m.monitorReplicas(ctx, state.Groups[name])
 	}
 }
 
 // monitorReplicas also returns when a replica is replaced, whose probes say nothing about its successor.
-func (m *failoverMonitor) monitorReplicas(ctx context.Context, state *shardmap.State, group *shardmap.Group) {
+func (m *failoverMonitor) monitorReplicas(ctx context.Context, group *shardmap.Group) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	probes := make(chan replicaProbe, len(group.Replicas))
-	for index := range group.Replicas {
-		go m.probeReplica(ctx, state, group, index, probes)
-	}
-	m.mutex.Lock()
-	decider := failover.NewDecider(len(group.Replicas), m.watermarks[group.Name])
-	m.mutex.Unlock()
-	ticker := time.NewTicker(decisionInterval)
-	defer ticker.Stop()
+	prober, decider := newGroupProber(m.controller, len(group.Replicas)), failover.NewDecider(len(group.Replicas), shardmap.WALPosition{})
 	var blocked blockedElection
 	for name, replicas := group.Name, group.Replicas; ; {
 		state, replaced := m.view.WatchState()
 		if group = state.Groups[name]; group == nil || !slices.Equal(group.Replicas, replicas) {
 			return
 		}
-		decision := decider.Decide(time.Now(), group)
-		if decision.Step != nil {
-			m.applyDecision(ctx, group, decision)
-		} else if blocked.shouldLog(decision.Reason) {
+		leaderCtx, interval := m.exchangeWatermark(name, decider), decisionInterval
+		prober.selectReplicas(ctx, state, group, leaderCtx != nil, decider.GetAnswerTime(group.PrimaryIndex))
+		switch decision := decider.Decide(time.Now(), group); {
+		case leaderCtx == nil:
+			interval = failover.ProbeInterval
+		case decision.Step != nil:
+			m.applyDecision(leaderCtx, group, decision)
+		case blocked.shouldLog(decision.Reason):
 			m.logger.Warn("the election cannot finish", "shard", name, "term", group.Term, "reason", decision.Reason)
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-replaced:
-		case <-ticker.C:
-		case probe := <-probes:
+		case <-time.After(interval):
+		case probe := <-prober.probes:
 			decider.RecordProbe(probe.time, group, probe.replicaIndex, probe.Probe)
-			m.mutex.Lock()
-			m.watermarks[name] = decider.GetWatermark()
-			m.mutex.Unlock()
 		}
 	}
 }

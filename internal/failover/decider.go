@@ -56,7 +56,7 @@ type replicaHistory struct {
 	progressTime time.Time
 }
 
-// Decider is the leading controller's state for one group. All times are from one monotonic clock.
+// Decider is a controller's state for one group. Only the leader applies its decisions. All times are from one monotonic clock.
 type Decider struct {
 	replicas []replicaHistory
 	// watermark is a position that a quorum has reached in the timeline's own term. Every later primary has it.
@@ -75,6 +75,18 @@ func NewDecider(replicaCount int, watermark shardmap.WALPosition) *Decider {
 // GetWatermark returns the position that every future primary must have reached.
 func (d *Decider) GetWatermark() shardmap.WALPosition { return d.watermark }
 
+// RaiseWatermark merges a watermark that another controller has observed.
+func (d *Decider) RaiseWatermark(watermark shardmap.WALPosition) {
+	if watermark.Compare(d.watermark) > 0 {
+		d.watermark = watermark
+	}
+}
+
+// GetAnswerTime returns when the replica at replicaIndex last answered a probe, or zero.
+func (d *Decider) GetAnswerTime(replicaIndex int) time.Time {
+	return d.replicas[replicaIndex].answerTime
+}
+
 // RecordProbe records an answer of the replica at replicaIndex.
 func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex int, probe Probe) {
 	history := &d.replicas[replicaIndex]
@@ -87,8 +99,8 @@ func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex
 
 	// A record of an earlier timeline can still be lost after a quorum has it, as in Raft.
 	position := shardmap.WALPosition{Timeline: probe.Timeline, LSN: probe.ReplayLSN}
-	if probe.IsPrimary && probe.Timeline == group.TimelineStart.Timeline && position.LSN > group.TimelineStart.LSN && position.Compare(d.watermark) > 0 {
-		d.watermark = position
+	if probe.IsPrimary && probe.Timeline == group.TimelineStart.Timeline && position.LSN > group.TimelineStart.LSN {
+		d.RaiseWatermark(position)
 	}
 }
 

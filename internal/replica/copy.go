@@ -110,7 +110,8 @@ func (r *replica) replaceWithBaseBackup(ctx context.Context, group *shardmap.Gro
 		}
 		r.manager.Connector.AddConnection(command.Cmd, primaryAddress, r.database)
 		// The first start syncs every file, before incompleteMarker is removed.
-		err = command.Execute("--pgdata", filepath.Join(command.Directory, stagingDirectoryName), "--slot", r.formatOwnName(),
+		// On an idle primary, the WAL sender can sleep with the last segment unsent until a status message wakes it.
+		err = command.Execute("--status-interval=1", "--pgdata", filepath.Join(command.Directory, stagingDirectoryName), "--slot", r.formatOwnName(),
 			"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-sync", "--no-estimate-size", "--no-password")
 		if err != nil {
 			return err
