@@ -84,6 +84,8 @@ func (o *Options) connectToAnyShard(ctx context.Context) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := o.View.BindToPrimary(ctx, group) // A silent primary must not delay logins beyond its failover.
+	defer cancel()
 	return o.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
 }
 
