@@ -12,8 +12,6 @@ import (
 const (
 	// livenessCheckIdleDuration is the idle time from which a connection is checked before use.
 	livenessCheckIdleDuration = 10 * time.Millisecond
-	// stallDuration is the time without a handover after which waiters no longer expect a release.
-	stallDuration = 50 * time.Millisecond
 	// resetSettingsSQL restores the settings of a new connection. RESET ALL omits the first two.
 	resetSettingsSQL = "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; "
 )
@@ -36,8 +34,6 @@ type rolePool struct {
 	// They are empty unless idle is, and dialCount is positive unless they are empty.
 	waiters   []chan delivery
 	dialCount int
-	// lastHandoverTime is the value of readClock when an existing connection was last taken or released.
-	lastHandoverTime time.Duration
 }
 
 type delivery struct {
@@ -147,7 +143,6 @@ func (r *rolePool) takeConnection(ctx context.Context, settingsSQL string) (*Con
 	r.mutex.Lock()
 	if len(r.idle) > 0 {
 		defer r.mutex.Unlock()
-		r.lastHandoverTime = readClock()
 		return r.popIdle(settingsSQL), nil
 	}
 	waiter := make(chan delivery, 1)
@@ -169,16 +164,11 @@ func (r *rolePool) takeConnection(ctx context.Context, settingsSQL string) (*Con
 	return received.connection, received.err
 }
 
-// startDials opens one connection at a time while the existing ones are in circulation: a new backend costs
-// as much CPU time as a hundred requests, so a handshake for each request of a burst would prolong the burst.
-// Otherwise it opens one for each waiter, but at most doubles the number that were ever opened, which
-// leaves a new primary the time to attach its standby. It requires mutex.
+// startDials opens a connection for each waiter, but at most doubles the number that were ever opened.
+// On a new primary, a handshake for every held request would delay its standby's attachment and the first commits.
+// It requires mutex.
 func (r *rolePool) startDials() {
-	maxDialCount := 1
-	if readClock()-r.lastHandoverTime > stallDuration {
-		maxDialCount += int(r.openedCount.Load())
-	}
-	for r.dialCount < min(len(r.waiters), maxDialCount) {
+	for len(r.waiters) > r.dialCount && int64(r.dialCount) <= r.openedCount.Load() {
 		r.dialCount++
 		go r.openForWaiter()
 	}
@@ -242,7 +232,6 @@ func (r *rolePool) pushIdle(connection *Connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.deliver(delivery{connection: connection})
-	r.lastHandoverTime = connection.releaseTime
 }
 
 // Release returns the connection to its pool. An open transaction is rolled back
