@@ -54,7 +54,7 @@ type Request struct {
 	// Tenant groups the requests that share a limit, which admission.go describes.
 	// Zero is exempt: use it for short internal queries, and for a holder of locks that others may wait for.
 	Tenant uint64
-	// IsInTransaction is true if the holder has an open transaction on another connection. A switchover lets it finish.
+	// IsInTransaction is true if the holder has an open transaction or an advisory lock on another connection. A switchover lets it finish.
 	IsInTransaction bool
 }
 

@@ -32,15 +32,12 @@ func getLockShard(shardMap *shardmap.Map) string { return shardMap.Current.Shard
 func (s *session) executeAdvisoryCall(e *execution) error {
 	if s.lockHolder == nil {
 		err := s.retry(func(shardMap *shardmap.Map) error {
-			connection, err := s.router.pool.Acquire(s.requestCtx,
-				pool.Request{Shard: getLockShard(shardMap), User: s.user, SettingsSQL: s.transaction.effective.settingsSQL, MayHoldLocks: true})
+			connection, err := s.acquireConnection(pool.Request{Shard: getLockShard(shardMap), SettingsSQL: s.transaction.effective.settingsSQL, MayHoldLocks: true})
 			if err != nil {
-				return classifyPoolError(err)
+				return err
 			}
 			s.lockHolder = &participant{session: s, connection: connection, shard: getLockShard(shardMap)}
-			s.mutex.Lock()
-			s.participants = append(s.participants, s.lockHolder)
-			s.mutex.Unlock()
+			s.addParticipant(s.lockHolder)
 			return nil
 		})
 		if err != nil {

@@ -80,7 +80,7 @@ func (s *session) resolveEnvironment(settings []sqlroute.Setting) (*environment,
 }
 
 func (s *session) readEnvironment(resolved *environment, shard string) error {
-	connection, err := s.router.pool.Acquire(s.requestCtx, pool.Request{Shard: shard, User: s.user, SettingsSQL: resolved.settingsSQL})
+	connection, err := s.acquireConnection(pool.Request{Shard: shard, SettingsSQL: resolved.settingsSQL})
 	if err != nil {
 		return err
 	}

@@ -179,9 +179,8 @@ func (s *session) readLookupRanges(shardMap *shardmap.Map, layout *shardmap.Layo
 func (s *session) runOnIndexShards(batches lookup.Batches, queue func(*participant, *lookup.Batch), handleRow func(pgwire.Message)) (err error) {
 	participants := make([]*participant, 0, len(batches))
 	for _, shard := range slices.Sorted(maps.Keys(batches)) {
-		request := pool.Request{Shard: shard, User: s.user, SettingsSQL: s.environment.settingsSQL, IsInTransaction: s.transaction.pinned != nil}
-		connection, acquireErr := s.router.pool.Acquire(s.requestCtx, request)
-		if err = classifyPoolError(acquireErr); err != nil {
+		var connection *pool.Connection
+		if connection, err = s.acquireConnection(pool.Request{Shard: shard, SettingsSQL: s.environment.settingsSQL}); err != nil {
 			break
 		}
 		p := &participant{session: s, connection: connection, shard: shard}

@@ -108,23 +108,40 @@ func (s *session) getParticipant(shard string, st *statement, mode participantMo
 		settings = s.environment
 	}
 	// A pinned session must be able to finish while others wait for its locks, so it may use the reserve.
-	request := pool.Request{Shard: shard, User: s.user, SettingsSQL: settings.settingsSQL, MayHoldLocks: mayHoldLocks && tx.pinned == nil}
-	if request.IsInTransaction = tx.pinned != nil; !request.IsInTransaction {
-		request.Tenant = st.tenant
+	request := pool.Request{Shard: shard, SettingsSQL: settings.settingsSQL}
+	if tx.pinned == nil {
+		request.MayHoldLocks, request.Tenant = mayHoldLocks, st.tenant
 	}
-	connection, err := s.router.pool.Acquire(s.requestCtx, request)
+	connection, err := s.acquireConnection(request)
 	if err != nil {
-		return nil, classifyPoolError(err)
+		return nil, err
 	}
 	p := &participant{session: s, connection: connection, shard: shard, mode: mode}
 	if err := p.loadOIDMap(st.plan.UsesCatalog); err != nil {
 		connection.Release()
 		return nil, err
 	}
+	s.addParticipant(p)
+	return p, nil
+}
+
+// acquireConnection completes request with the session's role and state. A switchover waits for
+// the connections in use, so it must admit the requests that their session needs to release them.
+func (s *session) acquireConnection(request pool.Request) (*pool.Connection, error) {
+	request.User = s.user
+	request.IsInTransaction = s.transaction.pinned != nil || s.lockHolder != nil && s.lockHolder.shard == request.Shard
+	connection, err := s.router.pool.Acquire(s.requestCtx, request)
+	if err != nil {
+		return nil, classifyPoolError(err)
+	}
+	return connection, nil
+}
+
+// addParticipant makes p visible to a CancelRequest and to a blocked cut, until its release.
+func (s *session) addParticipant(p *participant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.participants = append(s.participants, p)
-	return p, nil
 }
 
 func (p *participant) isPinned() bool { return slices.Contains(p.session.transaction.pinned, p) }
