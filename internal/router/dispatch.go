@@ -10,6 +10,7 @@ import (
 // executeStatement runs one statement of either protocol and appends its reply to the output.
 func (s *session) executeStatement(e *execution) error {
 	plan := e.portal.statement.plan
+	s.lastStatementKind = plan.Kind
 	if err := s.transaction.checkAllowed(plan); err != nil {
 		return err
 	}

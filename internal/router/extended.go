@@ -181,6 +181,7 @@ func (s *session) executePortal(executed *portal, rowLimit int, needsDescription
 		return s.executeStatement(&s.execution)
 	}
 	plan := executed.statement.plan
+	s.lastStatementKind = plan.Kind
 	switch {
 	case s.transaction.isFailed:
 		return errFailedTransaction

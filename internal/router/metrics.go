@@ -36,12 +36,9 @@ func (m *requestMetrics) recordError(code string) {
 	m.errorCounts[index].Add(1)
 }
 
-// classifyRequest returns the kind of the request whose last statement is e.
-func (e *execution) classifyRequest() latency.Kind {
-	if e.portal == nil || e.portal.statement == nil {
-		return latency.KindOther
-	}
-	switch e.getKind() {
+// classifyRequest returns the kind of a request whose last statement has lastKind, which is zero if it has none.
+func classifyRequest(lastKind sqlroute.Kind) latency.Kind {
+	switch lastKind {
 	case sqlroute.KindRead, sqlroute.KindLockingRead:
 		return latency.KindRead
 	case sqlroute.KindWrite, sqlroute.KindCommit:

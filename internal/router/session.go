@@ -61,6 +61,8 @@ type session struct {
 
 	// requestStartTime is the router's clock at the first message of the running request.
 	requestStartTime time.Duration
+	// lastStatementKind is that of the running request, or zero. It outlasts the portal, which COMMIT closes.
+	lastStatementKind sqlroute.Kind
 	// knowsOfDrain is true once the client has been sent drainingParameter.
 	knowsOfDrain bool
 
@@ -152,9 +154,9 @@ func (s *session) serve() error {
 
 // finishMessage reports the result of a message. With endsRequest, it ends the implicit transaction and sends ReadyForQuery.
 func (s *session) finishMessage(result error, endsRequest bool) error {
-	wasSingleRead, kind := endsRequest && result == nil && s.execution.isSingleRead(), s.execution.classifyRequest()
+	wasSingleRead, kind := endsRequest && result == nil && s.execution.isSingleRead(), classifyRequest(s.lastStatementKind)
 	if endsRequest {
-		s.execution.portal = nil
+		s.execution.portal, s.lastStatementKind = nil, 0
 	}
 	if result == nil && endsRequest && !s.transaction.isExplicit {
 		result = s.commitTransaction()
