@@ -118,6 +118,9 @@ func (c *Connection) IsAlive() bool {
 // ClearStatementCache makes later batches prepare their statements again.
 func (c *Connection) ClearStatementCache() { c.statementNames.Purge() }
 
+// ForgetSettings must follow a statement that changes a setting of the session. The next holder then gets its settings anew.
+func (c *Connection) ForgetSettings() { c.settingsSQL = "unknown" }
+
 // QueueParse queues a Parse unless the statement is cached, and returns the statement's name.
 func (c *Connection) QueueParse(statement Statement) string {
 	if len(c.batch) == 0 {
@@ -159,6 +162,14 @@ func (c *Connection) QueueClosePortal(portalName string) {
 // QueueExecute queues an Execute.
 func (c *Connection) QueueExecute(portalName string, rowLimit int) {
 	c.batch = pgwire.AppendExecute(c.batch, portalName, rowLimit)
+}
+
+// QueueCopy queues a COPY FROM STDIN with all its data. After an error the server ignores the data.
+func (c *Connection) QueueCopy(sql string, data []byte) {
+	c.QueueBind("", Statement{SQL: sql}, &pgwire.Arguments{})
+	c.QueueExecute("", 0)
+	c.batch = pgwire.AppendMessage(c.batch, pgwire.TypeCopyData, data...)
+	c.batch = pgwire.AppendMessage(c.batch, pgwire.TypeCopyDone)
 }
 
 // Send writes the batch and a Sync with one call.

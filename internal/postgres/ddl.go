@@ -52,9 +52,11 @@ func IsLockTimeout(err error) bool { return GetSQLState(err) == codeLockUnavaila
 // QuoteIdentifier returns name as a quoted SQL identifier.
 func QuoteIdentifier(name string) string { return pgx.Identifier{name}.Sanitize() }
 
+var literalEscaper = strings.NewReplacer(`\`, `\\`, `'`, `''`)
+
 // QuoteLiteral returns text as a SQL string constant, whatever standard_conforming_strings is.
 func QuoteLiteral(text string) string {
-	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(text) + "'"
+	return "E'" + literalEscaper.Replace(text) + "'"
 }
 
 // FormatColumnList returns the quoted names, each preceded by qualifier, separated by commas.

@@ -77,7 +77,7 @@ func (s *session) attemptAdvisoryCall(e *execution) error {
 	if !s.transaction.effective.hasLockTimeout {
 		p.queueCommand(advisoryWaitSQL)
 	}
-	p.connection.QueueBind("", pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.shardParameterTypes[:4*st.parameterCount], IsSingleUse: true}, &e.portal.arguments)
+	p.connection.QueueBind("", pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.getClientParameterTypes(), IsSingleUse: true}, &e.portal.arguments)
 	if e.needsDescription {
 		p.connection.QueueDescribe(pgwire.ObjectPortal, "")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/internal/twophase"
@@ -26,8 +27,6 @@ const (
 	minPinnedLockTimeout = 2 * time.Second
 	lockTimeoutSpread    = time.Second
 )
-
-const codeOutOfMemory = "53200"
 
 // disableSessionTimeoutSQL is disableTimeoutSQL for COMMIT PREPARED, which runs after every SET LOCAL has ended and allows no new one.
 const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
@@ -62,6 +61,32 @@ func (s *session) commitPinned() error {
 		return tx.pinned[0].commit()
 	}
 	return s.commitAcrossShards()
+}
+
+// commit ends a transaction that has no other participant.
+func (p *participant) commit() error {
+	p.hasRetrySavepoint = false
+	p.beginBatch()
+	p.queueCommand(disableTimeoutSQL)
+	if p.isMigrating {
+		p.queueCommand(postgres.CommitGuard)
+	}
+	p.statementStep, p.commitsWrite, p.seesLaterCommits = p.stepCount, true, true
+	p.queueCommand("COMMIT")
+	p.sendBatch()
+	p.relayNotices()
+	if err := p.getResult(); err != nil {
+		// The violation of a deferred constraint is a read.
+		return refuseRetry(p.confirmResult())
+	}
+	return nil
+}
+
+// relayNotices reads the reply of a batch without rows, in which a deferred trigger can raise notices.
+func (p *participant) relayNotices() {
+	for message := p.readMessage(); message != nil; message = p.readMessage() {
+		p.session.output = append(p.session.output, message...)
+	}
 }
 
 // commitAcrossShards succeeds only when every shard has committed, so that the client's next read sees every part.
@@ -154,9 +179,7 @@ func (c committer) Send(statements ...string) {
 
 // Receive classifies an error as one of a transaction that has not been decided.
 func (c committer) Receive() error {
-	for message := c.readMessage(); message != nil; message = c.readMessage() {
-		c.session.output = append(c.session.output, message...) // A notice of a deferred trigger.
-	}
+	c.relayNotices()
 	err := c.getResult()
 	switch {
 	case err == nil:

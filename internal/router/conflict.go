@@ -16,8 +16,6 @@ import (
 // every follower row then existed at some time during the client's request. That takes
 // a barrier through the streams, so a write first runs without it wherever a conflict can be undone.
 
-const codeUniqueViolation, codeExclusionViolation = "23505", "23P01"
-
 // queueFollowerRefresh precedes the write assertion, so that the wait holds no new range lock.
 func (s *session) queueFollowerRefresh(e *execution, p *participant) {
 	risk := s.route.ConflictRisk

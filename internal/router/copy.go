@@ -65,17 +65,13 @@ func (s *session) executeCopy(plan *sqlroute.Plan, isLast bool) (tag string, err
 }
 
 func (s *session) sendCopyRows(operation *copyOperation, isLast bool) error {
-	query, err := s.createStatement(operation.SelectSQL, nil)
+	query, err := s.createSimpleStatement(operation.SelectSQL)
 	if err != nil {
 		return err
-	}
-	if query.parameterCount > 0 {
-		return pgwire.NewError(codeUndefinedParameter, "there is no parameter $%d", query.parameterCount)
 	}
 	if query.plan.ChangesSettings() {
 		return pgwire.NewError(codeNotSupported, "set_config is not supported inside COPY").AddHint("Send the SELECT alone.")
 	}
-	query.isSingleUse = true
 	bound := &portal{statement: query, arguments: pgwire.Arguments{ResultFormats: []int16{operation.getValueFormat()}}}
 	if err := s.executeForCopy(&execution{portal: bound, copy: operation, needsDescription: true, isLast: isLast}); err != nil {
 		return err

@@ -32,7 +32,6 @@ const (
 	drainScanInterval  = 20 * time.Millisecond
 	// drainingParameter is reported as "on" to each session of a draining router.
 	drainingParameter = "pgrekey.draining"
-	codeAdminShutdown = "57P01"
 )
 
 // The values of session.idleSince other than a time.

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
@@ -25,8 +26,6 @@ const (
 		pg_catalog.current_setting('default_transaction_read_only'), pg_catalog.current_setting('lock_timeout'), current_user,
 		pg_catalog.current_setting('statement_timeout')`
 )
-
-var literalEscaper = strings.NewReplacer(`'`, `''`, `\`, `\\`)
 
 type environmentKey struct{ user, settingsSQL string }
 
@@ -54,9 +53,9 @@ type environment struct {
 func formatSetting(setting sqlroute.Setting, isLocal bool) string {
 	value := "NULL"
 	if !setting.IsReset {
-		value = "E'" + literalEscaper.Replace(setting.Value) + "'"
+		value = postgres.QuoteLiteral(setting.Value)
 	}
-	return fmt.Sprintf("SELECT pg_catalog.set_config(E'%s', %s, %t);", literalEscaper.Replace(setting.Name), value, isLocal)
+	return fmt.Sprintf("SELECT pg_catalog.set_config(%s, %s, %t);", postgres.QuoteLiteral(setting.Name), value, isLocal)
 }
 
 // resolveEnvironment returns the environment of settings, or the error with which a shard refuses them.

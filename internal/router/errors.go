@@ -3,6 +3,9 @@ package router
 import (
 	"errors"
 
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
@@ -15,6 +18,9 @@ const (
 	codeProtocolViolation    = "08P01"
 	codeNotSupported         = "0A000"
 	codeBadCopyFormat        = "22P04"
+	codeForeignKeyViolation  = "23503"
+	codeUniqueViolation      = "23505"
+	codeExclusionViolation   = "23P01"
 	codeActiveTransaction    = "25001"
 	codeReadOnlyTransaction  = "25006"
 	codeNoActiveTransaction  = "25P01"
@@ -31,11 +37,13 @@ const (
 	codeUndefinedParameter   = "42P02"
 	codeDuplicatePortal      = "42P03"
 	codeDuplicateStatement   = "42P05"
+	codeOutOfMemory          = "53200"
 	codeTooManyConnections   = "53300"
 	codeLimitExceeded        = "54000"
 	codeWrongState           = "55000"
 	codeLockNotAvailable     = "55P03"
 	codeQueryCanceled        = "57014"
+	codeAdminShutdown        = "57P01"
 	codeCannotConnectNow     = "57P03"
 )
 
@@ -99,4 +107,13 @@ func convertError(err error, severity string) *pgwire.Error {
 	}
 	converted.SetSeverity(severity)
 	return &converted
+}
+
+func convertPgError(err *pgconn.PgError) pgproto3.ErrorResponse {
+	return pgproto3.ErrorResponse{
+		Severity: err.Severity, SeverityUnlocalized: err.SeverityUnlocalized, Code: err.Code, Message: err.Message, Detail: err.Detail, Hint: err.Hint,
+		Position: err.Position, InternalPosition: err.InternalPosition, InternalQuery: err.InternalQuery, Where: err.Where,
+		SchemaName: err.SchemaName, TableName: err.TableName, ColumnName: err.ColumnName, DataTypeName: err.DataTypeName, ConstraintName: err.ConstraintName,
+		File: err.File, Line: err.Line, Routine: err.Routine,
+	}
 }

@@ -55,7 +55,7 @@ func (e *execution) getKind() sqlroute.Kind { return e.portal.statement.plan.Kin
 
 // executeOnShards runs a statement until a shard accepts it.
 func (s *session) executeOnShards(e *execution) (err error) {
-	isAlone := e.isLast && s.transaction.isEmpty()
+	isAlone := s.transaction.isSingleStatement(e.isLast)
 	defer func() {
 		if err == nil {
 			s.observeStatement(e, isAlone)
@@ -179,7 +179,7 @@ func (s *session) routeExecution(e *execution) error {
 // selectMode decides in which transaction the statement runs on the shards other than the pinned ones.
 func (s *session) selectMode(e *execution) error {
 	tx, targets := &s.transaction, s.route.Targets
-	isSingleShard, isAlone := len(targets) == 1, e.isLast && tx.isEmpty()
+	isSingleShard, isAlone := len(targets) == 1, tx.isSingleStatement(e.isLast)
 	e.takesLock, e.isBuffered = e.getKind().NeedsWriteAssertion(), e.isStep
 	needsSnapshot := !isAlone && tx.keepsSnapshot() && (e.takesLock || e.getKind() == sqlroute.KindRead)
 	switch {

@@ -42,7 +42,7 @@ func (s *session) routeWithLookups(e *execution, plan *sqlroute.Plan, request *s
 	tx := &s.transaction
 	e.lookups = lookupReader{session: s, shardMap: e.shardMap}
 	// The shards that a lookup skips would get no predicate locks, which allows write skew. A lone read has none in a fan-out either.
-	if tx.isolationLevel != "serializable" || e.isLast && tx.isEmpty() && plan.Kind == sqlroute.KindRead {
+	if tx.isolationLevel != "serializable" || tx.isSingleStatement(e.isLast) && plan.Kind == sqlroute.KindRead {
 		request.Lookups = &e.lookups
 	}
 	if request.PreferredShard == "" && tx.pinned != nil {

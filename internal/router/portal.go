@@ -1,6 +1,8 @@
 package router
 
 import (
+	"bytes"
+
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
@@ -104,4 +106,13 @@ func (s *session) sendBufferedRows(suspended *portal, rowLimit int) {
 		}
 	}
 	suspended.bufferedReply = nil
+}
+
+// suspendReply applies the row limit of the execution to its complete reply.
+func (s *session) suspendReply(e *execution) {
+	if e.rowLimit > 0 {
+		e.portal.bufferedReply = bytes.Clone(s.output[e.outputStart:])
+		s.output = s.output[:e.outputStart]
+		s.sendBufferedRows(e.portal, e.rowLimit)
+	}
 }

@@ -36,10 +36,10 @@ type batchMember struct {
 
 type readBatch struct {
 	queue *readQueue
-	// founder is the first member. Only the fields that never change are used without mutex.
-	founder    *session
-	isSampled  bool
-	delayTimer *time.Timer
+	// firstSession is that of the first member. Only the fields that never change are used without mutex.
+	firstSession *session
+	isSampled    bool
+	delayTimer   *time.Timer
 	// finished is closed when the members may continue.
 	finished chan struct{}
 
@@ -51,8 +51,8 @@ type readBatch struct {
 	connection *pool.Connection
 }
 
-func newReadBatch(queue *readQueue, founder *session, isSampled bool) *readBatch {
-	b := &readBatch{queue: queue, founder: founder, isSampled: isSampled, finished: make(chan struct{}), members: make([]batchMember, 0, maxBatchReadCount)}
+func newReadBatch(queue *readQueue, firstSession *session, isSampled bool) *readBatch {
+	b := &readBatch{queue: queue, firstSession: firstSession, isSampled: isSampled, finished: make(chan struct{}), members: make([]batchMember, 0, maxBatchReadCount)}
 	b.delayTimer = time.AfterFunc(maxBatchDelay, func() { queue.startDelayedBatch(b) })
 	return b
 }
@@ -101,7 +101,7 @@ func (b *readBatch) abandon() {
 
 // exchangeMessages returns the number of leading members that have a reply from within the read lease.
 func (b *readBatch) exchangeMessages() int {
-	s, key := b.founder, b.queue.readQueueKey
+	s, key := b.firstSession, b.queue.readQueueKey
 	connection, err := s.router.pool.Acquire(s.ctx, pool.Request{Shard: key.shard, User: key.user, SettingsSQL: key.settingsSQL, Tenant: batchTenant})
 	if err != nil {
 		return 0

@@ -73,7 +73,7 @@ func (p *participant) classifyServerError() error {
 		return errBlockedCut
 	case code == fence.CodeMisplacedRow:
 		return pgwire.NewError(codeNotSupported, "the write would leave a row on the wrong shard: %s", err.Message).
-			AddHint("To change the shard key of a row, delete it and insert it in separate transactions.")
+			AddHint("Change a shard key by a plain UPDATE at READ COMMITTED. Give an INSERT key values that its columns and triggers store unchanged.")
 	case code == fence.CodeRefusedStatement:
 		return pgwire.NewError(codeNotSupported, "%s", err.Message)
 	case err.Routine == "RevalidateCachedQuery":

@@ -19,8 +19,6 @@ import (
 // An UPDATE of a key column first runs as it is, because most leave their rows in place. If a shard
 // refuses a new key, or misses the row that it refers to, the rows move: see sqlroute/rowmove.go.
 
-const codeForeignKeyViolation = "23503"
-
 // departureError ends an execution that was undone and must be repeated by moveRows.
 type departureError struct{ cause error }
 
@@ -160,7 +158,7 @@ func (m *rowMove) insertRows(rows []movedRow) (err error) {
 		bound.arguments = *arguments
 	}
 	columns := slices.Sorted(maps.Keys(rows[0].Values))
-	if bound.statement, err = m.createStatement(m.FormatInsert(rows[0].Table, columns, len(rows), isUpdated), []byte(returned.shardParameterTypes[:4*returned.parameterCount])); err != nil {
+	if bound.statement, err = m.createStatement(m.FormatInsert(rows[0].Table, columns, len(rows), isUpdated), []byte(returned.getClientParameterTypes())); err != nil {
 		return err
 	}
 	var oldRows []string

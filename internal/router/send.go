@@ -86,10 +86,7 @@ func (s *session) queuePrologue(e *execution, p *participant, target *sqlroute.T
 		}
 	case p.mode == modeAutocommit:
 	case p.mode == modeJoin:
-		tx.queueOpening(p)
-		for _, replayed := range tx.commands {
-			p.queueSingleUseCommand(replayed.sql)
-		}
+		tx.queueReplay(p)
 	case e.getKind() == sqlroute.KindShow || e.usesSequence:
 		tx.queueOpening(p)
 	default:
@@ -118,6 +115,14 @@ func (tx *transaction) queueOpening(p *participant) {
 	}
 	for _, sql := range tx.opening {
 		p.queueCommand(sql)
+	}
+}
+
+// queueReplay opens the transaction on p, with its settings and savepoints.
+func (tx *transaction) queueReplay(p *participant) {
+	tx.queueOpening(p)
+	for _, replayed := range tx.commands {
+		p.queueSingleUseCommand(replayed.sql)
 	}
 }
 

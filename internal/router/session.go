@@ -226,14 +226,10 @@ func (s *session) handleQuery(body []byte) error {
 		return s.answerEmptyQuery()
 	}
 	for index, text := range texts {
-		parsed, err := s.createStatement(text, nil)
+		parsed, err := s.createSimpleStatement(text)
 		if err != nil {
 			return err
 		}
-		if parsed.parameterCount > 0 {
-			return pgwire.NewError(codeUndefinedParameter, "there is no parameter $%d", parsed.parameterCount)
-		}
-		parsed.isSingleUse = true
 		s.execution = execution{portal: &portal{statement: parsed}, needsDescription: true, isSimpleQuery: true, isLast: index == len(texts)-1}
 		if err := s.executeStatement(&s.execution); err != nil {
 			return err

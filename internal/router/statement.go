@@ -70,6 +70,19 @@ func (s *session) createStatement(sql string, declaredTypes []byte) (*statement,
 	return created, nil
 }
 
+// createSimpleStatement is createStatement for the text of a simple query, which has no parameters and runs once.
+func (s *session) createSimpleStatement(sql string) (*statement, error) {
+	created, err := s.createStatement(sql, nil)
+	if err != nil {
+		return nil, err
+	}
+	if created.parameterCount > 0 {
+		return nil, pgwire.NewError(codeUndefinedParameter, "there is no parameter $%d", created.parameterCount)
+	}
+	created.isSingleUse = true
+	return created, nil
+}
+
 func hasRelativeTime(sql string) bool {
 	return strings.Contains(sql, "'") && relativeTimePattern.MatchString(sql)
 }
@@ -82,6 +95,11 @@ func (st *statement) encodeShardParameterTypes() {
 		}
 	}
 	st.shardParameterTypes = string(encoded)
+}
+
+// getClientParameterTypes returns the wire form of parameterTypes alone.
+func (st *statement) getClientParameterTypes() string {
+	return st.shardParameterTypes[:4*st.parameterCount]
 }
 
 // refreshPlan plans the statement again if the tables or the search path have changed.
@@ -147,7 +165,7 @@ func (s *session) readDescription(st *statement, shard string) error {
 	if err := p.beginCancelableBatch(); err != nil {
 		return err
 	}
-	name := p.connection.QueueParse(p.translateStatement(st, pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.shardParameterTypes[:4*st.parameterCount], IsSingleUse: true}))
+	name := p.connection.QueueParse(p.translateStatement(st, pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.getClientParameterTypes(), IsSingleUse: true}))
 	p.connection.QueueDescribe(pgwire.ObjectStatement, name)
 	p.markStatement()
 	p.sendBatch()

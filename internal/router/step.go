@@ -60,12 +60,3 @@ func (s *session) runStep(step *execution) (reply []pgwire.Message, err error) {
 	s.output = s.output[:start]
 	return reply, err
 }
-
-// suspendReply applies the row limit of the execution to its complete reply.
-func (s *session) suspendReply(e *execution) {
-	if e.rowLimit > 0 {
-		e.portal.bufferedReply = bytes.Clone(s.output[e.outputStart:])
-		s.output = s.output[:e.outputStart]
-		s.sendBufferedRows(e.portal, e.rowLimit)
-	}
-}

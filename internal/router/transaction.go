@@ -71,6 +71,9 @@ func (tx *transaction) isEmpty() bool {
 	return !tx.isExplicit && tx.pinned == nil && len(tx.opening) == 0 && len(tx.commands) == 0
 }
 
+// isSingleStatement reports whether the next statement is the whole transaction. isLast is execution.isLast.
+func (tx *transaction) isSingleStatement(isLast bool) bool { return isLast && tx.isEmpty() }
+
 // canContinue reports whether the transaction is still open and unfailed on each of its shards.
 func (tx *transaction) canContinue() bool {
 	return !slices.ContainsFunc(tx.pinned, func(p *participant) bool {

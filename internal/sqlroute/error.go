@@ -12,6 +12,7 @@ const (
 	codeInvalidParameter  = "22023"
 	codeInvalidEncoding   = "22021"
 	codeSyntaxError       = "42601"
+	codeUndefinedColumn   = "42703"
 	codeUndefinedFunction = "42883"
 	codeUndefinedTable    = "42P01"
 	codeLimitExceeded     = "54000"

@@ -52,11 +52,3 @@ func replaceControlCharacter(character rune) rune {
 	}
 	return character
 }
-
-// Clone returns a Planner with the same definitions and an empty cache. The texts of a plan are cached
-// by the ID of a layout, so a layout that is only a candidate must not be routed by a planner that serves clients.
-func (p *Planner) Clone() *Planner {
-	clone := NewPlanner()
-	clone.SetDefinitions(p.latest.Load().definitions)
-	return clone
-}

@@ -20,8 +20,6 @@ import (
 // The analysis is shared with the statement without the hint. The values travel as one
 // array parameter, so a shard prepares one text for each list of hinted columns.
 
-const codeUndefinedColumn = "42703"
-
 // hintSeparator cannot occur in an identifier.
 const hintSeparator = "\x00"
 

@@ -37,6 +37,14 @@ func (p *Planner) SetDefinitions(definitions *catalog.Definitions) {
 	}
 }
 
+// Clone returns a Planner with the same definitions and an empty cache. The texts of a plan are cached
+// by the ID of a layout, so a layout that is only a candidate must not be routed by a planner that serves clients.
+func (p *Planner) Clone() *Planner {
+	clone := NewPlanner()
+	clone.SetDefinitions(p.latest.Load().definitions)
+	return clone
+}
+
 func (p *Planner) getSchema(tables []catalog.Table) *schema {
 	latest := p.latest.Load()
 	if len(tables) == len(latest.tables) && (len(tables) == 0 || &tables[0] == &latest.tables[0]) {

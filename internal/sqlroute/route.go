@@ -174,10 +174,7 @@ func (q *query) hasEqualKey(candidate driver, referenceIndex int, layout *shardm
 
 // explainFanOutRefusal returns fanOutRefusal, or names the key value that an inserted row lacks.
 func (q *query) explainFanOutRefusal(shardMap *shardmap.Map, in inputs) *Error {
-	layouts := []*shardmap.Layout{shardMap.GetServingLayout()}
-	if shardMap.Move.IsFencedByRange() {
-		layouts = append(layouts, shardMap.Move.Target)
-	}
+	layouts := listOwningLayouts(shardMap)
 	for index := range q.references {
 		reference := &q.references[index]
 		if !reference.isInserted || len(reference.appendDestinations(nil, shardMap, in)) == 1 {

@@ -13,8 +13,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 )
 
-// lentStream is the stream of an established session, on which pgx believes that it starts one.
-type lentStream struct {
+// resumedStream is the stream of an established session, on which pgx believes that it starts one.
+type resumedStream struct {
 	net.Conn
 	connection *Connection
 	// startupReply is what is left of the reply to the StartupMessage, which the server does not get.
@@ -23,14 +23,14 @@ type lentStream struct {
 	hasDroppedStartup bool
 }
 
-func (s *lentStream) Read(buffer []byte) (int, error) {
+func (s *resumedStream) Read(buffer []byte) (int, error) {
 	if s.startupReply.Len() > 0 {
 		return s.startupReply.Read(buffer)
 	}
 	return s.Conn.Read(buffer)
 }
 
-func (s *lentStream) Write(buffer []byte) (int, error) {
+func (s *resumedStream) Write(buffer []byte) (int, error) {
 	if !s.hasDroppedStartup {
 		s.hasDroppedStartup = true
 		return len(buffer), nil
@@ -38,7 +38,7 @@ func (s *lentStream) Write(buffer []byte) (int, error) {
 	return s.Conn.Write(buffer)
 }
 
-func (s *lentStream) Close() error {
+func (s *resumedStream) Close() error {
 	s.connection.Interrupt()
 	return nil
 }
@@ -50,7 +50,7 @@ func (c *Connection) RunWithPgx(ctx context.Context, onNotice func(*pgconn.Notic
 	for name, value := range c.Parameters {
 		reply = pgwire.AppendEncoded(reply, &pgproto3.ParameterStatus{Name: name, Value: value})
 	}
-	stream := &lentStream{Conn: c.stream, connection: c, startupReply: bytes.NewReader(pgwire.AppendMessage(reply, pgwire.TypeReadyForQuery, c.status))}
+	stream := &resumedStream{Conn: c.stream, connection: c, startupReply: bytes.NewReader(pgwire.AppendMessage(reply, pgwire.TypeReadyForQuery, c.status))}
 	config, err := pgx.ParseConfig("host=127.0.0.1 sslmode=disable sslnegotiation=postgres target_session_attrs=any default_query_exec_mode=describe_exec")
 	if err != nil {
 		return err
