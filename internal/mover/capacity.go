@@ -5,14 +5,32 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 // bootIDPath has an id that all processes of one running kernel share.
 const bootIDPath = "/proc/sys/kernel/random/boot_id"
+
+const coreSampleInterval = 5 * time.Second
+
+// watchCores measures how many of the machine's cores are busy, so that a plan need not wait for a sample.
+func (m *Mover) watchCores(ctx context.Context) {
+	system, err := procfs.NewDefaultFS()
+	for previous := (procfs.CPUStat{}); err == nil; err = timeutil.Sleep(ctx, coreSampleInterval) {
+		stat, _ := system.Stat() // Without it, the cores count as idle.
+		if previous.Idle > 0 && stat.CPUTotal.Idle > 0 {
+			idleCoreCount := (stat.CPUTotal.Idle + stat.CPUTotal.Iowait - previous.Idle - previous.Iowait) / coreSampleInterval.Seconds()
+			m.busyMillicores.Store(int64(1000 * max(1-idleCoreCount/float64(len(stat.CPU)), 0) * float64(runtime.NumCPU())))
+		}
+		previous = stat.CPUTotal
+	}
+}
 
 func (s *moverServer) GetCapacity(context.Context, *moverpb.GetCapacityRequest) (*moverpb.HostCapacity, error) {
 	bootID, err := os.ReadFile(bootIDPath)
@@ -32,6 +50,7 @@ func (s *moverServer) GetCapacity(context.Context, *moverpb.GetCapacityRequest) 
 	}
 	return &moverpb.HostCapacity{
 		MachineId: string(bootID), DiskId: fmt.Sprint(string(bootID), directory.Dev),
-		CoreCount: int32(runtime.NumCPU()), FreeDiskBytes: freeBytes, //nolint:gosec // A core count is small.
+		BusyCoreCount: float64(s.mover.busyMillicores.Load()) / 1000,
+		CoreCount:     int32(runtime.NumCPU()), FreeDiskBytes: freeBytes, //nolint:gosec // A core count is small.
 	}, nil
 }

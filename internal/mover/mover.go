@@ -48,6 +48,8 @@ type Mover struct {
 	pacerMeter throttle.Meter
 	// diskLevel is the host's shardmap.DiskLevel during a move.
 	diskLevel atomic.Int32
+	// busyMillicores is the result of watchCores.
+	busyMillicores atomic.Int64
 
 	mutex sync.Mutex
 	// shards is by shard name.
@@ -70,6 +72,7 @@ func (m *Mover) Run(ctx context.Context) {
 	watchers.Go(func() { m.abortOverdueCuts(ctx) })
 	watchers.Go(func() { m.dropEndedSlots(ctx) })
 	watchers.Go(func() { m.watchDisk(ctx) })
+	watchers.Go(func() { m.watchCores(ctx) })
 	defer watchers.Wait()
 	defer m.reconcile(ctx, &shardmap.State{})
 	for {

@@ -24,6 +24,7 @@ type HostCapacity struct {
 	// MachineID is equal for hosts that share cores, and DiskID for those that share a file system.
 	MachineID, DiskID string
 	CoreCount         int
+	BusyCoreCount     float64
 	FreeDiskBytes     int64
 }
 

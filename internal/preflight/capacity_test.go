@@ -29,7 +29,7 @@ func TestPlan_CheckCapacity(t *testing.T) {
 	require.NoError(t, err)
 	requireSubstrings(t, checked.Warnings, []string{"not checked on silent"})
 	// 7.1 s are fixed. One core needs 1.9 s to load two replicas of 20 MB, and 0.2 s to verify one.
-	require.InDelta(t, 9.3, checked.EstimatedSeconds, 0.5)
+	require.InDelta(t, 8.4, checked.EstimatedSeconds, 0.5)
 	require.InEpsilon(t, 3*115e6, checked.EstimatedDiskBytes, 0.2)
 	_, err = check("second", 100e6, false)
 	requireProblems(t, err, "the disk of a has 100 MB free", "the disk of b has")

@@ -8,10 +8,12 @@ import (
 
 // The model of a move's duration. docs/capacity.md describes it, and journal/plan-estimates.md has the runs that it was fitted to.
 const (
-	// The costs are seconds of a core per byte of COPY data. They include the share of the cores that the application keeps.
-	readCoreSeconds    = 52e-9
-	replicaCoreSeconds = 47e-9
-	verifyCoreSeconds  = 9e-9
+	// The costs are seconds of a core per byte of COPY data.
+	readCoreSeconds    = 12e-9
+	replicaCoreSeconds = 24e-9
+	verifyCoreSeconds  = 3.6e-9
+	// A move gets maxCoreShare of a machine less the cores that are busy already, and at least minCoreShare.
+	minCoreShare, maxCoreShare = 0.2, 0.85
 	// The rates bound one shard, however many cores its machine has.
 	sourceBytesPerSecond = 250e6
 	targetBytesPerSecond = 50e6
@@ -40,7 +42,7 @@ func (p *Plan) EstimateDurations(groups []*shardmap.Group, hosts map[string]Host
 			return 0
 		}
 		work[host.MachineID] += coreSeconds
-		return work[host.MachineID] / float64(host.CoreCount)
+		return work[host.MachineID] / max(maxCoreShare*float64(host.CoreCount)-host.BusyCoreCount, minCoreShare*float64(host.CoreCount))
 	}
 	throttle := p.Throttle.WithDefaults()
 	for _, shard := range p.Before {

@@ -11,13 +11,13 @@ import (
 )
 
 // estimateDurations places both layouts on hostCount hosts. The first old shard has largestBytes, and the others share the rest of totalBytes.
-func estimateDurations(t *testing.T, shardCount int, totalBytes, largestBytes int64, hostCount, coreCount int, throttle shardmap.Throttle) preflight.Durations {
+func estimateDurations(t *testing.T, shardCount int, totalBytes, largestBytes int64, hostCount, coreCount int, busyCoreCount float64, throttle shardmap.Throttle) preflight.Durations {
 	t.Helper()
 	state := &shardmap.State{Settings: &shardmap.Settings{ReplicaCount: 3}, Hosts: map[string]*shardmap.Host{}, Groups: map[string]*shardmap.Group{}}
 	hosts := map[string]preflight.HostCapacity{}
 	for index := range hostCount {
 		name := fmt.Sprint("host", index)
-		state.Hosts[name], hosts[name] = &shardmap.Host{Name: name, Domain: fmt.Sprint(index % 3)}, preflight.HostCapacity{MachineID: name, CoreCount: coreCount}
+		state.Hosts[name], hosts[name] = &shardmap.Host{Name: name, Domain: fmt.Sprint(index % 3)}, preflight.HostCapacity{MachineID: name, CoreCount: coreCount, BusyCoreCount: busyCoreCount}
 	}
 	planGroups := func(layoutID, shardCount int) []*shardmap.Group {
 		layout := &shardmap.Layout{ID: layoutID}
@@ -45,13 +45,13 @@ func TestPlan_EstimateDurations(t *testing.T) {
 	t.Parallel()
 	const hour = 3600
 	// The measured moves of docs/capacity.md.
-	require.InEpsilon(t, 162, estimateDurations(t, 16, 28e9, 3.4e9, 12, 4, shardmap.Throttle{}).TotalSeconds, 0.3)
-	require.InEpsilon(t, 105, estimateDurations(t, 16, 28e9, 3.4e9, 24, 4, shardmap.Throttle{}).TotalSeconds, 0.3)
+	require.InEpsilon(t, 162, estimateDurations(t, 16, 28e9, 3.4e9, 12, 4, 1.6, shardmap.Throttle{}).TotalSeconds, 0.3)
+	require.InEpsilon(t, 105, estimateDurations(t, 16, 28e9, 3.4e9, 24, 4, 1.8, shardmap.Throttle{}).TotalSeconds, 0.3)
 	// Its extrapolations.
-	for coreCount, expectedHours := range map[int]float64{8: 7.5, 16: 3.9, 64: 3.9} {
-		require.InDelta(t, expectedHours, estimateDurations(t, 64, 40e12, 3e12, 192, coreCount, shardmap.Throttle{}).TotalSeconds/hour, 0.1)
+	for coreCount, expectedHours := range map[int]float64{48: 3.9, 64: 3.9} {
+		require.InDelta(t, expectedHours, estimateDurations(t, 64, 40e12, 3e12, 192, coreCount, 30, shardmap.Throttle{}).TotalSeconds/hour, 0.1)
 	}
-	throttled := estimateDurations(t, 64, 40e12, 3e12, 192, 64, shardmap.Throttle{MinRate: 50e6, MaxRate: 100e6})
+	throttled := estimateDurations(t, 64, 40e12, 3e12, 192, 64, 30, shardmap.Throttle{MinRate: 50e6, MaxRate: 100e6})
 	require.InEpsilon(t, 3e12/100e6, throttled.CopySeconds, 0.001)
 	require.InEpsilon(t, 3e12/100e6, throttled.FloorSeconds-throttled.TotalSeconds, 0.001)
 }

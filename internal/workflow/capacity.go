@@ -38,6 +38,7 @@ func (w *Workflow) fetchCapacities(ctx context.Context, state *shardmap.State) m
 		report, err := agent.GetCapacity(ctx, &moverpb.GetCapacityRequest{})
 		return preflight.HostCapacity{
 			MachineID: report.GetMachineId(), DiskID: report.GetDiskId(), CoreCount: int(report.GetCoreCount()), FreeDiskBytes: report.GetFreeDiskBytes(),
+			BusyCoreCount: report.GetBusyCoreCount(),
 		}, err
 	})
 }

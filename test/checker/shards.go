@@ -12,10 +12,12 @@ import (
 )
 
 // scanQuery joins fully, because replication does not enforce the foreign key. Its arguments are the conditions on both tables.
+// OFFSET keeps the bodies out of the join, which would otherwise write all of them to temporary files.
 const scanQuery = `
 SELECT coalesce(number, 0), id, customer_id, tenant_id, account_id, coalesce(version, 0), coalesce(total, 0),
-       decode(md5(concat(body, details::text)), 'hex'), coalesce(line_count, 0), coalesce(amount_sum, 0)
-FROM (SELECT * FROM public.invoices WHERE %s) AS invoices
+       coalesce(body_sum, decode(md5(''), 'hex')), coalesce(line_count, 0), coalesce(amount_sum, 0)
+FROM (SELECT number, id, customer_id, tenant_id, account_id, version, total, decode(md5(concat(body, details::text)), 'hex') AS body_sum
+      FROM public.invoices WHERE %s OFFSET 0) AS invoices
 FULL JOIN (SELECT invoice_id AS id, customer_id, tenant_id, account_id, count(*) AS line_count, sum(amount)::bigint AS amount_sum
            FROM public.invoice_lines WHERE %s GROUP BY 1, 2, 3, 4) AS lines USING (id, customer_id, tenant_id, account_id)`
 

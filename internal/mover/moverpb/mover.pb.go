@@ -204,6 +204,8 @@ type HostCapacity struct {
 	DiskId        string                 `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	CoreCount     int32                  `protobuf:"varint,3,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	FreeDiskBytes int64                  `protobuf:"varint,4,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
+	// The mean number of busy cores over the last few seconds.
+	BusyCoreCount float64 `protobuf:"fixed64,5,opt,name=busy_core_count,json=busyCoreCount,proto3" json:"busy_core_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *HostCapacity) GetCoreCount() int32 {
 func (x *HostCapacity) GetFreeDiskBytes() int64 {
 	if x != nil {
 		return x.FreeDiskBytes
+	}
+	return 0
+}
+
+func (x *HostCapacity) GetBusyCoreCount() float64 {
+	if x != nil {
+		return x.BusyCoreCount
 	}
 	return 0
 }
@@ -954,14 +963,15 @@ const file_mover_proto_rawDesc = "" +
 	"\n" +
 	"\vmover.proto\x12\x10pgrekey.mover.v1\"\x14\n" +
 	"\x12GetProgressRequest\"\x14\n" +
-	"\x12GetCapacityRequest\"\x8d\x01\n" +
+	"\x12GetCapacityRequest\"\xb5\x01\n" +
 	"\fHostCapacity\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18\x01 \x01(\tR\tmachineId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x03 \x01(\x05R\tcoreCount\x12&\n" +
-	"\x0ffree_disk_bytes\x18\x04 \x01(\x03R\rfreeDiskBytes\"\xa3\x02\n" +
+	"\x0ffree_disk_bytes\x18\x04 \x01(\x03R\rfreeDiskBytes\x12&\n" +
+	"\x0fbusy_core_count\x18\x05 \x01(\x01R\rbusyCoreCount\"\xa3\x02\n" +
 	"\fHostProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12B\n" +
 	"\x06shards\x18\x02 \x03(\v2*.pgrekey.mover.v1.HostProgress.ShardsEntryR\x06shards\x123\n" +
