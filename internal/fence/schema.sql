@@ -6,8 +6,14 @@
 --   2. reads the range's row, at READ COMMITTED with a snapshot taken after 1;
 --   3. at higher isolation levels, locks the row if its xmax is set, which
 --      raises 40001 if the snapshot is stale.
--- A freeze takes the same advisory lock in exclusive mode. Lock class 1380339267
--- is reserved; its object -1 stands for the whole shard, step.go uses -2, and migrations use -3 and -4.
+-- A freeze takes the same advisory lock in exclusive mode. The class is 1380339267,
+-- and the object is the range. The negative objects of that class are:
+--   -1  the whole shard (install.go)
+--   -2  a step of the workflow (step.go)
+--   -3  the liveness of a migration's router (migration/liveness.go)
+--   -4  the schema version (migration.go)
+--   -7  writes to reference tables (reference.go)
+--   -8  evictions of follower rows (rowmove.go)
 --
 -- The SQLSTATE values are described in assertion.go.
 

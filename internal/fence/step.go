@@ -16,8 +16,6 @@ const takeStepLock = `SELECT pg_terminate_backend(pid) FROM pg_locks
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
 	SELECT pg_advisory_lock(1380339267, -2)`
 
-const codeMissingRelation = "42P01"
-
 // ErrStaleMap means that the shard has seen a later epoch than the caller's map.
 var ErrStaleMap = errors.New("the shard has seen a later map")
 
@@ -49,7 +47,7 @@ func checkEpoch(ctx context.Context, conn *pgx.Conn, epoch int64) error {
 	var shardEpoch int64
 	err := conn.QueryRow(ctx, "SELECT epoch FROM pgrekey.shard_state").Scan(&shardEpoch)
 	switch {
-	case postgres.GetSQLState(err) == codeMissingRelation:
+	case postgres.GetSQLState(err) == codeUndefinedTable:
 		return nil // A new shard has no fence yet.
 	case shardEpoch > epoch:
 		return fmt.Errorf("%w: its epoch is %d, not %d", ErrStaleMap, shardEpoch, epoch)

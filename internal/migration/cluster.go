@@ -28,14 +28,6 @@ type Cluster struct {
 	Connector *postgres.Connector
 }
 
-// ListShards returns the shards that a migration runs on: the old ones, then the new ones.
-func ListShards(shardMap *shardmap.Map) (shards []string) {
-	for _, layout := range shardMap.ListLayouts() {
-		shards = append(shards, layout.Shards...)
-	}
-	return shards
-}
-
 // findMigration returns the record of migration id, or nil if it has been resolved.
 func findMigration(shardMap *shardmap.Map, id int64) *shardmap.Migration {
 	if shardMap.Migration == nil || shardMap.Migration.ID != id {

@@ -65,7 +65,7 @@ func (m *Migration) formatMarker(function string) string {
 
 // waitUntilRouterLeaves also returns if the first shard does not answer.
 func (r *Resolver) waitUntilRouterLeaves(ctx context.Context, shardMap *shardmap.Map) error {
-	_ = r.runOnShards(ctx, ListShards(shardMap)[:1], func(ctx context.Context, conn *pgx.Conn, _ int) error {
+	_ = r.runOnShards(ctx, shardMap.ListShards()[:1], func(ctx context.Context, conn *pgx.Conn, _ int) error {
 		var isLocked bool
 		if err := conn.QueryRow(ctx, testLivenessLock).Scan(&isLocked); err != nil || !isLocked {
 			return err
@@ -91,7 +91,7 @@ func terminateSessions(ctx context.Context, conn *pgx.Conn, id int64) error {
 func (r *Resolver) terminateReachableSessions(ctx context.Context, shardMap *shardmap.Map) {
 	ctx, cancel := context.WithTimeout(ctx, terminationTimeout)
 	defer cancel()
-	fanout.RunOnAll(ListShards(shardMap), func(shard string) {
+	fanout.RunOnAll(shardMap.ListShards(), func(shard string) {
 		_ = r.runOnShards(ctx, []string{shard}, func(ctx context.Context, conn *pgx.Conn, _ int) error {
 			return terminateSessions(ctx, conn, shardMap.Migration.ID)
 		})

@@ -129,7 +129,7 @@ func (m *Migration) record(ctx context.Context, user string) (err error) {
 	if err := checkAllowed(seen); err != nil {
 		return err
 	}
-	m.shards = ListShards(seen)
+	m.shards = seen.ListShards()
 	if m.admins, err = m.cluster.connect(ctx, m.shards); err == nil {
 		m.releaseLivenessLock, err = m.cluster.holdLivenessLock(ctx, m.shards[0])
 	}
@@ -137,7 +137,7 @@ func (m *Migration) record(ctx context.Context, user string) (err error) {
 		return BusyError{err}
 	}
 	m.shardMap, err = m.cluster.Store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
-		if !slices.Equal(ListShards(shardMap), m.shards) {
+		if !slices.Equal(shardMap.ListShards(), m.shards) {
 			return BusyError{errors.New("the layouts have changed")}
 		}
 		if err := checkAllowed(shardMap); err != nil {

@@ -50,7 +50,7 @@ func (r *Resolver) Run(ctx context.Context) {
 // bindToState returns a context that ends when the migration of state needs another step, or one of its shards has another primary.
 func (r *Resolver) bindToState(ctx context.Context, state *shardmap.State) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	seen, shards := state.Map.Migration, ListShards(state.Map)
+	seen, shards := state.Map.Migration, state.Map.ListShards()
 	go func() {
 		defer cancel()
 		_, _ = r.View.WaitUntil(ctx, func(newest *shardmap.State) bool {
@@ -112,7 +112,7 @@ func (r *Resolver) runOnShards(ctx context.Context, shards []string, run ShardFu
 // publishOutcome relies on the schema lock, which the transaction took on every shard before the
 // proposal: where it is free the transaction has ended, and the schema version says how.
 func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) error {
-	id, shards := shardMap.Migration.ID, ListShards(shardMap)
+	id, shards := shardMap.Migration.ID, shardMap.ListShards()
 	isCommitted := make([]bool, len(shards))
 	err := r.runOnShards(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
 		if isLocked, err := fence.IsSchemaLocked(ctx, conn); err != nil {
@@ -150,7 +150,7 @@ func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) e
 }
 
 func (r *Resolver) removeIndexBuild(ctx context.Context, shardMap *shardmap.Map) error {
-	err := r.runOnShards(ctx, ListShards(shardMap), func(ctx context.Context, conn *pgx.Conn, _ int) error {
+	err := r.runOnShards(ctx, shardMap.ListShards(), func(ctx context.Context, conn *pgx.Conn, _ int) error {
 		err := dropBuiltIndex(ctx, conn, shardMap.Migration)
 		if err == nil {
 			_, err = fence.EmitBarrier(ctx, conn)

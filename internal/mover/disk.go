@@ -87,7 +87,7 @@ func (m *Mover) reportDiskLevel(ctx context.Context, state *shardmap.State) erro
 }
 
 func (m *Mover) hasReplicaOfMove(state *shardmap.State) bool {
-	return slices.ContainsFunc(slices.Concat(state.Map.Current.Shards, state.Map.Move.Target.Shards), func(shard string) bool {
+	return slices.ContainsFunc(state.Map.ListShards(), func(shard string) bool {
 		group := state.Groups[shard]
 		return group != nil && group.Attachment == nil && slices.ContainsFunc(group.Replicas, func(replica shardmap.Replica) bool { return replica.Host == m.Host })
 	})

@@ -15,7 +15,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/target"
-	"github.com/pgrekey/pgrekey/internal/timeutil"
 	"github.com/pgrekey/pgrekey/internal/verify"
 )
 
@@ -23,11 +22,6 @@ const (
 	// tailBudgetBytes is divided among a host's readers, so that a held stream cannot block another.
 	tailBudgetBytes    = 96 << 20
 	minTailBudgetBytes = 1 << 20
-
-	minRestartInterval = 20 * time.Millisecond
-	maxRestartInterval = time.Second
-	// errorRetention is how long a worker must run before its last error is no longer reported.
-	errorRetention = 5 * time.Second
 
 	// termNamePrefix and the term form the application_name of the workers of an attached shard.
 	termNamePrefix = "pgrekey_term_"
@@ -159,60 +153,4 @@ func (w *shardWorkers) runApplier(ctx context.Context) error {
 	applier := target.NewApplier(target.Options{Schema: schema, Config: w.config, Shuffle: w.mover.Shuffle, Logger: w.logger})
 	w.applier.Store(applier)
 	return applier.Run(ctx)
-}
-
-// worker repeats a function until it is stopped. Only the Mover's goroutine calls start and stop.
-type worker struct {
-	cancel  context.CancelFunc
-	stopped chan struct{}
-	failure atomic.Pointer[failure]
-}
-
-type failure struct {
-	err  error
-	time time.Time
-}
-
-// start does nothing if the worker is running.
-func (w *worker) start(ctx context.Context, logger *slog.Logger, run func(context.Context) error) {
-	if w.cancel != nil {
-		return
-	}
-	ctx, w.cancel = context.WithCancel(ctx)
-	w.stopped = make(chan struct{})
-	go func() {
-		defer close(w.stopped)
-		for interval := minRestartInterval; ; interval = min(2*interval, maxRestartInterval) {
-			err := run(ctx)
-			if ctx.Err() != nil {
-				return
-			}
-			if previous := w.getError(); previous == nil {
-				interval = minRestartInterval
-				logger.Warn("restarting after an error", "error", err)
-			} else if previous.Error() != err.Error() {
-				logger.Warn("restarting after another error", "error", err)
-			}
-			w.failure.Store(&failure{err: err, time: time.Now()})
-			if timeutil.Sleep(ctx, interval) != nil {
-				return
-			}
-		}
-	}()
-}
-
-func (w *worker) stop() {
-	if w.cancel != nil {
-		w.cancel()
-		<-w.stopped
-		w.cancel = nil
-	}
-}
-
-// getError returns the worker's last error if it is recent.
-func (w *worker) getError() error {
-	if last := w.failure.Load(); last != nil && time.Since(last.time) < errorRetention {
-		return last.err
-	}
-	return nil
 }

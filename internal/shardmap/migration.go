@@ -54,6 +54,14 @@ func (m *Map) ListLayouts() []*Layout {
 	return []*Layout{m.Current, m.Move.Target}
 }
 
+// ListShards returns a new slice with the shards of Current and then, during a move, those of its target.
+func (m *Map) ListShards() (shards []string) {
+	for _, layout := range m.ListLayouts() {
+		shards = append(shards, layout.Shards...)
+	}
+	return shards
+}
+
 // GetSchema returns the schema of m, which shares its contents.
 func (m *Map) GetSchema() *Schema {
 	schema := &Schema{Tables: m.Tables, Sequences: m.Sequences}

@@ -11,7 +11,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,7 +40,7 @@ type verification struct {
 func Run(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet, open OpenFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	v := &verification{shardMap: shardMap, shards: slices.Concat(shardMap.Current.Shards, shardMap.Move.Target.Shards), cancel: cancel}
+	v := &verification{shardMap: shardMap, shards: shardMap.ListShards(), cancel: cancel}
 	for _, shard := range v.shards {
 		stream, err := open(ctx, shard)
 		if err != nil {

@@ -4,14 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
-	"time"
 
-	"github.com/pgrekey/pgrekey/internal/attach"
-	"github.com/pgrekey/pgrekey/internal/preflight"
-	"github.com/pgrekey/pgrekey/internal/sequence"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -56,91 +50,6 @@ func (w *Workflow) recordCommand(ctx context.Context, seenEpoch int64, update fu
 		return nil
 	}
 	return err
-}
-
-func refuseSecondMove(move *shardmap.Move) error {
-	return refuse("a move to %d shards on (%s) is in phase %s; finish it with `pgrekey reshard retire` or `pgrekey reshard abort` first",
-		len(move.Target.Shards), strings.Join(move.Target.KeyColumns, ", "), move.Phase)
-}
-
-// CreatePlan checks a move and chooses its layout. It changes nothing.
-func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*preflight.Plan, error) {
-	state, err := w.loadState(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if state.Map.IsDetached {
-		return nil, errDetached
-	}
-	if state.Map.Move != nil {
-		return nil, refuseSecondMove(state.Map.Move)
-	}
-	plan, err := preflight.CreatePlan(ctx, w.Connector, state, request)
-	if err == nil {
-		err = attach.CheckMove(ctx, w.Installation, w.Connector, state, request.Targets, plan)
-	}
-	if err == nil {
-		err = w.checkCapacity(ctx, state, request, plan)
-	}
-	if err == nil {
-		err = w.checkTraffic(ctx, request, plan)
-	}
-	if _, isRefusal := errors.AsType[*preflight.RefusalError](err); isRefusal {
-		return nil, RefusedError{err}
-	}
-	return plan, err
-}
-
-// StartMove begins the move of request. It returns a nil plan if that move is already running.
-func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request preflight.Request) (*preflight.Plan, error) {
-	state, err := w.loadState(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if move := state.Map.Move; move != nil && !isEnding(move) &&
-		len(move.Target.Shards) == request.ShardCount && slices.Equal(move.Target.KeyColumns, request.KeyColumns) {
-		if request.Saved != nil && !request.Saved.HasRangesOf(move.Target) {
-			return nil, refuseSecondMove(move)
-		}
-		return nil, nil
-	}
-	plan, err := w.CreatePlan(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	sequences, grants, err := sequence.Allocate(plan.Sequences, request.ShardCount)
-	if err != nil {
-		return nil, RefusedError{err}
-	}
-	err = w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
-		if shardMap.LastLayoutID+1 != plan.Target.ID {
-			return errors.New("another move was started during the planning")
-		}
-		if err := checkNoMigrationSince(state.Map, shardMap); err != nil {
-			return err
-		}
-		if shardMap.IsDetached {
-			return errDetached
-		}
-		if request.Targets != nil {
-			shardMap.Roles = plan.Roles
-		}
-		rangeCount := plan.Target.CountRanges()
-		shardMap.LastLayoutID, shardMap.Tables, shardMap.Sequences = plan.Target.ID, plan.Tables, sequences
-		shardMap.Current.TableKeys = plan.CurrentTableKeys
-		shardMap.Move = &shardmap.Move{
-			Target: plan.Target, AttachedGroups: plan.AttachedGroups, ReplicaLimits: plan.ReplicaLimits,
-			Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
-			SequenceGrants: grants, SchemaSum: plan.SchemaSum, EstimatedBytes: plan.EstimatedBytes, Prediction: plan.Summarize(),
-			PhaseStartTimes: map[shardmap.Phase]time.Time{},
-		}
-		setPhase(shardMap, shardmap.PhaseProvisioning)
-		return nil
-	})
-	if err == nil {
-		w.recordPlan(ctx, plan)
-	}
-	return plan, err
 }
 
 // isEnding reports whether an abort is running, or a retirement has passed its verification.
@@ -222,7 +131,7 @@ func (w *Workflow) Resynchronize(ctx context.Context, seenEpoch int64, sources [
 	if move == nil || move.Phase != shardmap.PhaseStreaming {
 		return refuse("only a move in phase %s can be resynchronized", shardmap.PhaseStreaming)
 	}
-	shards := slices.Concat(state.Map.Current.Shards, move.Target.Shards)
+	shards := state.Map.ListShards()
 	if len(sources) == 0 {
 		sources = shards
 	}
@@ -247,29 +156,4 @@ func (w *Workflow) Resynchronize(ctx context.Context, seenEpoch int64, sources [
 		shardMap.Move.MinGenerations, shardMap.Move.IsVerified = generations, false
 		return nil
 	})
-}
-
-// DeleteRetiredShards deletes the servers and data of every shard that no layout
-// in use has, and returns their names. The servers of an attached shard stay as they are.
-// If isDryRun is true it only returns the names.
-func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]string, error) {
-	state, err := w.loadState(ctx)
-	if err != nil {
-		return nil, err
-	}
-	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool {
-		return state.Map.Current.HasShard(shard) || state.Map.Move != nil && state.Map.Move.Target.HasShard(shard)
-	})
-	for _, shard := range retired {
-		if isDryRun {
-			break
-		}
-		if err := w.waitForAttachedTransactions(ctx, state, shard); err != nil {
-			return nil, fmt.Errorf("shard %s: %w", shard, err)
-		}
-		if err := w.Store.DeleteGroup(ctx, shard); err != nil {
-			return nil, fmt.Errorf("delete shard %s: %w", shard, err)
-		}
-	}
-	return retired, nil
 }

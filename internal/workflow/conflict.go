@@ -44,7 +44,7 @@ func (w *Workflow) ListConflicts(ctx context.Context) ([]conflict.Conflict, erro
 	if shardMap.Move.Phase != shardmap.PhaseStreaming {
 		return nil, refuse("conflicts are known in phase %s, and the move is in phase %s", shardmap.PhaseStreaming, shardMap.Move.Phase)
 	}
-	shards := listMoveShards(shardMap)
+	shards := shardMap.ListShards()
 	if err := d.probeStreams(ctx, shards, shardMap.Move.Target.ListAllRanges(), verificationProbeTimeout); err != nil {
 		return nil, err
 	}

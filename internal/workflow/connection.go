@@ -60,7 +60,7 @@ func (c *connectionCache) closeAll(ctx context.Context) {
 }
 
 // shardFunc does something on the primary of shard.
-type shardFunc func(ctx context.Context, conn *pgx.Conn, shard string) error
+type shardFunc = func(ctx context.Context, conn *pgx.Conn, shard string) error
 
 // runOnPrimary calls run with a context that is cancelled if the primary of shard changes.
 func (d *driver) runOnPrimary(ctx context.Context, shard string, run shardFunc) error {

@@ -20,10 +20,6 @@ const (
 	catalogVersionTimeout = 2 * time.Second
 )
 
-func listMoveShards(shardMap *shardmap.Map) []string {
-	return slices.Concat(shardMap.Current.Shards, shardMap.Move.Target.Shards)
-}
-
 // recordOldSchema records the definitions of an old shard, which must be those that the plan checked.
 func recordOldSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) error {
 	digests, err := drift.Record(ctx, conn, drift.ScopeSchema)
@@ -38,7 +34,7 @@ func recordOldSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map
 func (d *driver) readCatalogVersions(ctx context.Context, shardMap *shardmap.Map, shards []string) ([]int32, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogVersionTimeout)
 	defer cancel()
-	allShards := listMoveShards(shardMap)
+	allShards := shardMap.ListShards()
 	versions := make([]int32, len(allShards))
 	copy(versions, shardMap.Move.VerifiedCatalogVersions)
 	return versions, d.runOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) (err error) {
@@ -56,7 +52,7 @@ func (d *driver) checkDrift(ctx context.Context, shardMap *shardmap.Map, version
 	ctx, cancel := context.WithTimeout(ctx, driftCheckTimeout)
 	defer cancel()
 	var changedShards []string
-	for index, shard := range listMoveShards(shardMap) {
+	for index, shard := range shardMap.ListShards() {
 		if verified := shardMap.Move.VerifiedCatalogVersions; index >= len(verified) || verified[index] != versions[index] {
 			changedShards = append(changedShards, shard)
 		}

@@ -105,18 +105,3 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		newest.Current, newest.LastMove, newest.Move = serving, newest.Move, nil
 	})
 }
-
-// waitForAttachedTransactions keeps a prepared transaction from staying for good on a server that
-// outlives its shard. An unreachable server does not count, because forgetting it is the remedy for its loss.
-func (w *Workflow) waitForAttachedTransactions(ctx context.Context, state *shardmap.State, shard string) error {
-	group := state.Groups[shard]
-	if group.Attachment == nil {
-		return nil
-	}
-	conn, err := w.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
-	if err != nil {
-		return nil //nolint:nilerr // See above.
-	}
-	defer conn.Close(ctx)
-	return twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout)
-}

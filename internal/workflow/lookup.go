@@ -4,16 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/lookup"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
-
-func (d *driver) runOnLookupShards(ctx context.Context, shards []string, run func(context.Context, *pgx.Conn, string) error) error {
-	return d.runOnPrimaries(ctx, shards, run)
-}
 
 // prepareLookups makes the lookup indexes valid for the map that a cut of ranges leads to. A call before the
 // cut finds an unavailable index shard, and leaves only the newest entries for the call that holds writes.
@@ -23,12 +17,12 @@ func (d *driver) prepareLookups(ctx context.Context, shardMap *shardmap.Map, ran
 		layout = shardMap.Current
 	}
 	if isRollback && move.IsFullyMoved() {
-		if err := lookup.RevokeEpochs(ctx, d.runOnLookupShards, move.Target, shardMap.Epoch); err != nil {
+		if err := lookup.RevokeEpochs(ctx, d.runOnPrimaries, move.Target, shardMap.Epoch); err != nil {
 			return fmt.Errorf("update the lookup index: %w", err)
 		}
 	}
 	_, followers := cutover.ListParticipants(shardMap, ranges, isRollback)
-	return lookup.FlushQueues(ctx, d.runOnLookupShards, layout, followers)
+	return lookup.FlushQueues(ctx, d.runOnPrimaries, layout, followers)
 }
 
 // PrepareFollowers implements cutover.Cluster.

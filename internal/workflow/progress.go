@@ -28,7 +28,7 @@ func (w *Workflow) collectProgress(ctx context.Context, state *shardmap.State) c
 		return progress
 	}
 	shardsByHost := map[string][]string{}
-	for _, shard := range slices.Concat(state.Map.Current.Shards, state.Map.Move.Target.Shards) {
+	for _, shard := range state.Map.ListShards() {
 		if group := state.Groups[shard]; group != nil {
 			host := group.GetAgentHost()
 			shardsByHost[host] = append(shardsByHost[host], shard)

@@ -155,7 +155,7 @@ func (s *Status) addProgress(shardMap *shardmap.Map, progress clusterProgress) {
 	if move.Phase == shardmap.PhaseCopying {
 		s.CopiedBytes = progress.sumCopiedBytes(move.Target)
 	}
-	for _, shard := range slices.Concat(shardMap.Current.Shards, move.Target.Shards) {
+	for _, shard := range shardMap.ListShards() {
 		report := progress.shards[shard]
 		s.VerificationTotalBytes += report.GetVerificationTotalBytes()
 		s.VerificationScannedBytes += report.GetVerificationScannedBytes()

@@ -24,7 +24,7 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 	if isComplete {
 		ranges = shardmap.NewRangeSet(layout.CountRanges(), layout.ListAllRanges()...)
 	}
-	versions, err := d.readCatalogVersions(ctx, shardMap, listMoveShards(shardMap))
+	versions, err := d.readCatalogVersions(ctx, shardMap, shardMap.ListShards())
 	if err == nil {
 		err = d.checkDrift(ctx, shardMap, versions)
 	}
@@ -32,7 +32,7 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 		return d.failOnDrift(ctx, shardMap, err)
 	}
 	// Holding a stream that lags would hold all others for as long.
-	if err := d.probeStreams(ctx, listMoveShards(shardMap), ranges.ListRanges(), verificationProbeTimeout); err != nil {
+	if err := d.probeStreams(ctx, shardMap.ListShards(), ranges.ListRanges(), verificationProbeTimeout); err != nil {
 		return err
 	}
 	d.setBlockedReason(ctx, shardMap, "")
@@ -45,7 +45,7 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 		return fmt.Errorf("verify: %w", err)
 	}
 	// DDL that committed during the scan is not in versions.
-	if latest, err := d.readCatalogVersions(ctx, shardMap, listMoveShards(shardMap)); err != nil || !slices.Equal(latest, versions) {
+	if latest, err := d.readCatalogVersions(ctx, shardMap, shardMap.ListShards()); err != nil || !slices.Equal(latest, versions) {
 		return cmp.Or(err, errors.New("a shard ran DDL during the verification, which is therefore repeated"))
 	}
 	d.recordVerification(ctx, shardMap.Move, ranges, startTime, nil)

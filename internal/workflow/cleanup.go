@@ -1,0 +1,51 @@
+package workflow
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/twophase"
+)
+
+// DeleteRetiredShards deletes the servers and data of every shard that no layout
+// in use has, and returns their names. The servers of an attached shard stay as they are.
+// If isDryRun is true it only returns the names.
+func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]string, error) {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool {
+		return state.Map.Current.HasShard(shard) || state.Map.Move != nil && state.Map.Move.Target.HasShard(shard)
+	})
+	if isDryRun {
+		return retired, nil
+	}
+	for _, shard := range retired {
+		if err := w.waitForAttachedTransactions(ctx, state, shard); err != nil {
+			return nil, fmt.Errorf("shard %s: %w", shard, err)
+		}
+		if err := w.Store.DeleteGroup(ctx, shard); err != nil {
+			return nil, fmt.Errorf("delete shard %s: %w", shard, err)
+		}
+	}
+	return retired, nil
+}
+
+// waitForAttachedTransactions keeps a prepared transaction from staying for good on a server that
+// outlives its shard. An unreachable server does not count, because forgetting it is the remedy for its loss.
+func (w *Workflow) waitForAttachedTransactions(ctx context.Context, state *shardmap.State, shard string) error {
+	group := state.Groups[shard]
+	if group.Attachment == nil {
+		return nil
+	}
+	conn, err := w.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
+	if err != nil {
+		return nil //nolint:nilerr // See above.
+	}
+	defer conn.Close(ctx)
+	return twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout)
+}

@@ -1,0 +1,99 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/attach"
+	"github.com/pgrekey/pgrekey/internal/preflight"
+	"github.com/pgrekey/pgrekey/internal/sequence"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+// CreatePlan checks a move and chooses its layout. It changes nothing.
+func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*preflight.Plan, error) {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if state.Map.IsDetached {
+		return nil, errDetached
+	}
+	if state.Map.Move != nil {
+		return nil, refuseSecondMove(state.Map.Move)
+	}
+	plan, err := preflight.CreatePlan(ctx, w.Connector, state, request)
+	if err == nil {
+		err = attach.CheckMove(ctx, w.Installation, w.Connector, state, request.Targets, plan)
+	}
+	if err == nil {
+		err = w.checkCapacity(ctx, state, request, plan)
+	}
+	if err == nil {
+		err = w.checkTraffic(ctx, request, plan)
+	}
+	if _, isRefusal := errors.AsType[*preflight.RefusalError](err); isRefusal {
+		return nil, RefusedError{err}
+	}
+	return plan, err
+}
+
+// StartMove begins the move of request. It returns a nil plan if that move is already running.
+func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request preflight.Request) (*preflight.Plan, error) {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if move := state.Map.Move; move != nil && !isEnding(move) &&
+		len(move.Target.Shards) == request.ShardCount && slices.Equal(move.Target.KeyColumns, request.KeyColumns) {
+		if request.Saved != nil && !request.Saved.HasRangesOf(move.Target) {
+			return nil, refuseSecondMove(move)
+		}
+		return nil, nil
+	}
+	plan, err := w.CreatePlan(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	sequences, grants, err := sequence.Allocate(plan.Sequences, request.ShardCount)
+	if err != nil {
+		return nil, RefusedError{err}
+	}
+	err = w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
+		if shardMap.LastLayoutID+1 != plan.Target.ID {
+			return errors.New("another move was started during the planning")
+		}
+		if err := checkNoMigrationSince(state.Map, shardMap); err != nil {
+			return err
+		}
+		if shardMap.IsDetached {
+			return errDetached
+		}
+		if request.Targets != nil {
+			shardMap.Roles = plan.Roles
+		}
+		rangeCount := plan.Target.CountRanges()
+		shardMap.LastLayoutID, shardMap.Tables, shardMap.Sequences = plan.Target.ID, plan.Tables, sequences
+		shardMap.Current.TableKeys = plan.CurrentTableKeys
+		shardMap.Move = &shardmap.Move{
+			Target: plan.Target, AttachedGroups: plan.AttachedGroups, ReplicaLimits: plan.ReplicaLimits,
+			Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
+			SequenceGrants: grants, SchemaSum: plan.SchemaSum, EstimatedBytes: plan.EstimatedBytes, Prediction: plan.Summarize(),
+			PhaseStartTimes: map[shardmap.Phase]time.Time{},
+		}
+		setPhase(shardMap, shardmap.PhaseProvisioning)
+		return nil
+	})
+	if err == nil {
+		w.recordPlan(ctx, plan)
+	}
+	return plan, err
+}
+
+func refuseSecondMove(move *shardmap.Move) error {
+	return refuse("a move to %d shards on (%s) is in phase %s; finish it with `pgrekey reshard retire` or `pgrekey reshard abort` first",
+		len(move.Target.Shards), strings.Join(move.Target.KeyColumns, ", "), move.Phase)
+}
