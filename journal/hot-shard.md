@@ -48,3 +48,8 @@ so 200 s at the full rate with larger inboxes can fill 50 to 80 GB. An incomplet
 Steady lag was 255 to 307 ms (p50) where the achieved rate left a source under 100 changes per second and destination, which selects the send interval of 240 ms. The full rate is twice that threshold.
 With 4 new shards and a quarter of the load, which has the same rate for each pair, it was 95 and 108 ms on ten saturated cores.
 One slow sample of 250 ms was enough to select the long interval, just before the burst that follows a stall. A source now keeps the short one for 2 s. That change was not measured by itself.
+
+## Not measured
+
+No run had a load that kept its rate, so none passed the checker's 2 s bound; slow writes were its only violation in the two runs that it checked.
+A last pair with and without the whales, at an eighth of the rates, was saturated before the move by other work (load average 200) and gave no figure.

@@ -58,10 +58,12 @@ func (r *runner) watchStreams(ctx context.Context) (getSamples func() []streamSa
 func (r *runner) computeStreams(samples []streamSample) {
 	result := &r.result.Streams
 	if first := slices.IndexFunc(samples, streamSample.isCopying); first >= 0 {
-		if count := slices.IndexFunc(samples[first:], func(sample streamSample) bool { return !sample.isCopying() }); count > 0 {
-			result.BackfillSeconds = computeSeconds(samples[first].time, samples[first+count].time)
-			result.BackfillMBPerSecond = divide(float64(samples[first+count].status.CopiedBytes)/bytesPerMB, result.BackfillSeconds)
+		last := first
+		for last < len(samples)-1 && samples[last].isCopying() {
+			last++
 		}
+		result.BackfillSeconds = computeSeconds(samples[first].time, samples[last].time)
+		result.BackfillMBPerSecond = divide(float64(samples[last].status.CopiedBytes)/bytesPerMB, result.BackfillSeconds)
 	}
 	lags := make([][]time.Duration, len(r.result.Steps)+1)
 	for _, sample := range samples {
