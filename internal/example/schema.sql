@@ -1,4 +1,4 @@
--- The schema of Tamberly, an invoicing service. It can be sharded by
+-- The schema of an invoicing service. It can be sharded by
 -- customer_id or by (tenant_id, account_id), with currencies as a reference table.
 
 CREATE TABLE currencies (

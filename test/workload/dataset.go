@@ -1,4 +1,4 @@
-// Package workload seeds the example schema and sends Tamberly's traffic to it,
+// Package workload seeds the example schema and sends an invoicing service's traffic to it,
 // recording every request and reply.
 package workload
 
