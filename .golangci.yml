@@ -46,12 +46,44 @@ linters:
       allow-unused: true
     depguard:
       rules:
+        # Everything outside the data path and the orchestration, so that the rule also holds for the router's indirect imports.
         query-path:
-          files: ["**/internal/router/**", "!$test"]
+          files:
+            - "**/internal/**"
+            - "!**/bench/**"
+            - "!**/internal/{source,target,shuffle,verify,conflict,mover}/**"
+            - "!**/internal/{workflow,api,controller,agent,bootstrap,localcluster,console,movestatus}/**"
+            - "!$test"
           deny:
             - { pkg: github.com/pgrekey/pgrekey/internal/source, desc: the router is independent of the data path }
             - { pkg: github.com/pgrekey/pgrekey/internal/target, desc: the router is independent of the data path }
+            - { pkg: github.com/pgrekey/pgrekey/internal/shuffle, desc: the router is independent of the data path }
+            - { pkg: github.com/pgrekey/pgrekey/internal/verify, desc: the router is independent of the data path }
+            - { pkg: github.com/pgrekey/pgrekey/internal/conflict, desc: the router is independent of the data path }
+            - { pkg: github.com/pgrekey/pgrekey/internal/mover, desc: the router is independent of the data path }
+            - { pkg: github.com/pgrekey/pgrekey/internal/workflow, desc: the router runs while all controllers are down }
+            - { pkg: github.com/pgrekey/pgrekey/internal/api, desc: the router runs while all controllers are down }
             - { pkg: github.com/pgrekey/pgrekey/internal/controller, desc: the router runs while all controllers are down }
+            - { pkg: github.com/pgrekey/pgrekey/internal/agent, desc: the router runs while all controllers are down }
+            - { pkg: github.com/pgrekey/pgrekey/internal/bootstrap, desc: the router runs while all controllers are down }
+        data-path:
+          files: ["**/internal/{source,target,shuffle,change,verify,conflict,mover}/**", "!$test"]
+          deny:
+            - { pkg: github.com/pgrekey/pgrekey/internal/router, desc: the data path is independent of the query path }
+            - { pkg: github.com/pgrekey/pgrekey/internal/sqlroute, desc: the data path is independent of the query path }
+            - { pkg: github.com/pgrekey/pgrekey/internal/pool, desc: the data path is independent of the query path }
+            - { pkg: github.com/pgrekey/pgrekey/internal/workflow, desc: no row passes through a controller }
+            - { pkg: github.com/pgrekey/pgrekey/internal/controller, desc: no row passes through a controller }
+        decisions:
+          files: ["**/internal/{keyspace,shardmap,cutover,failover,placement,throttle,wal,change,sqlroute,copyformat,oidmap,scram}/**", "!$test"]
+          deny:
+            - { pkg: os, desc: this package does no I/O }
+            - { pkg: net/http, desc: this package does no I/O }
+            - { pkg: google.golang.org/grpc, desc: this package does no I/O }
+            - { pkg: github.com/jackc/pgx/v5/pgconn, desc: this package does no I/O }
+            - { pkg: github.com/pgrekey/pgrekey/internal/etcdstore, desc: this package does no I/O }
+            - { pkg: github.com/pgrekey/pgrekey/internal/rpc, desc: this package does no I/O }
+            - { pkg: github.com/pgrekey/pgrekey/internal/pool, desc: this package does no I/O }
         source:
           files: ["**/internal/source/**", "!$test"]
           deny:
@@ -68,6 +100,16 @@ linters:
           files: ["$all", "!**/internal/sqlroute/**"]
           deny:
             - { pkg: github.com/pganalyze/pg_query_go, desc: only sqlroute imports the SQL parser }
+        metrics:
+          files: ["$all", "!**/internal/monitoring/**", "!$test"]
+          deny:
+            - { pkg: github.com/prometheus/client_golang, desc: only monitoring imports the Prometheus client }
+        callers:
+          files: ["**/internal/**", "!**/bench/**", "!$test"]
+          deny:
+            - { pkg: github.com/spf13, desc: only cmd and bench parse command lines }
+            - { pkg: github.com/pgrekey/pgrekey/test, desc: the product does not depend on its tests }
+            - { pkg: github.com/pgrekey/pgrekey/bench, desc: the product does not depend on its benchmarks }
         local-cluster:
           files: ["**/internal/**", "!**/internal/localcluster/**", "!$test"]
           deny:
