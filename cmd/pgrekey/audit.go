@@ -4,37 +4,35 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/api"
 	"github.com/pgrekey/pgrekey/internal/eventlog"
 	"github.com/pgrekey/pgrekey/internal/movestatus"
 )
 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{Use: "audit", Short: "Show who ran which command on the cluster, and its result", Args: cobra.NoArgs}
-	loadClient := addClientFlags(command)
+	cluster := declareClientFlags(command)
 	maxCount := command.Flags().Int("limit", 50, "number of the newest entries to show")
 	isJSON := command.Flags().Bool("json", false, "print the entries as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *maxCount < 1 || *maxCount > eventlog.MaxActionCount {
 			return fmt.Errorf("--limit is %d; use 1 to %d, which is the size of the audit log", *maxCount, eventlog.MaxActionCount)
 		}
-		configuration, err := loadClient()
+		client, err := cluster.createAPIClient()
 		if err != nil {
 			return err
 		}
-		actions, err := api.NewClient(configuration).ListActions(command.Context(), *maxCount)
+		actions, err := client.ListActions(command.Context(), *maxCount)
 		if err != nil {
 			return err
 		}
 		if slices.Reverse(actions); *isJSON {
-			return (&reshardInvocation{stdout: command.OutOrStdout()}).printJSON(actions)
+			return printJSON(command.OutOrStdout(), actions)
 		}
-		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		table := newTableWriter(command.OutOrStdout())
 		fmt.Fprintln(table, "TIME\tOPERATOR\tADDRESS\tCOMMAND\tRESULT")
 		for _, action := range actions {
 			if action.RetryCount > 0 {

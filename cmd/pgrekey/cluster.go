@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgrekey/pgrekey/internal/bootstrap"
-	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/example"
 )
 
@@ -45,8 +44,8 @@ func addBootstrapFlags(command *cobra.Command) func() (*bootstrap.Request, error
 	schemaPath := flags.String("schema", "", "SQL file that creates the tables (default: the example schema)")
 	return func() (_ *bootstrap.Request, err error) {
 		if flags.Changed("key") {
-			if request.KeyColumns, err = catalog.ParseKey(*key); err != nil {
-				return nil, fmt.Errorf("--key: %w", err)
+			if request.KeyColumns, err = parseKeyFlag(*key); err != nil {
+				return nil, err
 			}
 		}
 		if request.TableKeys, err = readTableKeys(); err != nil {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 
 	"github.com/spf13/cobra"
 
@@ -22,9 +21,7 @@ func newClusterStatusCommand() *cobra.Command {
 		if !*isJSON {
 			return status.Print(command.OutOrStdout())
 		}
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(status)
+		return printJSON(command.OutOrStdout(), status)
 	}
 	return command
 }

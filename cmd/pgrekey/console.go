@@ -7,21 +7,19 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/api"
 	"github.com/pgrekey/pgrekey/internal/console"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 )
 
 func newConsoleCommand() *cobra.Command {
 	command := &cobra.Command{Use: "console", Short: "Serve a read-only web console on loopback and print its URL", Args: cobra.NoArgs}
-	loadClient := addClientFlags(command)
+	cluster := declareClientFlags(command)
 	port := command.Flags().Uint16("port", 0, "port on 127.0.0.1 (default: a free one)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		configuration, err := loadClient()
+		client, err := cluster.createAPIClient()
 		if err != nil {
 			return err
 		}
-		client := api.NewClient(configuration)
 		if _, err := client.GetStatus(command.Context()); err != nil {
 			return err
 		}

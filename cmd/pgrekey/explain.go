@@ -5,12 +5,9 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/api"
-	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
 
@@ -19,7 +16,7 @@ const maxListedShardCount = 4
 func newExplainCommand() *cobra.Command {
 	var request workflow.ExplainRequest
 	command := &cobra.Command{Use: "explain SQL", Short: "Show the shards that a statement runs on in each layout, without running it", Args: cobra.ExactArgs(1)}
-	loadClient, readTableKeys, flags := addClientFlags(command), addTableKeyFlag(command), command.Flags()
+	cluster, readTableKeys, flags := declareClientFlags(command), addTableKeyFlag(command), command.Flags()
 	key := flags.String("key", "", "comma-separated columns of a candidate shard key (default: that of the running move, if any)")
 	isJSON := flags.Bool("json", false, "print the result as JSON")
 	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the candidate layout (default: as now)")
@@ -33,22 +30,22 @@ func newExplainCommand() *cobra.Command {
 			return err
 		}
 		if flags.Changed("key") {
-			if request.KeyColumns, err = catalog.ParseKey(*key); err != nil {
-				return fmt.Errorf("--key: %w", err)
+			if request.KeyColumns, err = parseKeyFlag(*key); err != nil {
+				return err
 			}
 		} else if request.ShardCount != 0 || len(request.TableKeys)+len(request.Lookups.Columns) > 0 || request.Lookups.OmitsDefaults {
 			return errors.New("--shards, --table-key, --lookup and --no-default-lookups describe a candidate layout; pass --key too")
 		}
-		configuration, err := loadClient()
+		client, err := cluster.createAPIClient()
 		if err != nil {
 			return err
 		}
-		routes, err := api.NewClient(configuration).ExplainStatement(command.Context(), request)
+		routes, err := client.ExplainStatement(command.Context(), request)
 		switch {
 		case err != nil:
 			return err
 		case *isJSON:
-			return (&reshardInvocation{stdout: command.OutOrStdout()}).printJSON(routes)
+			return printJSON(command.OutOrStdout(), routes)
 		}
 		return printRoutes(command.OutOrStdout(), routes)
 	}
@@ -56,7 +53,7 @@ func newExplainCommand() *cobra.Command {
 }
 
 func printRoutes(writer io.Writer, routes []workflow.ExplainedRoute) error {
-	columns := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	columns := newTableWriter(writer)
 	fmt.Fprintln(columns, "STAGE\tKEY\tROUTE")
 	for _, route := range routes {
 		key := "both"

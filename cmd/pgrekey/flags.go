@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/internal/api"
 	"github.com/pgrekey/pgrekey/internal/bootstrap"
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/config"
@@ -26,12 +27,7 @@ type clientFlags struct {
 	dataDirectory, configPath, endpoints, credentialsPath string
 }
 
-// addClientFlags adds the flags that name a cluster to command and its subcommands.
-// The returned function loads the client configuration after the flags have been parsed.
-func addClientFlags(command *cobra.Command) func() (*config.Client, error) {
-	return declareClientFlags(command).loadClient
-}
-
+// declareClientFlags adds the flags that name a cluster to command and its subcommands.
 func declareClientFlags(command *cobra.Command) *clientFlags {
 	f, flags := &clientFlags{}, command.PersistentFlags()
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "directory of a local cluster (PGREKEY_DATA_DIR)")
@@ -72,6 +68,14 @@ func (f *clientFlags) loadClient() (*config.Client, error) {
 		return nil, err
 	}
 	return node.BuildClient(), nil
+}
+
+func (f *clientFlags) createAPIClient() (*api.Client, error) {
+	configuration, err := f.loadClient()
+	if err != nil {
+		return nil, err
+	}
+	return api.NewClient(configuration), nil
 }
 
 // runInSession calls run with a session of the cluster. Such a session needs the configuration file, which --endpoints does not give.
@@ -116,4 +120,12 @@ func addTableKeyFlag(command *cobra.Command) func(fileTexts ...string) ([]catalo
 		}
 		return keys, nil
 	}
+}
+
+func parseKeyFlag(text string) ([]string, error) {
+	columns, err := catalog.ParseKey(text)
+	if err != nil {
+		return nil, fmt.Errorf("--key: %w", err)
+	}
+	return columns, nil
 }

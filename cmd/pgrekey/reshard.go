@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -28,16 +27,16 @@ type reshardFactory func(name, description string, run func(context.Context, *re
 
 func newReshardCommand() *cobra.Command {
 	group := newCommandGroup("reshard", "Move the data to another shard key or shard count")
-	loadClient := addClientFlags(group)
+	cluster := declareClientFlags(group)
 	isJSON := group.PersistentFlags().Bool("json", false, "print the result as JSON")
 	newCommand := func(name, description string, run func(context.Context, *reshardInvocation) error) *cobra.Command {
 		return &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-			configuration, err := loadClient()
+			client, err := cluster.createAPIClient()
 			if err != nil {
 				return err
 			}
 			err = run(command.Context(), &reshardInvocation{
-				client: api.NewClient(configuration), isJSON: *isJSON,
+				client: client, isJSON: *isJSON,
 				stdin: command.InOrStdin(), stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(),
 			})
 			if err != nil && command.Context().Err() != nil {
@@ -55,11 +54,7 @@ func newReshardCommand() *cobra.Command {
 	return group
 }
 
-func (r *reshardInvocation) printJSON(value any) error {
-	encoder := json.NewEncoder(r.stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
-}
+func (r *reshardInvocation) printJSON(value any) error { return printJSON(r.stdout, value) }
 
 // confirmAction returns an error unless the operator answers question with yes.
 func (r *reshardInvocation) confirmAction(ctx context.Context, question string) error {

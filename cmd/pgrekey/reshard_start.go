@@ -32,8 +32,8 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 			request.IgnoresDiskSpace, request.AllowsBrokenTraffic = request.IgnoresDiskSpace || ignoresDiskSpace, allowsBrokenTraffic
 			return run(ctx, r, request)
 		}
-		if request.KeyColumns, err = catalog.ParseKey(key); err != nil {
-			return fmt.Errorf("--key: %w", err)
+		if request.KeyColumns, err = parseKeyFlag(key); err != nil {
+			return err
 		}
 		if request.TableKeys, err = readTableKeys(); err != nil {
 			return err

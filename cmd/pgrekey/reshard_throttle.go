@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -81,7 +80,7 @@ func (r *reshardInvocation) printThrottle(limits shardmap.Throttle) error {
 	if limits.DiskReserveBytes > 0 {
 		reserve = movestatus.FormatByteCount(limits.DiskReserveBytes)
 	}
-	table := tabwriter.NewWriter(r.stdout, 0, 0, 2, ' ', 0)
+	table := newTableWriter(r.stdout)
 	fmt.Fprintf(table, "min-rate\t%s\nmax-rate\t%s\n", formatRate(limits.MinRate), formatRate(limits.MaxRate))
 	fmt.Fprintf(table, "latency-margin\t%s\nmax-snapshot-age\t%s\ndisk-reserve\t%s\n", limits.LatencyMargin, limits.MaxSnapshotAge, reserve)
 	return table.Flush()
