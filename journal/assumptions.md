@@ -5,7 +5,7 @@ PostgreSQL's paths are below `src/backend`. Versions 16 and 17 were read only in
 
 ## Mismatches that are fixed
 
-Each test failed before its fix.
+Each test failed before its fix. Row 11 has none.
 
 | | Assumption | Evidence against it | Effect | Fix and test |
 |---|---|---|---|---|
@@ -20,6 +20,7 @@ Each test failed before its fix.
 | 9 | Every minor release replicates correctly | Commits on the branch of 15: `9f21be08e88` (changes skipped after `ALTER PUBLICATION`) and `ec59500a174` (no wait for standbys after a start), both in 15.13, 16.9 and 17.5; `aee8c2b9549` (partial transactions in a new slot, 15.8); `a77fb8c6854` (NULL for an added column's default, 15.6) | **Lost writes.** Not reproduced: no such release is installed. | Earlier releases are refused. `TestOpenInstallation_RefusesReleasesThatLoseData`; the same check of an attached server has no test. |
 | 10 | `ADD COLUMN` changes only its own table's rows | `utils/adt/rowtypes.c`, `record_recv`: "wrong number of columns" | After `ADD ATTRIBUTE`, or `ADD COLUMN` on a table whose row type is a column's type, a change in flight would stop its stream. | Refused in a move. `TestMigration_RefusesToExtendTheTypeOfAColumn` |
 | 11 | A mounted Btrfs cannot return to a snapshot | btrfs-subvolume(8): a snapshot has the original's content in its own inode namespace, and can be renamed into its position | An old disk could have the recorded disk ID. | No disk ID on Btrfs. **No test**, since it needs a mount. |
+| 12 | Verification can delay row moves until it has its snapshots | `replication/logical/snapbuild.c` *: a new slot waits for every open writing transaction | A deadlock until the row move failed with `40001` after 10 s, in 2 of 9 repetitions of the differential test | After 3 s the row move continues, and the verification is repeated. `TestRun_KeyUpdateOverridesAStalledVerification` |
 
 Rows 2 to 4 are refused instead of copied. Copying them needs the reports to be rows of a table, which every reference write would pay for.
 For row 8, the walsender could return to TCP, which adds TLS to every message.
@@ -31,6 +32,7 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 | A table's owner is trusted | `replication/logical/worker.c` switches to the owner (`SwitchToUntrustedUser`); the applier does not | The owner's constraints and index expressions run as the administrator, as `docs/migrations.md` says. `SET ROLE` would not help, because such code can reset it. The applier needs a login of its own without superuser. |
 | A standby can replay every origin | `replication/logical/origin.c` * fails without a free slot, and `access/transam/xlog.c` does not require the primary's limit | An attached standby with fewer than 10 free origins can stop. `docs/attach.md` says so; `attach` does not check it. |
 | Row 8, with a paused agent | `wal_sender_timeout` ends the walsender only after 60 s | A slot that is invalidated within that time delays checkpoints until the agent resumes. |
+| Verification can delay reference writes likewise | As in row 12 | A transaction that has written elsewhere can get `40001`, as `docs/transactions.md` says. Not reproduced. |
 | `value::text` is exact in a row move | It drops the trailing spaces of a `bpchar` without a length, and a user's cast can do anything | Such a value changes. Not tested. |
 
 ## Assumptions that hold

@@ -35,5 +35,5 @@ A statement that was routed by a lookup repeats the lookup if a shard reports ta
 - A foreign key violation hides the fence's refusal, because its trigger fires first. Returning it whenever the rows could not be moved gave `23503` where PostgreSQL succeeds.
   The router now counts the leaving rows first.
 - The differential test found `23505` for a row that moved to the other layout: it met its own follower row in the primary key. The stream deletes that row only after the commit,
-  so the transaction now deletes it itself. Verification would miss that row, so these transactions wait while it takes its snapshots.
+  so the transaction now deletes it itself. Verification would miss that row, so these transactions wait while it takes its snapshots. After 3 s they continue and it is repeated, because its slots may be waiting for them.
   Parking the row would have needed no wait, but the applier does not look for rows that it did not park.

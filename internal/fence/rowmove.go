@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	_ "embed"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -52,15 +53,20 @@ func FormatRemovalStart(tableName string, move *shardmap.Move) string {
 }
 
 // HoldEvictions waits for the transactions that move a row away from the shard of conn and can evict
-// its follower row, and delays later ones until ReleaseEvictions or the end of conn.
+// its follower row, and delays later ones until ReleaseEvictions or the end of conn, but for at most 3 s.
 func HoldEvictions(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "SELECT pg_advisory_lock(1380339267, -8)")
+	_, err := conn.Exec(ctx, `SELECT setval('pgrekey.eviction_hold_deadline', (extract(epoch FROM clock_timestamp()) * 1000)::bigint + 3000);
+		SELECT pg_advisory_lock(1380339267, -8)`)
 	return err
 }
 
-// ReleaseEvictions ends HoldEvictions.
+// ReleaseEvictions ends HoldEvictions. It fails if a row move has passed the hold.
 func ReleaseEvictions(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "SELECT pg_advisory_unlock(1380339267, -8)")
+	var wasPassed bool
+	err := conn.QueryRow(ctx, "SELECT last_value = 0, pg_advisory_unlock(1380339267, -8) FROM pgrekey.eviction_hold_deadline").Scan(&wasPassed, nil)
+	if wasPassed {
+		return errors.New("a row moved to another shard while the snapshots were taken")
+	}
 	return err
 }
 

@@ -71,13 +71,21 @@ BEGIN
     RETURN collected;
 END $$;
 
+-- The time, in Unix milliseconds, until which a verification may delay row moves, or 0 once one has passed it.
+CREATE SEQUENCE pgrekey.eviction_hold_deadline MINVALUE 0;
+
 -- Precedes the DELETE while both layouts own ranges. Verification holds the lock, object -8 of the fence's lock class, from before this
 -- shard's snapshot until the followers have theirs. It would otherwise find the row here, and miss the follower row that was evicted.
-CREATE FUNCTION pgrekey.exclude_verification() RETURNS void LANGUAGE plpgsql AS $$
+-- Its slots wait for every open transaction, perhaps for the caller's. So after the deadline the caller continues, and the verification
+-- is repeated. setval assigns a transaction ID, which makes the next slot wait for the caller although that lacks the lock.
+CREATE FUNCTION pgrekey.exclude_verification() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1380339267, -8) THEN
+    IF pg_try_advisory_xact_lock_shared(1380339267, -8) THEN
+        RETURN;
+    ELSIF extract(epoch FROM clock_timestamp()) * 1000 < (SELECT last_value FROM pgrekey.eviction_hold_deadline) THEN
         RAISE EXCEPTION 'a verification is taking its snapshots' USING ERRCODE = 'PR002';
     END IF;
+    PERFORM setval('pgrekey.eviction_hold_deadline', 0);
 END $$;
 
 -- A row that moves to the other layout can find its own follower row in a unique index that lacks the new key. The stream

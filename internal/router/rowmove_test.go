@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/router"
 )
 
@@ -118,4 +119,22 @@ func TestRun_KeyUpdateUsesTheForeignKeyOperator(t *testing.T) {
 	execute(t, conn, "INSERT INTO logins VALUES ($1, 1, 'ANN@example.com')", oldID)
 	execute(t, conn, "UPDATE members SET customer_id = $1 WHERE customer_id = $2", newID, oldID)
 	require.Equal(t, []int64{newID}, queryColumn[int64](t, conn, "SELECT customer_id FROM logins"))
+}
+
+// A verification's slot waits for every open transaction, which can be the one whose row move it delays.
+func TestRun_KeyUpdateOverridesAStalledVerification(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, targetShardCount, router.Options{})
+	conn, tenantIDs, verifier := c.connect(), c.listTenants(2), c.servers[0].Connect(t)
+	execute(t, conn, insertSQL, 1, c.findCustomer(0), tenantIDs[1])
+	c.startMove()
+	c.freezeTenant(tenantIDs[0]).commit()
+	require.NoError(t, fence.HoldEvictions(t.Context(), verifier))
+	require.NoError(t, fence.ReleaseEvictions(t.Context(), verifier))
+
+	require.NoError(t, fence.HoldEvictions(t.Context(), verifier))
+	result := executeAsync(t, conn, "UPDATE items SET customer_id = $1 WHERE customer_id = $2 AND tenant_id = $3", c.findCustomer(1), c.findCustomer(0), tenantIDs[1])
+	requireHeld(t, result)
+	require.NoError(t, <-result)
+	require.ErrorContains(t, fence.ReleaseEvictions(t.Context(), verifier), "a row moved")
 }
