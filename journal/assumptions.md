@@ -33,6 +33,7 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 | A standby can replay every origin | `replication/logical/origin.c` * fails without a free slot, and `access/transam/xlog.c` does not require the primary's limit | An attached standby with fewer than 10 free origins can stop. `docs/attach.md` says so; `attach` does not check it. |
 | Row 8, with a paused agent | `wal_sender_timeout` ends the walsender only after 60 s | A slot that is invalidated within that time delays checkpoints until the agent resumes. |
 | Verification can delay reference writes likewise | As in row 12 | A transaction that has written elsewhere can get `40001`, as `docs/transactions.md` says. Not reproduced. |
+| In `refresh_follower_rows`, an `xmax` on `shard_state` means a cut | A row lock or an aborted update sets it too, and no agent confirms tickets before `streaming` | Probable cause of a `SERIALIZABLE` `INSERT ... ON CONFLICT` that got `40001` after 10 s early in a move, in 3 of 3 differential tests that ran together on an overloaded machine. Not proven. |
 | `value::text` is exact in a row move | It drops the trailing spaces of a `bpchar` without a length, and a user's cast can do anything | Such a value changes. Not tested. |
 
 ## Assumptions that hold
