@@ -61,3 +61,24 @@ The loader now starts a commit every eight times its own fastest one, which give
 In three alternating 4-to-8 moves it changed nothing: write p99 6.8 to 8.7 ms without a move and 16 to 89 ms with one, against 7.0 to 7.3 and 16 to 24 ms. The setting stays off.
 
 **Verification** was one unpaced statement for each shard, and on virtual machines had the worst latency of the move. It now reads 16 MB chunks through the same pacer.
+
+## One loop for the cluster
+
+With a controller on each of 16 source hosts, the sources had read from 1.2 to 11.9 GB after 83 s, on equal hardware. Three causes:
+
+- Five probes in an interval have a noise of several margins, and the error was clamped in one direction only, which biased the rate down.
+- A host's latency comes mostly from other hosts' rows. Its own rate is a weak lever, so nothing pulls it back, and a host with a high baseline takes everyone's margin.
+- The source with twice the data ran alone for the second half of the copy.
+
+The leading controller now pools the probes of all hosts, sets one rate, and divides it by remaining bytes. It also announces the quiet intervals, so the wall clock is no longer needed.
+The price is one request for each host and interval while something is copied, and the floor while no controller leads.
+In a simulation of 16 hosts whose noise is three margins, the rate stays within 25% of the one that uses the margin exactly.
+
+## The scheduler, a wrong guess
+
+Reads also slow down during the copy, although they need no disk, so I suspected that they wait behind the bulk processes for a core.
+With `SCHED_BATCH` and a 30 ms slice on all of those, the write p99 of a 4-to-8 move at 72 MB/s was 14.9, 36.2 and 18.3 ms, against 18.6, 13.3 and 18.6 ms. It is not built.
+On tmpfs the same moves had 9.2, 9.2 and 9.5 ms, so the disk makes the difference.
+
+`backend_flush_after = 0` wrote 9.3 instead of 12.8 GB during an unthrottled 2 GB move (141, 159 and 93 MB/s against 97, 128 and 113). It only defers those writes to the kernel's bursts,
+which in longer moves caused the stalls above, so the setting stays.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/throttle"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
@@ -25,31 +26,39 @@ const (
 	minProbeSpacing, maxProbeSpacing = throttle.Interval / 10, throttle.Interval / 5
 	// probeLinger is how long after the last step the probes continue.
 	probeLinger = 3 * throttle.Interval
+	// assignmentDuration is how long a rate holds. Without the leading controller's next one, the host runs at the floor.
+	assignmentDuration = 2 * time.Second
+	// maxLatencyCount bounds the probes that are kept while no controller collects them.
+	maxLatencyCount = 100
 	// scanCostDivisor is the cost of copying a byte to three replicas over that of checksumming it.
 	scanCostDivisor = 16
 )
 
-// pacer limits the backfill and the verification of all shards of a host. It times commits
-// on a shard that is being read, which queue for the same disks and cores as the application's.
+// pacer limits the backfill and the verification of all shards of a host, at the rate that the leading controller
+// assigns. For that it times commits on a shard that is being read, which queue for the same disks and cores as the application's.
 type pacer struct {
 	limiter   *rate.Limiter
 	sentBytes atomic.Int64
 	stepTime  atomic.Pointer[time.Time]
-	// The bytes of changes since adjustTime that the host has sent to inboxes, and stored in its own.
+	// The bytes of changes in this interval that the host has sent to inboxes, and stored in its own.
 	inboxSentBytes, inboxStoredBytes atomic.Int64
 	// turn is held while a reservation waits, so that all later ones get the newest rate.
 	turn chan struct{}
 
-	mutex      sync.Mutex
-	controller *throttle.Controller
-	isProbing  bool
-	// latencies has the probes since adjustTime.
-	latencies  []time.Duration
-	adjustTime time.Time
+	mutex     sync.Mutex
+	isProbing bool
+	// assignedRate is the rate that the leading controller chose at assignTime.
+	assignedRate float64
+	assignTime   time.Time
+	// commitNanoseconds has the probes of this interval, and commitStartTime the start of the running one, or zero.
+	commitNanoseconds []int64
+	commitStartTime   time.Time
 }
 
 func newPacer() *pacer {
-	return &pacer{controller: throttle.NewController(), limiter: rate.NewLimiter(0, stepBytes), turn: make(chan struct{}, 1)}
+	p := &pacer{limiter: rate.NewLimiter(0, stepBytes), turn: make(chan struct{}, 1)}
+	p.stepTime.Store(&time.Time{})
+	return p
 }
 
 // waitForBytes returns when w may process byteCount more bytes.
@@ -80,22 +89,17 @@ func (p *pacer) prepareStep(ctx context.Context, w *shardWorkers) {
 	defer p.mutex.Unlock()
 	if !p.isProbing && limits.MinRate < limits.MaxRate {
 		p.isProbing = true
-		p.restartIfIdle()
 		go p.probeCommits(context.WithoutCancel(ctx), w)
 	}
-	p.controller.SetLimits(limits)
-	p.limiter.SetLimit(rate.Limit(p.controller.GetRate()))
-	p.limiter.SetBurst(max(stepBytes, int(p.controller.GetRate()*burstDuration.Seconds())))
+	permitted := float64(limits.MinRate)
+	if time.Since(p.assignTime) < assignmentDuration {
+		permitted = min(max(permitted, p.assignedRate), float64(limits.MaxRate))
+	}
+	p.limiter.SetLimit(rate.Limit(permitted))
+	p.limiter.SetBurst(max(stepBytes, int(permitted*burstDuration.Seconds())))
 }
 
-// restartIfIdle discards the rate of work that has ended. The caller holds p.mutex.
-func (p *pacer) restartIfIdle() {
-	if time.Since(p.adjustTime) > probeLinger {
-		p.controller.Restart()
-		p.takeInboxBytes()
-		p.latencies, p.adjustTime = nil, time.Now()
-	}
-}
+func (p *pacer) isBusy() bool { return time.Since(*p.stepTime.Load()) < probeLinger }
 
 // probeCommits ends when the host is idle or w fails. The next step then picks its own shard.
 func (p *pacer) probeCommits(ctx context.Context, w *shardWorkers) {
@@ -107,7 +111,7 @@ func (p *pacer) probeCommits(ctx context.Context, w *shardWorkers) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for time.Since(*p.stepTime.Load()) < probeLinger && timeutil.Sleep(ctx, throttle.Interval) == nil {
+		for p.isBusy() && timeutil.Sleep(ctx, throttle.Interval) == nil {
 			continue
 		}
 		cancel()
@@ -118,38 +122,64 @@ func (p *pacer) probeCommits(ctx context.Context, w *shardWorkers) {
 		return
 	}
 	defer conn.Close(ctx)
-	for startTime := time.Now(); ; startTime = time.Now() {
-		if _, err := fence.EmitBarrier(ctx, conn); err != nil {
-			return
-		}
-		latency := time.Since(startTime)
-		p.recordLatency(latency, w.mover.hasDefaultMinRate())
-		if timeutil.Sleep(ctx, min(max(probeSpacingFactor*latency, minProbeSpacing), maxProbeSpacing)-latency) != nil {
+	for {
+		latency, err := p.measureCommit(ctx, conn)
+		if err != nil || timeutil.Sleep(ctx, min(max(probeSpacingFactor*latency, minProbeSpacing), maxProbeSpacing)-latency) != nil {
 			return
 		}
 	}
 }
 
-// takeInboxBytes resets both counters. The stored bytes tell a host with idle sources of a hot source elsewhere.
-func (p *pacer) takeInboxBytes() int64 {
-	return max(p.inboxSentBytes.Swap(0), p.inboxStoredBytes.Swap(0))
-}
+func (p *pacer) measureCommit(ctx context.Context, conn *pgx.Conn) (time.Duration, error) {
+	p.mutex.Lock()
+	p.commitStartTime = time.Now()
+	p.mutex.Unlock()
+	_, err := fence.EmitBarrier(ctx, conn)
 
-func (p *pacer) recordLatency(latency time.Duration, followsInboxRate bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
-	p.latencies = append(p.latencies, latency)
-	if elapsed := now.Sub(p.adjustTime); elapsed >= throttle.Interval {
-		scaleToInterval := func(byteCount int64) int64 { return byteCount * int64(throttle.Interval) / int64(elapsed) }
-		inboxBytes := p.takeInboxBytes()
-		if !followsInboxRate {
-			inboxBytes = 0
-		}
-		p.controller.RecordInboxBytes(scaleToInterval(inboxBytes))
-		p.controller.AdjustRate(now, p.latencies, scaleToInterval(p.sentBytes.Swap(0)))
-		p.latencies, p.adjustTime = p.latencies[:0], now
+	latency := time.Since(p.commitStartTime)
+	if p.commitStartTime = (time.Time{}); err == nil && len(p.commitNanoseconds) < maxLatencyCount {
+		p.commitNanoseconds = append(p.commitNanoseconds, int64(latency))
 	}
+	return latency, err
+}
+
+// takeReport describes the interval since the last call, and begins the next at bytesPerSecond.
+func (p *pacer) takeReport(bytesPerSecond float64) *moverpb.PaceReport {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seconds := time.Since(p.assignTime).Seconds()
+	report := &moverpb.PaceReport{
+		IsBusy: p.isBusy(), CommitNanoseconds: p.commitNanoseconds, SentBytesPerSecond: float64(p.sentBytes.Swap(0)) / seconds,
+		// The stored bytes tell a host with idle sources of a hot source elsewhere.
+		InboxBytesPerSecond: float64(max(p.inboxSentBytes.Swap(0), p.inboxStoredBytes.Swap(0))) / seconds,
+	}
+	if len(report.GetCommitNanoseconds()) == 0 && !p.commitStartTime.IsZero() { // A stall must not look like a lack of samples.
+		report.CommitNanoseconds = []int64{int64(time.Since(p.commitStartTime))}
+	}
+	p.assignedRate, p.assignTime, p.commitNanoseconds = bytesPerSecond, time.Now(), nil
+	return report
+}
+
+func (s *moverServer) RunPaceInterval(ctx context.Context, request *moverpb.PaceRequest) (*moverpb.PaceReport, error) {
+	m := s.mover
+	m.pacer.takeReport(request.GetBytesPerSecond())
+	if err := timeutil.Sleep(ctx, throttle.Interval); err != nil {
+		return nil, err
+	}
+	report := m.pacer.takeReport(request.GetBytesPerSecond())
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, w := range m.shards {
+		if reader := w.reader.Load(); reader != nil {
+			report.RemainingBytes += reader.EstimateRemainingBytes()
+		}
+		if session := w.verification.Load(); session != nil {
+			report.RemainingBytes += (session.TotalBytes.Load() - session.ScannedBytes.Load()) / scanCostDivisor
+		}
+	}
+	return report, nil
 }
 
 // readerPacer implements source.Pacer for one shard.
@@ -187,6 +217,3 @@ func (w *shardWorkers) waitForScan(ctx context.Context, byteCount int64) error {
 func (m *Mover) getThrottle() shardmap.Throttle {
 	return m.Shuffle.View.GetState().Map.Throttle.WithDefaults()
 }
-
-// hasDefaultMinRate reports whether the operator has left the floor to the agents.
-func (m *Mover) hasDefaultMinRate() bool { return m.Shuffle.View.GetState().Map.Throttle.MinRate == 0 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -55,6 +56,7 @@ func (r *Reader) copyTables(ctx context.Context, copySnapshot *snapshot, states 
 			}
 		}
 	}
+	r.copies.Store(new(slices.Concat(keylessCopies, copies)))
 	// Keyless tables come first, because their copy cannot be resumed.
 	if err := runCopies(ctx, copySnapshot.conns, keylessCopies); err != nil {
 		return err
@@ -90,4 +92,14 @@ func runCopies(ctx context.Context, conns []*pgx.Conn, copies []*tableCopy) erro
 		return err
 	}
 	return errSnapshotExpired
+}
+
+// EstimateRemainingBytes returns the size on disk of what the backfill has yet to read.
+func (r *Reader) EstimateRemainingBytes() (byteCount int64) {
+	if copies := r.copies.Load(); copies != nil {
+		for _, next := range *copies {
+			byteCount += next.planner.estimateRemainingBytes()
+		}
+	}
+	return byteCount
 }

@@ -19,6 +19,8 @@ type chunk struct {
 type chunkPlanner struct {
 	blockCount  int64
 	targetBytes int64
+	// diskBytes is the size of the table, with its out-of-line values.
+	diskBytes int64
 	// loaded has each destination's loaded blocks, sorted and disjoint.
 	loaded [][]*shufflepb.BlockInterval
 
@@ -55,6 +57,12 @@ func (p *chunkPlanner) takeChunk() (chunk, bool) {
 		p.nextBlock = next.endBlock
 	}
 	return chunk{}, false
+}
+
+func (p *chunkPlanner) estimateRemainingBytes() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.diskBytes / max(p.blockCount, 1) * max(p.blockCount-p.nextBlock, 0)
 }
 
 // recordSize adapts the size of later chunks to the byteCount that a chunk produced.

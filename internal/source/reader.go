@@ -69,6 +69,8 @@ type Reader struct {
 	copyWorkerCount int
 	// destinationBudgets has the rows in flight to each destination.
 	destinationBudgets []*semaphore.Weighted
+	// copies has the tables of the newest snapshot, or is nil.
+	copies atomic.Pointer[[]*tableCopy]
 	// tail is nil until the stream is open.
 	tail atomic.Pointer[tail]
 	// readBytes is the COPY data that this Reader has read.

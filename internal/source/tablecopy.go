@@ -45,13 +45,12 @@ func (c *tableCopy) planChunks(ctx context.Context, states []*shufflepb.StreamSt
 		return err
 	}
 	c.planner = &chunkPlanner{targetBytes: min(max(pieceBytes*int64(len(states)), minChunkBytes), maxChunkBytes)}
-	var diskBytes int64
 	err := conn.QueryRow(ctx, `SELECT pg_relation_filenode(t), pg_relation_size(t) / current_setting('block_size')::bigint, pg_table_size(t)
-		FROM CAST($1::text AS regclass) AS t`, c.table.QuotedName).Scan(&c.fileNode, &c.planner.blockCount, &diskBytes)
+		FROM CAST($1::text AS regclass) AS t`, c.table.QuotedName).Scan(&c.fileNode, &c.planner.blockCount, &c.planner.diskBytes)
 	if err != nil {
 		return err
 	}
-	c.planner.bytesPerBlock = diskBytes / max(c.planner.blockCount, 1)
+	c.planner.bytesPerBlock = c.planner.diskBytes / max(c.planner.blockCount, 1)
 	for _, state := range states {
 		progress := state.GetTables()[int32(c.table.Index)] //nolint:gosec // A table index is small.
 		loaded := progress.GetLoadedBlocks()

@@ -1,10 +1,11 @@
-// Package throttle chooses the rate of a host's backfill from the latency of
-// commits on the shards that serve traffic. It does no I/O.
+// Package throttle chooses the backfill rates of a cluster's hosts from the latency
+// of commits on the shards that serve traffic. It does no I/O.
 //
 // It compares the mean latency of each interval with that of quiet intervals, in
-// which all hosts run at the floor. The mean of ten commits follows the queues of
-// disks and cores within one interval, and the 99th percentile rises with it; the
-// percentile itself would take seconds to estimate. journal/backfill-pacing.md has the measurements.
+// which all hosts run at the floor. The mean of a few commits on each host follows the queues
+// of disks and cores within one interval, and the 99th percentile rises with it; the
+// percentile itself would take seconds to estimate. There is one loop for all hosts, because most
+// of a host's latency comes from the rows of the others. journal/backfill-pacing.md has the measurements.
 package throttle
 
 import (
@@ -14,15 +15,15 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// Interval is the time between two calls of Controller.AdjustRate.
+// Interval is the time between two calls of Controller.AssignRates.
 const Interval = 100 * time.Millisecond
 
 const (
-	// The wall clock aligns the quiet intervals of hosts that share disks or destinations. Their first lets the queues drain.
-	quietPeriod   = 5 * time.Second
-	quietDuration = 2 * Interval
-	// The baseline is the median of up to baselineLength quiet intervals. A new Controller starts with minBaselineLength.
-	baselineLength    = 5
+	// Each quietPeriod begins with quietLength quiet intervals, of which the first lets the queues drain.
+	quietPeriod = 5 * time.Second
+	quietLength = 2
+	// A host's baseline comes from up to baselineLength quiet intervals. A new Controller starts with minBaselineLength.
+	baselineLength    = 8
 	minBaselineLength = 3
 
 	// baselineShare is the part of the baseline that the backfill may add if that exceeds the margin, as on slow disks.
@@ -34,100 +35,161 @@ const (
 	// The rate grows by slowStartFactor until half of the margin is used, and then changes by gain for each margin of error.
 	slowStartFactor = 1.5
 	gain            = 0.1
-	minFactor       = 0.7
+	// maxError is the same in both directions, so that noise does not move the rate on average.
+	maxError = 3
 	// maxHeadroom bounds the rate by the achieved one, so that a decrease takes effect at once.
 	maxHeadroom = 2
+	// minShare keeps a host moving whose remaining bytes are underestimated.
+	minShare = 0.1
 	// inboxRateLength is the number of intervals that the moving average of the inbox rate spans.
 	inboxRateLength = 10
 )
 
-// Controller raises the rate while commits are fast and lowers it while they are slow.
-type Controller struct {
-	limits      shardmap.Throttle
-	rate        float64
-	isSlowStart bool
-	// quietLatencies has the latency of each recent quiet interval, oldest first.
+// Sample describes one interval on a host that is copying or verifying.
+type Sample struct {
+	// Latencies has those of the probe commits.
+	Latencies []time.Duration
+	// SentRate is the bytes per second of the backfill, and InboxRate those of the changes that entered inboxes.
+	SentRate, InboxRate float64
+	RemainingBytes      int64
+}
+
+type host struct {
+	// quietLatencies has the mean latency of each recent quiet interval, oldest first.
 	quietLatencies []time.Duration
-	// quietCount is the number of consecutive quiet intervals, including the running one.
+	// inboxRate is a moving average.
+	inboxRate float64
+}
+
+// Controller raises the rates while commits are fast and lowers them while they are slow. Each
+// host's rate is in proportion to its remaining bytes, so that none finishes early at the others' expense.
+type Controller struct {
+	hosts map[string]*host
+	// rate and its moving average achievedRate are those of the host with the most remaining bytes.
+	rate, achievedRate float64
+	isSlowStart        bool
+	// quietCount is the number of quiet intervals to come, including the running one.
 	quietCount int
-	// achievedRate and inboxRate are moving averages.
-	achievedRate, inboxRate float64
+	// busyCount is the number of intervals since the last quiet one.
+	busyCount int
 }
 
 // NewController returns a Controller that begins with quiet intervals.
 func NewController() *Controller {
-	c := &Controller{limits: shardmap.Throttle{}.WithDefaults(), quietCount: 2}
-	c.Restart()
-	return c
+	return &Controller{hosts: map[string]*host{}, rate: initialRate, achievedRate: initialRate, isSlowStart: true, quietCount: quietLength - 1 + minBaselineLength}
 }
 
-// Restart makes the Controller find the rate again, for work of another kind. It keeps the baseline.
-func (c *Controller) Restart() {
-	c.rate, c.isSlowStart = max(c.rate, initialRate), true
-	c.achievedRate, c.inboxRate = c.rate, 0
-}
-
-// SetLimits takes effect at once. limits must have its defaults.
-func (c *Controller) SetLimits(limits shardmap.Throttle) {
-	c.limits = limits
-	c.rate = min(max(c.rate, float64(limits.MinRate), c.inboxRate), float64(limits.MaxRate))
-}
-
-// RecordInboxBytes records the byteCount of changes that entered inboxes in one interval. Their rate is
-// a second floor: a slower backfill would write more to the inboxes than to the tables, and have to drain it.
-func (c *Controller) RecordInboxBytes(byteCount int64) {
-	c.inboxRate += (float64(byteCount)/Interval.Seconds() - c.inboxRate) / inboxRateLength
-}
-
-// GetRate returns the permitted bytes per second.
-func (c *Controller) GetRate() float64 {
-	if c.quietCount > 0 {
-		return float64(c.limits.MinRate)
+// AssignRates records an interval's samples by host name, and returns the bytes per second of each of hostNames for the next.
+func (c *Controller) AssignRates(stored shardmap.Throttle, samples map[string]Sample, hostNames []string) map[string]float64 {
+	limits, shares := stored.WithDefaults(), computeShares(samples)
+	for name, sample := range samples {
+		if c.hosts[name] == nil {
+			c.hosts[name] = &host{}
+		}
+		c.hosts[name].inboxRate += (sample.InboxRate - c.hosts[name].inboxRate) / inboxRateLength
 	}
-	return c.rate
-}
-
-// AdjustRate records the interval that ended at now, with the latencies of its commits and the byteCount of the backfill.
-func (c *Controller) AdjustRate(now time.Time, latencies []time.Duration, byteCount int64) {
 	switch {
-	case c.quietCount == 0:
-		c.achievedRate = (c.achievedRate + float64(byteCount)/Interval.Seconds()) / 2
-		c.rate *= c.chooseFactor(latencies)
-		c.SetLimits(c.limits)
-	case c.quietCount > 1:
-		c.quietLatencies = append(c.quietLatencies, c.computeCappedMean(latencies, computeMedian(latencies)))
-		c.quietLatencies = c.quietLatencies[max(0, len(c.quietLatencies)-baselineLength):]
+	case len(samples) == 0: // The next work is of another kind, so its rate must be found again.
+		c.rate, c.isSlowStart = max(c.rate, initialRate), true
+		c.achievedRate = c.rate
+	case c.quietCount > 0:
+		c.recordQuietInterval(limits, samples)
+	default:
+		c.adjustRate(limits, samples, shares)
 	}
-	if c.quietCount++; len(c.quietLatencies) >= minBaselineLength && now.Sub(now.Truncate(quietPeriod)) >= quietDuration {
-		c.quietCount = 0
+	c.rate = min(max(c.rate, float64(limits.MinRate)), float64(limits.MaxRate))
+
+	rates := map[string]float64{}
+	for _, name := range hostNames {
+		rate := c.rate
+		if share, isBusy := shares[name]; isBusy {
+			// A backfill that is slower than the inboxes fill would write more to them than to the tables, and have to drain it.
+			if rate *= share; stored.MinRate == 0 {
+				rate = max(rate, c.hosts[name].inboxRate)
+			}
+		}
+		if c.quietCount > 0 {
+			rate = 0
+		}
+		rates[name] = min(max(rate, float64(limits.MinRate)), float64(limits.MaxRate))
+	}
+	return rates
+}
+
+// computeShares returns each host's remaining bytes as a part of the highest.
+func computeShares(samples map[string]Sample) map[string]float64 {
+	var highest int64
+	for _, sample := range samples {
+		highest = max(highest, sample.RemainingBytes)
+	}
+	shares := map[string]float64{}
+	for name, sample := range samples {
+		shares[name] = max(minShare, float64(sample.RemainingBytes+1)/float64(highest+1))
+	}
+	return shares
+}
+
+func (c *Controller) recordQuietInterval(limits shardmap.Throttle, samples map[string]Sample) {
+	c.quietCount--
+	if isDraining := c.busyCount > 0; isDraining {
+		c.busyCount = 0
+		return
+	}
+	for name, sample := range samples {
+		if h := c.hosts[name]; len(sample.Latencies) > 0 {
+			median := slices.Sorted(slices.Values(sample.Latencies))[len(sample.Latencies)/2]
+			h.quietLatencies = append(h.quietLatencies[max(0, len(h.quietLatencies)+1-baselineLength):], computeCappedMean(limits, sample.Latencies, median))
+		}
 	}
 }
 
-func (c *Controller) chooseFactor(latencies []time.Duration) float64 {
-	baseline := computeMedian(c.quietLatencies)
-	usedMargin := float64(c.computeCappedMean(latencies, baseline)-baseline) / float64(c.computeMargin(baseline))
-	c.isSlowStart = c.isSlowStart && usedMargin < 0.5
-	switch {
+func (c *Controller) adjustRate(limits shardmap.Throttle, samples map[string]Sample, shares map[string]float64) {
+	if c.busyCount++; c.busyCount >= int(quietPeriod/Interval)-quietLength {
+		c.quietCount = quietLength
+	}
+	var weightedSum, weightSum, sentRate float64
+	for name, sample := range samples {
+		if shares[name] == 1 {
+			sentRate = max(sentRate, sample.SentRate)
+		}
+		if baseline := c.hosts[name].computeBaseline(); baseline > 0 && len(sample.Latencies) > 0 {
+			weightedSum += shares[name] * float64(computeCappedMean(limits, sample.Latencies, baseline)-baseline) / float64(computeMargin(limits, baseline))
+			weightSum += shares[name]
+		}
+	}
+	if c.achievedRate = (c.achievedRate + sentRate) / 2; weightSum == 0 {
+		return
+	}
+	usedMargin := weightedSum / weightSum
+	switch c.isSlowStart = c.isSlowStart && usedMargin < 0.5; {
 	case usedMargin < 1 && c.rate > maxHeadroom*c.achievedRate:
-		return 1
 	case c.isSlowStart:
-		return slowStartFactor
+		c.rate *= slowStartFactor
+	default:
+		c.rate *= 1 + gain*min(max(1-usedMargin, -maxError), maxError)
 	}
-	return max(minFactor, 1+gain*(1-max(usedMargin, 0)))
 }
 
-func (c *Controller) computeMargin(baseline time.Duration) time.Duration {
-	return max(c.limits.LatencyMargin, time.Duration(baselineShare*float64(baseline)))
+// computeBaseline omits the slowest quiet interval, such as the first of a move. It returns 0 before the host's first one.
+func (h *host) computeBaseline() (baseline time.Duration) {
+	latencies := slices.Sorted(slices.Values(h.quietLatencies))
+	if len(latencies) > 1 {
+		latencies = latencies[:len(latencies)-1]
+	}
+	for _, latency := range latencies {
+		baseline += latency / time.Duration(len(latencies))
+	}
+	return baseline
 }
 
-func (c *Controller) computeCappedMean(latencies []time.Duration, baseline time.Duration) time.Duration {
+func computeMargin(limits shardmap.Throttle, baseline time.Duration) time.Duration {
+	return max(limits.LatencyMargin, time.Duration(baselineShare*float64(baseline)))
+}
+
+func computeCappedMean(limits shardmap.Throttle, latencies []time.Duration, baseline time.Duration) time.Duration {
 	var sum time.Duration
 	for _, latency := range latencies {
-		sum += min(latency, baseline+outlierFactor*c.computeMargin(baseline))
+		sum += min(latency, baseline+outlierFactor*computeMargin(limits, baseline))
 	}
 	return sum / time.Duration(len(latencies))
-}
-
-func computeMedian(latencies []time.Duration) time.Duration {
-	return slices.Sorted(slices.Values(latencies))[len(latencies)/2]
 }

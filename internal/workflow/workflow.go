@@ -86,6 +86,7 @@ func (w *Workflow) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { w.resolveMigrations(ctx) })
 	tasks.Go(func() { w.recordOutcomes(ctx) })
+	tasks.Go(func() { w.paceHosts(ctx) })
 	for {
 		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
 			return state.Map != nil && state.Map.Epoch >= d.writtenEpoch && (state.Map.Move == nil && d.connections.isInUse() || chooseStep(state.Map.Move) != nil)

@@ -72,7 +72,7 @@ func (x VerifyRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VerifyRequest_Step.Descriptor instead.
 func (VerifyRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{8, 0}
+	return file_mover_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Scan_Grouping int32
@@ -122,7 +122,7 @@ func (x Scan_Grouping) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scan_Grouping.Descriptor instead.
 func (Scan_Grouping) EnumDescriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{9, 0}
+	return file_mover_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type GetProgressRequest struct {
@@ -197,6 +197,128 @@ func (*GetCapacityRequest) Descriptor() ([]byte, []int) {
 	return file_mover_proto_rawDescGZIP(), []int{1}
 }
 
+type PaceRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	BytesPerSecond float64                `protobuf:"fixed64,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PaceRequest) Reset() {
+	*x = PaceRequest{}
+	mi := &file_mover_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaceRequest) ProtoMessage() {}
+
+func (x *PaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mover_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
+func (*PaceRequest) Descriptor() ([]byte, []int) {
+	return file_mover_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PaceRequest) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+// PaceReport has the fields of throttle.Sample.
+type PaceReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the host neither copies nor verifies.
+	IsBusy              bool    `protobuf:"varint,1,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	CommitNanoseconds   []int64 `protobuf:"varint,2,rep,packed,name=commit_nanoseconds,json=commitNanoseconds,proto3" json:"commit_nanoseconds,omitempty"`
+	SentBytesPerSecond  float64 `protobuf:"fixed64,3,opt,name=sent_bytes_per_second,json=sentBytesPerSecond,proto3" json:"sent_bytes_per_second,omitempty"`
+	InboxBytesPerSecond float64 `protobuf:"fixed64,4,opt,name=inbox_bytes_per_second,json=inboxBytesPerSecond,proto3" json:"inbox_bytes_per_second,omitempty"`
+	RemainingBytes      int64   `protobuf:"varint,5,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PaceReport) Reset() {
+	*x = PaceReport{}
+	mi := &file_mover_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaceReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaceReport) ProtoMessage() {}
+
+func (x *PaceReport) ProtoReflect() protoreflect.Message {
+	mi := &file_mover_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaceReport.ProtoReflect.Descriptor instead.
+func (*PaceReport) Descriptor() ([]byte, []int) {
+	return file_mover_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PaceReport) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
+func (x *PaceReport) GetCommitNanoseconds() []int64 {
+	if x != nil {
+		return x.CommitNanoseconds
+	}
+	return nil
+}
+
+func (x *PaceReport) GetSentBytesPerSecond() float64 {
+	if x != nil {
+		return x.SentBytesPerSecond
+	}
+	return 0
+}
+
+func (x *PaceReport) GetInboxBytesPerSecond() float64 {
+	if x != nil {
+		return x.InboxBytesPerSecond
+	}
+	return 0
+}
+
+func (x *PaceReport) GetRemainingBytes() int64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
 // HostCapacity has the fields of preflight.HostCapacity.
 type HostCapacity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +334,7 @@ type HostCapacity struct {
 
 func (x *HostCapacity) Reset() {
 	*x = HostCapacity{}
-	mi := &file_mover_proto_msgTypes[2]
+	mi := &file_mover_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +346,7 @@ func (x *HostCapacity) String() string {
 func (*HostCapacity) ProtoMessage() {}
 
 func (x *HostCapacity) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[2]
+	mi := &file_mover_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +359,7 @@ func (x *HostCapacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCapacity.ProtoReflect.Descriptor instead.
 func (*HostCapacity) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{2}
+	return file_mover_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HostCapacity) GetMachineId() string {
@@ -290,7 +412,7 @@ type HostProgress struct {
 
 func (x *HostProgress) Reset() {
 	*x = HostProgress{}
-	mi := &file_mover_proto_msgTypes[3]
+	mi := &file_mover_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +424,7 @@ func (x *HostProgress) String() string {
 func (*HostProgress) ProtoMessage() {}
 
 func (x *HostProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[3]
+	mi := &file_mover_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +437,7 @@ func (x *HostProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostProgress.ProtoReflect.Descriptor instead.
 func (*HostProgress) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{3}
+	return file_mover_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HostProgress) GetEpoch() int64 {
@@ -369,7 +491,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_mover_proto_msgTypes[4]
+	mi := &file_mover_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +503,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[4]
+	mi := &file_mover_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +516,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{4}
+	return file_mover_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardProgress) GetReader() *ReaderProgress {
@@ -480,7 +602,7 @@ type ReaderProgress struct {
 
 func (x *ReaderProgress) Reset() {
 	*x = ReaderProgress{}
-	mi := &file_mover_proto_msgTypes[5]
+	mi := &file_mover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +614,7 @@ func (x *ReaderProgress) String() string {
 func (*ReaderProgress) ProtoMessage() {}
 
 func (x *ReaderProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[5]
+	mi := &file_mover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +627,7 @@ func (x *ReaderProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderProgress.ProtoReflect.Descriptor instead.
 func (*ReaderProgress) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{5}
+	return file_mover_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReaderProgress) GetGeneration() int64 {
@@ -594,7 +716,7 @@ type WaitForBarrierRequest struct {
 
 func (x *WaitForBarrierRequest) Reset() {
 	*x = WaitForBarrierRequest{}
-	mi := &file_mover_proto_msgTypes[6]
+	mi := &file_mover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +728,7 @@ func (x *WaitForBarrierRequest) String() string {
 func (*WaitForBarrierRequest) ProtoMessage() {}
 
 func (x *WaitForBarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[6]
+	mi := &file_mover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +741,7 @@ func (x *WaitForBarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForBarrierRequest.ProtoReflect.Descriptor instead.
 func (*WaitForBarrierRequest) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{6}
+	return file_mover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitForBarrierRequest) GetShard() string {
@@ -665,7 +787,7 @@ type WaitForBarrierResponse struct {
 
 func (x *WaitForBarrierResponse) Reset() {
 	*x = WaitForBarrierResponse{}
-	mi := &file_mover_proto_msgTypes[7]
+	mi := &file_mover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +799,7 @@ func (x *WaitForBarrierResponse) String() string {
 func (*WaitForBarrierResponse) ProtoMessage() {}
 
 func (x *WaitForBarrierResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[7]
+	mi := &file_mover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +812,7 @@ func (x *WaitForBarrierResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForBarrierResponse.ProtoReflect.Descriptor instead.
 func (*WaitForBarrierResponse) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{7}
+	return file_mover_proto_rawDescGZIP(), []int{9}
 }
 
 type VerifyRequest struct {
@@ -704,7 +826,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_mover_proto_msgTypes[8]
+	mi := &file_mover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +838,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[8]
+	mi := &file_mover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +851,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{8}
+	return file_mover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VerifyRequest) GetShard() string {
@@ -772,7 +894,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_mover_proto_msgTypes[9]
+	mi := &file_mover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +906,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[9]
+	mi := &file_mover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +919,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{9}
+	return file_mover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Scan) GetTableIndex() int32 {
@@ -854,7 +976,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_mover_proto_msgTypes[10]
+	mi := &file_mover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +988,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[10]
+	mi := &file_mover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1001,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{10}
+	return file_mover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerifyResponse) GetServerVersion() int32 {
@@ -908,7 +1030,7 @@ type GroupChecksum struct {
 
 func (x *GroupChecksum) Reset() {
 	*x = GroupChecksum{}
-	mi := &file_mover_proto_msgTypes[11]
+	mi := &file_mover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1042,7 @@ func (x *GroupChecksum) String() string {
 func (*GroupChecksum) ProtoMessage() {}
 
 func (x *GroupChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_mover_proto_msgTypes[11]
+	mi := &file_mover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1055,7 @@ func (x *GroupChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChecksum.ProtoReflect.Descriptor instead.
 func (*GroupChecksum) Descriptor() ([]byte, []int) {
-	return file_mover_proto_rawDescGZIP(), []int{11}
+	return file_mover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupChecksum) GetKey() string {
@@ -963,7 +1085,16 @@ const file_mover_proto_rawDesc = "" +
 	"\n" +
 	"\vmover.proto\x12\x10pgrekey.mover.v1\"\x14\n" +
 	"\x12GetProgressRequest\"\x14\n" +
-	"\x12GetCapacityRequest\"\xb5\x01\n" +
+	"\x12GetCapacityRequest\"7\n" +
+	"\vPaceRequest\x12(\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\x01R\x0ebytesPerSecond\"\xe5\x01\n" +
+	"\n" +
+	"PaceReport\x12\x17\n" +
+	"\ais_busy\x18\x01 \x01(\bR\x06isBusy\x12-\n" +
+	"\x12commit_nanoseconds\x18\x02 \x03(\x03R\x11commitNanoseconds\x121\n" +
+	"\x15sent_bytes_per_second\x18\x03 \x01(\x01R\x12sentBytesPerSecond\x123\n" +
+	"\x16inbox_bytes_per_second\x18\x04 \x01(\x01R\x13inboxBytesPerSecond\x12'\n" +
+	"\x0fremaining_bytes\x18\x05 \x01(\x03R\x0eremainingBytes\"\xb5\x01\n" +
 	"\fHostCapacity\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18\x01 \x01(\tR\tmachineId\x12\x17\n" +
@@ -1042,10 +1173,11 @@ const file_mover_proto_rawDesc = "" +
 	"\rGroupChecksum\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x03R\browCount\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x04R\bchecksum2\xe7\x02\n" +
+	"\bchecksum\x18\x03 \x01(\x04R\bchecksum2\xb7\x03\n" +
 	"\x05Mover\x12S\n" +
 	"\vGetProgress\x12$.pgrekey.mover.v1.GetProgressRequest\x1a\x1e.pgrekey.mover.v1.HostProgress\x12S\n" +
-	"\vGetCapacity\x12$.pgrekey.mover.v1.GetCapacityRequest\x1a\x1e.pgrekey.mover.v1.HostCapacity\x12c\n" +
+	"\vGetCapacity\x12$.pgrekey.mover.v1.GetCapacityRequest\x1a\x1e.pgrekey.mover.v1.HostCapacity\x12N\n" +
+	"\x0fRunPaceInterval\x12\x1d.pgrekey.mover.v1.PaceRequest\x1a\x1c.pgrekey.mover.v1.PaceReport\x12c\n" +
 	"\x0eWaitForBarrier\x12'.pgrekey.mover.v1.WaitForBarrierRequest\x1a(.pgrekey.mover.v1.WaitForBarrierResponse\x12O\n" +
 	"\x06Verify\x12\x1f.pgrekey.mover.v1.VerifyRequest\x1a .pgrekey.mover.v1.VerifyResponse(\x010\x01B3Z1github.com/pgrekey/pgrekey/internal/mover/moverpbb\x06proto3"
 
@@ -1062,42 +1194,46 @@ func file_mover_proto_rawDescGZIP() []byte {
 }
 
 var file_mover_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mover_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_mover_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_mover_proto_goTypes = []any{
 	(VerifyRequest_Step)(0),        // 0: pgrekey.mover.v1.VerifyRequest.Step
 	(Scan_Grouping)(0),             // 1: pgrekey.mover.v1.Scan.Grouping
 	(*GetProgressRequest)(nil),     // 2: pgrekey.mover.v1.GetProgressRequest
 	(*GetCapacityRequest)(nil),     // 3: pgrekey.mover.v1.GetCapacityRequest
-	(*HostCapacity)(nil),           // 4: pgrekey.mover.v1.HostCapacity
-	(*HostProgress)(nil),           // 5: pgrekey.mover.v1.HostProgress
-	(*ShardProgress)(nil),          // 6: pgrekey.mover.v1.ShardProgress
-	(*ReaderProgress)(nil),         // 7: pgrekey.mover.v1.ReaderProgress
-	(*WaitForBarrierRequest)(nil),  // 8: pgrekey.mover.v1.WaitForBarrierRequest
-	(*WaitForBarrierResponse)(nil), // 9: pgrekey.mover.v1.WaitForBarrierResponse
-	(*VerifyRequest)(nil),          // 10: pgrekey.mover.v1.VerifyRequest
-	(*Scan)(nil),                   // 11: pgrekey.mover.v1.Scan
-	(*VerifyResponse)(nil),         // 12: pgrekey.mover.v1.VerifyResponse
-	(*GroupChecksum)(nil),          // 13: pgrekey.mover.v1.GroupChecksum
-	nil,                            // 14: pgrekey.mover.v1.HostProgress.ShardsEntry
+	(*PaceRequest)(nil),            // 4: pgrekey.mover.v1.PaceRequest
+	(*PaceReport)(nil),             // 5: pgrekey.mover.v1.PaceReport
+	(*HostCapacity)(nil),           // 6: pgrekey.mover.v1.HostCapacity
+	(*HostProgress)(nil),           // 7: pgrekey.mover.v1.HostProgress
+	(*ShardProgress)(nil),          // 8: pgrekey.mover.v1.ShardProgress
+	(*ReaderProgress)(nil),         // 9: pgrekey.mover.v1.ReaderProgress
+	(*WaitForBarrierRequest)(nil),  // 10: pgrekey.mover.v1.WaitForBarrierRequest
+	(*WaitForBarrierResponse)(nil), // 11: pgrekey.mover.v1.WaitForBarrierResponse
+	(*VerifyRequest)(nil),          // 12: pgrekey.mover.v1.VerifyRequest
+	(*Scan)(nil),                   // 13: pgrekey.mover.v1.Scan
+	(*VerifyResponse)(nil),         // 14: pgrekey.mover.v1.VerifyResponse
+	(*GroupChecksum)(nil),          // 15: pgrekey.mover.v1.GroupChecksum
+	nil,                            // 16: pgrekey.mover.v1.HostProgress.ShardsEntry
 }
 var file_mover_proto_depIdxs = []int32{
-	14, // 0: pgrekey.mover.v1.HostProgress.shards:type_name -> pgrekey.mover.v1.HostProgress.ShardsEntry
-	7,  // 1: pgrekey.mover.v1.ShardProgress.reader:type_name -> pgrekey.mover.v1.ReaderProgress
+	16, // 0: pgrekey.mover.v1.HostProgress.shards:type_name -> pgrekey.mover.v1.HostProgress.ShardsEntry
+	9,  // 1: pgrekey.mover.v1.ShardProgress.reader:type_name -> pgrekey.mover.v1.ReaderProgress
 	0,  // 2: pgrekey.mover.v1.VerifyRequest.step:type_name -> pgrekey.mover.v1.VerifyRequest.Step
-	11, // 3: pgrekey.mover.v1.VerifyRequest.scan:type_name -> pgrekey.mover.v1.Scan
+	13, // 3: pgrekey.mover.v1.VerifyRequest.scan:type_name -> pgrekey.mover.v1.Scan
 	1,  // 4: pgrekey.mover.v1.Scan.grouping:type_name -> pgrekey.mover.v1.Scan.Grouping
-	13, // 5: pgrekey.mover.v1.VerifyResponse.groups:type_name -> pgrekey.mover.v1.GroupChecksum
-	6,  // 6: pgrekey.mover.v1.HostProgress.ShardsEntry.value:type_name -> pgrekey.mover.v1.ShardProgress
+	15, // 5: pgrekey.mover.v1.VerifyResponse.groups:type_name -> pgrekey.mover.v1.GroupChecksum
+	8,  // 6: pgrekey.mover.v1.HostProgress.ShardsEntry.value:type_name -> pgrekey.mover.v1.ShardProgress
 	2,  // 7: pgrekey.mover.v1.Mover.GetProgress:input_type -> pgrekey.mover.v1.GetProgressRequest
 	3,  // 8: pgrekey.mover.v1.Mover.GetCapacity:input_type -> pgrekey.mover.v1.GetCapacityRequest
-	8,  // 9: pgrekey.mover.v1.Mover.WaitForBarrier:input_type -> pgrekey.mover.v1.WaitForBarrierRequest
-	10, // 10: pgrekey.mover.v1.Mover.Verify:input_type -> pgrekey.mover.v1.VerifyRequest
-	5,  // 11: pgrekey.mover.v1.Mover.GetProgress:output_type -> pgrekey.mover.v1.HostProgress
-	4,  // 12: pgrekey.mover.v1.Mover.GetCapacity:output_type -> pgrekey.mover.v1.HostCapacity
-	9,  // 13: pgrekey.mover.v1.Mover.WaitForBarrier:output_type -> pgrekey.mover.v1.WaitForBarrierResponse
-	12, // 14: pgrekey.mover.v1.Mover.Verify:output_type -> pgrekey.mover.v1.VerifyResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
+	4,  // 9: pgrekey.mover.v1.Mover.RunPaceInterval:input_type -> pgrekey.mover.v1.PaceRequest
+	10, // 10: pgrekey.mover.v1.Mover.WaitForBarrier:input_type -> pgrekey.mover.v1.WaitForBarrierRequest
+	12, // 11: pgrekey.mover.v1.Mover.Verify:input_type -> pgrekey.mover.v1.VerifyRequest
+	7,  // 12: pgrekey.mover.v1.Mover.GetProgress:output_type -> pgrekey.mover.v1.HostProgress
+	6,  // 13: pgrekey.mover.v1.Mover.GetCapacity:output_type -> pgrekey.mover.v1.HostCapacity
+	5,  // 14: pgrekey.mover.v1.Mover.RunPaceInterval:output_type -> pgrekey.mover.v1.PaceReport
+	11, // 15: pgrekey.mover.v1.Mover.WaitForBarrier:output_type -> pgrekey.mover.v1.WaitForBarrierResponse
+	14, // 16: pgrekey.mover.v1.Mover.Verify:output_type -> pgrekey.mover.v1.VerifyResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1108,14 +1244,14 @@ func file_mover_proto_init() {
 	if File_mover_proto != nil {
 		return
 	}
-	file_mover_proto_msgTypes[5].OneofWrappers = []any{}
+	file_mover_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mover_proto_rawDesc), len(file_mover_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Mover_GetProgress_FullMethodName    = "/pgrekey.mover.v1.Mover/GetProgress"
-	Mover_GetCapacity_FullMethodName    = "/pgrekey.mover.v1.Mover/GetCapacity"
-	Mover_WaitForBarrier_FullMethodName = "/pgrekey.mover.v1.Mover/WaitForBarrier"
-	Mover_Verify_FullMethodName         = "/pgrekey.mover.v1.Mover/Verify"
+	Mover_GetProgress_FullMethodName     = "/pgrekey.mover.v1.Mover/GetProgress"
+	Mover_GetCapacity_FullMethodName     = "/pgrekey.mover.v1.Mover/GetCapacity"
+	Mover_RunPaceInterval_FullMethodName = "/pgrekey.mover.v1.Mover/RunPaceInterval"
+	Mover_WaitForBarrier_FullMethodName  = "/pgrekey.mover.v1.Mover/WaitForBarrier"
+	Mover_Verify_FullMethodName          = "/pgrekey.mover.v1.Mover/Verify"
 )
 
 // MoverClient is the client API for Mover service.
@@ -33,6 +34,8 @@ const (
 type MoverClient interface {
 	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*HostProgress, error)
 	GetCapacity(ctx context.Context, in *GetCapacityRequest, opts ...grpc.CallOption) (*HostCapacity, error)
+	// RunPaceInterval sets the rate of the host's backfill, and reports on one throttle.Interval at that rate.
+	RunPaceInterval(ctx context.Context, in *PaceRequest, opts ...grpc.CallOption) (*PaceReport, error)
 	// WaitForBarrier succeeds when the followers of the ranges have applied the shard's log up to the barrier.
 	WaitForBarrier(ctx context.Context, in *WaitForBarrierRequest, opts ...grpc.CallOption) (*WaitForBarrierResponse, error)
 	// Verify is one shard's part of a verification. Each request has one response,
@@ -62,6 +65,16 @@ func (c *moverClient) GetCapacity(ctx context.Context, in *GetCapacityRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HostCapacity)
 	err := c.cc.Invoke(ctx, Mover_GetCapacity_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *moverClient) RunPaceInterval(ctx context.Context, in *PaceRequest, opts ...grpc.CallOption) (*PaceReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PaceReport)
+	err := c.cc.Invoke(ctx, Mover_RunPaceInterval_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +112,8 @@ type Mover_VerifyClient = grpc.BidiStreamingClient[VerifyRequest, VerifyResponse
 type MoverServer interface {
 	GetProgress(context.Context, *GetProgressRequest) (*HostProgress, error)
 	GetCapacity(context.Context, *GetCapacityRequest) (*HostCapacity, error)
+	// RunPaceInterval sets the rate of the host's backfill, and reports on one throttle.Interval at that rate.
+	RunPaceInterval(context.Context, *PaceRequest) (*PaceReport, error)
 	// WaitForBarrier succeeds when the followers of the ranges have applied the shard's log up to the barrier.
 	WaitForBarrier(context.Context, *WaitForBarrierRequest) (*WaitForBarrierResponse, error)
 	// Verify is one shard's part of a verification. Each request has one response,
@@ -119,6 +134,9 @@ func (UnimplementedMoverServer) GetProgress(context.Context, *GetProgressRequest
 }
 func (UnimplementedMoverServer) GetCapacity(context.Context, *GetCapacityRequest) (*HostCapacity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCapacity not implemented")
+}
+func (UnimplementedMoverServer) RunPaceInterval(context.Context, *PaceRequest) (*PaceReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method RunPaceInterval not implemented")
 }
 func (UnimplementedMoverServer) WaitForBarrier(context.Context, *WaitForBarrierRequest) (*WaitForBarrierResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForBarrier not implemented")
@@ -183,6 +201,24 @@ func _Mover_GetCapacity_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Mover_RunPaceInterval_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PaceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MoverServer).RunPaceInterval(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Mover_RunPaceInterval_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MoverServer).RunPaceInterval(ctx, req.(*PaceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Mover_WaitForBarrier_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(WaitForBarrierRequest)
 	if err := dec(in); err != nil {
@@ -222,6 +258,10 @@ var Mover_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCapacity",
 			Handler:    _Mover_GetCapacity_Handler,
+		},
+		{
+			MethodName: "RunPaceInterval",
+			Handler:    _Mover_RunPaceInterval_Handler,
 		},
 		{
 			MethodName: "WaitForBarrier",

@@ -1,0 +1,91 @@
+package workflow
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/fanout"
+	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/throttle"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
+)
+
+const (
+	// paceTimeout keeps a silent agent from delaying the rates of the others.
+	paceTimeout = 3 * throttle.Interval
+	// idlePaceInterval is how soon a copy that the map does not announce, such as after a lost slot, leaves the floor.
+	idlePaceInterval = time.Second
+)
+
+func needsPacing(state *shardmap.State) bool {
+	if state.Map == nil || !state.Map.Move.IsFencedByRange() {
+		return false
+	}
+	limits := state.Map.Throttle.WithDefaults()
+	return limits.MinRate < limits.MaxRate
+}
+
+// expectsPacedWork reports whether the map announces a backfill or a verification.
+func expectsPacedWork(state *shardmap.State) bool {
+	move := state.Map.Move
+	return move != nil && (move.Phase == shardmap.PhaseCopying && !move.IsPaused || move.Request != nil && !move.Request.IsDone)
+}
+
+// paceHosts runs the feedback loop of the backfill and the verification until ctx ends. Without it the agents run at the floor.
+func (w *Workflow) paceHosts(ctx context.Context) {
+	var controller *throttle.Controller
+	var samples map[string]throttle.Sample
+	for layoutID := 0; ; {
+		state, err := w.Shuffle.View.WaitUntil(ctx, needsPacing)
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		if layoutID != state.Map.Move.Target.ID {
+			layoutID, controller, samples = state.Map.Move.Target.ID, throttle.NewController(), nil
+		}
+		startTime, hosts := time.Now(), listPrimaryHosts(state)
+		samples = w.runPaceInterval(ctx, state, hosts, controller.AssignRates(state.Map.Throttle, samples, hosts))
+		_ = timeutil.Sleep(ctx, throttle.Interval-time.Since(startTime)) // Every call may have failed at once.
+		if len(samples) == 0 {
+			idleCtx, cancel := context.WithTimeout(ctx, idlePaceInterval)
+			_, _ = w.Shuffle.View.WaitUntil(idleCtx, expectsPacedWork)
+			cancel()
+		}
+	}
+}
+
+func listPrimaryHosts(state *shardmap.State) (hosts []string) {
+	for _, shard := range slices.Concat(state.Map.Current.Shards, state.Map.Move.Target.Shards) {
+		if group := state.Groups[shard]; group != nil {
+			hosts = append(hosts, group.GetAgentHost())
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// runPaceInterval returns the samples of the hosts that have paced work and answer.
+func (w *Workflow) runPaceInterval(ctx context.Context, state *shardmap.State, hosts []string, rates map[string]float64) map[string]throttle.Sample {
+	ctx, cancel := context.WithTimeout(ctx, paceTimeout)
+	defer cancel()
+	samples := map[string]throttle.Sample{}
+	for host, report := range fanout.CollectResults(hosts, func(host string) (*moverpb.PaceReport, error) {
+		connection, err := w.Shuffle.Dialer.GetConnection(state.Hosts[host].FormatAgentAddress())
+		if err != nil {
+			return nil, err
+		}
+		return moverpb.NewMoverClient(connection).RunPaceInterval(ctx, &moverpb.PaceRequest{BytesPerSecond: rates[host]})
+	}) {
+		if !report.GetIsBusy() {
+			continue
+		}
+		sample := throttle.Sample{SentRate: report.GetSentBytesPerSecond(), InboxRate: report.GetInboxBytesPerSecond(), RemainingBytes: report.GetRemainingBytes()}
+		for _, nanoseconds := range report.GetCommitNanoseconds() {
+			sample.Latencies = append(sample.Latencies, time.Duration(nanoseconds))
+		}
+		samples[host] = sample
+	}
+	return samples
+}
