@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,7 +36,7 @@ func formatFlagRow(option *pflag.Flag) string {
 	switch {
 	case option.Name == "name":
 		defaultValue = "the host name"
-	case strings.Contains("  false 0 0s [] ", " "+option.DefValue+" "):
+	case slices.Contains([]string{"", "false", "0", "0s", "[]"}, option.DefValue):
 		defaultValue = ""
 	}
 	return fmt.Sprintf("| `%s` | %s | %s |\n", strings.TrimSpace("--"+option.Name+" "+valueName), defaultValue, strings.ReplaceAll(usage, "|", `\|`))

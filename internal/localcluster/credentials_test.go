@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"net/http"
-	"path/filepath"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -21,7 +19,6 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/etcdstore"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
 )
@@ -71,10 +68,8 @@ func newGRPCRequest(address, method string) sendRequest {
 	}
 }
 
-func (c *testCluster) getRouterRegistration(node *config.Node) (router shardmap.Router) {
-	store, err := etcdstore.Open(node, slog.Default())
-	require.NoError(c.t, err)
-	defer store.Close()
+func (c *testCluster) getRouterRegistration() (router shardmap.Router) {
+	store := c.openStore()
 	waitUntil(c.t, "the router has registered", func() bool {
 		routers, err := store.ListRouters(c.t.Context())
 		require.NoError(c.t, err)
@@ -90,8 +85,7 @@ func (c *testCluster) getRouterRegistration(node *config.Node) (router shardmap.
 func TestListeners_RefuseInvalidCredentials(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "--replicas", "1")
-	node, err := config.LoadNode(filepath.Join(cluster.directory, config.ClusterFileName), "")
-	require.NoError(t, err)
+	node := cluster.loadNode()
 	otherCredentials, err := config.GenerateCredentials()
 	require.NoError(t, err)
 	// The clients accept the server, so each refusal is the server's.
@@ -103,7 +97,7 @@ func TestListeners_RefuseInvalidCredentials(t *testing.T) {
 	clusterStatus, controller := cluster.getStatus(), node.Controllers[0]
 
 	for name, send := range map[string]sendRequest{
-		"router admin listener": newHTTPRequest(cluster.getRouterRegistration(node).AdminAddress, "/"),
+		"router admin listener": newHTTPRequest(cluster.getRouterRegistration().AdminAddress, "/"),
 		"admin API":             newHTTPRequest(controller.FormatAPIAddress(), clusterstatus.ControllerReportPath),
 		"agent":                 newGRPCRequest(clusterStatus.Agents[0].Address, "/pgrekey.Agent/GetReport"),
 		"shuffle":               newGRPCRequest(clusterStatus.Agents[0].Address, shufflepb.Shuffle_OpenStream_FullMethodName),

@@ -2,6 +2,7 @@ package localcluster_test
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"os/exec"
@@ -16,9 +17,12 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/etcdstore"
 	"github.com/pgrekey/pgrekey/internal/fileutil"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/process"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 // startStrictWriters runs single statements and transactions until the returned function is called, which requires that none failed.
@@ -86,11 +90,24 @@ func (c *testCluster) countPrimaries() map[string]int {
 	return counts
 }
 
+func (c *testCluster) loadNode() *config.Node {
+	c.t.Helper()
+	node, err := config.LoadNode(filepath.Join(c.directory, config.ClusterFileName), "")
+	require.NoError(c.t, err)
+	return node
+}
+
+func (c *testCluster) openStore() *etcdstore.Store {
+	c.t.Helper()
+	store, err := etcdstore.Open(c.loadNode(), slog.Default())
+	require.NoError(c.t, err)
+	c.t.Cleanup(store.Close)
+	return store
+}
+
 func (c *testCluster) updateConfiguration(update func(*config.Cluster)) (configPath string) {
 	c.t.Helper()
-	configPath = filepath.Join(c.directory, config.ClusterFileName)
-	node, err := config.LoadNode(configPath, "")
-	require.NoError(c.t, err)
+	node, configPath := c.loadNode(), filepath.Join(c.directory, config.ClusterFileName)
 	update(node.Cluster)
 	require.NoError(c.t, config.WriteYAML(configPath, node.Cluster))
 	return configPath
@@ -136,6 +153,7 @@ func TestSwitchover_MovesAndSpreadsPrimariesWithoutAClientError(t *testing.T) {
 
 	stopWriters := cluster.startStrictWriters()
 	cluster.requireCommand("switchover", "--host", "host0")
+	cluster.requireCommand("restart", "--host", "host1")
 	require.Zero(t, cluster.countPrimaries()["host0"])
 	for index := range 3 {
 		cluster.requireCommand("switchover", "--shard", fmt.Sprint("shard1_00", index), "--to", "host2")
@@ -204,12 +222,33 @@ func TestReplaceHost_OfALivePrimaryAndOfAHostWithoutItsAgent(t *testing.T) {
 	sendSignal(t, syscall.SIGCONT, replaced.agentPID)
 	waitUntil(t, "the returned host has deleted its instance", func() bool { return !fileutil.IsPresent(replaced.DataDirectory) })
 
-	// The host of the primary dies.
+	// The host of the primary dies in the middle of a move, which its full disk has paused.
+	runMove := func(arguments ...string) {
+		_, err := runCommand(append([]string{"reshard", "--data-dir", cluster.directory}, arguments...)...)
+		require.NoError(t, err)
+	}
+	runMove("start", "--shards", "2", "--key", "id", "--wait")
 	cluster.addHost("spare3")
-	primary.takeOffline()
+	sendSignal(t, syscall.SIGSTOP, primary.agentPID)
+	paths, _ := filepath.Glob(filepath.Join(cluster.directory, "nodes", primary.Host, "shards", "*"))
+	for _, path := range paths {
+		require.NoError(t, (&postgres.Instance{Directory: path}).Kill())
+	}
+	store := cluster.openStore()
+	_, err := store.LoadState(t.Context()) // An update starts from the cached map.
+	require.NoError(t, err)
+	_, err = store.UpdateMap(t.Context(), func(shardMap *shardmap.Map) error {
+		shardMap.Move.SetDiskLevel(primary.Host, shardmap.DiskLow)
+		return nil
+	})
+	require.NoError(t, err)
 	cluster.requireCommand("replace-host", "--host", primary.Host)
 	cluster.requireHosts(kept.Host, "spare2", "spare3")
+	state, err := store.LoadState(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, state.Map.Move.DiskLevels)
 	cluster.requireConsistency()
+	runMove("cutover")
 }
 
 func TestController_IsReplacedAtAnotherAddress(t *testing.T) {

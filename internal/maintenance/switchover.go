@@ -67,16 +67,15 @@ func (o *Operator) switchShards(ctx context.Context, shards []string, targetHost
 
 // switchPrimary returns when the primary is on targetHost and every replica is ready again.
 func (o *Operator) switchPrimary(ctx context.Context, shard, targetHost string) error {
+	if group := o.View.GetState().Groups[shard]; group != nil && group.HasPrimary() && group.GetPrimary().Host == targetHost {
+		o.reportProgress("%s: the primary is already on %s", shard, targetHost)
+		return nil
+	}
 	if err := o.checkSwitchable(ctx, shard); err != nil {
 		return err
 	}
 	for attempt := 1; ; attempt++ {
-		group, err := o.waitForGroup(ctx, shard, o.ReadyTimeout, func(ctx context.Context, group *shardmap.Group) error {
-			if err := o.checkReady(ctx, group); err != nil {
-				return err
-			}
-			return o.checkSlots(ctx, group, targetHost)
-		})
+		group, err := o.prepareSwitchover(ctx, shard, targetHost)
 		if err != nil || group.GetPrimary().Host == targetHost {
 			return err
 		}
@@ -91,6 +90,26 @@ func (o *Operator) switchPrimary(ctx context.Context, shard, targetHost string) 
 			o.reportProgress("%s: retrying: %v", shard, err)
 		}
 	}
+}
+
+// prepareSwitchover does the slow work before any request is held.
+func (o *Operator) prepareSwitchover(ctx context.Context, shard, targetHost string) (*shardmap.Group, error) {
+	hasCheckpoint := false
+	return o.waitForGroup(ctx, shard, o.ReadyTimeout, func(ctx context.Context, group *shardmap.Group) error {
+		if err := o.checkReady(ctx, group); err != nil {
+			return err
+		}
+		if err := o.checkSlots(ctx, group, targetHost); err != nil {
+			return err
+		}
+		if !hasCheckpoint { // It leaves little for the checkpoint of the shutdown.
+			if _, err := queryColumn[any](ctx, o, group.GetPrimary(), "CHECKPOINT"); err != nil {
+				return err
+			}
+			hasCheckpoint = true
+		}
+		return o.checkReplay(ctx, group)
+	})
 }
 
 // checkSwitchable returns the errors that no wait can end.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/failover"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 func (r *replica) isLearner(group *shardmap.Group) bool { return group.Replicas[r.index] != r.member }
@@ -69,14 +70,29 @@ func (r *replica) fencePredecessors(ctx context.Context, group *shardmap.Group, 
 	for generation := range r.member.Generation {
 		names = append(names, formatStandbyName(r.shard, r.index, generation))
 	}
-	for _, statement := range []string{
-		// A sender that started before the reload may not have processed it.
-		"SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_replication WHERE application_name = ANY ($1)",
-		"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ANY ($1)",
-	} {
-		if _, err := primary.Exec(ctx, statement, names); err != nil {
-			return fmt.Errorf("disconnect the replaced replica: %w", err)
+	// A sender that started before the reload may not have processed it.
+	if _, err := primary.Exec(ctx, "SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_replication WHERE application_name = ANY ($1)", names); err != nil {
+		return fmt.Errorf("disconnect the replaced replica: %w", err)
+	}
+	return dropSlotsInUse(ctx, primary, names)
+}
+
+// dropSlotsInUse drops the slots of standbys that keep reconnecting. It polls, because
+// the wait of pg_terminate_backend has the same 100 ms interval as their attempts.
+func dropSlotsInUse(ctx context.Context, primary *pgx.Conn, names []string) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	for {
+		tag, err := primary.Exec(ctx, `SELECT CASE WHEN active THEN pg_terminate_backend(active_pid)::text ELSE pg_drop_replication_slot(slot_name)::text END
+			FROM pg_replication_slots WHERE slot_name = ANY ($1)`, names)
+		if err != nil {
+			return fmt.Errorf("drop the slot of the replaced replica: %w", err)
+		}
+		if tag.RowsAffected() == 0 {
+			return nil
+		}
+		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
+			return err
 		}
 	}
-	return nil
 }

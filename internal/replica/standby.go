@@ -84,7 +84,7 @@ func (r *replica) attachStandby(ctx context.Context, group *shardmap.Group) erro
 		r.logger.Warn("the standby does not stream although the primary is reachable")
 		r.failureCount++
 	}
-	if !r.isAlreadyStreaming(ctx, group, primary) {
+	if !r.isAlreadyStreaming(ctx, primary) {
 		if err := r.connectToPrimary(ctx, group, primary, primaryAddress); err != nil {
 			return err
 		}
@@ -95,7 +95,7 @@ func (r *replica) attachStandby(ctx context.Context, group *shardmap.Group) erro
 }
 
 // isAlreadyStreaming reports whether a standby that an earlier agent started streams from the primary.
-func (r *replica) isAlreadyStreaming(ctx context.Context, group *shardmap.Group, primary *pgx.Conn) bool {
+func (r *replica) isAlreadyStreaming(ctx context.Context, primary *pgx.Conn) bool {
 	if r.server.isConfigured || !r.server.isAccepting {
 		return false
 	}
