@@ -10,6 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/change"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
@@ -107,7 +108,7 @@ func (a *Applier) runPendingStatement(ctx context.Context, statement pendingStat
 	if err != nil {
 		// After a resumed copy the rows are consistent only once the log has passed the newest snapshot.
 		a.isDrainedForDDL = false
-		time.Sleep(foreignKeyRetryInterval)
+		return timeutil.Sleep(ctx, foreignKeyRetryInterval)
 	}
 	return nil
 }
