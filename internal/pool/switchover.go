@@ -82,12 +82,9 @@ func (p *Pool) advanceDrain(drained *server) bool {
 		return true
 	}
 	// A request checks the state after it has taken its slot, so it either is counted or is refused.
-	drained.drainState.Store(serverClosing)
-	for _, rolePool := range p.rolePools {
-		if rolePool.server != drained {
-			continue
-		}
-		if usedCount, _ := rolePool.admission.countSlots(0); usedCount > 0 {
+	// The first check keeps serverClosing from refusing the transactions that the drain waits for.
+	for _, state := range []int32{serverDraining, serverClosing} {
+		if drained.drainState.Store(state); p.isServerInUse(drained) {
 			drained.drainState.Store(serverDraining)
 			return false
 		}
@@ -96,4 +93,17 @@ func (p *Pool) advanceDrain(drained *server) bool {
 	delete(p.servers, drained.shard)
 	p.deleteClosedRolePools()
 	return true
+}
+
+// isServerInUse requires mutex.
+func (p *Pool) isServerInUse(checked *server) bool {
+	for _, rolePool := range p.rolePools {
+		if rolePool.server != checked {
+			continue
+		}
+		if usedCount, _ := rolePool.admission.countSlots(0); usedCount > 0 {
+			return true
+		}
+	}
+	return false
 }
