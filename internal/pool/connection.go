@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgrekey/pgrekey/internal/pgwire"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
 const (
@@ -29,13 +30,9 @@ const (
 	StatusFailed        = 'E'
 )
 
-var (
-	// ErrUnavailable is the cause of every error that means that a primary could
-	// not be reached or that the connection to it was lost.
-	ErrUnavailable = errors.New("the primary is unavailable")
-	// ErrCommitNotReplicated means that the server committed locally, but stopped waiting for its standbys.
-	ErrCommitNotReplicated = errors.New("the wait for synchronous replication was canceled")
-)
+// ErrUnavailable is the cause of every error that means that a primary could
+// not be reached or that the connection to it was lost.
+var ErrUnavailable = errors.New("the primary is unavailable")
 
 // Statement identifies a prepared statement.
 type Statement struct {
@@ -89,7 +86,7 @@ type Connection struct {
 // GetStatus returns the transaction status of the last ReadyForQuery.
 func (c *Connection) GetStatus() byte { return c.status }
 
-// IsCommitNotReplicated reports whether the last batch received the warning of ErrCommitNotReplicated.
+// IsCommitNotReplicated reports whether the last batch received the warning of postgres.ErrCommitNotReplicated.
 func (c *Connection) IsCommitNotReplicated() bool { return c.isCommitNotReplicated }
 
 // Interrupt closes the socket, which fails a blocked call and makes the server
@@ -215,7 +212,7 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 			}
 			c.Parameters[parameter.Name] = parameter.Value
 		case pgwire.TypeNoticeResponse:
-			if pgwire.DecodeError(message).Routine != "SyncRepWaitForLSN" {
+			if pgwire.DecodeError(message).Routine != postgres.ReplicationWaitRoutine {
 				return message, nil
 			}
 			c.isCommitNotReplicated = true
@@ -259,7 +256,7 @@ func (c *Connection) Query(sql string) (values []string, err error) {
 		}
 	}
 	if c.isCommitNotReplicated {
-		return nil, ErrCommitNotReplicated
+		return nil, postgres.ErrCommitNotReplicated
 	}
 	return values, err
 }

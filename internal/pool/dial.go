@@ -54,7 +54,7 @@ func (c *Connection) startSession() error {
 		postgres.RoutedSetting:        "on",
 		"client_encoding":             "UTF8",
 		"standard_conforming_strings": "on",
-		// The defaults of the role must neither weaken commits nor hide the warning of ErrCommitNotReplicated.
+		// The defaults of the role must neither weaken commits nor hide the warning of postgres.ErrCommitNotReplicated.
 		"synchronous_commit":  "on",
 		"client_min_messages": "notice",
 		// Makes Interrupt, or the router's exit, end a running statement and release its locks.

@@ -9,6 +9,9 @@ import (
 // ErrCommitNotReplicated means that a transaction committed on the primary only. A failover can lose it.
 var ErrCommitNotReplicated = errors.New("the wait for synchronous replication was canceled, so the commit may not be on a standby")
 
+// ReplicationWaitRoutine identifies the warning of ErrCommitNotReplicated, whose text depends on lc_messages.
+const ReplicationWaitRoutine = "SyncRepWaitForLSN"
+
 // canceledWaitKey is the key in PgConn.CustomData that recordNotice sets.
 const canceledWaitKey = "pgrekey.canceled_replication_wait"
 
@@ -32,9 +35,8 @@ func ExecuteDurably(conn *pgconn.PgConn, run func() error) error {
 	return err
 }
 
-// recordNotice identifies the warning by its routine, because its text depends on lc_messages.
 func recordNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
-	if notice.Routine == "SyncRepWaitForLSN" {
+	if notice.Routine == ReplicationWaitRoutine {
 		conn.CustomData()[canceledWaitKey] = true
 	}
 }

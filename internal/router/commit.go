@@ -185,7 +185,7 @@ func (c committer) Receive() error {
 	case err == nil:
 		return nil
 	case c.connection.IsCommitNotReplicated():
-		return &transientError{cause: pool.ErrCommitNotReplicated}
+		return &transientError{cause: postgres.ErrCommitNotReplicated}
 	case c.serverError == nil || c.serverError.Routine != "MarkAsPreparing":
 		return c.confirmResult() // The violation of a deferred constraint is a read.
 	case c.serverError.Code == codeOutOfMemory:

@@ -2,8 +2,11 @@ package router
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
@@ -85,4 +88,17 @@ func (r *router) waitForDefinitions() error {
 	case <-time.After(r.HoldTimeout):
 		return pgwire.NewError(codeCannotConnectNow, "no shard is available to read the definitions of views and functions")
 	}
+}
+
+// connectToAnyShard opens an administrator connection to a random serving shard.
+func (o *Options) connectToAnyShard(ctx context.Context) (*pgx.Conn, error) {
+	state := o.View.GetState()
+	shards := state.Map.GetServingLayout().Shards
+	group, err := state.FindGroup(shards[rand.IntN(len(shards))])
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := o.View.BindToPrimary(ctx, group) // A silent primary must not delay logins beyond its failover.
+	defer cancel()
+	return o.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
 }

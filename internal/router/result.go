@@ -7,6 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pool"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
 // This file decides what the end of a batch means: an answer, a transientError
@@ -37,7 +38,7 @@ func (p *participant) confirmResult() error {
 func (p *participant) getResult() error {
 	switch {
 	case p.connection.IsCommitNotReplicated():
-		return newOutcomeUnknownError(pool.ErrCommitNotReplicated)
+		return newOutcomeUnknownError(postgres.ErrCommitNotReplicated)
 	case p.serverError != nil && !p.serverError.IsFatal():
 		return p.classifyServerError()
 	case p.serverError == nil && p.connectionError == nil:

@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -74,19 +73,6 @@ func (c *verifierCache) getVerifier(ctx context.Context, user string) (*scram.Ve
 		return nil, err
 	}
 	return verifier.(*scram.Verifier), nil
-}
-
-// connectToAnyShard opens an administrator connection to a random serving shard.
-func (o *Options) connectToAnyShard(ctx context.Context) (*pgx.Conn, error) {
-	state := o.View.GetState()
-	shards := state.Map.GetServingLayout().Shards
-	group, err := state.FindGroup(shards[rand.IntN(len(shards))])
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := o.View.BindToPrimary(ctx, group) // A silent primary must not delay logins beyond its failover.
-	defer cancel()
-	return o.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
 }
 
 // readVerifier asks one random shard.

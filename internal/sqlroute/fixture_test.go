@@ -14,7 +14,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
-var defaultSearchPath = sqlroute.ParseSearchPath(sqlroute.DefaultSearchPath, "application")
+var defaultSearchPath = sqlroute.ParseSearchPath(`"$user", public`, "application")
 
 // moveState is the progress of a move from 3 shards on customer_id to 4 on (tenant_id, account_id).
 type moveState string

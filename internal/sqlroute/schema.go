@@ -11,9 +11,6 @@ import (
 // SearchPath is a parsed search_path. It is comparable.
 type SearchPath string
 
-// DefaultSearchPath is PostgreSQL's default value of search_path.
-const DefaultSearchPath = `"$user", public`
-
 // searchPathSeparator cannot occur in an identifier.
 const searchPathSeparator = "\x00"
 
