@@ -43,8 +43,8 @@ Read without a finding: batched reads against lookups, hints, row moves and migr
 ## The manual
 
 Statements that had become false: the schema cannot change during a move; partitions cannot be added during one; a new sequence has overlapping intervals; the router never knows a password (it does for attached shards);
-only two advisory lock classes are reserved; `SELECT INTO` can be run on every shard. The audit log's list of commands, the package tables and the README's table of pages were incomplete.
-Replacing a machine and the limit of parameters were each described twice. A script checked every link, anchor, path and test name.
+only two advisory lock classes are reserved; `SELECT INTO` can be run on every shard. The audit log's list of commands and the package tables were incomplete.
+The limit of parameters and the table of streams were each described twice. A script checked every link, anchor, path and test name.
 
 ## Left alone
 

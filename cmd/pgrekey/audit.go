@@ -14,7 +14,7 @@ import (
 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{Use: "audit", Short: "Show who ran which command on the cluster, and its result", Args: cobra.NoArgs}
-	cluster := declareClientFlags(command)
+	cluster := addClientFlags(command)
 	maxCount := command.Flags().Int("limit", 50, "number of the newest entries to show")
 	isJSON := command.Flags().Bool("json", false, "print the entries as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {

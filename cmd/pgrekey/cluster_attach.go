@@ -31,7 +31,7 @@ type attachmentFile struct {
 
 func newClusterAttachCommand() *cobra.Command {
 	command := &cobra.Command{Use: "attach", Short: "Adopt running PostgreSQL servers as the shards of a new local or deployed cluster", Args: cobra.NoArgs}
-	cluster, buildRequest, flags := declareClientFlags(command), addAttachFlags(command), command.Flags()
+	cluster, buildRequest, flags := addClientFlags(command), addAttachFlags(command), command.Flags()
 	options := &localcluster.Options{IsFlagSet: func(name string) bool { return name != "key" && name != "reference-table" && flags.Changed(name) }}
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "number of PostgreSQL instances of each managed shard of a later move")
 	flags.IntVar(&options.RouterCount, "routers", 2, "number of routers of a local cluster")

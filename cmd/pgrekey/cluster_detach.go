@@ -12,7 +12,7 @@ import (
 
 func newClusterDetachCommand() *cobra.Command {
 	command := &cobra.Command{Use: "detach", Short: "Remove pgrekey's objects from every attached shard and forget it; its data stays", Args: cobra.NoArgs}
-	cluster := declareClientFlags(command)
+	cluster := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runInSession(command.Context(), func(ctx context.Context, session *bootstrap.Session) error {
 			return session.RunAudited(ctx, "cluster detach", func() error {

@@ -17,7 +17,7 @@ import (
 
 // addMaintenanceFlags adds the flags of a command that can switch primaries, and makes run its action.
 func addMaintenanceFlags(command *cobra.Command, run func(context.Context, *maintenance.Operator, *clientFlags) error) *clientFlags {
-	cluster, operator, flags := declareClientFlags(command), &maintenance.Operator{}, command.Flags()
+	cluster, operator, flags := addClientFlags(command), &maintenance.Operator{}, command.Flags()
 	flags.BoolVar(&operator.IsForced, "force", false, "roll back the transactions that block a switchover three times")
 	flags.BoolVar(&operator.AllowsRecopy, "allow-recopy", false, "during a move, switch even if the new primary lacks the slot, so that the shard is copied again")
 	flags.DurationVar(&operator.ReadyTimeout, "timeout", 2*time.Minute, "longest wait for the replicas and slots of a shard to be ready")

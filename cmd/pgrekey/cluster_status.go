@@ -11,7 +11,7 @@ import (
 
 func newClusterStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the processes and shards of a cluster", Args: cobra.NoArgs}
-	flags := declareClientFlags(command)
+	flags := addClientFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON, which includes connection strings with passwords")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		status, err := fetchClusterStatus(command.Context(), flags)

@@ -13,7 +13,7 @@ import (
 
 func newConsoleCommand() *cobra.Command {
 	command := &cobra.Command{Use: "console", Short: "Serve a read-only web console on loopback and print its URL", Args: cobra.NoArgs}
-	cluster := declareClientFlags(command)
+	cluster := addClientFlags(command)
 	port := command.Flags().Uint16("port", 0, "port on 127.0.0.1 (default: a free one)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := cluster.createAPIClient()

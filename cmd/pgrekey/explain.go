@@ -16,7 +16,7 @@ const maxListedShardCount = 4
 func newExplainCommand() *cobra.Command {
 	var request workflow.ExplainRequest
 	command := &cobra.Command{Use: "explain SQL", Short: "Show the shards that a statement runs on in each layout, without running it", Args: cobra.ExactArgs(1)}
-	cluster, readTableKeys, flags := declareClientFlags(command), addTableKeyFlag(command), command.Flags()
+	cluster, readTableKeys, flags := addClientFlags(command), addTableKeyFlag(command), command.Flags()
 	key := flags.String("key", "", "comma-separated columns of a candidate shard key (default: that of the running move, if any)")
 	isJSON := flags.Bool("json", false, "print the result as JSON")
 	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the candidate layout (default: as now)")

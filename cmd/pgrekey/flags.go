@@ -27,8 +27,8 @@ type clientFlags struct {
 	dataDirectory, configPath, endpoints, credentialsPath string
 }
 
-// declareClientFlags adds the flags that name a cluster to command and its subcommands.
-func declareClientFlags(command *cobra.Command) *clientFlags {
+// addClientFlags adds the flags that name a cluster to command and its subcommands.
+func addClientFlags(command *cobra.Command) *clientFlags {
 	f, flags := &clientFlags{}, command.PersistentFlags()
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "directory of a local cluster (PGREKEY_DATA_DIR)")
 	flags.StringVar(&f.configPath, "config", "", "configuration file of a deployed cluster (PGREKEY_CONFIG)")

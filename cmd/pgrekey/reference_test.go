@@ -79,7 +79,7 @@ func TestReference_HasEveryCommandAndFlag(t *testing.T) {
 	expected.WriteString(referenceHeader + flagTableHeader)
 	client := &cobra.Command{}
 	client.PersistentFlags().SortFlags = false
-	declareClientFlags(client)
+	addClientFlags(client)
 	client.PersistentFlags().VisitAll(func(option *pflag.Flag) { expected.WriteString(formatFlagRow(option)) })
 	root := newRootCommand()
 	root.InitDefaultCompletionCmd()

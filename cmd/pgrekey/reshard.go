@@ -27,7 +27,7 @@ type reshardFactory func(name, description string, run func(context.Context, *re
 
 func newReshardCommand() *cobra.Command {
 	group := newCommandGroup("reshard", "Move the data to another shard key or shard count")
-	cluster := declareClientFlags(group)
+	cluster := addClientFlags(group)
 	isJSON := group.PersistentFlags().Bool("json", false, "print the result as JSON")
 	newCommand := func(name, description string, run func(context.Context, *reshardInvocation) error) *cobra.Command {
 		return &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
