@@ -30,3 +30,11 @@ A violation can be undone, so such a write runs without the barrier first; in a 
 always wait while the shard has both owned and follower ranges. That costs them a barrier and the agent's poll, which shortens to 2 ms while writers wait.
 For statements inside other triggers the window remained at first. The router now follows the triggers, rules and cascades of the written table to the tables that they write,
 and waits first if that code has `ON CONFLICT`, an exception handler or dynamic SQL. Adding the new key to the index avoids all of this.
+
+## Two needless failures of the wait
+
+The differential test met both as SQLSTATE 40001 where PostgreSQL succeeds, in about one run of seven on an overloaded machine.
+
+- **A cycle with verification.** Its snapshots wait for every open writing transaction while it holds the streams, and such a transaction may be waiting for those streams.
+  A barrier now ends the hold after 0.5 s, and the verification repeats. A fixed time could starve verification where every hold is slow, so the time doubles with each interruption.
+- **Any `xmax` counted as a missed cut.** A row lock leaves one too, and before the phase `streaming` nobody confirms tickets. The function now tries to lock the row in a subtransaction, which tells the two apart.

@@ -207,12 +207,29 @@ BEGIN
     END LOOP;
 END $$;
 
--- wait_for_streams for a router. An xmax means that the caller's snapshot may have missed a cut.
+-- wait_for_streams for a router, if the shard has follower rows or the caller's snapshot has missed a change of that.
 CREATE FUNCTION pgrekey.refresh_follower_rows() RETURNS void
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    SELECT pgrekey.wait_for_streams() FROM pgrekey.shard_state
-    WHERE assigned <> readable OR assigned IS NOT NULL AND xmax <> '0'::xid AND current_setting('transaction_isolation') <> 'read committed'
-$$;
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    must_wait boolean;
+    may_be_stale boolean;
+BEGIN
+    SELECT assigned <> readable, assigned IS NOT NULL AND xmax <> '0'::xid AND current_setting('transaction_isolation') <> 'read committed'
+    INTO must_wait, may_be_stale FROM pgrekey.shard_state;
+    -- A lock or an aborted update also leaves an xmax. Only locking the row tells them from a change.
+    IF may_be_stale AND NOT must_wait THEN
+        BEGIN
+            PERFORM FROM pgrekey.shard_state FOR SHARE NOWAIT;
+            RAISE no_data_found; -- Releases the lock, which would delay every cut.
+        EXCEPTION
+            WHEN no_data_found THEN NULL;
+            WHEN serialization_failure OR lock_not_available THEN must_wait := true;
+        END;
+    END IF;
+    IF must_wait THEN
+        PERFORM pgrekey.wait_for_streams();
+    END IF;
+END $$;
 
 -- Sets the mode of each assigned range in ranges whose version is below new_version
 -- and, unless required_version is null, equal to it. Returns true if all are then at

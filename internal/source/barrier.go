@@ -8,10 +8,6 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5"
-
-	"github.com/pgrekey/pgrekey/internal/change"
-	"github.com/pgrekey/pgrekey/internal/fence"
 )
 
 // statePollInterval is how often a barrier asks a destination that is loading or has parked rows.
@@ -33,6 +29,7 @@ func (r *Reader) WaitForBarrier(ctx context.Context, barrier pglogrepl.LSN, rang
 	if ignoresParkedRows {
 		ranges = nil
 	}
+	defer t.schedulePinInterruption().Stop()
 	return t.waitUntilApplied(ctx, queues, barrier, ranges)
 }
 
@@ -110,60 +107,4 @@ func (t *tail) findObstacle(queues []*queue, barrier pglogrepl.LSN, ranges []int
 		}
 	}
 	return obstacle
-}
-
-// Pin holds every destination at the position of a snapshot of the source.
-type Pin struct {
-	// Conn is in a transaction with that snapshot. The caller closes it.
-	Conn *pgx.Conn
-	tail *tail
-}
-
-// Pin takes a snapshot, and returns when every destination has applied exactly the changes that it contains.
-func (r *Reader) Pin(ctx context.Context) (*Pin, error) {
-	t, err := r.getTail()
-	if err != nil {
-		return nil, err
-	}
-	// Nothing may be released until the snapshot's position is known.
-	t.mutex.Lock()
-	isPinned := t.hold != nil
-	if !isPinned {
-		t.hold = new(t.released)
-	}
-	t.mutex.Unlock()
-	if isPinned {
-		return nil, errors.New("another verification holds the stream")
-	}
-	pin := &Pin{tail: t}
-	pinned, err := openSnapshot(ctx, r.Config, "", 1)
-	if err != nil {
-		return nil, errors.Join(err, pin.Release())
-	}
-	t.setHold(&pinned.position)
-	if err = fence.CheckSchemaVersion(ctx, pinned.conns[0], r.Schema.Version); err == nil {
-		err = t.waitUntilApplied(ctx, t.queues, pinned.position.LSN, nil)
-	}
-	if err != nil {
-		pinned.close(ctx)
-		return nil, errors.Join(err, pin.Release())
-	}
-	pin.Conn = pinned.conns[0]
-	return pin, nil
-}
-
-// Release lets the stream continue. It returns an error if the stream was not held throughout.
-func (p *Pin) Release() error {
-	p.tail.setHold(nil)
-	if p.tail.hasStopped() {
-		return errNotRunning
-	}
-	return nil
-}
-
-func (t *tail) setHold(hold *change.Position) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.hold = hold
-	t.releaseSignal.notify()
 }

@@ -40,6 +40,8 @@ type tail struct {
 	lastQueued change.Position
 	// hold is set while a verification pins the stream.
 	hold *change.Position
+	// interruptionCount is the number of pins that were interrupted since the last complete one.
+	interruptionCount int
 	// barriers has the barrier of each running call of waitUntilApplied.
 	barriers []pglogrepl.LSN
 	// queuedBytes is the used part of budget, and unreleasedBytes what was queued since the last release began.

@@ -13,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
+	"github.com/pgrekey/pgrekey/internal/workflow"
 )
 
 func (f *fixture) waitForRowCount(conn *pgx.Conn, query string, expectedCount int) {
@@ -112,4 +113,44 @@ func TestWorkflow_IgnoresTheReplacedAgentOfAnAttachedShard(t *testing.T) {
 	time.Sleep(time.Second)
 	require.Equal(t, sessionsBefore, f.queryTexts(f.conns[shard], sessionQuery))
 	f.runRequest(shardmap.CommandCutover, 100)
+}
+
+// The snapshot of a verification waits for the transaction, which waits for the streams that the verification holds.
+func TestWorkflow_VerificationYieldsToAWriterThatWaitsForTheStreams(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(300))
+	f.startMove()
+	f.runRequest(shardmap.CommandCutover, 50)
+	shard := f.layouts[0][0]
+	writer := f.servers[shard].Connect(t)
+	f.execute(writer, "BEGIN; SELECT pg_current_xact_id()")
+	f.submitRequest(shardmap.CommandVerify, 0)
+	f.waitUntil("the verification waits for the transaction", func(*workflow.Status) bool {
+		return len(f.queryTexts(f.conns[shard], "SELECT query FROM pg_stat_activity WHERE wait_event = 'transactionid'")) > 0
+	})
+	// A slow machine may need several attempts, but without an interruption none can succeed.
+	f.waitUntil("the writer has passed a barrier", func(*workflow.Status) bool {
+		f.execute(writer, "SAVEPOINT attempt")
+		_, err := writer.Exec(t.Context(), "SELECT pgrekey.refresh_follower_rows()")
+		f.execute(writer, "ROLLBACK TO attempt")
+		return err == nil
+	})
+	f.execute(writer, "COMMIT")
+	require.Empty(t, f.waitForRequest())
+}
+
+func TestWorkflow_LockedStateRowIsNoReasonToWaitForTheStreams(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(10))
+	f.startMove()
+	f.setPaused(true)
+	f.waitUntil("the streams are open", f.isCopying)
+	conn := f.conns[f.layouts[0][0]]
+	f.execute(conn, "SELECT FROM pgrekey.shard_state FOR SHARE")
+	f.execute(conn, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT pgrekey.refresh_follower_rows(); COMMIT")
+
+	f.execute(conn, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+	f.execute(f.servers[f.layouts[0][0]].Connect(t), "UPDATE pgrekey.shard_state SET epoch = epoch")
+	_, err := conn.Exec(t.Context(), "SELECT pgrekey.refresh_follower_rows()")
+	require.ErrorContains(t, err, "replication of a conflicting row lags", "a snapshot that missed a change must wait")
 }
