@@ -17,7 +17,10 @@ func (c *checker) recordInsert(operation *history.Operation) {
 // recordReply adds the operation to the register of each row that it wrote or returned.
 func (c *checker) recordReply(operation *history.Operation) {
 	if operation.Outcome != history.OutcomeSucceeded {
-		if row := c.findRegister(operation.Key.Number); row != nil && operation.Kind.IsWrite() && operation.Outcome == history.OutcomeUnknown {
+		if !operation.Kind.IsWrite() { // The key of a list query may be in another partition.
+			return
+		}
+		if row := c.findRegister(operation.Key.Number); row != nil && operation.Outcome == history.OutcomeUnknown {
 			row.unknownWrites = append(row.unknownWrites, operation)
 		}
 		return

@@ -92,7 +92,7 @@ func TestCheck_PartitionsFindWhatOneCheckerFinds(t *testing.T) {
 		for index := range 3 {
 			partition := checker.Partition{Index: index, Count: 3}
 			report, err := checker.Check(t.Context(), checker.Options{
-				History: partition.SelectOperations(operations), Seed: d.dataset, Partition: partition,
+				History: partition.SelectOperations(operations), Seed: d.dataset, Partition: partition, AllowErrors: true,
 				Storage: checker.PartitionedShards{Shards: checker.Shards{d.dsn}, Partition: partition},
 			})
 			require.NoError(t, err)
@@ -105,14 +105,16 @@ func TestCheck_PartitionsFindWhatOneCheckerFinds(t *testing.T) {
 	for id := list.Key.ID; len(list.Rows) < history.ListLimit; id-- {
 		list.Rows = append(list.Rows, history.Observation{Number: id, ID: id, Value: history.Value{Version: 1, Total: -id}})
 	}
-	operations = append(operations, list)
-	require.Equal(t, d.checkHistory(t, operations, false).String(), checkPartitions().String())
+	failedList := list
+	failedList.Outcome, failedList.Rows = history.OutcomeFailed, nil
+	operations = append(operations, failedList, list)
+	require.Equal(t, d.checkHistory(t, operations, true).String(), checkPartitions().String())
 	require.True(t, checkPartitions().HasPassed())
 
 	operations[len(operations)-1].Rows = slices.Concat(list.Rows[1:8], list.Rows[9:])
 	_, err := d.conn.Exec(t.Context(), "UPDATE invoices SET total = -total WHERE id % 100 = 0; DELETE FROM invoices WHERE id % 100 IN (1, -1)")
 	require.NoError(t, err)
-	expected, merged := d.checkHistory(t, operations, false), checkPartitions()
+	expected, merged := d.checkHistory(t, operations, true), checkPartitions()
 	require.Subset(t, merged.ListViolationKinds(), []checker.ViolationKind{checker.CorruptRow, checker.LostRow, checker.NotLinearizable})
 	for kind, finding := range expected.Violations {
 		require.Equal(t, finding.Count, merged.Violations[kind].Count, kind)
