@@ -40,7 +40,7 @@ The search for non-technical names and for comments that keep a diary found noth
 |---|---|
 | `TestWorkflow_VerifiesAValueThatMovesBetweenSnapshots` waits for a session with a snapshot, where it matched a query text | As strict. With the parked rows left out of the scan, it failed 3 of 3 runs |
 | `TestWorkflow_KeepsACompleteKeylessCopyAfterARestart` waits for all blocks of the keyless table | Stricter: the old condition holds as soon as the blocks after any table's end are recorded. With a complete copy treated as interrupted, it failed 3 of 3 runs |
-| `TestController_AdjustRate` | **Weakened.** It lost the disk that saturates abruptly, with its 40 ms baseline, and the latency that grows at any rate. Both are back with their tolerances, and pass. The second grows more slowly, because the simulation has 100 times the probes. The tolerance of 5% for a harmless reader, once 1%, is the 4% of quiet intervals |
+| `TestController_AssignRates` | **Weakened.** It lost the disk that saturates abruptly, with its 40 ms baseline, and the latency that grows at any rate. Both are back with their tolerances, and pass. The second grows more slowly, because the simulation has 100 times the probes. The tolerance of 5% for a harmless reader, once 1%, is the 4% of quiet intervals |
 | `TestPlan_CheckCapacity` required over 7 s, where it had required over 20 s | **Weakened.** 7 s is the model's constant term, so no input could fail. It now requires 9.3 ± 0.5 s, derived from the model's rates |
 | `TestDecider_WinnerHasAcknowledgedCommits`, the differential generator, the dead postmaster's test | Stricter |
 | `failover/testdata/stale_standby.txt` marks two votes `same-disk` | Follows a stricter rule, which `recent_disk.txt` covers |

@@ -14,6 +14,7 @@ The clone detector found only import blocks and struct shapes. Every real repeti
 | A switchover waits for the connections in use, and admits only requests marked `IsInTransaction`. Two of the four places that build a session's pool request did not set it, and none counted an advisory lock. So a `SET` or an advisory lock after a write, and any statement after an advisory lock, were held by the switchover that waited for their session, until its attempt failed. No answer was wrong. | `session.acquireConnection` builds every such request. All three cases of `TestRun_SwitchoverLetsOpenTransactionsFinish` failed before. |
 | The drain set `serverClosing` at each poll, so it could also refuse a marked request for a moment, which cost a retry. Found by reading, not reproduced. | It does so only after it has seen the server unused. |
 | The metrics classified a request by its portal, which `COMMIT` closes. A commit in the extended protocol counted as `other`, and was missing from the write latency. | The session keeps the kind. `TestRun_CountsACommitAsAWriteInBothProtocols` failed before. |
+| A draining router reported the status "failed" after a simple query such as `BEGIN; UPDATE ...; COMMIT; SELECT ...`, although the write had committed. | Only a request of one statement gets that status. `TestRun_DrainReportsNoFailureAfterACommit` failed before. |
 | The hint for a misplaced row advised a delete and an insert in separate transactions, which is not atomic, and needless since rows move. | It names what works now. |
 
 Read without a finding: batched reads against lookups, hints, row moves and migrations; hints against split inserts, row moves and reference writes; savepoints against lookup entries and migrations.
@@ -50,7 +51,6 @@ The limit of parameters and the table of streams were each described twice. A sc
 
 | Finding | Why |
 |---|---|
-| A draining router reports the status "failed" after a simple query such as `BEGIN; UPDATE ...; COMMIT; SELECT ...`, because its last statement is a single read | The client has every command tag, and the write has committed. It needs a flag for the whole request. |
 | A session whose only connection is a suspended read portal is held by a switchover like a new one | The attempt fails and is repeated, as for any long query. |
 | "Step" means a statement of a batch in `batch.go`, and a part of a row move or a reference write in `step.go` | Each file defines its use. |
 | `warmup.go` and `shadow.BuildStages` both build maps with the even or the odd ranges moved | One copies the running move and needs four patterns; the other invents a move. |

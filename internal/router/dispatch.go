@@ -11,6 +11,7 @@ import (
 func (s *session) executeStatement(e *execution) error {
 	plan := e.portal.statement.plan
 	s.lastStatementKind = plan.Kind
+	s.requestStatementCount++
 	if err := s.transaction.checkAllowed(plan); err != nil {
 		return err
 	}

@@ -145,3 +145,21 @@ func TestRun_Drain(t *testing.T) {
 		require.Equal(t, 0, readTotal(t, 3))
 	})
 }
+
+func TestRun_DrainReportsNoFailureAfterACommit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0, router.Options{})
+	execute(t, c.connect(), insertSQL, 1, 1, 1)
+	address, beginDrain := c.startDrainingRouter(t, testTimeout)
+	conn, err := pgx.ConnectConfig(t.Context(), c.buildConfig(address))
+	require.NoError(t, err)
+	drained := beginDrain()
+	// The loop outlasts the grace period, after which a single read ends the session.
+	for endTime := time.Now().Add(2500 * time.Millisecond); time.Now().Before(endTime); time.Sleep(pollInterval) {
+		_, err := conn.Exec(t.Context(), "BEGIN; "+incrementSQL+"; COMMIT; "+readSQL, pgx.QueryExecModeSimpleProtocol, 1, 1, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 'I', conn.PgConn().TxStatus())
+	}
+	require.NoError(t, conn.Close(t.Context()))
+	require.NoError(t, <-drained)
+}

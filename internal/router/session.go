@@ -63,6 +63,8 @@ type session struct {
 	requestStartTime time.Duration
 	// lastStatementKind is that of the running request, or zero. It outlasts the portal, which COMMIT closes.
 	lastStatementKind sqlroute.Kind
+	// requestStatementCount is the number of statements that the running request has executed.
+	requestStatementCount int
 	// knowsOfDrain is true once the client has been sent drainingParameter.
 	knowsOfDrain bool
 
@@ -154,9 +156,10 @@ func (s *session) serve() error {
 
 // finishMessage reports the result of a message. With endsRequest, it ends the implicit transaction and sends ReadyForQuery.
 func (s *session) finishMessage(result error, endsRequest bool) error {
-	wasSingleRead, kind := endsRequest && result == nil && s.execution.isSingleRead(), classifyRequest(s.lastStatementKind)
+	wasSingleRead := endsRequest && result == nil && s.requestStatementCount == 1 && s.execution.isSingleRead()
+	kind := classifyRequest(s.lastStatementKind)
 	if endsRequest {
-		s.execution.portal, s.lastStatementKind = nil, 0
+		s.execution.portal, s.lastStatementKind, s.requestStatementCount = nil, 0, 0
 	}
 	if result == nil && endsRequest && !s.transaction.isExplicit {
 		result = s.commitTransaction()
