@@ -11,12 +11,17 @@ import (
 )
 
 func newClusterDetachCommand() *cobra.Command {
-	command := &cobra.Command{Use: "detach", Short: "Remove pgrekey's objects from every attached shard and forget it; its data stays", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "detach", Short: "Remove pgrekey's objects from the attached shards and forget them; their data stays", Args: cobra.NoArgs}
 	cluster := addClientFlags(command)
+	includesAll := command.Flags().Bool("all", false, "also detach current shards that a move has filled; no router serves them afterwards, and they cannot be attached again")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runInSession(command.Context(), func(ctx context.Context, session *bootstrap.Session) error {
-			return session.RunAudited(ctx, "cluster detach", func() error {
-				shards, err := session.Detach(ctx)
+			commandLine := "cluster detach"
+			if *includesAll {
+				commandLine += " --all"
+			}
+			return session.RunAudited(ctx, commandLine, func() error {
+				shards, err := session.Detach(ctx, *includesAll)
 				if err == nil {
 					_, err = fmt.Fprintf(command.OutOrStdout(), "Detached %d shards: %s\n", len(shards), strings.Join(shards, " "))
 				}

@@ -20,9 +20,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/twophase"
 )
 
-// Detach removes the fence and the sequence limits from every attached shard, forgets
+// Detach removes the fence and the sequence limits from the attached shards, forgets
 // the shards, and returns their names. After a failure it can be called again.
-func (s *Session) Detach(ctx context.Context) ([]string, error) {
+//
+// Only the routers can locate a row in a layout that a move created, and Attach cannot adopt it again.
+// If the current layout is such a layout, its shards therefore stay attached unless includesAll is true.
+func (s *Session) Detach(ctx context.Context, includesAll bool) ([]string, error) {
 	state, err := s.store.LoadState(ctx)
 	if err != nil || state.Map == nil {
 		return nil, cmp.Or(err, errors.New("the cluster is not initialized"))
@@ -31,14 +34,21 @@ func (s *Session) Detach(ctx context.Context) ([]string, error) {
 	if len(names) == 0 && !state.Map.IsDetached {
 		return nil, errors.New("the cluster has no attached shard")
 	}
+	includesCurrent := includesAll || state.Map.IsDetached || usesExistingFunction(state.Map.Current)
+	if !includesCurrent {
+		names = slices.DeleteFunc(names, state.Map.Current.HasShard)
+	}
 	shardMap, err := s.store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
-		if shardMap.Move != nil || shardMap.LastLayoutID != state.Map.LastLayoutID {
+		if shardMap.Move != nil || shardMap.LastLayoutID != state.Map.LastLayoutID || shardMap.Current.ID != state.Map.Current.ID {
 			return errors.New("a move is running; end it with `pgrekey reshard abort` or `pgrekey reshard retire` first")
 		}
 		if shardMap.Migration != nil {
 			return fmt.Errorf("a migration of role %q is running; run the command again when it has ended", shardMap.Migration.User)
 		}
-		shardMap.IsDetached = shardMap.IsDetached || state.IsAttached(shardMap.Current)
+		if len(names) == 0 && !includesCurrent {
+			return errors.New("no retired shard is attached; --all detaches the current shards, after which no router serves them and they cannot be attached again")
+		}
+		shardMap.IsDetached = shardMap.IsDetached || includesCurrent && state.IsAttached(shardMap.Current)
 		return nil
 	})
 	if err != nil {
@@ -67,6 +77,16 @@ func (s *Session) Detach(ctx context.Context) ([]string, error) {
 		}
 	}
 	return names, nil
+}
+
+// usesExistingFunction reports whether layout places rows by the application's own key function.
+func usesExistingFunction(layout *shardmap.Layout) bool {
+	for _, key := range layout.TableKeys {
+		if len(key.Columns) > 0 && key.Columns[0].Function != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func detachShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
