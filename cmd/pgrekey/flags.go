@@ -51,7 +51,7 @@ func (f *clientFlags) loadClient() (*config.Client, error) {
 	switch {
 	case f.dataDirectory != "" && f.configPath == "" && f.endpoints == "":
 		if configPath = filepath.Join(f.dataDirectory, config.ClusterFileName); !fileutil.IsPresent(configPath) {
-			return nil, fmt.Errorf("%s contains no cluster; create one with `pgrekey cluster up`", f.dataDirectory)
+			return nil, fmt.Errorf("%s contains no cluster; create one with `pgrekey cluster up` or `pgrekey cluster attach`", f.dataDirectory)
 		}
 	case f.configPath != "" && f.dataDirectory == "" && f.endpoints == "":
 	case f.endpoints != "" && f.dataDirectory == "" && f.configPath == "":

@@ -52,7 +52,7 @@ func (i *Inspector) checkTableRows(ctx context.Context, conn *pgx.Conn, layout *
 			"declare it a reference table if every shard has a copy, or set default_shard")
 	default:
 		i.addProblem(shard, fmt.Sprintf("%d rows of table %s belong on other shards; for example, %s = %s belongs on %s", misplacedCount, tableName, operand, value, owner),
-			"check the key function and the order of the shards, or move the rows")
+			"check the key column, the key function, and the number and order of the shards, or move the rows")
 	}
 	return rows.Err()
 }

@@ -61,6 +61,10 @@ func (s *Servers) Resolve() (*shardmap.ServerSet, error) {
 	}
 	for _, role := range s.Roles {
 		password := cmp.Or(role.Password, os.Getenv(role.PasswordVariable))
+		// The variable's name is omitted because a password may have been given in its place.
+		if password == "" && role.PasswordVariable != "" {
+			return nil, fmt.Errorf("the environment variable with the password of role %q is empty or not exported; export the one that password_variable or --role names", role.Name)
+		}
 		if role.Name == "" || password == "" {
 			return nil, fmt.Errorf("role %q lacks a name or a password; set password, or password_variable and that environment variable", role.Name)
 		}

@@ -53,6 +53,13 @@ func TestServers_ResolveRefusesWithoutThePassword(t *testing.T) {
 	require.ErrorContains(t, err, "same name on every shard")
 }
 
+func TestServers_ResolveRefusesAnUnsetPasswordVariable(t *testing.T) {
+	t.Parallel()
+	_, err := (&attach.Servers{Shards: []string{"host=one dbname=a"}, Roles: []attach.Role{{Name: "web", PasswordVariable: "unset-secret"}}}).Resolve()
+	require.ErrorContains(t, err, `password of role "web" is empty or not exported`)
+	require.NotContains(t, err.Error(), "secret")
+}
+
 func TestServers_ResolveVerifiesLikeLibpq(t *testing.T) {
 	t.Parallel()
 	server := postgrestest.StartServer(t)

@@ -44,7 +44,7 @@ func TestLoadCluster_NamesCause(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ old, replacement, expected string }{
 		{validCluster, "", "is empty"},
-		{"hosts:", "hots:", "field hots not found"},
+		{"hosts:", "hots:", "field hots not found among the valid keys; check its spelling"},
 		{"name: host", "name: controller", "is used twice"},
 		{"name: host", "name: ../host", `name "../host" is invalid`},
 		{"db1.internal", `"db1.internal:5432"`, "without a port"},

@@ -52,7 +52,7 @@ func openDirectory(path string) (dataDirectory, error) {
 	}
 	resolved, err := filepath.EvalSymlinks(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", fmt.Errorf("%s does not exist; create a cluster there with `pgrekey cluster up`", path)
+		return "", fmt.Errorf("%s does not exist; create a cluster there with `pgrekey cluster up` or `pgrekey cluster attach`", path)
 	}
 	return dataDirectory(resolved), err
 }
@@ -64,7 +64,7 @@ func openCluster(path string) (dataDirectory, error) {
 		return "", err
 	}
 	if _, err = directory.readManifest(); errors.Is(err, fs.ErrNotExist) {
-		return "", fmt.Errorf("%s contains no cluster; create one with `pgrekey cluster up`", directory)
+		return "", fmt.Errorf("%s contains no cluster; create one with `pgrekey cluster up` or `pgrekey cluster attach`", directory)
 	}
 	return directory, err
 }

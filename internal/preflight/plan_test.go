@@ -65,6 +65,7 @@ func TestCreatePlan_BalancesBytes(t *testing.T) {
 	var text strings.Builder
 	require.NoError(t, plan.WriteText(&text))
 	require.Contains(t, text.String(), "Move 2 shards by (customer_id) to 8 shards by (tenant_id, account_id)")
+	require.Contains(t, text.String(), "The write rate was too low to sample")
 	require.Regexp(t, `"currencies" +a copy on every shard`, text.String())
 	require.Regexp(t, `size after +2\.\d MB +\d\.\d MB +1\.0\d +shard4_00\d`, text.String())
 

@@ -13,7 +13,8 @@ FROM (
         (EXISTS (SELECT FROM application_relation WHERE relforcerowsecurity AND row_security_active(oid)),
          'would not see the rows that FORCE ROW LEVEL SECURITY hides', 'ALTER ROLE %s BYPASSRLS')
     UNION ALL
-    SELECT true, 'cannot use replication origins', 'GRANT EXECUTE ON FUNCTION ' || string_agg(proname, ', ' ORDER BY proname) || ' TO %s'
+    SELECT true, 'cannot use replication origins in database ' || quote_ident(current_database()),
+        'GRANT EXECUTE ON FUNCTION ' || string_agg(proname, ', ' ORDER BY proname) || ' TO %s'
     FROM pg_proc
     WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^pg_replication_origin_(create|drop|oid|session_setup)$'
         AND NOT has_function_privilege(oid, 'EXECUTE')

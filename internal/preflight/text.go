@@ -59,6 +59,9 @@ func (p *Plan) WriteText(writer io.Writer) error {
 
 	fmt.Fprintf(&text, "\nThe figures come from samples, with %s recent writes. The maxima after the move include the sampling error.\n",
 		humanize.Comma(int64(p.SampledWriteCount)))
+	if p.SampledWriteCount == 0 {
+		fmt.Fprintln(&text, "The write rate was too low to sample, so writes are shown as none and only sizes are balanced.")
+	}
 	if len(p.Warnings) > 0 {
 		fmt.Fprintf(&text, "\nWarning: %s.\n", strings.Join(p.Warnings, ".\nWarning: "))
 	}

@@ -110,6 +110,16 @@ func TestMove_DownstreamConsumerSeesEachWriteOnce(t *testing.T) {
 	slices.Sort(writes)
 	require.Equal(t, writes, decodeChanges(t, shards, true))
 	require.Greater(t, len(decodeChanges(t, shards, false)), len(writes)+300)
+
+	// The runbook's last step removes the old shards while the routers keep serving the new ones.
+	router := c.connectRouter()
+	c.runCommands("cluster detach")
+	c.requireRefusal("cluster detach", "no retired shard is attached", "--all")
+	execute(t, router, insertEvent, 1, 1, "after the detachment")
+	require.Equal(t, []int{301 + len(writes)/2}, queryColumn[int](t, c.connectRouter(), "SELECT count(*) FROM events"))
+	require.NotContains(t, sources[0].dumpSchema(), "pgrekey")
+	c.runCommands("cluster detach --all")
+	require.NotContains(t, targets[0].dumpSchema(), "pgrekey")
 }
 
 func TestMove_DirectClientsAndSequences(t *testing.T) {
@@ -198,17 +208,20 @@ func TestAttach_RefusesWithTheRemedy(t *testing.T) {
 	}
 	c.requireRefusal(formatAttach(sources, eventRule+"modulus: 3"), "field modulus not found")
 	c.requireRefusal(formatAttach(sources, eventRule), "synchronous_standby_names is empty", "--allow-asynchronous-failover")
+	c.requireRefusal("cluster status", "contains no cluster", "pgrekey cluster attach")
+	c.requireRefusal("reshard status", "contains no cluster", "pgrekey cluster attach")
 
 	// A detached cluster keeps running, which spares the other cases its start.
 	c.runCommands(formatAttach(sources, eventRule+waiver), "cluster detach")
 	c.requireRefusal("reshard plan --shards 2 --key tenant_id", "detached")
-	c.requireRefusal(formatAttach([]*shard{sources[1], sources[0]}, eventRule+waiver), `100 rows of table "public"."events" belong on other shards`)
+	c.requireRefusal(formatAttach([]*shard{sources[1], sources[0]}, eventRule+waiver), `100 rows of table "public"."events" belong on other shards`, "check the key column")
 	c.requireRefusal(formatAttach(sources, strings.Replace(eventRule, "[kinds]", "[]", 1)+waiver), `table "public"."kinds" has no key column`, "reference table")
 	c.requireRefusal(formatAttach([]*shard{sources[0], sources[0]}, eventRule+waiver), "give each shard its own server")
 	for _, test := range []struct{ breakSQL, repairSQL, expected string }{
 		{"ALTER ROLE mover NOREPLICATION", "ALTER ROLE mover REPLICATION", "run ALTER ROLE mover REPLICATION"},
 		{"REVOKE owner FROM mover", "GRANT owner TO mover", "run GRANT owner TO mover"},
 		{"REVOKE EXECUTE ON FUNCTION pg_replication_origin_drop FROM mover", grantSQL, "GRANT EXECUTE ON FUNCTION pg_replication_origin_drop TO mover"},
+		{"REVOKE EXECUTE ON FUNCTION pg_replication_origin_oid FROM mover", grantSQL, "cannot use replication origins in database "},
 		{"ALTER ROLE web PASSWORD 'other'", "ALTER ROLE web PASSWORD 'web-secret'", `role "web" cannot log in`},
 		{"CREATE INDEX extra ON events (note)", "DROP INDEX extra", "make the schema the same on every shard"},
 		{"CREATE PUBLICATION everything FOR ALL TABLES", "DROP PUBLICATION everything", "is FOR ALL TABLES"},
