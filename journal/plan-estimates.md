@@ -3,6 +3,12 @@
 **Disk.** The copy's bytes say little about the disk: they omit indexes and compression. The plan divides the sources' size on disk by each target's share instead,
 which overstates a bloated source. The inbox is bounded by the WAL that the sources write during the copy, at the rate measured while planning.
 
-**Duration.** A trial load would change the cluster, which `plan` must not do, so the rates are constants. One backend copied out 120 to 450 MB/s and loaded 73 to 210 MB/s,
-depending on the rows; the plan assumes 100 MB/s for a source and 50 MB/s for a target, and that copying is half of the move.
-The 2 MB/s for each core and the fixed 15 s are assumptions. The model has not been checked against a large move.
+**Duration.** A trial load would change the cluster, which `plan` must not do, so the costs are constants. The run numbers are those of [scale.md](scale.md).
+
+| Model | Commit | Predicted, measured |
+|---|---|---|
+| The slowest of 100 MB/s per source, 50 MB/s per target and 2 MB/s per core, all assumed | `4e567be` | 538, 461 s (run 5); 309, 153 s and 162, 107 s (run 12) |
+| Work per machine over all of its cores, fitted to the hot host in runs 5 and 12 | `806659c` | 177, 162 s and 109, 105 s (run 17); 240, 128 s (run 18). Its costs included the hot shard's traffic, so it doubled the time of other hosts |
+| **Work per machine over its idle cores**, fitted to the hot and the ordinary hosts of run 19 | `609199c` | 258, 265 s (run 22). It was landed before that run, and not changed afterwards |
+
+The 50 MB/s per target is still an assumption. With the default throttle the model is a lower bound: the moves of run 20 took up to three times its estimate, which is why the plan also shows the time at the floor.

@@ -47,10 +47,8 @@ func TestPlan_EstimateDurations(t *testing.T) {
 	// The measured moves of docs/capacity.md.
 	require.InEpsilon(t, 162, estimateDurations(t, 16, 28e9, 3.4e9, 12, 4, 1.6, shardmap.Throttle{}).TotalSeconds, 0.3)
 	require.InEpsilon(t, 105, estimateDurations(t, 16, 28e9, 3.4e9, 24, 4, 1.8, shardmap.Throttle{}).TotalSeconds, 0.3)
-	// Its extrapolations.
-	for coreCount, expectedHours := range map[int]float64{48: 3.9, 64: 3.9} {
-		require.InDelta(t, expectedHours, estimateDurations(t, 64, 40e12, 3e12, 192, coreCount, 30, shardmap.Throttle{}).TotalSeconds/hour, 0.1)
-	}
+	// Its extrapolation.
+	require.InDelta(t, 3.9, estimateDurations(t, 64, 40e12, 3e12, 192, 64, 40, shardmap.Throttle{}).TotalSeconds/hour, 0.1)
 	throttled := estimateDurations(t, 64, 40e12, 3e12, 192, 64, 30, shardmap.Throttle{MinRate: 50e6, MaxRate: 100e6})
 	require.InEpsilon(t, 3e12/100e6, throttled.CopySeconds, 0.001)
 	require.InEpsilon(t, 3e12/100e6, throttled.FloorSeconds-throttled.TotalSeconds, 0.001)

@@ -1,0 +1,71 @@
+# Moves on many machines
+
+## Problem
+
+No move had more than 5 GB or 80 shards, and the deployment benchmark seeded, loaded and checked from one process.
+
+## The benchmark
+
+| Decision | Alternative | Why |
+|---|---|---|
+| Workers keep their history, and exchange partitions of it | Send it all to one checker | 60 million rows take a minute on 16 cores; memory grows with the load |
+| Seeded rows are partitioned by blocks of ids, and inserted rows all go to partition 0 | By the row's number | A list query selects by id, and an insert without a reply has none |
+| Histograms, drained every 250 ms | Percentiles from the history | A failed run still has its figures |
+| Clock offsets are bounded before and after the run | Trust the wall clocks | They differ by tens of milliseconds. Drift makes the bound 3 to 11 ms, so a stale read by less than that across two load machines goes unseen |
+
+## Every run
+
+All runs together took 553 core-hours. The machines are described in [capacity.md](../docs/capacity.md#measurements). "Hosts" have 4 cores unless stated. A run passed the checker unless it says otherwise.
+
+| | Commit | Run | Result |
+|---|---|---|---|
+| 1 | `4e567be` | 10 GB, 12 hosts | 186 s. Every host sat at the floor of 8 MB/s, and the tail alone took 11 to 17 cores |
+| 2 | `4e567be` | `wide`, 12 hosts | **Failed**: copying took 79 s, and the reverse streams had not started at the step's timeout of 3 min |
+| 3 | `b9e4d66` | `wide`, 24 hosts | 87 s; median pause 234 ms |
+| 4 | `b9e4d66` | 16 to 64, 1 GB, on 6 and on 24 hosts | 123 s, and 48 s with a sleep of 25 s; median pauses 275 and 71 ms. A third run, for a CPU profile, was stopped |
+| 5 | `4ee6d04` | `full`, minimum rate 80 MB/s | 461 s (copy 390, verification and cutover 62), retired. 139 CPU-s per GB, 9.0 bytes written per byte. The old estimate said 538 s |
+| 6 | `4ee6d04` | Large source on 4 cores | **Stopped** at 25 MB/s: with 4 shards the hot one got 57% of the load, which saturated it |
+| 7, 8, 9 | `1251810`, `23ab97f`, `f72a7ed` | Large source on 8 cores | **Not run**: twice the seeding's WAL filled the disk behind a slow standby, and once it was stopped for a newer version |
+| 10 | `19ec687` | `wide`, 24 hosts | 34 s; median pause 222 ms |
+| 11 | `19ec687` | 15 GB, 21 hosts, three machines lost | Aborted at 50%; slowest write 2.5 s, 15 errors. The last two were lost during the abort, later than intended |
+| 12 | `23ab97f` | 28 GB on 12 and 24 hosts | 153 s (**stopped before its check**) and 107 s |
+| 13 | `f72a7ed` | The same | 88 s on 24 hosts. On 12 a standby was still catching up with the seeding after 5 min, and it was **stopped** |
+| 14 | `f72a7ed` | `wide`, 36 hosts | 38 s; median pause 300 ms |
+| 15 | `f72a7ed` | `full`, default throttle | **Stopped** after 83 s of copying, at 46 GB. The sources had read 1.2 to 11.9 GB |
+| 16 | `806659c` | 16 to 64, 1 GB, 36 hosts | 17 s; median pause 117 ms |
+| 17 | `806659c` | 28 GB on 12 and 24 hosts | 162 and 105 s |
+| 18 | `806659c` | Large source, 33 GB in all | 128 s; see capacity.md |
+| 19 | `806659c` | `full`, minimum rate 100 MB/s, three machines lost | Copy 312 s, verification 53 s, abort 42 s. See below |
+| 20 | `c909c12` | Rising load, 3 GB | 22, 33, 42 and 59 s at 1, 2, 4 and 6 times the load. **Stopped, unchecked**, during the move at 8 times. At 6 times a write waited 5.0 s |
+| 21 | `c909c12` | 4 times the load, hot primary killed | 56 s; 2 errors |
+| 22 | `609199c` | `full`, minimum rate 160 MB/s, 8 cores for the largest source | 265 s, retired. 101 CPU-s per GB, 6.1 bytes written per byte |
+| 23 | `609199c` | `wide`, and 16 to 64 with 1 GB, on the same 36 hosts | 41 and 18 s; median pauses 255 and 145 ms |
+| 24 | `609199c` | 10 GB on 6 and 12 hosts | 156 and 110 s (planned: 155 and 104). Copying took 115 and 57 s; why the rest took 41 and 53 s was not examined |
+
+From run 16 on, the seeding writes no full-page images, so a promoted standby has no hint bits.
+
+### Run 19
+
+The benchmark's own check failed because its join wrote the bodies to temporary files and filled a disk. Repeated by hand on the workers' histories with more `work_mem`, it reported 3 lost rows.
+All three were the keys of failed list queries within 4 ids of a partition's boundary, reported by the partition that does not scan them: a bug of the partitioning, fixed in `53355c4`.
+One unpartitioned checker then passed all 3.3 million requests and 60 million rows, with a clock uncertainty of 27 ms. Two more hosts had been lost by then, unplanned.
+
+90 s after the first loss, the shard that had failed over committed almost nothing for 33 s. Its new primary's host was sending 225 MB/s, about the link's limit: the backfill at its forced rate,
+two base backups, and WAL for the only standby, with a checkpoint every 7 s, probably from the hint bits that the backfill set. The blocked requests took all of the load generators' connections,
+so every shard's latency rose. **Not fixed**, and the cause is inferred from the logs. Base backups are not paced, and `--min-rate` overrides the feedback that would have yielded.
+
+## What was fixed
+
+| Symptom | Cause | Change | Gain |
+|---|---|---|---|
+| Run 2 | Three quorum commits per pair of shards to start a stream, and a poll per pair and second | One commit for all waiting sources; 8 polls per source and second, and two more after each discovered change of stage | Reversing from over 66 s to 7 s, together with twice the hosts and batched tail commits; not measured apart |
+| 2.5 busy cores per host in run 3 without any copying | Each standby connected to its primary twice a second until its slot was synchronized; ticket polls at 20 Hz on every primary | A kept connection; slow polls unless a shard has both owned and follower rows | Not measured apart: run 10 also has the larger batches of cuts |
+| The largest source's hosts had no room for their share of new replicas | Placement counted replicas | A limit per host from its free space | `full` fits on 48 disks of 25 GB |
+| Median pause 2.6 times that of 16 sources | A batch grew to 46 new shards | At most 16 | 1.8 times (run 23), on other machines; some of that is a slower run at 16 sources |
+
+## Left as it is
+
+- **The throttle on noisy machines** (run 15). The mean of five probes varies by several margins, and a host's latency comes mostly from other hosts' rows.
+  Multiplicative changes keep whatever ratio chance gives the hosts, and the slowest decides. One rate for the cluster, divided by the remaining bytes, should fix both; it is not built.
+- **Doubling the hosts gains 1.4 to 1.5 times.** The hot source's host is at 3.4 of 4 cores in both cases. Keeping new replicas off it would help, but leave the new layout unbalanced for good.
+- A replica group's members are the same three hosts for many shards, so a failover moves all of a lost host's primaries to two hosts.
