@@ -16,7 +16,7 @@ Each test failed before its fix. Row 11 has none.
 | 5 | `SET LOCAL statement_timeout = 0` covers the whole commit | `access/transam/xact.c` *: "PREPARE acts the same as COMMIT as far as GUC is concerned"; `replication/syncrep.c` ends the wait on a cancel | `COMMIT PREPARED` became visible without a standby, so a read could go back after a failover. | A session-level `SET`. `TestRun_StatementTimeoutExposesNoPreparedCommit` |
 | 6 | Terminating a migration's sessions affects no outcome | `syncrep.c`: `ProcDiePending` ends the wait, and the commit becomes visible | A client could read a commit that a failover loses. | The resolver obeys `CommitGuard`. `TestTerminateSessions_SparesACommitThatWaitsForStandbys` |
 | 7 | Readers of one snapshot cannot deadlock | Manual, `pg_dump --jobs`: the second reader queues behind an exclusive request that waits for the first | `VACUUM FULL` during a copy or a verification could block a table without end. | `lock_timeout` of 10 s. `TestImportSnapshot_ReadersDoNotDeadlockWithExclusiveLock` |
-| 8 | `tcp_user_timeout` ends a walsender that nobody reads | `libpq/pqcomm.c`, `pq_settcpusertimeout`: ignored on a Unix socket. `replication/slot.c` makes the checkpoint wait for that walsender. | Checkpoints could stop behind a destination that is down. Not reproduced on a server. | The reader applies the timeout too. `TestTail_EnqueueChangeFailsWhileNoDestinationAcknowledges` |
+| 8 | `tcp_user_timeout` ends a walsender that nobody reads | `libpq/pqcomm.c`, `pq_settcpusertimeout`: ignored on a Unix socket. `replication/slot.c` makes the checkpoint wait for that walsender. | Checkpoints stopped for 6 minutes behind a paused agent. | The walsender uses TCP again; a timeout in the reader did not cover a paused agent. `TestStream_SlotLimit` |
 | 9 | Every minor release replicates correctly | Commits on the branch of 15: `9f21be08e88` (changes skipped after `ALTER PUBLICATION`) and `ec59500a174` (no wait for standbys after a start), both in 15.13, 16.9 and 17.5; `aee8c2b9549` (partial transactions in a new slot, 15.8); `a77fb8c6854` (NULL for an added column's default, 15.6) | **Lost writes.** Not reproduced: no such release is installed. | Earlier releases are refused. `TestOpenInstallation_RefusesReleasesThatLoseData`; the same check of an attached server has no test. |
 | 10 | `ADD COLUMN` changes only its own table's rows | `utils/adt/rowtypes.c`, `record_recv`: "wrong number of columns" | After `ADD ATTRIBUTE`, or `ADD COLUMN` on a table whose row type is a column's type, a change in flight would stop its stream. | Refused in a move. `TestMigration_RefusesToExtendTheTypeOfAColumn` |
 | 11 | A mounted Btrfs cannot return to a snapshot | btrfs-subvolume(8): a snapshot has the original's content in its own inode namespace, and can be renamed into its position | An old disk could have the recorded disk ID. | No disk ID on Btrfs. **No test**, since it needs a mount. |
@@ -31,7 +31,6 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 |---|---|---|
 | A table's owner is trusted | `replication/logical/worker.c` switches to the owner (`SwitchToUntrustedUser`); the applier does not | The owner's constraints and index expressions run as the administrator, as `docs/migrations.md` says. `SET ROLE` would not help, because such code can reset it. The applier needs a login of its own without superuser. |
 | A standby can replay every origin | `replication/logical/origin.c` * fails without a free slot, and `access/transam/xlog.c` does not require the primary's limit | An attached standby with fewer than 10 free origins can stop. `docs/attach.md` says so; `attach` does not check it. |
-| Row 8, with a paused agent | `wal_sender_timeout` ends the walsender only after 60 s | A slot that is invalidated within that time delays checkpoints until the agent resumes. |
 | Verification can delay reference writes likewise | As in row 12 | A transaction that has written elsewhere can get `40001`, as `docs/transactions.md` says. Not reproduced. |
 | In `refresh_follower_rows`, an `xmax` on `shard_state` means a cut | A row lock or an aborted update sets it too, and no agent confirms tickets before `streaming` | Probable cause of a `SERIALIZABLE` `INSERT ... ON CONFLICT` that got `40001` after 10 s early in a move, in 3 of 3 differential tests that ran together on an overloaded machine. Not proven. |
 | `value::text` is exact in a row move | It drops the trailing spaces of a `bpchar` without a length, and a user's cast can do anything | Such a value changes. Not tested. |

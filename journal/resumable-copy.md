@@ -42,3 +42,8 @@ A slot also restarts only at a record of the running transactions, which Postgre
 The host that fills up is rarely the one that should stop: it may hold only a standby. Agents therefore publish a level in the map, and every reader obeys it.
 Stopping the streams at the first threshold would only move the growth from the inboxes to the sources' WAL, which is worse. Dropping every slot at the second would discard hours of copying,
 so only a slot that really retains WAL on that host is dropped. Once a range has moved the streams never stop, because the abort that frees the disk needs them.
+
+## Bursts
+
+Grouping the tail's commits delayed a quiet source's changes by up to 0.3 s, and the fault test with a 64 MB limit then lost its slot to writes of 150 MB/s. The status had not shown it, because it reported the
+distance to the watermarks and not to the slot's restart position. It now reports the latter, and 4 MB of log end every delay on the way: release, send, poll and confirmation.

@@ -48,8 +48,9 @@ type shardWorkers struct {
 	shard   string
 	primary primaryKey
 	// shardMap is any version of the map during the move that has primary.schemaVersion.
-	shardMap                *shardmap.Map
-	config                  *pgx.ConnConfig
+	shardMap *shardmap.Map
+	// config uses the Unix socket of a managed instance.
+	config, tcpConfig       *pgx.ConnConfig
 	synchronousStandbyCount int
 	logger                  *slog.Logger
 
@@ -67,14 +68,16 @@ type shardWorkers struct {
 func newShardWorkers(m *Mover, state *shardmap.State, shard string, primary primaryKey) *shardWorkers {
 	group := state.Groups[shard]
 	config := m.Connector.WithLogin(group.GetLogin()).BuildConfig(state.FormatPrimaryAddress(group), state.Map.Database)
+	tcpConfig := config
 	if group.Attachment != nil {
 		config.RuntimeParams["application_name"] = termNamePrefix + strconv.FormatInt(group.Term, 10)
 	} else {
+		config = config.Copy()
 		postgres.UseLocalSocket(config)
 	}
 	return &shardWorkers{
 		mover: m, shard: shard, primary: primary, shardMap: state.Map, logger: m.Logger.With("shard", shard),
-		config:                  config,
+		config: config, tcpConfig: tcpConfig,
 		synchronousStandbyCount: group.CountSynchronousStandbys(),
 	}
 }
@@ -130,7 +133,8 @@ func (w *shardWorkers) runReader(ctx context.Context, minGeneration, tailBudgetB
 		return err
 	}
 	reader := source.NewReader(source.Options{
-		Schema: schema, Config: w.config, Term: w.primary.term, SynchronousStandbyCount: w.synchronousStandbyCount, MinGeneration: minGeneration,
+		Schema: schema, Config: w.config, WalsenderConfig: w.tcpConfig,
+		Term: w.primary.term, SynchronousStandbyCount: w.synchronousStandbyCount, MinGeneration: minGeneration,
 		Shuffle: w.mover.Shuffle, CopyBudget: w.mover.copyBudget, TailBudgetBytes: tailBudgetBytes, Logger: w.logger,
 		Pacer: &readerPacer{workers: w, isForward: schema.IsForward()},
 	})

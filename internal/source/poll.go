@@ -23,10 +23,10 @@ const (
 
 // pollIdleQueues polls, at each pollInterval, destinations that would otherwise not be called. The caller holds t.mutex.
 func (t *tail) pollIdleQueues() {
-	if time.Since(t.pollTime) < pollInterval {
+	if time.Since(t.pollTime) < pollInterval && t.released.LSN < t.pollLSN+burstLogBytes {
 		return
 	}
-	t.pollTime = time.Now()
+	t.pollTime, t.pollLSN = time.Now(), t.released.LSN
 	t.pollNextQueues(maxPollCount, func(q *queue) bool {
 		isBehind := q.state.GetWatermark().GetPosition().Decode().LSN+idleAdvanceBytes <= t.released.LSN
 		return isBehind || !q.isStreaming() || len(q.state.GetParkedRanges()) > 0

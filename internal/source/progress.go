@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
@@ -13,7 +14,7 @@ type Progress struct {
 	Stage shufflepb.StreamState_Stage
 	// Lag is the age of the oldest part of the log that some destination lacks.
 	Lag time.Duration
-	// RetainedWALBytes is the log between the slowest destination's watermark and the end.
+	// RetainedWALBytes is the log that the slot retains.
 	RetainedWALBytes int64
 	// ReadBytes is the COPY data that this Reader has read.
 	ReadBytes int64
@@ -29,9 +30,10 @@ func (r *Reader) GetProgress() *Progress {
 	confirmed := t.findConfirmedLSN()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	retainedStart := min(confirmed, cmp.Or(t.restartLSN, confirmed))
 	progress := &Progress{
 		Generation: r.generation, Stage: shufflepb.StreamState_STAGE_STREAMING, ReadBytes: r.readBytes.Load(), Lag: t.measureLag(),
-		RetainedWALBytes: int64(max(t.logEnd, confirmed) - confirmed), //nolint:gosec // A difference of positions is small.
+		RetainedWALBytes: int64(max(t.logEnd, confirmed) - retainedStart), //nolint:gosec // A difference of positions is small.
 	}
 	for _, q := range t.queues {
 		progress.Stage = min(progress.Stage, q.state.GetStage())

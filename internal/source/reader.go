@@ -43,6 +43,8 @@ type Options struct {
 	Schema *change.Schema
 	// Config connects to the shard's primary as the administrator.
 	Config *pgx.ConnConfig
+	// WalsenderConfig does so over TCP, because unreadDataTimeout has no effect on a Unix socket.
+	WalsenderConfig *pgx.ConnConfig
 	// Term is the term of the shard's replica group.
 	Term int64
 	// SynchronousStandbyCount is the number of standbys that make a commit durable.

@@ -17,14 +17,17 @@ const (
 	// The standbys' positions are polled at an interval that doubles between these limits.
 	minQuorumPollInterval = 200 * time.Microsecond
 	maxQuorumPollInterval = 20 * time.Millisecond
+	// burstLogBytes of log end every delay between the source and its slot, so that a burst of writes cannot outrun a small max_slot_wal_keep_size.
+	burstLogBytes = 4 << 20
 	// sampleInterval spaces the samples of the rates, and the releases of a stream without changes.
 	sampleInterval = 250 * time.Millisecond
 )
 
-// logEndsQuery returns the flushed end of the log, and the position that at least $1 synchronous standbys have flushed.
+// logEndsQuery returns the flushed end of the log, the position that at least $1 synchronous standbys have flushed, and the restart position of slot $2.
 const logEndsQuery = `SELECT pg_current_wal_flush_lsn()::text, CASE WHEN $1::integer = 0 THEN pg_current_wal_flush_lsn() ELSE coalesce(
 	(SELECT flush_lsn FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum') AND flush_lsn IS NOT NULL
-	 ORDER BY flush_lsn DESC LIMIT 1 OFFSET greatest($1::integer - 1, 0)), '0/0') END::text`
+	 ORDER BY flush_lsn DESC LIMIT 1 OFFSET greatest($1::integer - 1, 0)), '0/0') END::text,
+	coalesce((SELECT restart_lsn FROM pg_get_replication_slots() WHERE slot_name = $2), '0/0')::text`
 
 // releaseChanges lets decoded changes leave the source once the standbys have
 // them. PostgreSQL decodes a commit before that, and a failover could lose it.
@@ -59,12 +62,13 @@ func (t *tail) releaseDecoded(ctx context.Context, conn *pgx.Conn) error {
 	t.releaseSignal.consume()
 	t.mutex.Unlock()
 	var required pglogrepl.LSN
+	slotName := formatSlotName(t.reader.Schema, t.reader.generation)
 	for interval := minQuorumPollInterval; ; interval = min(2*interval, maxQuorumPollInterval) {
-		var logEnd, durableEnd pglogrepl.LSN
-		if err := conn.QueryRow(ctx, logEndsQuery, t.reader.SynchronousStandbyCount).Scan(&logEnd, &durableEnd); err != nil {
+		var logEnd, durableEnd, restartLSN pglogrepl.LSN
+		if err := conn.QueryRow(ctx, logEndsQuery, t.reader.SynchronousStandbyCount, slotName).Scan(&logEnd, &durableEnd, &restartLSN); err != nil {
 			return err
 		}
-		t.recordLogEnd(logEnd)
+		t.recordLogEnd(logEnd, restartLSN)
 		if required == 0 {
 			// Inside a transaction only the start of its commit record is known; logEnd is past its end.
 			if required = candidate.LSN; candidate.Ordinal > 0 {
@@ -107,11 +111,11 @@ func (t *tail) wakeSenders(isUrgent bool) {
 }
 
 // recordLogEnd updates the lag and the rates, and polls the destinations that would otherwise not be called.
-func (t *tail) recordLogEnd(logEnd pglogrepl.LSN) {
+func (t *tail) recordLogEnd(logEnd, restartLSN pglogrepl.LSN) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, delivered := t.findSlowestQueue()
-	t.logEnd = logEnd
+	t.logEnd, t.restartLSN = logEnd, restartLSN
 	t.clock.record(time.Now(), logEnd, delivered)
 	if count := len(t.rateSamples); count == 0 || time.Since(t.rateSamples[count-1].time) >= sampleInterval {
 		t.recordRates()

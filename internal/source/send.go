@@ -111,6 +111,9 @@ func (t *tail) acknowledgeRequest(q *queue, request *shufflepb.ApplyChangesReque
 		q.entries = slices.Delete(q.entries, 0, len(changes))
 		q.acknowledged = request.GetTo().GetPosition().Decode()
 	}
+	if state.GetWatermark().GetPosition().Decode().LSN >= q.state.GetWatermark().GetPosition().Decode().LSN+burstLogBytes {
+		t.confirmSignal.notify()
+	}
 	previousStage := q.state.GetStage()
 	if q.state = state; state.GetStage() > previousStage {
 		t.pollEarlierStages(state.GetStage())

@@ -28,6 +28,8 @@ type tail struct {
 	queues []*queue
 	// releaseSignal wakes releaseChanges, and flushSignal ends its pause between releases.
 	releaseSignal, flushSignal signal
+	// confirmSignal advances the slot before the next statusInterval.
+	confirmSignal signal
 	// isBusy is true for minBusyDuration after busyTime.
 	isBusy atomic.Bool
 
@@ -49,6 +51,8 @@ type tail struct {
 	// pollTime is when idle destinations were last polled, and pollIndex is the last queue that was considered.
 	pollTime  time.Time
 	pollIndex int
+	// pollLSN is released at pollTime.
+	pollLSN pglogrepl.LSN
 	// progressed is closed and replaced when released or a queue's state changes.
 	progressed chan struct{}
 
@@ -57,6 +61,8 @@ type tail struct {
 	// logEnd is the end of the log at the last sample, and releaseTime the end of the last release.
 	logEnd      pglogrepl.LSN
 	releaseTime time.Time
+	// restartLSN is the start of the log that the slot retained at the last sample, or 0.
+	restartLSN pglogrepl.LSN
 	// decodedCount and acknowledgedCount are numbers of changes.
 	decodedCount, acknowledgedCount int64
 	// rateSamples covers rateWindow, oldest first.
@@ -90,7 +96,8 @@ type queueEntry struct {
 func newTail(ctx context.Context, reader *Reader, states []*shufflepb.StreamState) *tail {
 	t := &tail{
 		reader: reader, stopped: ctx.Done(), budget: semaphore.NewWeighted(reader.TailBudgetBytes),
-		releaseSignal: newSignal(), flushSignal: newSignal(), progressed: make(chan struct{}), releaseTime: time.Now(),
+		releaseSignal: newSignal(), flushSignal: newSignal(), confirmSignal: newSignal(),
+		progressed: make(chan struct{}), releaseTime: time.Now(),
 	}
 	for peerIndex, state := range states {
 		t.queues = append(t.queues, &queue{
@@ -131,7 +138,7 @@ func (t *tail) computeCost(encoded []byte) int64 {
 func (t *tail) enqueueChange(ctx context.Context, peerIndex int, next *change.Change) error {
 	encoded := next.Encode()
 	cost := t.computeCost(encoded)
-	if err := t.acquireBudget(ctx, cost); err != nil {
+	if err := t.budget.Acquire(ctx, cost); err != nil {
 		return err
 	}
 	t.mutex.Lock()
@@ -151,7 +158,9 @@ func (t *tail) enqueueChange(ctx context.Context, peerIndex int, next *change.Ch
 }
 
 // isBacklogged reports whether the budget would run out before the next release and send times. The caller holds t.mutex.
-func (t *tail) isBacklogged() bool { return t.unreleasedBytes >= t.reader.TailBudgetBytes/flushDivisor }
+func (t *tail) isBacklogged() bool {
+	return t.unreleasedBytes >= t.reader.TailBudgetBytes/flushDivisor || t.hold == nil && t.decoded.LSN >= t.released.LSN+burstLogBytes
+}
 
 func (t *tail) advanceDecoded(position change.Position) {
 	t.mutex.Lock()
@@ -164,7 +173,7 @@ func (t *tail) setDecoded(position change.Position) {
 	if !position.IsAfter(t.decoded) {
 		return
 	}
-	if t.hasBarrierBetween(t.decoded, position) {
+	if t.hasBarrierBetween(t.decoded, position) || t.isBacklogged() {
 		t.flushSignal.notify()
 		t.releaseSignal.notify()
 	} else if t.lastQueued.IsAfter(t.released) {

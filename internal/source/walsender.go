@@ -23,27 +23,12 @@ const statusInterval = 250 * time.Millisecond
 // unreadDataTimeout is how long the server keeps a walsender whose data nobody reads. A checkpoint that
 // invalidates the slot waits for the walsender's exit, which blocks on sending its last error to a full
 // socket. Without the timeout, a stalled reader would stop all checkpoints until the source's disk is full.
-// The server applies it to TCP only, so acquireBudget applies it too.
-const unreadDataTimeout = 30 * time.Second
-
-// acquireBudget takes byteCount of the budget. Meanwhile nothing reads from the walsender.
-func (t *tail) acquireBudget(ctx context.Context, byteCount int64) error {
-	if t.budget.TryAcquire(byteCount) {
-		return nil
-	}
-	waitCtx, cancel := context.WithTimeout(ctx, unreadDataTimeout)
-	defer cancel()
-	err := t.budget.Acquire(waitCtx, byteCount)
-	if err != nil && ctx.Err() == nil {
-		return fmt.Errorf("the destinations have acknowledged too few changes for %s", unreadDataTimeout)
-	}
-	return err
-}
+const unreadDataTimeout = "30s"
 
 // decodeLog streams the slot into the queues.
 func (t *tail) decodeLog(ctx context.Context) error {
-	config := t.reader.Config.Copy()
-	config.RuntimeParams["tcp_user_timeout"] = unreadDataTimeout.String()
+	config := t.reader.WalsenderConfig.Copy()
+	config.RuntimeParams["tcp_user_timeout"] = unreadDataTimeout
 	postgres.BatchReads(&config.Config)
 	conn, err := connectReplication(ctx, config)
 	if err != nil {
@@ -98,6 +83,7 @@ func (t *tail) confirmPositions(ctx context.Context, socket net.Conn) error {
 	for {
 		select {
 		case <-ticker.C:
+		case <-t.confirmSignal:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
