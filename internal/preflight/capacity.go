@@ -84,7 +84,7 @@ func (p *Plan) CheckCapacity(groups []*shardmap.Group, hosts map[string]HostCapa
 	}
 	for _, disk := range slices.Sorted(maps.Keys(neededBytes)) {
 		if freeBytes := float64(hosts[hostsByDisk[disk][0]].FreeDiskBytes); freeBytes < neededBytes[disk] && !ignoresDiskSpace {
-			findings.addProblem(fmt.Sprintf("the disk of %s has %s free, and the new replicas there need about %s", formatHosts(hostsByDisk[disk]), formatBytes(freeBytes), formatBytes(neededBytes[disk])),
+			findings.addProblem(fmt.Sprintf("the disk of %s has %s free above its reserve, and the new replicas there need about %s", formatHosts(hostsByDisk[disk]), formatBytes(freeBytes), formatBytes(neededBytes[disk])),
 				"free space with `pgrekey reshard cleanup`, add hosts or, if the tables are bloated, pass --ignore-disk-space")
 		}
 	}
