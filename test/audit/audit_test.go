@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/test/audit"
@@ -30,7 +31,8 @@ var (
 )
 
 const (
-	clientCount = 12
+	// commandStream and optionStream select random streams of the seed.
+	commandStream, optionStream = 12, 1000
 	// commandTimeout is the time after which a command counts as stuck.
 	commandTimeout = 5 * time.Minute
 )
@@ -41,7 +43,9 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 		runAuditInSandbox(t)
 		return
 	}
-	cluster, err := faults.StartCluster(t.Context(), faults.ClusterOptions{Binary: *binary, ExtraSchema: audit.FormatSchema(), DatasetBytes: 2e6})
+	cluster, err := faults.StartCluster(t.Context(), faults.ClusterOptions{
+		Binary: *binary, ExtraSchema: audit.FormatSchema(), ExtraArguments: []string{"--reference-table", audit.ReferenceTable}, DatasetBytes: 2e6,
+	})
 	record := &audit.Record{}
 	if cluster != nil {
 		defer cluster.Close()
@@ -49,11 +53,15 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 	}
 	require.NoError(t, err)
 
-	clients := audit.StartClients(t.Context(), cluster.RouterDSNs, clientCount, *seed)
+	clients := audit.StartClients(t.Context(), cluster.RouterDSNs, *seed)
 	logEvent := func(text string) { t.Logf("%6.1f s %s", time.Since(clients.StartTime).Seconds(), text) }
-	random := rand.New(rand.NewPCG(*seed, clientCount))
+	random, optionRandom := rand.New(rand.NewPCG(*seed, commandStream)), rand.New(rand.NewPCG(*seed, optionStream))
+	recordSwitchover := func(start time.Time) {
+		record.Switchovers = append(record.Switchovers, [2]time.Duration{start.Sub(clients.StartTime), time.Since(clients.StartTime)})
+	}
 	for moveCount := 0; err == nil && (moveCount == 0 || time.Since(clients.StartTime) < *duration); moveCount++ {
-		err = runMove(t.Context(), cluster, random, logEvent)
+		commands := addOptions(optionRandom, planCommands(random, cluster.View.GetState().Map.Current.KeyColumns[0]))
+		err = runMove(t.Context(), &injector{cluster: cluster, random: rand.New(rand.NewPCG(random.Uint64(), 0)), recordSwitchover: recordSwitchover}, commands, logEvent)
 	}
 	record.Operations = clients.Stop()
 	t.Log(record.FormatSummary())
@@ -61,6 +69,11 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 
 	dsns, err := cluster.ListOwnerDSNs(t.Context())
 	require.NoError(t, err)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		preparedNames, err := faults.QueryColumn[string](t.Context(), dsns, "SELECT gid FROM pg_prepared_xacts")
+		require.NoError(collect, err)
+		require.Empty(collect, preparedNames)
+	}, time.Minute, 100*time.Millisecond, "a transaction stays prepared")
 	for _, dsn := range dsns {
 		require.NoError(t, record.ReadTables(t.Context(), dsn))
 	}
@@ -98,10 +111,16 @@ func planCommands(random *rand.Rand, firstKeyColumn string) []string {
 	return append(commands, chooseElement(random, []string{"cutover --percent 70", "abort"}, []string{"cutover", "retire --yes"})...)
 }
 
+// addOptions chooses the lookup indexes of a move, and whether its backfill is slow enough to replace its snapshots.
+func addOptions(random *rand.Rand, commands []string) []string {
+	commands[0] += chooseElement(random, "", " --lookup names.name", " --lookup counters.id --lookup pairs.id")
+	throttle := chooseElement(random, "throttle --reset", "throttle --max-snapshot-age 1s --min-rate 400KB --max-rate 400KB")
+	return append([]string{throttle}, commands...)
+}
+
 // runMove runs a move with faults, and then deletes the closed layout without faults.
-func runMove(ctx context.Context, cluster *faults.Cluster, random *rand.Rand, logEvent func(string)) error {
-	commands := planCommands(random, cluster.View.GetState().Map.Current.KeyColumns[0])
-	i := &injector{cluster: cluster, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+func runMove(ctx context.Context, i *injector, commands []string, logEvent func(string)) error {
+	cluster := i.cluster
 	stop, injectorResult := make(chan struct{}), make(chan error)
 	go func() { injectorResult <- i.injectFaults(ctx, stop, logEvent) }()
 	err := runCommands(ctx, cluster, logEvent, commands...)

@@ -12,7 +12,7 @@ import (
 // connection to the router, an unknown outcome, a transaction without effect, and an exhausted pool.
 var retryableCodes = []string{"", "08007", "40001", "53300"}
 
-const codeNotSupported, codeDeadlock = "0A000", "40P01"
+const codeNotSupported, codeDeadlock, codeLockTimeout, codeUnknownOutcome = "0A000", "40P01", "55P03", "08007"
 
 type recordChecker struct {
 	*Record
@@ -25,8 +25,9 @@ func CheckRecord(record *Record) []string {
 	c := &recordChecker{Record: record, operationsByID: map[int64]*Operation{}}
 	for _, o := range record.Operations {
 		c.operationsByID[o.ID] = o
-		// Transfers lock their rows in random order.
-		isExpected := o.IsKeyChange && o.Code == codeNotSupported || o.Kind == KindTransfer && o.Code == codeDeadlock
+		// Transfers and pairs lock their rows in random order. Some phases of a move refuse DDL.
+		isExpected := (o.Kind == KindTransfer || o.IsAtomic) && o.Code == codeDeadlock ||
+			o.Kind == KindMigrate && (o.Code == codeNotSupported || o.Code == codeLockTimeout)
 		if !isExpected && !slices.Contains(retryableCodes, o.Code) {
 			c.addViolation("unexpected error: %+v", *o)
 		}
@@ -35,6 +36,9 @@ func CheckRecord(record *Record) []string {
 	c.checkTransfers()
 	c.checkSums()
 	c.checkNames()
+	c.checkPairs()
+	c.checkMigrations()
+	c.checkSwitchovers()
 	return c.violations
 }
 
@@ -50,9 +54,10 @@ type observation struct {
 
 // checkCounters treats the stored rows as a read that follows all operations.
 func (c *recordChecker) checkCounters() {
+	storedRows := slices.Concat(c.Counters, mergeSamples(c.Samples), c.mergeCopies("rates", c.Rates))
 	finalRead := &Operation{
 		Kind: KindReadCounters, SQL: "the stored rows", Start: math.MaxInt64, End: math.MaxInt64, Outcome: OutcomeSucceeded,
-		Subjects: listAccounts(func(int64) bool { return true }), Rows: slices.SortedFunc(slices.Values(c.Counters), slices.Compare),
+		Subjects: listCounterIDs(), Rows: slices.SortedFunc(slices.Values(storedRows), slices.Compare),
 	}
 	observations := map[int64][]observation{}
 	for _, o := range append(slices.Clone(c.Operations), finalRead) {
@@ -91,7 +96,7 @@ func (c *recordChecker) checkWriters(id int64, observed []observation) {
 	}
 	var possibleCount int64
 	for _, o := range c.Operations {
-		if o.Kind == KindIncrement && o.Subjects[0] == id && o.Outcome != OutcomeFailed {
+		if o.Kind == KindIncrement && slices.Contains(o.Subjects, id) && o.Outcome != OutcomeFailed {
 			possibleCount++
 		}
 	}
@@ -102,6 +107,7 @@ func (c *recordChecker) checkWriters(id int64, observed []observation) {
 
 // checkRealTimeOrder requires that no operation ends before the start of one that precedes it in
 // the counter's order: by value, each increment before the reads of its value. That is linearizability.
+// The copies of a reference table commit one after another, so there a read is not ordered before other operations.
 func (c *recordChecker) checkRealTimeOrder(id int64, observed []observation) {
 	computeRank := func(o observation) int64 {
 		if o.Kind == KindIncrement {
@@ -114,7 +120,7 @@ func (c *recordChecker) checkRealTimeOrder(id int64, observed []observation) {
 	})
 	latest := observed[0]
 	for _, o := range observed {
-		if o.End < latest.Start {
+		if o.End < latest.Start && (id < firstRateID || o.Kind == KindIncrement) {
 			c.addViolation("stale value of counter %d: %+v began after the end of %+v", id, *latest.Operation, *o.Operation)
 			return
 		}
@@ -157,6 +163,9 @@ func (c *recordChecker) checkSums() {
 		if o.Kind == KindSumWallets && o.Outcome == OutcomeSucceeded && !hasEqualRows(o.Rows, [][]int64{{rowCount, rowCount * initialBalance}}) {
 			c.addViolation("wrong sum: %+v", *o)
 		}
+		if o.Kind == KindReadNothing && len(o.Rows) > 0 {
+			c.addViolation("expected no row: %+v", *o)
+		}
 	}
 }
 
@@ -166,13 +175,13 @@ func hasEqualRows(left, right [][]int64) bool { return slices.EqualFunc(left, ri
 func (c *recordChecker) checkNames() {
 	current, alternative := map[int64][][]int64{}, map[int64][][]int64{}
 	for _, o := range c.Operations {
-		if o.Outcome == OutcomeFailed || !slices.Contains([]Kind{KindInsertName, KindDeleteName, KindReadName}, o.Kind) {
+		if o.Outcome == OutcomeFailed || !slices.Contains([]Kind{KindInsertName, KindDeleteName, KindReadName, KindMoveName}, o.Kind) {
 			continue
 		}
 		name := o.Subjects[0]
 		expected, next := current[name], current[name]
 		switch o.Kind {
-		case KindInsertName:
+		case KindInsertName, KindMoveName:
 			expected, next = [][]int64{{o.Account}}, [][]int64{{o.Account}}
 		case KindDeleteName:
 			next = nil
@@ -199,14 +208,15 @@ func (c *recordChecker) checkNames() {
 	}
 }
 
-// FormatSummary returns the number of operations by outcome and SQLSTATE, and the longest successful one.
+// FormatSummary returns the number of operations by outcome, SQLSTATE and kind, and the longest successful one.
 func (r *Record) FormatSummary() string {
-	counts, longest := map[string]int{}, time.Duration(0)
+	counts, successCounts, longest := map[string]int{}, map[Kind]int{}, time.Duration(0)
 	for _, o := range r.Operations {
 		counts[string(o.Outcome)+o.Code]++
 		if o.Outcome == OutcomeSucceeded {
+			successCounts[o.Kind]++
 			longest = max(longest, o.End-o.Start)
 		}
 	}
-	return fmt.Sprintf("%d operations %v; the longest successful one took %s", len(r.Operations), counts, longest.Round(time.Millisecond))
+	return fmt.Sprintf("%d operations %v; successful: %v; the longest of them took %s", len(r.Operations), counts, successCounts, longest.Round(time.Millisecond))
 }

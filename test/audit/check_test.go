@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// buildCorrectRecord returns sequential operations on counter 0, account 0 and name 9, and the rows that they leave.
+// buildCorrectRecord returns sequential operations on counter 0, account 0 and name 9, a pair, a rate and the schema, and the rows that they leave.
 func buildCorrectRecord() *Record {
 	record := &Record{
 		Operations: []*Operation{
@@ -20,7 +21,14 @@ func buildCorrectRecord() *Record {
 			{Kind: KindInsertName, Subjects: []int64{9}, Account: 4, Rows: [][]int64{{4}}},
 			{Kind: KindDeleteName, Subjects: []int64{9}, Rows: [][]int64{{4}}},
 			{Kind: KindReadName, Subjects: []int64{9}},
+			{Kind: KindIncrement, IsAtomic: true, Subjects: []int64{firstPairID, firstPairID + 1}, Rows: [][]int64{{firstPairID, 1, 9, 1}, {firstPairID + 1, 1, 9, 1}}},
+			{Kind: KindIncrement, Subjects: []int64{firstRateID}, Rows: [][]int64{{firstRateID, 1, 10, 1}}},
+			{Kind: KindReadCounters, Subjects: []int64{firstRateID}, Rows: [][]int64{{firstRateID, 1, 10, 1}}},
+			{Kind: KindMigrate},
+			{Kind: KindReadNothing},
 		},
+		Samples:    slices.Repeat([][]int64{{0, 0}}, sampleCount),
+		ShardCount: 2, Migrations: [][]int64{{12}}, AddedColumns: [][]int64{{12}, {12}},
 		Transfers: [][]int64{{77, 4, 0, 0, 1, 5}},
 	}
 	for index, o := range record.Operations {
@@ -36,6 +44,13 @@ func buildCorrectRecord() *Record {
 		}
 	}
 	record.Counters[0], record.Wallets[0][2], record.Wallets[1][2] = []int64{0, 2, 2, 1}, initialBalance-5, initialBalance+5
+	for offset := range int64(2 * pairCount) {
+		record.Counters = append(record.Counters, []int64{firstPairID + offset, 0, 0, 1})
+	}
+	record.Counters[accountCount], record.Counters[accountCount+1] = []int64{firstPairID, 1, 9, 1}, []int64{firstPairID + 1, 1, 9, 1}
+	for range record.ShardCount {
+		record.Rates = append(record.Rates, []int64{firstRateID, 1, 10, 1}, []int64{firstRateID + 1, 0, 0, 1}, []int64{firstRateID + 2, 0, 0, 1})
+	}
 	return record
 }
 
@@ -57,6 +72,16 @@ func TestCheckRecord_FindsEachViolation(t *testing.T) {
 		"wrong rows":          func(r *Record) { r.Operations[7].Rows = [][]int64{{4}} },
 		"stored in accounts":  func(r *Record) { r.Names = [][]int64{{9, 4}} },
 		"was never inserted":  func(r *Record) { r.Names = [][]int64{{10, 4}} },
+		"partial commit":      func(r *Record) { r.Counters[accountCount+2] = []int64{firstPairID + 2, 1, 9, 1} },
+		"partial transaction": func(r *Record) { r.Operations[8].Rows[1][1] = 2 },
+		"of counter 2000":     func(r *Record) { r.Operations[10].Rows = [][]int64{{firstRateID, 0, 0, 1}} },
+		"of rates is on 1":    func(r *Record) { r.Rates = r.Rates[1:] },
+		"of added columns":    func(r *Record) { r.AddedColumns = r.AddedColumns[1:] },
+		"partial migration":   func(r *Record) { r.AddedColumns = nil },
+		"migration is stored": func(r *Record) { r.Operations[11].Outcome = OutcomeFailed },
+		"expected no row":     func(r *Record) { r.Operations[12].Rows = [][]int64{{1}} },
+		"during a switchover": func(r *Record) { r.Switchovers = [][2]time.Duration{{0, 100}} },
+		"[1500 1600 0 0]":     func(r *Record) { r.Samples[7] = []int64{1, 0} },
 		"unexpected error: {": func(r *Record) { r.Operations[7].Outcome, r.Operations[7].Code = OutcomeFailed, "23505" },
 	} {
 		record := buildCorrectRecord()

@@ -32,6 +32,7 @@ type Clients struct {
 // client has one connection to each router, and chooses one for each operation.
 type client struct {
 	*Clients
+	profile
 	random     *rand.Rand
 	dsns       []string
 	conns      []*pgx.Conn
@@ -40,20 +41,28 @@ type client struct {
 	// name is used by this client alone. It is 0 after a write with an unknown outcome.
 	name          int64
 	isNamePresent bool
+	// nameAccount is the account of the last successful write of name.
+	nameAccount int64
+	// addedTable and addedColumnID describe the client's last successful migration.
+	addedTable    string
+	addedColumnID int64
 }
 
-// StartClients starts clientCount clients of the routers at dsns. The caller must call Stop.
-func StartClients(ctx context.Context, dsns []string, clientCount int, seed uint64) *Clients {
+// StartClients starts the clients of every profile on the routers at dsns. The caller must call Stop.
+func StartClients(ctx context.Context, dsns []string, seed uint64) *Clients {
 	clients := &Clients{StartTime: time.Now()}
-	for index := range clientCount {
-		c := &client{Clients: clients, random: rand.New(rand.NewPCG(seed, uint64(index))), dsns: dsns, conns: make([]*pgx.Conn, len(dsns))}
-		clients.members = append(clients.members, c)
-		clients.running.Go(func() {
-			for !clients.isStopped.Load() && ctx.Err() == nil {
-				c.runOperation(ctx)
-				c.pauseRandomly()
-			}
-		})
+	for _, profile := range profiles {
+		for range profile.clientCount {
+			random := rand.New(rand.NewPCG(seed, uint64(len(clients.members))))
+			c := &client{Clients: clients, profile: profile, random: random, dsns: dsns, conns: make([]*pgx.Conn, len(dsns))}
+			clients.members = append(clients.members, c)
+			clients.running.Go(func() {
+				for !clients.isStopped.Load() && ctx.Err() == nil {
+					c.runOperation(ctx)
+					profile.pause(c)
+				}
+			})
+		}
 	}
 	return clients
 }
@@ -74,6 +83,9 @@ func (c *client) runOperation(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	index := c.random.IntN(len(c.dsns))
+	if c.isSynchronized {
+		index = int(c.getBurstIndex()) % len(c.dsns)
+	}
 	if c.conns[index] == nil || c.conns[index].IsClosed() {
 		// A short timeout keeps a paused router from blocking the clients of the other one.
 		connectCtx, cancel := context.WithTimeout(ctx, time.Second)
@@ -84,15 +96,11 @@ func (c *client) runOperation(ctx context.Context) {
 		}
 	}
 	c.conn = c.conns[index]
-	steps := []func(context.Context, *Operation) error{
-		c.incrementCounter, c.incrementCounter, c.incrementLockedCounter, c.readCounter, c.readCounter, c.listCounters,
-		c.transferAmount, c.transferAmount, c.sumWallets, c.sumWalletsInSnapshot, c.writeName, c.writeName, c.readName,
-	}
 	o := &Operation{ID: c.lastID.Add(1), Start: time.Since(c.StartTime)}
-	o.recordError(steps[c.random.IntN(len(steps))](ctx, o))
+	o.recordError(c.steps[c.random.IntN(len(c.steps))](c, ctx, o))
 	o.End = time.Since(c.StartTime)
 	c.operations = append(c.operations, o)
-	if o.Kind == KindInsertName || o.Kind == KindDeleteName {
+	if o.Kind == KindInsertName || o.Kind == KindDeleteName || o.Kind == KindMoveName {
 		c.trackName(o)
 	}
 }
@@ -132,7 +140,7 @@ func (c *client) chooseCounter(o *Operation) string {
 
 func (c *client) incrementCounter(ctx context.Context, o *Operation) error {
 	condition, keyChange := c.chooseCounter(o), ""
-	if o.Kind, o.IsKeyChange = KindIncrement, isMobile(o.Subjects[0]) && c.random.IntN(3) > 0; o.IsKeyChange {
+	if o.Kind = KindIncrement; isMobile(o.Subjects[0]) && c.random.IntN(3) > 0 {
 		keyChange = fmt.Sprintf(", %s = %d", []string{"customer_id", "account_id"}[c.random.IntN(2)], c.random.IntN(customerCount))
 	}
 	return c.sendStatement(ctx, o, "UPDATE counters SET value = value + 1, operation_id = $1"+keyChange+" WHERE "+condition+" RETURNING "+counterColumns, o.ID)
@@ -248,7 +256,7 @@ func (c *client) writeName(ctx context.Context, o *Operation) error {
 func (c *client) trackName(o *Operation) {
 	switch o.Outcome {
 	case OutcomeSucceeded:
-		c.isNamePresent = o.Kind == KindInsertName
+		c.isNamePresent, c.nameAccount = o.Kind != KindDeleteName, o.Account
 	case OutcomeUnknown:
 		c.name = 0
 	case OutcomeFailed:

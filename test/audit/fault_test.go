@@ -12,12 +12,14 @@ import (
 	"github.com/pgrekey/pgrekey/test/faults"
 )
 
-// injector injects one fault at a time into a healthy cluster, independently of the operator's commands.
+// injector injects one fault, or two that overlap, into a healthy cluster, independently of the operator's commands.
 type injector struct {
 	cluster *faults.Cluster
 	random  *rand.Rand
 	// snapshot is the disk whose snapshot a later fault restores, or nil.
 	snapshot *faults.Disk
+	// recordSwitchover is called when a switchover that began at start has succeeded without a fault.
+	recordSwitchover func(start time.Time)
 }
 
 // fault is a name and the function that begins the fault.
@@ -31,7 +33,7 @@ func chooseElement[Element any](random *rand.Rand, elements ...Element) Element 
 }
 
 // chooseFault prefers the primaries of the shards that are in use.
-func (i *injector) chooseFault(leader string) fault {
+func (i *injector) chooseFault(ctx context.Context, leader string, logEvent func(string)) fault {
 	c, shardMap := i.cluster, i.cluster.View.GetState().Map
 	shards := shardMap.Current.Shards
 	if shardMap.Move.IsFencedByRange() && i.random.IntN(2) == 0 {
@@ -49,6 +51,21 @@ func (i *injector) chooseFault(leader string) fault {
 			return c.Partition(faults.Link{From: names, To: c.ListOtherNodes(names...)})
 		}}
 	}
+	// A switchover is refused while transactions stay open, or after a fault, so its error is only logged.
+	switchPrimary := func() bool {
+		_, err := c.RunCommand(ctx, "cluster", "switchover", "--shard", primary.Shard, "--allow-recopy", "--timeout", "15s")
+		if err != nil {
+			logEvent(err.Error())
+		}
+		return err == nil
+	}
+	switchover := fault{"switch over " + primary.String(), func() (faults.Heal, error) {
+		if start := time.Now(); switchPrimary() {
+			i.recordSwitchover(start)
+		}
+		return nil, nil
+	}}
+	killPrimary := fault{"kill the primary " + primary.String(), func() (faults.Heal, error) { return faults.Kill(c.SelectInstance(primary)) }}
 	disk := chooseElement(i.random, c.GetInstanceDisk(primary), c.GetInstanceDisk(standby), c.GetControllerDisk(leader))
 	return chooseElement(i.random,
 		signalProcesses("the primary "+primary.String(), c.SelectInstance(primary)),
@@ -64,7 +81,32 @@ func (i *injector) chooseFault(leader string) fault {
 		}},
 		fault{"stop the replication of " + primary.String() + " and kill it", func() (faults.Heal, error) { return i.killUnreplicatedPrimary(primary) }},
 		fault{"wipe " + disk.Name, disk.Wipe},
-		i.chooseSnapshotFault(disk))
+		i.chooseSnapshotFault(disk),
+		switchover, switchover,
+		i.overlapFaults(fault{switchover.name, func() (faults.Heal, error) {
+			done := make(chan bool, 1)
+			go func() { done <- switchPrimary() }()
+			return func() error { <-done; return nil }, nil
+		}}, chooseElement(i.random, killPrimary, signalProcesses("all of "+standby.Host, c.SelectHost(standby.Host)), signalProcesses(leader, faults.SelectNode(leader)))),
+		i.overlapFaults(chooseElement(i.random, signalProcesses("the standby "+standby.String(), c.SelectInstance(standby)),
+			fault{"wipe " + standby.String(), c.GetInstanceDisk(standby).Wipe}), killPrimary))
+}
+
+// overlapFaults returns a fault that begins first, and second up to 0.6 s later. It heals second before first.
+func (i *injector) overlapFaults(first, second fault) fault {
+	return fault{first.name + ", then " + second.name, func() (faults.Heal, error) {
+		firstHeal, firstErr := first.inject()
+		time.Sleep(time.Duration(i.random.IntN(600)) * time.Millisecond)
+		secondHeal, secondErr := second.inject()
+		return func() (err error) {
+			for _, heal := range []faults.Heal{secondHeal, firstHeal} {
+				if heal != nil {
+					err = errors.Join(err, heal())
+				}
+			}
+			return err
+		}, errors.Join(firstErr, secondErr)
+	}}
 }
 
 // killUnreplicatedPrimary kills a primary that has commits which no standby has.
@@ -108,7 +150,7 @@ func (i *injector) injectFaults(ctx context.Context, stop <-chan struct{}, logEv
 		if err != nil {
 			continue
 		}
-		next := i.chooseFault(leader)
+		next := i.chooseFault(ctx, leader, logEvent)
 		logEvent("fault: " + next.name)
 		heal, err := next.inject()
 		if err != nil && !errors.Is(err, faults.ErrNoTarget) {

@@ -21,7 +21,7 @@ type Kind string
 
 // The kinds.
 const (
-	// KindIncrement adds 1 to a counter, and may change its shard keys.
+	// KindIncrement adds 1 to a counter or to both counters of a pair, and may change shard keys.
 	KindIncrement Kind = "increment"
 	// KindReadCounters reads one counter or a list of them.
 	KindReadCounters Kind = "read-counters"
@@ -33,6 +33,12 @@ const (
 	KindInsertName Kind = "insert-name"
 	KindDeleteName Kind = "delete-name"
 	KindReadName   Kind = "read-name"
+	// KindMoveName assigns all keys of a name.
+	KindMoveName Kind = "move-name"
+	// KindMigrate adds the column added_ID to a table, and inserts ID into the table migrations.
+	KindMigrate Kind = "migrate"
+	// KindReadNothing is a query whose correct result has no row.
+	KindReadNothing Kind = "read-nothing"
 )
 
 // Outcome is what the client knows of an Operation's effect.
@@ -56,10 +62,10 @@ type Operation struct {
 	Start, End time.Duration
 	// Subjects has the counters that the statement selects, the accounts that it sums, or the name.
 	Subjects []int64
-	// Account is the account of a transfer or of an inserted name.
+	// Account is the account of a transfer, or of an inserted or moved name.
 	Account int64
-	// IsKeyChange is true if the statement assigns a shard key, which the router may refuse.
-	IsKeyChange bool `json:",omitempty"`
+	// IsAtomic is true if Rows has both counters of a pair, under locks.
+	IsAtomic bool `json:",omitempty"`
 
 	Outcome Outcome
 	// Code is the SQLSTATE of Error, or empty if the connection failed.
@@ -72,7 +78,11 @@ type Operation struct {
 type Record struct {
 	Operations []*Operation
 	// The tables of the owning primaries after the last operation, with the columns of tableQueries.
-	Counters, Wallets, Transfers, Names [][]int64
+	Counters, Wallets, Transfers, Names, Rates, Samples, Migrations, AddedColumns [][]int64
+	// ShardCount is the number of those primaries. Each has all of Rates and AddedColumns.
+	ShardCount int
+	// Switchovers has the start and end of each successful switchover, during which no fault was active.
+	Switchovers [][2]time.Duration
 }
 
 // uncommittedError is the error of a transaction for which no COMMIT was sent.
@@ -115,7 +125,8 @@ func (r *Record) ReadTables(ctx context.Context, dsn string) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	for index, table := range []*[][]int64{&r.Counters, &r.Wallets, &r.Transfers, &r.Names} {
+	r.ShardCount++
+	for index, table := range []*[][]int64{&r.Counters, &r.Wallets, &r.Transfers, &r.Names, &r.Rates, &r.Samples, &r.Migrations, &r.AddedColumns} {
 		rows, err := queryRows(ctx, conn, tableQueries[index])
 		if err != nil {
 			return err
