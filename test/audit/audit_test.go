@@ -114,8 +114,11 @@ func planCommands(random *rand.Rand, firstKeyColumn string) []string {
 // addOptions chooses the lookup indexes of a move, and whether its backfill is slow enough to replace its snapshots.
 func addOptions(random *rand.Rand, commands []string) []string {
 	commands[0] += chooseElement(random, "", " --lookup names.name", " --lookup counters.id --lookup pairs.id")
-	throttle := chooseElement(random, "throttle --reset", "throttle --max-snapshot-age 1s --min-rate 400KB --max-rate 400KB")
-	return append([]string{throttle}, commands...)
+	if random.IntN(2) == 0 {
+		return commands
+	}
+	// Each fault restarts a verification, and at this rate one takes longer than the time between two faults.
+	return append([]string{"throttle --max-snapshot-age 1s --min-rate 400KB --max-rate 400KB", commands[0], "throttle --reset"}, commands[1:]...)
 }
 
 // runMove runs a move with faults, and then deletes the closed layout without faults.

@@ -34,7 +34,8 @@ var profiles = []profile{
 	{clientCount: 2, pause: (*client).pauseRandomly, steps: []step{(*client).writeIndexedName, (*client).readIndexedName, (*client).readIndexedName}},
 	{clientCount: 2, pause: createRandomPause(time.Second), steps: []step{(*client).incrementRate}},
 	{clientCount: 1, pause: createRandomPause(3 * time.Second), steps: []step{(*client).incrementSamples}},
-	{clientCount: 1, pause: createRandomPause(4 * time.Second), steps: []step{(*client).addColumn, (*client).readAddedColumn}},
+	// Each migration restarts the streams and any verification.
+	{clientCount: 1, pause: createRandomPause(10 * time.Second), steps: []step{(*client).addColumn, (*client).readAddedColumn}},
 	// A router batches point reads only while six are in flight for one shard.
 	{clientCount: 20, pause: (*client).waitForNextBurst, isSynchronized: true, steps: []step{(*client).readCounterByPoint}},
 }
