@@ -19,6 +19,10 @@ import (
 // An UPDATE of a key column first runs as it is, because most leave their rows in place. If a shard
 // refuses a new key, or misses the row that it refers to, the rows move: see sqlroute/rowmove.go.
 
+// maxRemovalCount bounds the rounds of one row move. After a cut or a concurrent write, the UPDATE of
+// the remaining rows can find more that must leave. That step then moves them in a round of its own.
+const maxRemovalCount = 4
+
 // departureError ends an execution that was undone and must be repeated by moveRows.
 type departureError struct{ cause error }
 
@@ -26,7 +30,8 @@ func (e *departureError) Error() string { return e.cause.Error() }
 
 // mayNeedRowMove reports whether the failure of the attempt can mean that a row belongs on another shard.
 func (s *session) mayNeedRowMove(e *execution) bool {
-	return s.route.AssignsKey && !e.isStep && !e.isStreamed && !s.transaction.keepsSnapshot() && slices.ContainsFunc(e.participants, func(p *participant) bool {
+	canMoveRows := !e.isStep || e.removalCount > 0 && e.removalCount < maxRemovalCount
+	return s.route.AssignsKey && canMoveRows && !e.isStreamed && !s.transaction.keepsSnapshot() && slices.ContainsFunc(e.participants, func(p *participant) bool {
 		return p.serverError != nil && (p.serverError.Code == fence.CodeMisplacedRow || p.serverError.Code == codeForeignKeyViolation)
 	})
 }
@@ -61,7 +66,7 @@ func (s *session) moveRows(e *execution, cause error) error {
 	if err != nil {
 		return err
 	}
-	if err := m.runAndRelay(e.deriveStep(stepOptions{})); err != nil {
+	if err := m.runAndRelay(e.deriveStep(stepOptions{removalCount: e.removalCount + 1})); err != nil {
 		return err
 	}
 	// A row is inserted after those that it refers to.

@@ -138,3 +138,30 @@ func TestRun_KeyUpdateOverridesAStalledVerification(t *testing.T) {
 	require.NoError(t, <-result)
 	require.ErrorContains(t, fence.ReleaseEvictions(t.Context(), verifier), "a row moved")
 }
+
+// The DELETE and the UPDATE of a row move have different snapshots, so the UPDATE can find another row that must leave.
+func TestRun_KeyUpdateMovesARowThatAppearsAfterTheRemoval(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, "CREATE TABLE parcels (id bigint, customer_id bigint, tenant_id bigint)")
+	conn, holder, first, second := c.connect(), c.connect(), c.findCustomer(0), c.findCustomer(1)
+	execute(t, conn, "INSERT INTO parcels VALUES (1, $1, 1)", first)
+	execute(t, holder, "BEGIN")
+	execute(t, holder, "SELECT FROM parcels WHERE customer_id = $1 FOR KEY SHARE", first) // It blocks a DELETE, but not an UPDATE.
+	var group errgroup.Group
+	var movedIDs []int
+	group.Go(func() (err error) {
+		rows, _ := conn.Query(t.Context(), "UPDATE parcels SET customer_id = $1 WHERE customer_id = $2 RETURNING id", second, first)
+		if movedIDs, err = pgx.CollectRows(rows, pgx.RowTo[int]); err == nil && rows.CommandTag().String() != "UPDATE 2" {
+			return fmt.Errorf("the command tag is %q; expected UPDATE 2", rows.CommandTag())
+		}
+		return err
+	})
+	require.Eventually(t, func() bool {
+		return c.countOnAllShards("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'") > 0
+	}, testTimeout, pollInterval)
+	execute(t, holder, "INSERT INTO parcels VALUES (2, $1, 1)", first)
+	execute(t, holder, "COMMIT")
+	require.NoError(t, group.Wait())
+	require.ElementsMatch(t, []int{1, 2}, movedIDs)
+	require.Equal(t, []int64{second, second}, queryColumn[int64](t, conn, "SELECT customer_id FROM parcels"))
+}

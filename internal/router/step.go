@@ -19,6 +19,8 @@ type stepOptions struct {
 	// prologueSQL runs before the statement on each shard, unless it is empty.
 	prologueSQL string
 	departure   sqlroute.Departure
+	// removalCount is, for the UPDATE of a row move, the number of DELETE steps that have preceded it.
+	removalCount int
 	// computeRoute replaces the plan's routing, unless it is nil.
 	computeRoute func(*shardmap.Map, *sqlroute.Route)
 }
