@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
@@ -236,4 +238,22 @@ func TestMigration_LookupIndexesFollowTheTables(t *testing.T) {
 	f.execute(f.client, "ALTER TABLE events DETACH PARTITION small_events")
 	insertRows("small_events", 1)
 	f.requireSuperset()
+}
+
+// The shards commit a migration one after another, so a plan can find their schemas different.
+func TestMigration_CausesNoRefusalOfAConcurrentPlan(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	isPlanRefused := func() bool {
+		_, err := f.workflow.CreatePlan(t.Context(), preflight.Request{ShardCount: 2, KeyColumns: []string{"tenant_id"}})
+		require.Error(t, err)
+		_, isRefused := errors.AsType[workflow.RefusedError](err)
+		return isRefused
+	}
+	_, err := f.conns[f.layouts[0][0]].Exec(t.Context(), "ALTER TABLE notes ADD rank integer")
+	require.NoError(t, err)
+	require.True(t, isPlanRefused())
+	f.run("BEGIN", "CREATE TABLE drafts (name text)")
+	require.False(t, isPlanRefused(), "the command must repeat the plan")
+	f.run("ROLLBACK")
 }

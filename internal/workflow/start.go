@@ -36,9 +36,22 @@ func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*
 		err = w.checkTraffic(ctx, request, plan)
 	}
 	if _, isRefusal := errors.AsType[*preflight.RefusalError](err); isRefusal {
-		return nil, RefusedError{err}
+		return nil, w.confirmRefusal(ctx, state.Map, err)
 	}
 	return plan, err
+}
+
+// confirmRefusal returns a retryable error instead of refusal if a migration overlapped
+// the planning under planned, because the shards commit a migration one after another.
+func (w *Workflow) confirmRefusal(ctx context.Context, planned *shardmap.Map, refusal error) error {
+	newest, err := w.loadState(ctx)
+	if err != nil {
+		return err
+	}
+	if err := checkNoMigrationSince(planned, newest.Map); err != nil {
+		return err
+	}
+	return RefusedError{refusal}
 }
 
 // StartMove begins the move of request. It returns a nil plan if that move is already running.
