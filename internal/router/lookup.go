@@ -141,7 +141,10 @@ func (s *session) repeatLookups(e *execution) error {
 		if err != nil {
 			return err
 		}
-		if !slices.Equal(result.layout.ListShards(ranges.ListRanges()), result.layout.ListShards(result.ranges.ListRanges())) {
+		listShards := func(found shardmap.RangeSet) []string {
+			return result.layout.ListShards(sqlroute.SelectLookupRanges(e.lookups.shardMap, result.layout, found))
+		}
+		if !slices.Equal(listShards(ranges), listShards(result.ranges)) {
 			return &transientError{cause: errors.New("a concurrent write added a shard to the result of a lookup")}
 		}
 	}

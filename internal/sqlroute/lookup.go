@@ -45,16 +45,21 @@ func listOwningLayouts(shardMap *shardmap.Map) []*shardmap.Layout {
 	return []*shardmap.Layout{shardMap.GetServingLayout()}
 }
 
-// removeOtherShards removes the shards of layout that own none of ranges, which are ranges of layout.
-func removeOtherShards(destinations []shardmap.Destination, shardMap *shardmap.Map, layout *shardmap.Layout, ranges shardmap.RangeSet) []shardmap.Destination {
+// SelectLookupRanges returns those of a lookup's ranges that select a shard of layout. A range that has not moved selects no new shard.
+func SelectLookupRanges(shardMap *shardmap.Map, layout *shardmap.Layout, ranges shardmap.RangeSet) []int {
 	if move := shardMap.Move; move.IsFencedByRange() && layout == move.Target {
 		ranges = ranges.Subtract(ranges.Subtract(move.Moved))
 	}
+	return ranges.ListRanges()
+}
+
+// removeOtherShards removes the shards of layout that own none of ranges, which are ranges of layout.
+func removeOtherShards(destinations []shardmap.Destination, shardMap *shardmap.Map, layout *shardmap.Layout, ranges shardmap.RangeSet) []shardmap.Destination {
 	isRemoved := make(map[string]bool, len(layout.Shards))
 	for _, shard := range layout.Shards {
 		isRemoved[shard] = true
 	}
-	for _, rangeIndex := range ranges.ListRanges() {
+	for _, rangeIndex := range SelectLookupRanges(shardMap, layout, ranges) {
 		isRemoved[layout.Shards[layout.RangeShards[rangeIndex]]] = false
 	}
 	return slices.DeleteFunc(destinations, func(destination shardmap.Destination) bool { return isRemoved[destination.Shard] })

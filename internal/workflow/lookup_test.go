@@ -243,7 +243,41 @@ func TestLookup_FindsARowThatMovesBetweenShards(t *testing.T) {
 	t.Parallel()
 	f := newLookupFixture(t)
 	f.runRequest(shardmap.CommandCutover, 100)
+	target, otherTenantID := f.getMap().Move.Target, int64(100)
+	for target.FindShardIndex(computeID(otherTenantID).First) == target.FindShardIndex(computeID(3).First) {
+		otherTenantID++
+	}
 	f.execute(f.client, "INSERT INTO events VALUES (-3, 3, 3, 0)")
+	f.requireMovingRowIsFound(3, 3, otherTenantID)
+}
+
+// An entry for a range that has not moved does not select its new shard, so an entry for a moved range of that shard adds it.
+func TestLookup_FindsARowThatMovesToTheOtherLayout(t *testing.T) {
+	t.Parallel()
+	f := newLookupFixture(t)
+	f.runRequest(shardmap.CommandCutover, 10)
+	move := f.getMap().Move
+	findRange := func(tenantID int64) int { return move.Target.FindRange(computeID(tenantID).First) }
+	movedTenantID, unmovedTenantID := int64(100), int64(100)
+	for !move.Moved.Contains(findRange(movedTenantID)) {
+		movedTenantID++
+	}
+	for move.Moved.Contains(findRange(unmovedTenantID)) || move.Target.RangeShards[findRange(unmovedTenantID)] != move.Target.RangeShards[findRange(movedTenantID)] {
+		unmovedTenantID++
+		require.Less(t, unmovedTenantID, int64(10000), "all ranges of the shard have moved")
+	}
+	// The row gets its entry while its range is on the new shard, and keeps it after the rollback.
+	f.runRequest(shardmap.CommandCutover, 100)
+	f.execute(f.client, fmt.Sprintf("INSERT INTO events VALUES (-3, 500, %d, 0)", unmovedTenantID))
+	f.runRequest(shardmap.CommandRollback, 0)
+	f.runRequest(shardmap.CommandCutover, 10)
+	require.Equal(t, move.Moved, f.getMap().Move.Moved)
+	f.requireMovingRowIsFound(500, unmovedTenantID, movedTenantID)
+}
+
+// requireMovingRowIsFound changes the tenant of the event of customerID between a statement's lookup and its read.
+func (f *lookupFixture) requireMovingRowIsFound(customerID, tenantID, otherTenantID int64) {
+	t, source := f.t, fmt.Sprint("events WHERE customer_id = ", customerID)
 	resetCallCount, writer := f.countCalls(), f.connectRouter(f.routerAddress)
 	// The lookup waits for a lock after its snapshot, so the row leaves the only shard in its result before the read.
 	target := f.getMap().Move.Target
@@ -252,25 +286,21 @@ func TestLookup_FindsARowThatMovesBetweenShards(t *testing.T) {
 			SELECT nextval('pgrekey.call_count'); WITH found AS MATERIALIZED (SELECT array_agg(range_index) AS ranges FROM pgrekey.uncounted_find($1, $2, $3) AS range_index)
 			SELECT unnest(ranges) FROM found WHERE pg_advisory_xact_lock_shared(cardinality(ranges) * 0) IS NOT NULL $$`)
 	}
-	otherTenantID := int64(100)
-	for target.FindShardIndex(computeID(otherTenantID).First) == target.FindShardIndex(computeID(3).First) {
-		otherTenantID++
-	}
-	indexShard := f.conns[lookup.FindIndexShard(target, lookup.ComputeHash(0, computeID(3).First))]
+	indexShard := f.conns[lookup.FindIndexShard(target, lookup.ComputeHash(0, computeID(customerID).First))]
 	f.execute(indexShard, "SELECT pg_advisory_lock(0)")
 	stopWriter := f.runInBackground(func(context.Context) {
 		assert.Eventually(t, func() bool {
 			return len(f.queryTexts(indexShard, "SELECT pid::text FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")) > 0
 		}, waitTimeout, pollInterval)
-		_, err := writer.Exec(t.Context(), "UPDATE events SET tenant_id = $1 WHERE tenant_id = 3", otherTenantID)
+		_, err := writer.Exec(t.Context(), "UPDATE events SET tenant_id = $1 WHERE tenant_id = $2", otherTenantID, tenantID)
 		_, unlockErr := indexShard.Exec(t.Context(), "SELECT pg_advisory_unlock(0)")
 		assert.NoError(t, errors.Join(err, unlockErr))
 	})
-	require.Equal(t, 1, f.countRows("events WHERE customer_id = 3"))
+	require.Equal(t, 1, f.countRows(source))
 	stopWriter()
 
-	require.Equal(t, 1, f.countRows("events WHERE customer_id = 3"))
+	require.Equal(t, 1, f.countRows(source))
 	resetCallCount()
-	require.Equal(t, 1, f.countRows("events WHERE customer_id = 3"))
+	require.Equal(t, 1, f.countRows(source))
 	require.Equal(t, 1, resetCallCount(), "a row move that the router has seen costs no second lookup")
 }
