@@ -180,7 +180,7 @@ func (s *session) convertMigrationError(err error) error {
 	if _, isBusy := errors.AsType[migration.BusyError](err); isBusy {
 		return pgwire.NewError(codeLockNotAvailable, "could not begin the DDL within %s: %v", s.router.HoldTimeout, err).AddHint("Retry it.")
 	}
-	if serverError, isFound := errors.AsType[*pgconn.PgError](err); isFound {
+	if serverError, isFound := errors.AsType[*pgconn.PgError](err); isFound && serverError.SeverityUnlocalized != pgwire.SeverityFatal {
 		return &pgwire.Error{ErrorResponse: convertPgError(serverError)}
 	}
 	if err == nil || convertError(err, pgwire.SeverityError) != nil {
