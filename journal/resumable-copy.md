@@ -35,6 +35,9 @@ A snapshot of four hours keeps 160 million dead row versions on a shard with 11,
 The inbox was drained under the mutex that the tail needs, and each row that the snapshots had missed cost one request and one quorum commit on its source. A path for rare restarts had become the common one.
 The drain now runs beside the tail, and rows are fetched in batches.
 
+The second run (`6b9752e`) kept its slots, with agents at 81 to 101 MB and 102 s after the backfill. Its checker failed: in the 26th minute writes waited up to 4.9 s, while other work kept the machine's load average near 100.
+I did not prove that this was the cause. The third (`c909c12`), with the same parameters on cores that other work mostly avoided, passed, and needed 39 s after the backfill. Its agents stayed at 219 to 297 MB, because `GOGC` had become 400.
+
 A slot also restarts only at a record of the running transactions, which PostgreSQL writes every 15 s. The watchdog now writes one each second while a slot has over 1 MB to release.
 
 ## A full disk
