@@ -66,3 +66,63 @@ The default run of one move took 64 s on 2 cores.
 
 The histories found two of the nine defects. The others need a pause at one particular point, or an attached shard, so random faults are no substitute for reading the code.
 The audit injects one fault at a time, moves about 3 MB, and does not cut power.
+
+## Second audit: transactions, lookups, migrations and switchovers
+
+Another language model that had written none of the code extended the clients and the checker.
+
+| Promise | Clients | Check |
+|---|---|---|
+| A cross-shard commit is atomic, and visible when acknowledged | Increments of both rows of a pair, in one statement or two | Each row is linearizable; both are equal under `FOR SHARE` and at the end; nothing stays prepared |
+| A row whose key changes is seen once | Key updates with a cascade, and of 200 rows at once | No missing or duplicated row, and no `0A000` any more |
+| Reference copies are equal | Increments, and reads on a random shard | No read is older than an acknowledged write; equal copies at the end |
+| A lookup misses no row, and a hint is a predicate | Rows with keys that are new each time, read by each key, a hint or `--lookup` | The client's own sequence |
+| A migration commits everywhere or nowhere | `ADD COLUMN` with an insert | Columns and versions agree on all shards; every row has the default |
+| Batched reads, parallel apply, new snapshots | 20 synchronized readers; updates of 1,600 rows; a backfill at 400 kB/s with snapshots of 1 s | The same checks. Nothing counts how often these paths ran. |
+| Switchovers and elections | Switchovers, also with a kill; a paused, killed or wiped standby, and then a killed primary | The same checks, and no `08007` within an undisturbed switchover |
+
+Not covered: other DDL, `COPY`, advisory locks, rolling restarts, host replacement, attached shards, and other errors during a switchover.
+
+| | Promise | What happened | Fix |
+|---|---|---|---|
+| 10 | P2 | Between cuts, a statement that used a lookup missed a row whose key was being updated: a `FOR SHARE` (seed 108), and an `UPDATE` that changed one row of two (109). The repeated lookup compared the new shards of all entries, while the route uses only those of moved ranges. | Both use `SelectLookupRanges`. The test reproduces a missed row; that it explains both histories is inferred. |
+| 11 | Key updates | A cut between the `DELETE` and the `UPDATE` of a row move left more rows that had to leave, and the client got `0A000`. The test uses a concurrent insert instead of the cut. | That `UPDATE` moves them in another round. |
+| 12 | No operator | `start` was refused for different schemas while a migration was committing. | The plan is repeated. |
+| 13 | Errors | A migration got `57P01` with severity `ERROR` during a switchover. | A `FATAL` becomes `40001`. No test: a backend that terminates itself in the DDL already gave `40001`. |
+
+### Open: a false unique violation
+
+In seed 109, one client got `23505` on `names_pkey` twice within 1.3 s, for a name that only it used. The index lacks both keys and had a lookup index.
+Operation 71062 inserted the name 9 ms after its `DELETE` had returned, during back-to-back cuts. Operation 71634 changed its keys 18 ms after another such change, during a rollback.
+Neither had an effect, and no other run showed it. The cause was not found. Start with `classifyConflict`, which repeats a statement only once, even if a cut comes between its attempts.
+
+### Runs
+
+A shared machine at a load average of up to 110. Seed 1 is the default; the others were new.
+
+| Seed | PostgreSQL | Code | Seconds | Moves | Faults | Operations | Findings |
+|---|---|---|---|---|---|---|---|
+| 101 | 18 | d8b371f | 252 | 1 | 61 | 104,597 | None; the throttle was reset by hand |
+| 102 | 18 | d8b371f | 160 | 1 | 37 | 51,928 | None |
+| 103 | 15 | d8b371f | 205 | 1 | | | Interrupted in its first cutover, and not checked |
+| 1 | 18 | 729230d | 115 | 1 | 22 | 40,501 | None |
+| 1 | 18 | 8b00a56 | 35 | 1 | 4 | 11,306 | None |
+| 104 | 18 | 729230d | 177 | 3 | 37 | 63,304 | 11 |
+| 105 | 18 | 729230d | 338 | 3 | 71 | 115,966 | 11 |
+| 106 | 15 | 729230d | 16 | 0 | 0 | 525 | 12 |
+| 107 | 15 | 8b00a56 | 260 | 4 | 51 | 88,275 | 11 |
+| 108 | 18 | 8b00a56 | 285 | 3 | 59 | 88,078 | 10, 13 |
+| 109 | 18 | 5251bea | 278 | 4 | 55 | 91,209 | 10, and the open one |
+| 110 | 15 | 5251bea | 345 | 2 | 71 | 120,959 | None |
+| 111 | 18 | 5251bea | 228 | 2 | 44 | 74,053 | None |
+| 112 | 18 | 97bf755 | 81 | 1 | 18 | 44,619 | None |
+| 113 | 18 | 97bf755 | 85 | 2 | 17 | 39,184 | None |
+| 114 | 18 | 97bf755 | 119 | 1 | 31 | 52,624 | None |
+
+The rows before 5251bea name the commit of the audit's code; the runs preceded a rebase.
+
+The first workload throttled the whole move and tried a migration every 4 s. Every fault and migration restarts a verification, so the cutovers of seeds 101 and 103 waited for over 150 s.
+The workload now throttles only the first backfill and tries one every 10 s. The default run has one round of cuts instead of three, to stay below a minute.
+
+Also seen, and not changed: a switchover was often refused while a stream was being copied again, probably because transactions waited for its barrier.
+The warm-up logs an error on the shard for each statement with `FOR UPDATE` or `FOR SHARE`.
