@@ -90,11 +90,16 @@ Not covered: other DDL, `COPY`, advisory locks, rolling restarts, host replaceme
 | 12 | No operator | `start` was refused for different schemas while a migration was committing. | The plan is repeated. |
 | 13 | Errors | A migration got `57P01` with severity `ERROR` during a switchover. | A `FATAL` becomes `40001`. No test: a backend that terminates itself in the DDL already gave `40001`. |
 
-### Open: a false unique violation
+### A false unique violation
 
 In seed 109, one client got `23505` on `names_pkey` twice within 1.3 s, for a name that only it used. The index lacks both keys and had a lookup index.
 Operation 71062 inserted the name 9 ms after its `DELETE` had returned, during back-to-back cuts. Operation 71634 changed its keys 18 ms after another such change, during a rollback.
-Neither had an effect, and no other run showed it. The cause was not found. Start with `classifyConflict`, which repeats a statement only once, even if a cut comes between its attempts.
+Neither had an effect, and no other run showed it. The first suspect, `classifyConflict`, was a wrong guess.
+
+Both errors followed a switchover of one shard and then the crash of its new primary. The tickets for a barrier are two sequences, and PostgreSQL logs a sequence 32 values ahead.
+The new primary's agent confirmed those values. The old primary had stopped cleanly, so it kept its lower count and replayed the confirmation, and once it was promoted again its next 32 tickets passed without a barrier.
+Two plain servers reproduce that: ticket 2 against 33 confirmed. A writer now skips the tickets that were confirmed before it asked (`TestWorkflow_TicketIsNotConfirmedInAdvance`, which failed before).
+That this caused the two errors is inferred from the order of the faults, because that shard's logs were gone.
 
 ### Runs
 

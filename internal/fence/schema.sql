@@ -195,9 +195,15 @@ CREATE SEQUENCE pgrekey.confirmed_ticket MINVALUE 0;
 -- Returns when the follower rows have every change that their owners committed before the call.
 CREATE FUNCTION pgrekey.wait_for_streams() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+    confirmed_before bigint := (SELECT last_value FROM pgrekey.confirmed_ticket);
     ticket bigint := pg_catalog.nextval('pgrekey.issued_ticket');
     deadline timestamptz := pg_catalog.clock_timestamp() + interval '1.5 s';
 BEGIN
+    -- A standby's copy of a sequence runs ahead. So a primary that has been a standby in between can have
+    -- replayed the confirmation of tickets that it never issued.
+    WHILE ticket <= confirmed_before LOOP
+        ticket := pg_catalog.nextval('pgrekey.issued_ticket');
+    END LOOP;
     WHILE (SELECT last_value FROM pgrekey.confirmed_ticket) < ticket LOOP
         IF pg_catalog.clock_timestamp() > deadline THEN
             RAISE EXCEPTION 'could not check a unique index, because the replication of a conflicting row lags'

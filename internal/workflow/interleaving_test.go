@@ -154,3 +154,23 @@ func TestWorkflow_LockedStateRowIsNoReasonToWaitForTheStreams(t *testing.T) {
 	_, err := conn.Exec(t.Context(), "SELECT pgrekey.refresh_follower_rows()")
 	require.ErrorContains(t, err, "replication of a conflicting row lags", "a snapshot that missed a change must wait")
 }
+
+// A standby's copy of a sequence is up to 32 values ahead, and its agent confirms them all once it is promoted.
+// A former primary that is promoted again has that confirmation, but its own lower count of issued tickets.
+func TestWorkflow_TicketIsNotConfirmedInAdvance(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(300))
+	f.startMove()
+	f.runRequest(shardmap.CommandCutover, 50)
+	shard := f.layouts[0][0]
+	f.stopAgent[shard]()
+	f.execute(f.conns[shard], "SELECT setval('pgrekey.confirmed_ticket', last_value + 32) FROM pgrekey.issued_ticket")
+	_, err := f.conns[shard].Exec(t.Context(), "SELECT pgrekey.refresh_follower_rows()")
+	require.ErrorContains(t, err, "replication of a conflicting row lags", "no barrier can pass without the agent")
+
+	f.startAgent(shard)
+	f.waitUntil("a ticket is confirmed", func(*workflow.Status) bool {
+		_, err := f.conns[shard].Exec(t.Context(), "SELECT pgrekey.refresh_follower_rows()")
+		return err == nil
+	})
+}
