@@ -117,7 +117,7 @@ A shared machine at a load average of up to 110. Seed 1 is the default; the othe
 | 106 | 15 | 729230d | 16 | 0 | 0 | 525 | 12 |
 | 107 | 15 | 8b00a56 | 260 | 4 | 51 | 88,275 | 11 |
 | 108 | 18 | 8b00a56 | 285 | 3 | 59 | 88,078 | 10, 13 |
-| 109 | 18 | 5251bea | 278 | 4 | 55 | 91,209 | 10, and the open one |
+| 109 | 18 | 5251bea | 278 | 4 | 55 | 91,209 | 10, and the false unique violation |
 | 110 | 15 | 5251bea | 345 | 2 | 71 | 120,959 | None |
 | 111 | 18 | 5251bea | 228 | 2 | 44 | 74,053 | None |
 | 112 | 18 | 97bf755 | 81 | 1 | 18 | 44,619 | None |
