@@ -81,11 +81,12 @@ func (r *router) refreshDefinitions(ctx context.Context) (err error) {
 	return err
 }
 
+// waitForDefinitions delays a login until the first read has ended. A short HoldTimeout does not refuse logins while that read can still succeed.
 func (r *router) waitForDefinitions() error {
 	select {
 	case <-r.hasDefinitions:
 		return nil
-	case <-time.After(r.HoldTimeout):
+	case <-time.After(max(r.HoldTimeout, definitionsReadTimeout)):
 		return pgwire.NewError(codeCannotConnectNow, "no shard is available to read the definitions of views and functions")
 	}
 }
