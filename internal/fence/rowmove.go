@@ -113,9 +113,10 @@ func (i *installer) formatEviction(table *catalog.Table) string {
 	if deletions == nil {
 		return "DROP FUNCTION IF EXISTS " + function
 	}
-	var values []string
+	var values []string // A literal is read by the type's input function, and a text value possibly by a user's cast.
 	for _, column := range table.ListStoredColumns() {
-		values = append(values, fmt.Sprintf("(old_values ->> %s)::%s AS %s", postgres.QuoteLiteral(column.Name), column.TypeName, postgres.QuoteIdentifier(column.Name)))
+		values = append(values, fmt.Sprintf("quote_nullable(old_values ->> %s) || %s",
+			postgres.QuoteLiteral(column.Name), postgres.QuoteLiteral("::"+column.TypeName+" AS "+postgres.QuoteIdentifier(column.Name))))
 	}
 	body := fmt.Sprintf(`#variable_conflict use_column
 DECLARE
@@ -125,9 +126,9 @@ BEGIN
         OR (SELECT relrowsecurity FROM pg_class WHERE oid = coalesce(pg_partition_root(%[1]s), %[1]s)) THEN
         RETURN;
     END IF;
-    SELECT %[2]s INTO pgrekey_old;
+    EXECUTE 'SELECT ' || %[2]s INTO pgrekey_old;
     %[3]s
-END`, postgres.QuoteLiteral(name)+"::regclass", strings.Join(values, ", "), strings.Join(deletions, "\n    "))
+END`, postgres.QuoteLiteral(name)+"::regclass", strings.Join(values, " || ', ' || "), strings.Join(deletions, "\n    "))
 	return fmt.Sprintf(`CREATE OR REPLACE FUNCTION %s RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 		SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS %s`, function, postgres.QuoteLiteral(body))
 }

@@ -15,15 +15,32 @@ BEGIN
     END IF;
 END $$;
 
--- The text of a value, exact and in a form that the router can compute a key from.
-CREATE FUNCTION pgrekey.format_value(value anyelement) RETURNS text LANGUAGE sql STABLE
-SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS 'SELECT value::text';
+-- The text of a value, exact and in a form that the router can compute a key from. format calls the type's
+-- output function. A cast to text is a different function for bpchar, which it trims, and for any type that has a user's cast.
+CREATE FUNCTION pgrekey.format_value(value anyelement) RETURNS text LANGUAGE sql STABLE STRICT
+SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET bytea_output = hex AS $$ SELECT pg_catalog.format('%s', value) $$;
+
+-- The output function of xml omits the XML declaration.
+CREATE FUNCTION pgrekey.format_value(value xml) RETURNS text LANGUAGE sql STABLE STRICT RETURN value::text;
+
+-- Converts value to the type of target by an assignment cast, which raises where an explicit cast truncates. target has no type modifier.
+CREATE FUNCTION pgrekey.assign_value(target anyelement, value anycompatible) RETURNS anyelement LANGUAGE plpgsql AS $$
+BEGIN
+    target := value;
+    RETURN target;
+END $$;
+
+-- The text that value_text has after the modifier of type_name has padded or rounded it.
+CREATE FUNCTION pgrekey.normalize_value(value_text text, type_name text, OUT normalized text) LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE pg_catalog.format('SELECT pgrekey.format_value(%L::%s)', value_text, type_name) INTO normalized;
+END $$;
 
 -- Runs in the RETURNING list of the DELETE of old_row, so before any foreign key action. It deletes the rows that
 -- refer to old_row, and returns all of them as the UPDATE would have left them: an array of {depth, table, values, old}.
 -- assignments has the text of the columns that the UPDATE sets. partition is the tableoid of old_row.
 CREATE FUNCTION pgrekey.collect_moved_rows(old_row anyelement, partition oid, assignments jsonb, depth integer DEFAULT 0) RETURNS jsonb
-LANGUAGE plpgsql SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
+LANGUAGE plpgsql AS $$
 DECLARE
     relation regclass := (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = pg_catalog.pg_typeof(old_row));
     old_values jsonb;
@@ -32,7 +49,7 @@ DECLARE
     has_rows boolean;
     descendants jsonb;
 BEGIN
-    EXECUTE (SELECT format('SELECT pg_catalog.jsonb_object($2, ARRAY[%s])', string_agg(format('($1).%I::text', attname), ',' ORDER BY attnum))
+    EXECUTE (SELECT format('SELECT pg_catalog.jsonb_object($2, ARRAY[%s])', string_agg(format('pgrekey.format_value(($1).%I)', attname), ',' ORDER BY attnum))
              FROM pg_catalog.pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
         INTO old_values USING old_row, ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute
                                              WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum);
@@ -44,10 +61,13 @@ BEGIN
     FOR referring IN
         SELECT conname, conrelid::regclass AS child, confupdtype, condeferrable, conrelid = confrelid AS is_recursive,
             string_agg(format('($1).%I OPERATOR(%s.%s) referring.%I', parent_column.attname, oprnamespace::regnamespace, oprname, child_column.attname), ' AND ') AS condition,
-            jsonb_object_agg(child_column.attname, assignments -> parent_column.attname::text)
-                FILTER (WHERE assignments -> parent_column.attname::text <> old_values -> parent_column.attname::text) AS changes
+            -- The arguments of jsonb_build_object for the assignments of the cascade. The two columns can have different types.
+            string_agg(format('%L, pgrekey.format_value(pgrekey.assign_value(referring.%1$I, %L::%s))', child_column.attname, assignments ->> parent_column.attname, parent_type), ', ')
+                FILTER (WHERE CASE WHEN assignments ? parent_column.attname THEN
+                    pgrekey.normalize_value(assignments ->> parent_column.attname, parent_type) IS DISTINCT FROM old_values ->> parent_column.attname END) AS changes
         FROM pg_catalog.pg_constraint, unnest(conkey, confkey, conpfeqop) AS pair (child_number, parent_number, operator_oid), pg_catalog.pg_operator,
-            pg_catalog.pg_attribute AS child_column, pg_catalog.pg_attribute AS parent_column
+            pg_catalog.pg_attribute AS child_column, pg_catalog.pg_attribute AS parent_column,
+            pg_catalog.format_type(parent_column.atttypid, parent_column.atttypmod) AS parent_type
         WHERE contype = 'f' AND conparentid = 0 AND (confrelid = partition OR confrelid IN (SELECT relid FROM pg_catalog.pg_partition_ancestors(partition)))
             AND (child_column.attrelid, child_column.attnum, parent_column.attrelid, parent_column.attnum) = (conrelid, child_number, confrelid, parent_number)
             AND pg_operator.oid = operator_oid
@@ -63,9 +83,10 @@ BEGIN
             RAISE EXCEPTION 'the write would leave a row on the wrong shard, and the rows of table % that refer to it by "%" cannot follow it', referring.child, referring.conname
                 USING ERRCODE = 'feature_not_supported', HINT = 'Only a foreign key of another table that includes the shard key and has ON UPDATE CASCADE can follow.';
         END IF;
-        EXECUTE format('WITH removed AS (DELETE FROM %s AS referring WHERE %s RETURNING pgrekey.collect_moved_rows(referring.*, referring.tableoid, $2, $3) AS moved)
-                        SELECT jsonb_agg(element) FROM removed, jsonb_array_elements(moved) AS element', referring.child, referring.condition)
-            INTO descendants USING old_row, referring.changes, depth + 1;
+        EXECUTE format('WITH removed AS (DELETE FROM %s AS referring WHERE %s
+                                         RETURNING pgrekey.collect_moved_rows(referring.*, referring.tableoid, pg_catalog.jsonb_build_object(%s), $2) AS moved)
+                        SELECT jsonb_agg(element) FROM removed, jsonb_array_elements(moved) AS element', referring.child, referring.condition, referring.changes)
+            INTO descendants USING old_row, depth + 1;
         collected := collected || coalesce(descendants, '[]');
     END LOOP;
     RETURN collected;

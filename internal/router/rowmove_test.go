@@ -165,3 +165,30 @@ func TestRun_KeyUpdateMovesARowThatAppearsAfterTheRemoval(t *testing.T) {
 	require.ElementsMatch(t, []int{1, 2}, movedIDs)
 	require.Equal(t, []int64{second, second}, queryColumn[int64](t, conn, "SELECT customer_id FROM parcels"))
 }
+
+// A moved row has the values that the same UPDATE gives a row that stays on its shard.
+func TestRun_KeyUpdatePreservesValues(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE TYPE pair AS (number integer, label varchar(3));
+		CREATE DOMAIN quantity AS integer; CREATE DOMAIN ratio AS float8; CREATE DOMAIN code AS varchar(3);
+		CREATE FUNCTION describe_mood(mood) RETURNS text LANGUAGE sql RETURN 'sad'; CREATE CAST (mood AS text) WITH FUNCTION describe_mood;
+		CREATE FUNCTION rate_mood(integer) RETURNS mood LANGUAGE sql RETURN 'happy'::mood; CREATE CAST (integer AS mood) WITH FUNCTION rate_mood AS ASSIGNMENT;
+		CREATE TABLE samples (customer_id bigint, tenant_id bigint, fixed char(5), padded bpchar, mood mood, pair pair, quantity quantity, ratio ratio,
+			code code, label varchar(20), document xml, PRIMARY KEY (customer_id, tenant_id, fixed));
+		CREATE TABLE labels (customer_id bigint, tenant_id bigint, fixed text, FOREIGN KEY (customer_id, tenant_id, fixed) REFERENCES samples ON UPDATE CASCADE)`)
+	conn, first, second := c.connect(), c.findCustomer(0), c.findCustomer(1)
+	execute(t, conn, "SET extra_float_digits = 0; SET DateStyle = German")
+	updateAndRead := func(customerID int64, assignments string) []string {
+		execute(t, conn, `INSERT INTO samples VALUES ($1, 1, 'ab', 'a  ', 'happy', ROW(NULL, NULL), 1, 0.1::float8 + 0.2, 'x', 'y', '<?xml version="1.0"?><a/>')`, first)
+		execute(t, conn, "INSERT INTO labels VALUES ($1, 1, 'ab')", first)
+		execute(t, conn, fmt.Sprintf("UPDATE samples SET customer_id = %d, %s WHERE customer_id = %d", customerID, assignments, first))
+		return append(queryColumn[string](t, conn, "DELETE FROM labels RETURNING fixed"), queryColumn[string](t, conn,
+			"DELETE FROM samples RETURNING ROW(fixed, padded, mood, pair, quantity, float8send(ratio), code, label, document::text)::text")...)
+	}
+	for _, assignments := range []string{
+		"tenant_id = 1", "fixed = 'ab'", "fixed = 'cd'", "fixed = fixed || 'c'", "padded = 'b  '", "padded = padded", "mood = mood", "mood = quantity::integer", "mood = NULL",
+		"pair = ROW(1.6, 'abc')", "pair = '(1,a)'", "quantity = 1.6", "ratio = ratio * 3", "code = code || 'yz   '", "label = date '2020-01-02'", "label = true", "label = padded",
+	} {
+		require.Equal(t, updateAndRead(first, assignments), updateAndRead(second, assignments), assignments)
+	}
+}

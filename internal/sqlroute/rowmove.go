@@ -70,9 +70,9 @@ func (a *analyzer) convertToDeparture(statement *pg.Node, shardMap *shardmap.Map
 		if !isKey && departure == DepartureCount {
 			continue
 		}
-		expression := a.formatAssignment(update, column.Name)
+		expression, isLiteral := a.formatAssignment(update, column.Name)
 		if expression != "" {
-			names, values = append(names, postgres.QuoteLiteral(column.Name)), append(values, formatAssignedText(expression, &column))
+			names, values = append(names, postgres.QuoteLiteral(column.Name)), append(values, formatAssignedText(expression, isLiteral, qualifier+name, &column))
 		}
 		if isKey {
 			newKey = append(newKey, fmt.Sprintf("%s::%s AS %s", cmp.Or(expression, qualifier+name), column.TypeName, name))
@@ -94,10 +94,10 @@ func (a *analyzer) convertToDeparture(statement *pg.Node, shardMap *shardmap.Map
 }
 
 // formatAssignment returns the expression that update assigns to column, or "" if there is none.
-func (a *analyzer) formatAssignment(update *pg.UpdateStmt, column string) string {
+func (a *analyzer) formatAssignment(update *pg.UpdateStmt, column string) (expression string, isLiteral bool) {
 	index := slices.IndexFunc(update.TargetList, func(node *pg.Node) bool { return node.GetResTarget().Name == column })
 	if index < 0 {
-		return ""
+		return "", false
 	}
 	target := update.TargetList[index].GetResTarget()
 	value := target.Val
@@ -106,17 +106,18 @@ func (a *analyzer) formatAssignment(update *pg.UpdateStmt, column string) string
 	}
 	if len(target.Indirection) > 0 || value.GetSetToDefault() != nil || value.GetMultiAssignRef() != nil || isStar(value) {
 		a.refuse(refuseRowMove("DEFAULT, a subscript or a multi-column subquery in SET"))
-		return ""
+		return "", false
 	}
-	return a.formatExpression(value)
+	return a.formatExpression(value), value.GetAConst() != nil
 }
 
-// formatAssignedText returns the text of the value that column gets. Where it does not cast, the INSERT's input function converts.
-func formatAssignedText(expression string, column *catalog.Column) string {
-	if column.BuiltInTypeOID != 0 && !slices.Contains(truncatingTypes, column.BuiltInTypeOID) {
+// formatAssignedText returns the SQL for the text of the value that column gets from expression. columnSQL refers to the old value.
+// An explicit cast equals the assignment unless it truncates, and the UPDATE has already failed for a literal that is too long.
+func formatAssignedText(expression string, isLiteral bool, columnSQL string, column *catalog.Column) string {
+	if isLiteral || column.BuiltInTypeOID != 0 && !slices.Contains(truncatingTypes, column.BuiltInTypeOID) {
 		return "pgrekey.format_value(" + expression + "::" + column.TypeName + ")"
 	}
-	return expression + "::text"
+	return "pgrekey.format_value(pgrekey.assign_value(" + columnSQL + ", " + expression + "))"
 }
 
 // RowMove has what the router needs to insert the rows that an UPDATE moves.

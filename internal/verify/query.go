@@ -53,7 +53,7 @@ func formatRowHash(table *catalog.Table, oldestServerVersion int) string {
 	for _, column := range table.ListStoredColumns() {
 		field := postgres.QuoteIdentifier(column.Name)
 		if column.BuiltInTypeOID == 0 {
-			field += "::text"
+			field = "ROW(" + field + ")::text" // The type's output function. A user's cast could hide a difference.
 		}
 		fields = append(fields, field)
 	}
