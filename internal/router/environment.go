@@ -154,7 +154,11 @@ func (s *session) changeSettings(changes []sqlroute.Setting) error {
 	}
 	tx.effective = effective.withHint(hint)
 	for _, change := range changes {
-		if err := s.runTransactionCommand(formatSetting(change, true)); err != nil {
+		next := command{sql: formatSetting(change, true), key: change.Name}
+		if strings.EqualFold(change.Name, "datestyle") { // A value can set only one of its two parts.
+			next.key = next.sql
+		}
+		if err := s.runTransactionCommand(next); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -122,14 +123,25 @@ func (m *rowMove) removeRows() (rows []movedRow, err error) {
 		if message.GetType() != pgwire.TypeDataRow {
 			continue
 		}
-		var row pgproto3.DataRow
-		var collected []movedRow
-		if err := cmp.Or(row.Decode(message.GetBody()), json.Unmarshal(row.Values[0], &collected)); err != nil {
+		collected, err := decodeMovedRows(message.GetBody())
+		if err != nil {
 			return nil, fmt.Errorf("decode a moved row: %w", err)
 		}
 		rows = append(rows, collected...)
 	}
 	return rows, nil
+}
+
+func decodeMovedRows(dataRow []byte) (rows []movedRow, err error) {
+	var row pgproto3.DataRow
+	if err := row.Decode(dataRow); err != nil {
+		return nil, err
+	}
+	if len(row.Values) == 0 {
+		return nil, errors.New("the result has no column")
+	}
+	err = json.Unmarshal(row.Values[0], &rows)
+	return rows, err
 }
 
 func (e *execution) addMatchingShards(shards map[string]bool) {

@@ -40,6 +40,8 @@ type transaction struct {
 // command is a statement that is replayed on each connection that joins the transaction.
 type command struct {
 	sql string
+	// key is equal for two commands if the later one makes the earlier one redundant. It is empty for a SAVEPOINT.
+	key string
 	// savepoint is nil unless sql is a SAVEPOINT.
 	savepoint *savepoint
 }
@@ -210,7 +212,7 @@ func (s *session) beginTransaction(plan *sqlroute.Plan) error {
 func (s *session) setTransactionModes(plan *sqlroute.Plan) error {
 	tx := &s.transaction
 	if tx.pinned != nil || tx.hasSavepoint() {
-		return s.runTransactionCommand(plan.SQL)
+		return s.runTransactionCommand(command{sql: plan.SQL, key: plan.SQL})
 	}
 	if len(tx.opening) == 0 && plan.Kind != sqlroute.KindBegin {
 		tx.opening = append(tx.opening, "BEGIN")
@@ -220,14 +222,26 @@ func (s *session) setTransactionModes(plan *sqlroute.Plan) error {
 	return tx.checkReplayLimit()
 }
 
-// runTransactionCommand runs sql on the pinned connections, and records it for the replay.
-func (s *session) runTransactionCommand(sql string) error {
+// runTransactionCommand runs next on the pinned connections, and records it for the replay.
+func (s *session) runTransactionCommand(next command) error {
 	tx := &s.transaction
-	if err := tx.runOnPinned(sql); err != nil {
+	if err := tx.runOnPinned(next.sql); err != nil {
 		return err
 	}
-	tx.commands = append(tx.commands, command{sql: sql})
+	tx.recordCommand(next)
 	return tx.checkReplayLimit()
+}
+
+// recordCommand appends next, and deletes the command with its key that follows the last savepoint.
+// So commands grows only with the state that PostgreSQL also keeps: open savepoints and distinct settings.
+func (tx *transaction) recordCommand(next command) {
+	for index := len(tx.commands) - 1; next.savepoint == nil && index >= 0 && tx.commands[index].savepoint == nil; index-- {
+		if tx.commands[index].key == next.key {
+			tx.commands = slices.Delete(tx.commands, index, index+1)
+			break
+		}
+	}
+	tx.commands = append(tx.commands, next)
 }
 
 func (tx *transaction) checkReplayLimit() error {
@@ -243,11 +257,7 @@ func (s *session) createSavepoint(plan *sqlroute.Plan) error {
 		return newNoTransactionError("SAVEPOINT")
 	}
 	created := &savepoint{name: plan.Name, effective: tx.effective, afterCommit: tx.afterCommit, pinnedCount: len(tx.pinned)}
-	if err := s.runTransactionCommand(plan.SQL); err != nil {
-		return err
-	}
-	tx.commands[len(tx.commands)-1].savepoint = created
-	return nil
+	return s.runTransactionCommand(command{sql: plan.SQL, savepoint: created})
 }
 
 // findSavepoint returns the index in commands of the newest savepoint called name.
@@ -271,8 +281,13 @@ func (tx *transaction) releaseSavepoint(plan *sqlroute.Plan) error {
 	if err != nil {
 		return err
 	}
-	remaining := slices.DeleteFunc(tx.commands[index:], func(replayed command) bool { return replayed.savepoint != nil })
-	tx.commands = tx.commands[:index+len(remaining)]
+	released := slices.Clone(tx.commands[index:])
+	tx.commands = tx.commands[:index]
+	for _, replayed := range released {
+		if replayed.savepoint == nil {
+			tx.recordCommand(replayed)
+		}
+	}
 	return nil
 }
 
