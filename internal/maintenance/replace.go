@@ -37,7 +37,8 @@ func (o *Operator) ReplaceHost(ctx context.Context, host, successorHost string) 
 	if err := o.clearDiskLevel(ctx, host); err != nil {
 		return err
 	}
-	if err := runOnShards(shards, func(shard string) error { return o.replaceReplica(ctx, shard, host, candidateHosts) }); err != nil {
+	standbys := o.planStandbys(func(primary shardmap.Replica) bool { return primary.Host == host })
+	if err := runOnShards(shards, func(shard string) error { return o.replaceReplica(ctx, shard, host, candidateHosts, standbys) }); err != nil {
 		return err
 	}
 	// An agent that is running has reported its level again.
@@ -97,7 +98,7 @@ func (o *Operator) clearDiskLevel(ctx context.Context, host string) error {
 }
 
 // replaceReplica returns when the shard no longer needs the data on host.
-func (o *Operator) replaceReplica(ctx context.Context, shard, host string, candidateHosts []string) error {
+func (o *Operator) replaceReplica(ctx context.Context, shard, host string, candidateHosts []string, standbys standbyPlan) error {
 	for {
 		// The primary of a host that is down is about to be replaced by an election.
 		group, err := o.waitForGroup(ctx, shard, 0, func(ctx context.Context, group *shardmap.Group) error {
@@ -110,7 +111,7 @@ func (o *Operator) replaceReplica(ctx context.Context, shard, host string, candi
 			o.reportProgress("%s: replaced the replica on %s", shard, host)
 			return nil
 		case group.HasPrimary() && group.GetPrimary().Host == host:
-			err = o.switchPrimary(ctx, shard, o.View.GetState().ChooseStandbys([]string{shard})[shard])
+			err = o.switchToStandby(ctx, group, standbys)
 		default:
 			err = o.beginReplacement(ctx, group, host, candidateHosts)
 		}

@@ -18,11 +18,12 @@ func (o *Operator) RestartInstances(ctx context.Context, host string) error {
 	}
 	isSelected := func(replica shardmap.Replica) bool { return host == "" || replica.Host == host }
 	shards := o.listShards(func(group *shardmap.Group) bool { return host == "" || group.FindReplicaIndex(host) >= 0 })
-	return runOnShards(shards, func(shard string) error { return o.restartReplicas(ctx, shard, isSelected) })
+	standbys := o.planStandbys(isSelected)
+	return runOnShards(shards, func(shard string) error { return o.restartReplicas(ctx, shard, isSelected, standbys) })
 }
 
 // restartReplicas restarts the standbys first, which need a raised limit such as max_connections before their primary.
-func (o *Operator) restartReplicas(ctx context.Context, shard string, isSelected func(shardmap.Replica) bool) error {
+func (o *Operator) restartReplicas(ctx context.Context, shard string, isSelected func(shardmap.Replica) bool, standbys standbyPlan) error {
 	group, err := o.waitForGroup(ctx, shard, o.ReadyTimeout, o.checkReady)
 	if err != nil {
 		return err
@@ -43,7 +44,7 @@ func (o *Operator) restartReplicas(ctx context.Context, shard string, isSelected
 	if !isSelected(primary) {
 		return nil
 	}
-	if err := o.switchPrimary(ctx, shard, o.View.GetState().ChooseStandbys([]string{shard})[shard]); err != nil {
+	if err := o.switchToStandby(ctx, group, standbys); err != nil {
 		return err
 	}
 	return o.switchPrimary(ctx, shard, primary.Host)

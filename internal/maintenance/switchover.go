@@ -52,6 +52,23 @@ func (o *Operator) SwitchHost(ctx context.Context, host string) error {
 	return o.switchShards(ctx, shards, o.View.GetState().ChooseStandbys(shards))
 }
 
+// standbyPlan has, by shard, the host that takes over its primary.
+type standbyPlan map[string]string
+
+// planStandbys chooses for all selected primaries together. Concurrent choices for single shards would all find the same host least loaded.
+func (o *Operator) planStandbys(isSelected func(primary shardmap.Replica) bool) standbyPlan {
+	return o.View.GetState().ChooseStandbys(o.listShards(func(group *shardmap.Group) bool { return isSelected(group.GetPrimary()) }))
+}
+
+// switchToStandby moves the primary of group to its host in plan, or to another standby if the group has changed since.
+func (o *Operator) switchToStandby(ctx context.Context, group *shardmap.Group, plan standbyPlan) error {
+	targetHost := plan[group.Name]
+	if index := group.FindReplicaIndex(targetHost); index < 0 || index == group.PrimaryIndex {
+		targetHost = o.View.GetState().ChooseStandbys([]string{group.Name})[group.Name]
+	}
+	return o.switchPrimary(ctx, group.Name, targetHost)
+}
+
 // SpreadPrimaries gives the hosts equal numbers of each layout's primaries, as far as their replicas allow.
 func (o *Operator) SpreadPrimaries(ctx context.Context) error {
 	targetHosts := o.View.GetState().PlanSpread()
