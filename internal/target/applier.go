@@ -49,8 +49,9 @@ type Applier struct {
 	// isDraining is true from the first transaction that drains the inbox until one finds it empty.
 	isDraining atomic.Bool
 
-	// loadMutex guards loadSession, isDrainedForDDL and lastDrainedCount.
-	loadMutex   sync.Mutex
+	// loadMutex guards loadSession, isDrainedForDDL and lastDrainedCount. BeginGeneration excludes the loader
+	// in shared mode, so that many sources can share one commit. control.commitMutex serializes their changes.
+	loadMutex   sync.RWMutex
 	loadSession *session
 	// isDrainedForDDL is true if the inbox was empty at some time after the last index was built.
 	isDrainedForDDL bool

@@ -56,8 +56,8 @@ func (a *Applier) BeginGeneration(_ context.Context, request *shufflepb.BeginGen
 	earlier, err := a.findStream(request.GetStream())
 	isFirst := err == nil && earlier.generation == 0
 	if !isFirst {
-		a.loadMutex.Lock()
-		defer a.loadMutex.Unlock()
+		a.loadMutex.RLock()
+		defer a.loadMutex.RUnlock()
 	}
 	return a.changeStream(source, func(batch *pgx.Batch) (func() error, error) {
 		s, err := a.findStream(request.GetStream())
