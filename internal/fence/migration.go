@@ -52,7 +52,7 @@ func FormatTriggers(shardMap *shardmap.Map, shard string, table *catalog.Table) 
 
 // DropUnusedFunctions is the statement of a script that drops the trigger functions of renamed and dropped tables.
 const DropUnusedFunctions = `DO $$ DECLARE unused regprocedure; BEGIN
-	FOR unused IN SELECT oid FROM pg_proc WHERE pronamespace = 'pgrekey'::regnamespace AND proname ~ '^check_row_'
+	FOR unused IN SELECT oid FROM pg_proc WHERE pronamespace = 'pgrekey'::regnamespace AND proname ~ '^(check|index)_row_'
 		AND oid NOT IN (SELECT tgfoid FROM pg_trigger) LOOP EXECUTE format('DROP FUNCTION %s', unused); END LOOP; END $$`
 
 // ReadSchemaVersion returns the ID of the last migration that committed on the shard, or 0.

@@ -4,12 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
-	"slices"
 
-	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/change"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/source"
 )
 
 // listStatements returns the administrator's statements that make shard ready for rows under the next schema.
@@ -30,7 +29,7 @@ func (d *difference) listStatements(shard string) (statements []string, err erro
 	for _, table := range streamSchema.Tables {
 		earlier := d.earlierTables[table.QuotedName]
 		if earlier == nil {
-			statements = append(statements, listPublishingStatements(table)...)
+			statements = append(statements, table.FormatParkedDefinition(), source.FormatPublishing(table))
 			continue
 		}
 		for _, column := range table.Columns[len(earlier.ListStoredColumns()):] {
@@ -42,28 +41,6 @@ func (d *difference) listStatements(shard string) (statements []string, err erro
 		}
 	}
 	return statements, nil
-}
-
-// listPublishingStatements adds an empty table to the streams. The end of the move restores its replica identity.
-func listPublishingStatements(table *change.Table) []string {
-	statements := []string{table.FormatParkedDefinition()}
-	identity, clause := table.ListIdentityNames(), "FULL"
-	if !table.NeedsFullIdentity(identity) {
-		indexName := table.FormatIdentityIndexName()
-		position := slices.IndexFunc(table.UniqueIndexes, func(index catalog.UniqueIndex) bool {
-			return index.Predicate == "" && !index.IsDeferrable && !index.IsExclusion && len(index.Expressions) == len(identity) && slices.Equal(index.Columns, identity)
-		})
-		if position >= 0 {
-			indexName = postgres.QuoteIdentifier(table.UniqueIndexes[position].Name)
-		} else {
-			statements = append(statements, fmt.Sprintf("CREATE UNIQUE INDEX %s ON %s (%s)", indexName, table.QuotedName, postgres.FormatColumnList("", identity)))
-		}
-		clause = "USING INDEX " + indexName
-	}
-	return append(statements,
-		fmt.Sprintf("INSERT INTO pgrekey.original_identity VALUES (%s, 'DEFAULT')", postgres.QuoteLiteral(table.QuotedName)),
-		fmt.Sprintf("ALTER TABLE %s REPLICA IDENTITY %s", table.QuotedName, clause),
-		fmt.Sprintf("ALTER PUBLICATION %s ADD TABLE ONLY %s", change.PublicationName, table.QuotedName))
 }
 
 // listFinalStatements returns the end of the script of every shard.

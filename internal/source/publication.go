@@ -107,6 +107,28 @@ func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table
 	})
 }
 
+// FormatPublishing returns the statements that add an empty table to the publication.
+// They choose its identity as setReplicaIdentity does, but inside the transaction that created it.
+func FormatPublishing(table *change.Table) string {
+	identity, indexCreation := table.ListIdentityNames(), ""
+	if !table.NeedsFullIdentity(identity) {
+		indexCreation = fmt.Sprintf("IF usable_index IS NULL THEN CREATE UNIQUE INDEX %s ON %s (%s); usable_index := %s; END IF;",
+			table.FormatIdentityIndexName(), table.QuotedName, postgres.FormatColumnList("", identity), postgres.QuoteLiteral(table.FormatIdentityIndexName()))
+	}
+	var nameLiterals []string
+	for _, name := range identity {
+		nameLiterals = append(nameLiterals, postgres.QuoteLiteral(name))
+	}
+	block := fmt.Sprintf(`DECLARE original_clause text; is_sufficient boolean; usable_index text; BEGIN
+		EXECUTE %s INTO original_clause, is_sufficient, usable_index USING %s::text, ARRAY[%s]::text[];
+		IF is_sufficient THEN RETURN; END IF;
+		%s
+		INSERT INTO pgrekey.original_identity VALUES (%[2]s, original_clause);
+		EXECUTE 'ALTER TABLE ' || %[2]s || ' REPLICA IDENTITY ' || coalesce('USING INDEX ' || usable_index, 'FULL'); END`,
+		postgres.QuoteLiteral(identityStatusQuery), postgres.QuoteLiteral(table.QuotedName), strings.Join(nameLiterals, ", "), indexCreation)
+	return fmt.Sprintf("DO %s; ALTER PUBLICATION %s ADD TABLE ONLY %s", postgres.QuoteLiteral(block), change.PublicationName, table.QuotedName)
+}
+
 func dropIdentityIndex(ctx context.Context, conn *pgx.Conn, table *change.Table) error {
 	_, err := conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+pgx.Identifier{table.Schema, table.FormatIdentityIndexName()}.Sanitize())
 	return err

@@ -132,12 +132,22 @@ func TestMigration_StopsOnEveryShard(t *testing.T) {
 		BEGIN ATOMIC SELECT pg_sleep(600) WHERE customer_id = %d; SELECT customer_id <> %d; END`, f.findCustomer(0), f.findCustomer(1)))
 	f.requireFailure("ALTER TABLE notes ADD CHECK (is_slow(customer_id))", "23514", "is violated by some row")
 
-	result := f.startStatement(f.client, fmt.Sprintf("ALTER TABLE notes ADD CHECK (customer_id = %d OR is_slow(customer_id))", f.findCustomer(1)))
-	f.waitUntil("the DDL runs", func(*workflow.Status) bool {
-		return len(f.queryOldShards("SELECT state FROM pg_stat_activity WHERE wait_event = 'PgSleep'")) > 0
-	})
+	slowDDL := fmt.Sprintf("ALTER TABLE notes ADD CHECK (customer_id = %d OR is_slow(customer_id))", f.findCustomer(1))
+	countSleepingBackends := func() int {
+		return len(f.queryOldShards("SELECT state FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
+	}
+	f.waitUntil("the failed DDL has stopped", func(*workflow.Status) bool { return countSleepingBackends() == 0 })
+	result := f.startStatement(f.client, slowDDL)
+	f.waitUntil("the DDL runs", func(*workflow.Status) bool { return countSleepingBackends() > 0 })
 	require.NoError(t, f.client.PgConn().CancelRequest(t.Context()))
 	require.Equal(t, "57014", postgres.GetSQLState(<-result))
+
+	// A shard that shuts down ends its connections with 57P01, which a client would take for the end of its own.
+	f.waitUntil("the DDL has stopped", func(*workflow.Status) bool { return countSleepingBackends() == 0 })
+	result = f.startStatement(f.client, slowDDL)
+	f.waitUntil("the DDL runs again", func(*workflow.Status) bool { return countSleepingBackends() > 0 })
+	f.queryOldShards("SELECT pg_terminate_backend(pid)::text FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	require.Equal(t, "40001", postgres.GetSQLState(<-result))
 	f.run("ALTER TABLE notes ADD rank integer")
 	require.Empty(t, f.queryOldShards("SELECT conname FROM pg_constraint WHERE conrelid = 'notes'::regclass AND contype = 'c'"))
 }
@@ -238,6 +248,13 @@ func TestMigration_LookupIndexesFollowTheTables(t *testing.T) {
 	f.execute(f.client, "ALTER TABLE events DETACH PARTITION small_events")
 	insertRows("small_events", 1)
 	f.requireSuperset()
+
+	listFunctions := func() []string {
+		return f.queryTexts(f.conns[f.layouts[1][0]], "SELECT proname::text FROM pg_proc WHERE proname ~ '^index_row_'")
+	}
+	functionCount := len(listFunctions())
+	f.execute(f.client, "DROP TABLE purchases")
+	require.Len(t, listFunctions(), functionCount-1)
 }
 
 // The shards commit a migration one after another, so a plan can find their schemas different.
