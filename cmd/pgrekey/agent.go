@@ -9,7 +9,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/agent"
 )
 
-// agentGCPercent spaces the collections of a small heap through which every copied byte passes.
+// agentGCPercent is the default GOGC under agentMemoryLimit. It spaces the collections of a small heap through which every copied byte passes.
 const agentGCPercent = 400
 
 // agentMemoryLimit is the default GOMEMLIMIT. Without one, the heap grows to twice the buffered rows.
@@ -18,8 +18,11 @@ const agentMemoryLimit = 400 << 20
 func newAgentCommand() *cobra.Command {
 	command := newRoleCommand("agent", "Run the agent of a host: its PostgreSQL instances and their part of a move", agent.Run)
 	command.PreRun = func(*cobra.Command, []string) {
-		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(agentMemoryLimit)
+		if os.Getenv("GOMEMLIMIT") != "" {
+			return
+		}
+		debug.SetMemoryLimit(agentMemoryLimit)
+		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(agentGCPercent)
 		}
 	}
