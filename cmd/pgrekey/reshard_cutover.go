@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
@@ -29,7 +30,7 @@ func newCutoverCommand(newCommand reshardFactory) *cobra.Command {
 			case isDryRun:
 				return errors.New("--dry-run needs --tenant")
 			}
-			return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Percent: percent})
+			return r.cutOverPercent(ctx, percent)
 		})
 	flags := command.Flags()
 	flags.IntVar(&percent, "percent", 100, "stop when this share of all ranges has moved")
@@ -37,6 +38,19 @@ func newCutoverCommand(newCommand reshardFactory) *cobra.Command {
 	flags.BoolVar(&isDryRun, "dry-run", false, "with --tenant, only show the ranges and the other values in them")
 	command.MarkFlagsMutuallyExclusive("percent", "tenant")
 	return command
+}
+
+// cutOverPercent succeeds if the share is already exceeded, so that a script can be repeated.
+func (r *reshardInvocation) cutOverPercent(ctx context.Context, percent int) error {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if percent >= 0 && status.Phase == shardmap.PhaseStreaming && status.MovedRangeCount > cutover.CountRangesAtPercent(status.RangeCount, percent) {
+		fmt.Fprintf(r.stderr, "%d of %d ranges have already moved, which is more than --percent %d. A cutover moves no range back; `pgrekey reshard rollback` does.\n",
+			status.MovedRangeCount, status.RangeCount, percent)
+	}
+	return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Percent: percent})
 }
 
 func (r *reshardInvocation) cutOverTenant(ctx context.Context, value string, isDryRun bool) error {

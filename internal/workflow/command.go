@@ -78,8 +78,12 @@ func acceptRequest(shardMap *shardmap.Map, request shardmap.Request) (*shardmap.
 	move := shardMap.Move
 	if move == nil {
 		// Repeating the command that ended the last move succeeds.
-		if last := shardMap.LastMove; last != nil && last.Request.Command == request.Command {
+		last := shardMap.LastMove
+		if last != nil && last.Request.Command == request.Command {
 			return last.Request, errUnchanged
+		}
+		if last != nil && last.Request.Command == shardmap.CommandRetire && (request.Command == shardmap.CommandAbort || request.Command == shardmap.CommandRollback) {
+			return nil, refuse("the last move was retired, so `pgrekey reshard %s` cannot undo it; to return to the earlier key, start a new move with `pgrekey reshard start`", request.Command)
 		}
 		return nil, errNoMove
 	}

@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"maps"
 	"strings"
 	"testing"
 
@@ -24,4 +25,24 @@ func TestWorkflow_EndOfAMoveWaitsForPreparedTransactions(t *testing.T) {
 	f.execute(conn, "ROLLBACK PREPARED "+name)
 	require.Empty(t, f.waitForRequest())
 	require.Equal(t, shardmap.PhaseAborted, f.getStatus().Phase)
+}
+
+// The server of an attached shard outlives its shard, and would keep the locks of a prepared transaction forever.
+func TestWorkflow_CleanupWaitsForPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(10))
+	shard, state := f.layouts[1][0], *f.store.view.GetState()
+	group := *state.Groups[shard]
+	group.Attachment = &shardmap.Attachment{Addresses: []string{f.servers[shard].Address}, Login: f.servers[shard].Credentials.BuildAdministratorLogin()}
+	state.Groups = maps.Clone(state.Groups)
+	state.Groups[shard] = &group
+	f.store.view.SetState(&state)
+	name := "'pgrekey:" + strings.Repeat("0", 32) + ":" + f.layouts[0][0] + ":" + shard + ":'"
+	f.execute(f.conns[shard], "BEGIN; PREPARE TRANSACTION "+name)
+	_, err := f.workflow.DeleteRetiredShards(t.Context(), false)
+	require.ErrorContains(t, err, "is in doubt")
+	f.execute(f.conns[shard], "ROLLBACK PREPARED "+name)
+	deletedShards, err := f.workflow.DeleteRetiredShards(t.Context(), false)
+	require.NoError(t, err)
+	require.Equal(t, f.layouts[1], deletedShards)
 }

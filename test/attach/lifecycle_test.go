@@ -111,6 +111,15 @@ func TestMove_DownstreamConsumerSeesEachWriteOnce(t *testing.T) {
 	require.Equal(t, writes, decodeChanges(t, shards, true))
 	require.Greater(t, len(decodeChanges(t, shards, false)), len(writes)+300)
 
+	c.requireRefusal("reshard abort", "the last move was retired")
+
+	// No shard loses its decisions while another has a prepared transaction. This one stays in doubt, because it has no coordinator.
+	preparedName := "'pgrekey:" + strings.Repeat("0", 32) + ":missing:shard1_001:'"
+	sources[1].execute("BEGIN; PREPARE TRANSACTION " + preparedName)
+	c.requireRefusal("cluster detach", "is in doubt", "run the command again")
+	require.Contains(t, sources[0].dumpSchema(), "pgrekey")
+	sources[1].execute("ROLLBACK PREPARED " + preparedName)
+
 	// The runbook's last step removes the old shards while the routers keep serving the new ones.
 	router := c.connectRouter()
 	c.runCommands("cluster detach")

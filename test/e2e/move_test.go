@@ -78,7 +78,11 @@ func TestMove_SplitOnTheSameKey(t *testing.T) {
 func TestMove_FromOneShard(t *testing.T) {
 	f := startFixture(t, 1, workload.ShapeRandomText)
 	f.startLoad()
-	f.runScript("start --wait; verify; cutover --percent 50; sleep 2s; cutover; sleep 1s; retire --yes")
+	f.runScript("start --wait; verify; cutover --percent 50; sleep 2s")
+	output, err := f.createCommand("reshard", "cutover", "--percent", "10").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "which is more than --percent 10")
+	f.runScript("cutover; sleep 1s; retire --yes")
 	f.requireMatch(harness.LayoutCurrent, newShardCount)
 }
 
