@@ -77,6 +77,18 @@ func TestController_AssignRates(t *testing.T) {
 		rate := (&simulation{maxRate: 10 * capacity, getLatency: getLatency}).measureRates()["a"]
 		require.InEpsilon(t, shardmap.DefaultLatencyMargin, getLatency(rate)-getLatency(shardmap.DefaultMinRate), 0.2)
 	})
+	t.Run("stays near the rate at which commits slow down", func(t *testing.T) {
+		t.Parallel()
+		for _, baseline := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+			s := &simulation{maxRate: 10 * capacity, getLatency: func(rate float64) time.Duration {
+				if rate > capacity {
+					return 5 * max(baseline, 10*time.Millisecond)
+				}
+				return baseline
+			}}
+			require.InEpsilon(t, capacity, s.measureRates()["a"], 0.15, "baseline %s", baseline)
+		}
+	})
 	t.Run("is not held at the floor by stalls that it does not cause", func(t *testing.T) {
 		t.Parallel()
 		random := rand.New(rand.NewPCG(1, 0))
