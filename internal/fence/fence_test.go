@@ -184,7 +184,7 @@ func TestFreeze_StopsWritersAtEveryIsolationLevel(t *testing.T) {
 		require.NoError(t, s.conn.QueryRow(t.Context(), "SELECT total FROM public.invoices WHERE id = 0").Scan(&total))
 		return total
 	}
-	for cutID := int64(11); cutID < 200; cutID++ {
+	for cutID := int64(11); cutID < 200 || acknowledgedCount.Load() == 0 && cutID < 10000; cutID++ {
 		require.NoError(t, s.freeze(cutID))
 		frozenTotal := readTotal()
 		time.Sleep(3 * time.Millisecond)

@@ -2,9 +2,7 @@ package localcluster_test
 
 import (
 	"context"
-	"log/slog"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/clusterstatus"
-	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/etcdstore"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -137,7 +134,7 @@ func TestFailover_StaleStandbyAloneIsNotPromoted(t *testing.T) {
 	standbys[0].takeOffline()
 	standbys[1].bringOnline()
 	waitUntil(t, "the stale standby runs", func() bool {
-		_, err := queryValue[int](standbys[1].DSN, time.Second, "SELECT 1")
+		_, err := queryValue[int](standbys[1].DSN, waitTimeout, "SELECT 1")
 		return err == nil
 	})
 	require.False(t, cluster.tryInsert(4*time.Second))
@@ -197,8 +194,13 @@ func TestFailover_OldDiskAndStaleStandbyAreNoQuorum(t *testing.T) {
 	primary.signalHost(syscall.SIGSTOP)
 	restorePrimary := copyDirectory(t, primary.instance.Directory)
 	primary.signalHost(syscall.SIGCONT)
-	cluster.insertRows(20)
-	time.Sleep(2 * time.Second) // The controller probes the primary several times.
+	cluster.insertRows(19)
+	store, newerLSN := cluster.openStore(), requireValue[uint64](t, primary.DSN, "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint")
+	cluster.insertRows(1)
+	waitUntil(t, "the controller knows that a quorum has the rows", func() bool {
+		stored, err := store.RaiseWatermarks(t.Context(), etcdstore.Watermarks{"shard1_000": {}})
+		return err == nil && stored["shard1_000"].LSN >= newerLSN
+	})
 	primary.takeOffline()
 	standbys[0].takeOffline()
 	restorePrimary()
@@ -255,14 +257,10 @@ func TestFailover_LogicalSlotSurvives(t *testing.T) {
 func TestFailover_SkipsAllocatedTimelines(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	node, err := config.LoadNode(filepath.Join(cluster.directory, config.ClusterFileName), "")
-	require.NoError(t, err)
-	store, err := etcdstore.Open(node, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	defer store.Close()
+	store := cluster.openStore()
 	for _, lastTimeline := range []uint32{4, 9} {
 		primary, _ := cluster.getReplicas()
-		_, err = store.UpdateGroup(t.Context(), "shard1_000", func(group *shardmap.Group) error {
+		_, err := store.UpdateGroup(t.Context(), "shard1_000", func(group *shardmap.Group) error {
 			group.LastTimeline = lastTimeline
 			return nil
 		})

@@ -18,14 +18,9 @@ func TestTerminateSessions_SparesACommitThatWaitsForStandbys(t *testing.T) {
 	waitUntil := func(condition string) {
 		require.Eventually(t, func() (isTrue bool) { return admin.QueryRow(ctx, "SELECT "+condition).Scan(&isTrue) == nil && isTrue }, time.Minute, 5*time.Millisecond, condition)
 	}
-	setStandbyNames := func(names string) {
-		require.NoError(t, admin.PgConn().Exec(ctx, "ALTER SYSTEM SET synchronous_standby_names = '"+names+"'").Close())
-		waitUntil("pg_reload_conf() AND current_setting('synchronous_standby_names') = '" + names + "'")
-		require.NoError(t, admin.PgConn().Exec(ctx, "CHECKPOINT").Close()) // The checkpointer publishes the setting first.
-	}
 	begin := "BEGIN;" + m.formatMarker("pg_advisory_xact_lock_shared")
 	require.NoError(t, idle.PgConn().Exec(ctx, begin).Close())
-	setStandbyNames("missing")
+	postgrestest.SetStandbyNames(t, admin, "missing")
 	commitResult := make(chan error, 1)
 	go func() {
 		commitResult <- committer.PgConn().Exec(ctx, begin+"CREATE TABLE public.items ();"+postgres.CommitGuard+"; COMMIT").Close()
@@ -36,7 +31,7 @@ func TestTerminateSessions_SparesACommitThatWaitsForStandbys(t *testing.T) {
 	waitUntil("NOT EXISTS (SELECT FROM pg_stat_activity WHERE state = 'idle in transaction')")
 	var isVisible bool
 	require.NoError(t, admin.QueryRow(ctx, "SELECT to_regclass('public.items') IS NOT NULL").Scan(&isVisible))
-	setStandbyNames("")
+	postgrestest.SetStandbyNames(t, admin, "")
 	require.NoError(t, <-commitResult)
 	require.False(t, isVisible)
 }

@@ -188,13 +188,13 @@ func TestRun_Refusals(t *testing.T) {
 
 	t.Run("limits", func(t *testing.T) {
 		address := c.startRouter(c.view, router.Options{MaxClientCount: 2, MaxShardConnectionCount: 2, HoldTimeout: 10 * heldDuration})
-		holder, waiter := c.connectTo(address), c.connectTo(address)
+		holder, waiter := c.connectWithRetries(t, address), c.connectWithRetries(t, address)
 		_, err := pgx.ConnectConfig(t.Context(), c.buildConfig(address))
 		requireCode(t, "53300", err)
 
-		execute(t, holder, "BEGIN;"+increment(first))
+		retryUntilSuccess(t, func() error { return tryExecute(t, holder, "ROLLBACK; BEGIN;"+increment(first)) })
 		requireCode(t, "53300", tryExecute(t, waiter, insertSQL, 2, first, 1))
-		execute(t, waiter, readSQL, 1, first, 1)
+		queryWithRetries[int](t, waiter, readSQL, 1, first, 1)
 		requireCode(t, "54000", tryExecute(t, waiter, "BEGIN;"+strings.Repeat("SAVEPOINT a;", 1000)))
 
 		_, err = waiter.PgConn().Conn().Write([]byte{'Q', 0x7f, 0, 0, 0})

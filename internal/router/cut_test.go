@@ -123,15 +123,19 @@ func TestRun_Cut(t *testing.T) {
 		},
 		"stale router neither serves nor applies": func(t *testing.T, conn *pgx.Conn, first, _ int64) {
 			staleView := shardmap.NewView(c.view.GetState())
-			stale := c.connectTo(c.startRouter(staleView, router.Options{HoldTimeout: heldDuration}))
+			// The first router refuses every request that it would have to hold.
+			stale := c.connectTo(c.startRouter(staleView, router.Options{MaxHeldRequestCount: -1}))
+			holding := c.connectWithRetries(t, c.startRouter(staleView, router.Options{HoldTimeout: heldDuration}))
 			c.freezeTenant(first).commit()
 			execute(t, conn, incrementSQL, 1, 1, first)
 			for _, sql := range []string{readSQL, incrementSQL, insertSQL} {
 				requireCode(t, "40001", tryExecute(t, stale, sql, 5, 1, first))
 			}
 			requireCode(t, "40001", tryExecute(t, stale, "SELECT count(*) FROM items"))
+			requireCode(t, "40001", tryExecute(t, holding, readSQL, 1, 1, first))
 			staleView.SetState(c.view.GetState())
 			require.Equal(t, []int64{1}, queryColumn[int64](t, stale, "SELECT total FROM items WHERE tenant_id = $1", first))
+			require.Equal(t, []int64{1}, queryWithRetries[int64](t, holding, readSQL, 1, 1, first))
 		},
 		"held requests are limited and cancelable": func(t *testing.T, _ *pgx.Conn, first, _ int64) {
 			address := c.startRouter(c.view, router.Options{MaxHeldRequestCount: 1})

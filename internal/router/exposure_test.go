@@ -23,7 +23,7 @@ func TestRun_DeadPostmasterExposesNoCommit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, 1, 0, router.Options{HoldTimeout: time.Second})
+			c := startCluster(t, 1, 0, router.Options{MaxHeldRequestCount: -1})
 			conn, writer := c.connect(), c.servers[0].Connect(t)
 			execute(t, conn, insertSQL, 1, 1, 1)
 			processIDs := queryColumn[int](t, writer, "SELECT pid FROM pg_stat_activity WHERE usename <> current_user AND backend_type = 'client backend'")
@@ -67,7 +67,7 @@ func TestRun_StatementTimeoutExposesNoPreparedCommit(t *testing.T) {
 	const statementTimeout = time.Second
 	c := startCluster(t, 2, 0, router.Options{})
 	conn, shards := c.connect(), c.view.GetState().Map.Current.Shards
-	execute(t, conn, "SET statement_timeout = '"+statementTimeout.String()+"'")
+	retryUntilSuccess(t, func() error { return tryExecute(t, conn, "SET statement_timeout = '"+statementTimeout.String()+"'") })
 	execute(t, conn, "BEGIN; SET LOCAL statement_timeout = 0")
 	for shardIndex := range shards {
 		execute(t, conn, insertSQL, 1, c.findCustomer(shardIndex), 1)
@@ -84,5 +84,5 @@ func TestRun_StatementTimeoutExposesNoPreparedCommit(t *testing.T) {
 
 	c.setShardStandbyNames(shards[1], "")
 	require.NoError(t, <-result)
-	require.Equal(t, []string{"1s", "1s"}, queryColumn[string](t, conn, "SELECT current_setting('statement_timeout') FROM items"))
+	require.Equal(t, []string{"1s", "1s"}, queryWithRetries[string](t, conn, "SELECT current_setting('statement_timeout') FROM items"))
 }

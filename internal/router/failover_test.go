@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/router"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -20,14 +21,7 @@ var onlyShard = shardmap.FormatShardName(1, 0)
 func (c *cluster) setStandbyNames(names string) { c.setShardStandbyNames(onlyShard, names) }
 
 func (c *cluster) setShardStandbyNames(shard, names string) {
-	admin := c.admins[shard]
-	execute(c.t, admin, "ALTER SYSTEM SET synchronous_standby_names = '"+names+"'")
-	execute(c.t, admin, "SELECT pg_reload_conf()")
-	require.Eventually(c.t, func() bool {
-		return queryColumn[string](c.t, admin, "SHOW synchronous_standby_names")[0] == names
-	}, testTimeout, pollInterval)
-	// The checkpointer publishes the setting to the backends, before it serves this request.
-	execute(c.t, admin, "CHECKPOINT")
+	postgrestest.SetStandbyNames(c.t, c.admins[shard], names)
 }
 
 // mutedWriter discards what it is given once isMuted is set.

@@ -133,9 +133,9 @@ func TestRun_KeyUpdateOverridesAStalledVerification(t *testing.T) {
 	require.NoError(t, fence.ReleaseEvictions(t.Context(), verifier))
 
 	require.NoError(t, fence.HoldEvictions(t.Context(), verifier))
-	result := executeAsync(t, conn, "UPDATE items SET customer_id = $1 WHERE customer_id = $2 AND tenant_id = $3", c.findCustomer(1), c.findCustomer(0), tenantIDs[1])
-	requireHeld(t, result)
-	require.NoError(t, <-result)
+	startTime := time.Now()
+	execute(t, conn, "UPDATE items SET customer_id = $1 WHERE customer_id = $2 AND tenant_id = $3", c.findCustomer(1), c.findCustomer(0), tenantIDs[1])
+	require.Greater(t, time.Since(startTime), heldDuration, "the row move did not wait for the verification")
 	require.ErrorContains(t, fence.ReleaseEvictions(t.Context(), verifier), "a row moved")
 }
 
@@ -145,6 +145,7 @@ func TestRun_KeyUpdateMovesARowThatAppearsAfterTheRemoval(t *testing.T) {
 	c := startClusterWithSchema(t, 2, 0, router.Options{}, "CREATE TABLE parcels (id bigint, customer_id bigint, tenant_id bigint)")
 	conn, holder, first, second := c.connect(), c.connect(), c.findCustomer(0), c.findCustomer(1)
 	execute(t, conn, "INSERT INTO parcels VALUES (1, $1, 1)", first)
+	execute(t, conn, "SET lock_timeout = '1min'") // It replaces the router's short timeout against deadlocks.
 	execute(t, holder, "BEGIN")
 	execute(t, holder, "SELECT FROM parcels WHERE customer_id = $1 FOR KEY SHARE", first) // It blocks a DELETE, but not an UPDATE.
 	var group errgroup.Group

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,8 +34,14 @@ func TestRun_SwitchoverLetsOpenTransactionsFinish(t *testing.T) {
 	} {
 		execute(t, conn, "BEGIN")
 		execute(t, conn, scenario.firstSQL)
-		c.setSwitchover(shard, &shardmap.Switchover{ID: scenario.name})
-		require.Eventually(t, func() bool { return tryExecute(t, other, "SELECT 1") != nil }, testTimeout, pollInterval, scenario.name)
+		var startTime time.Time
+		require.Eventually(t, func() bool {
+			if time.Since(startTime) > shardmap.SwitchoverHoldTimeout { // The hold has expired before a request met it.
+				startTime = time.Now()
+				c.setSwitchover(shard, &shardmap.Switchover{ID: startTime.String()})
+			}
+			return tryExecute(t, other, "SELECT 1") != nil
+		}, testTimeout, pollInterval, scenario.name)
 		require.NoError(t, tryExecute(t, conn, scenario.secondSQL), scenario.name)
 		c.setSwitchover(shard, nil)
 		require.Eventually(t, func() bool { return tryExecute(t, other, "SELECT 1") == nil }, testTimeout, pollInterval, scenario.name)

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/twophase"
@@ -169,13 +168,7 @@ func TestResolver_IgnoresUnreplicatedDecision(t *testing.T) {
 	c := startCluster(t)
 	decided, _ := c.prepareMark(1)
 	require.NoError(t, decided.Decide())
-	setStandbys := func(names string) {
-		for _, sql := range []string{"ALTER SYSTEM SET synchronous_standby_names = " + postgres.QuoteLiteral(names), "SELECT pg_reload_conf(), pg_sleep(0.2)"} {
-			_, err := c.admins[0].Exec(t.Context(), sql)
-			require.NoError(t, err)
-		}
-	}
-	setStandbys("missing")
+	postgrestest.SetStandbyNames(t, c.admins[0], "missing")
 	c.startResolver(c.state)
 	for range 2 { // The second wait shows that the resolver did not accept the canceled one.
 		require.Eventually(t, func() bool {
@@ -185,7 +178,7 @@ func TestResolver_IgnoresUnreplicatedDecision(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		require.Equal(t, []int{0, 1, 1}, c.countRows("pg_prepared_xacts"))
 	}
-	setStandbys("")
+	postgrestest.SetStandbyNames(t, c.admins[0], "")
 	c.waitUntilEmpty("pg_prepared_xacts")
 	require.Equal(t, []int{1, 1, 1}, c.countRows("public.marks"))
 }

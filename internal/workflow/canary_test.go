@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/workflow"
 )
@@ -54,10 +55,6 @@ func TestWorkflow_DefersUnhealthyTargets(t *testing.T) {
 	f.startMove()
 	f.runRequest(shardmap.CommandVerify, 0)
 	withoutQuorum, withoutAgent, healthy := f.layouts[1][0], f.layouts[1][1], f.layouts[1][2]
-	setStandbyNames := func(names string) {
-		f.execute(f.conns[withoutQuorum], "ALTER SYSTEM SET synchronous_standby_names = '"+names+"'")
-		f.execute(f.conns[withoutQuorum], "SELECT pg_reload_conf(), pg_sleep(0.3)")
-	}
 	waitUntilMoved := func(blockingShard string, shards ...string) {
 		f.waitUntil(fmt.Sprint("only ", shards, " have moved"), func(status *workflow.Status) bool {
 			move := f.getMap().Move
@@ -66,13 +63,13 @@ func TestWorkflow_DefersUnhealthyTargets(t *testing.T) {
 			})
 		})
 	}
-	setStandbyNames("absent")
+	postgrestest.SetStandbyNames(t, f.conns[withoutQuorum], "absent")
 	f.stopAgent[withoutAgent]()
 	f.submitRequest(shardmap.CommandCutover, 100)
 	waitUntilMoved(withoutAgent, healthy)
 	f.startAgent(withoutAgent)
 	waitUntilMoved(withoutQuorum, healthy, withoutAgent)
-	setStandbyNames("")
+	postgrestest.SetStandbyNames(t, f.conns[withoutQuorum], "")
 	require.Empty(t, f.waitForRequest())
 	require.Equal(t, f.getStatus().RangeCount, f.getStatus().MovedRangeCount)
 	f.requireLayoutsEqualOracle()

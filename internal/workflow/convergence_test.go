@@ -114,10 +114,13 @@ func TestWorkflow_PredictsWhenABacklogIsApplied(t *testing.T) {
 	f.startMove()
 	f.waitUntilStreaming()
 	// The backlog needs several requests, each of which takes most of a second.
-	f.execute(f.conns[f.findHotDestination()], formatUpdateTrigger("pg_sleep(0.1)"))
+	destination := f.conns[f.findHotDestination()]
+	f.execute(destination, formatUpdateTrigger("pg_sleep(0.1)"))
+	f.execute(destination, "BEGIN; LOCK TABLE counters") // Without the lock, slow writes would leave no backlog.
 	for id := range 50 {
 		f.writeHotRows(fmt.Sprintf("UPDATE counters SET body = repeat('x', 1000000) WHERE id = %d", id))
 	}
+	f.execute(destination, "COMMIT")
 	converging := f.waitForHotSource("the stream converges", func(source workflow.SourceStatus) bool {
 		return source.ConvergeSeconds != nil && *source.ConvergeSeconds > 0
 	})

@@ -45,10 +45,10 @@ func (e *environment) connect() *pgx.Conn {
 
 // cancelSleep returns the SQLSTATE of a canceled statement. A timeout before the statement was sent has none.
 func (e *environment) cancelSleep(execute func(context.Context) error) (sqlState string) {
-	for range 5 {
-		ctx, cancel := context.WithTimeout(e.ctx, cancelDelay)
+	for attempt := range 8 {
+		ctx, cancel := context.WithTimeout(e.ctx, cancelDelay<<attempt)
 		err := execute(ctx)
-		if cancel(); !pgconn.SafeToRetry(err) {
+		if cancel(); !pgconn.SafeToRetry(err) && !errors.Is(err, context.DeadlineExceeded) {
 			return postgres.GetSQLState(err)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,7 +57,7 @@ func (f *fixture) startStaleRouter() string {
 	go func() {
 		result <- router.Run(ctx, router.Options{
 			Listener: listener, View: shardmap.NewView(state), Credentials: node.Credentials, Connector: connector, Logger: logger,
-			HoldTimeout: 200 * time.Millisecond,
+			MaxHeldRequestCount: -1, // It refuses a request instead of holding it for the newer map.
 		})
 	}()
 	f.t.Cleanup(func() {
