@@ -18,6 +18,8 @@ type batch struct {
 	commitsWrite bool
 	// seesLaterCommits is true if the batch writes or locks rows, so that its answer can depend on commits after its snapshot.
 	seesLaterCommits bool
+	// readsSequence is sqlroute.Plan.ReadsSequence of the client's statement.
+	readsSequence bool
 	// hasOwnLockTimeout is true if a lock timeout is the router's, not the client's.
 	hasOwnLockTimeout bool
 	isReading         bool

@@ -78,7 +78,7 @@ func (s *session) fetchFromCursor(e *execution) error {
 	if p.seesLaterCommits = e.getKind().NeedsWriteAssertion(); p.seesLaterCommits {
 		p.queueCommand(postmasterCheckSQL)
 	}
-	p.columns = e.portal.cursorColumns
+	p.columns, p.readsSequence = e.portal.cursorColumns, e.portal.statement.plan.ReadsSequence()
 	p.sendBatch()
 	e.participants, e.outputStart = append(e.participantArray[:0], p), len(s.output)
 	if err := s.relayReply(e, p); err != nil {

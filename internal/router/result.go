@@ -22,7 +22,8 @@ func (p *participant) confirmResult() error {
 	}
 	confirm := (*pool.Connection).ConfirmLease
 	// An error has skipped fence.PostmasterCheck. One of class 40 only asks for a retry.
-	if result != nil && p.seesLaterCommits && !strings.HasPrefix(code, "40") {
+	// The WAL record that covers a sequence's value can belong to another transaction, which no standby may have yet.
+	if result != nil && p.seesLaterCommits && !strings.HasPrefix(code, "40") || result == nil && p.readsSequence {
 		confirm = (*pool.Connection).ConfirmByHeartbeat
 	}
 	if err := confirm(p.connection, p.session.ctx); err != nil {

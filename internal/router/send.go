@@ -55,6 +55,7 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 		return err
 	}
 	e.participants, p.commitsWrite, p.seesLaterCommits = append(e.participants, p), commitsWrite, e.takesLock
+	p.readsSequence = e.portal.statement.plan.ReadsSequence()
 	s.fenceArguments.encode(e.shardMap.Epoch, &target.Destination)
 	s.queuePrologue(e, p, target)
 	p.recordChangedTables(e)

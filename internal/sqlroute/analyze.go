@@ -30,6 +30,7 @@ type analyzer struct {
 	writesReferenceTable bool
 	hasLockingClause     bool
 	usesCatalog          bool
+	callsNextval         bool
 	// settingCalls is nil unless the statement consists of set_config calls.
 	settingCalls []*pg.FuncCall
 

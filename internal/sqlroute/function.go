@@ -32,6 +32,7 @@ type hiddenSQL struct {
 	// refusalCause completes the sentence "it ...". It is empty if the SQL has the same result on every shard.
 	refusalCause        string
 	readsReferenceTable bool
+	callsNextval        bool
 	calledFunctions     []*userFunction
 }
 
@@ -111,6 +112,7 @@ func (s *schema) scanHiddenSQL(result *hiddenSQL, sql string) {
 		}
 		result.refusalCause = cmp.Or(result.refusalCause, cause)
 		result.readsReferenceTable = result.readsReferenceTable || isReference
+		result.callsNextval = result.callsNextval || isCall && name == nextvalName
 		if called := s.functions[name]; called != nil && (isCall || called.takesRow) {
 			result.calledFunctions = append(result.calledFunctions, called)
 		}
@@ -134,6 +136,9 @@ func (h *hiddenSQL) addEffectsOfCalls() (isChanged bool) {
 		}
 		if called.readsReferenceTable && !h.readsReferenceTable {
 			h.readsReferenceTable, isChanged = true, true
+		}
+		if called.callsNextval && !h.callsNextval {
+			h.callsNextval, isChanged = true, true
 		}
 	}
 	return isChanged
@@ -195,6 +200,7 @@ func (a *analyzer) inspectCall(call *pg.FuncCall) {
 	if !slices.Contains(a.settingCalls, call) {
 		a.refuse(checkBuiltinFunction(name))
 	}
+	a.callsNextval = a.callsNextval || name == nextvalName
 	a.usesCatalog = a.usesCatalog || name == "format_type" || strings.HasPrefix(name, "pg_") || strings.HasPrefix(name, "to_reg")
 }
 
@@ -209,6 +215,7 @@ func (a *analyzer) inspectField(fields []*pg.Node) {
 
 func (a *analyzer) addHiddenSQL(hidden *hiddenSQL, description string) {
 	a.readsReferenceTable = a.readsReferenceTable || hidden.readsReferenceTable
+	a.callsNextval = a.callsNextval || hidden.callsNextval
 	if hidden.refusalCause != "" {
 		a.refuse(newRefusal("Send that SQL as statements of the application.",
 			"%s can run SQL that the router cannot route: it %s", description, hidden.refusalCause))

@@ -16,6 +16,7 @@ type query struct {
 	readsReferenceTable bool
 	hasLockingClause    bool
 	isPointRead         bool
+	callsNextval        bool
 	// writesReferenceTable implies that there are no references.
 	writesReferenceTable bool
 	// assignedColumns is nil unless the statement is an UPDATE.
@@ -84,7 +85,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	p.ParameterCount, p.CommandTag = a.parameterCount, getCommandTag(statement)
 	p.query = &query{
 		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount, texts: new(atomic.Pointer[[]rewrittenText]),
-		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause, indexedWrites: a.indexedWrites,
+		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause, callsNextval: a.callsNextval, indexedWrites: a.indexedWrites,
 	}
 	switch {
 	case a.writesReferenceTable:
