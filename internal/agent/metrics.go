@@ -19,7 +19,7 @@ func (a *agent) registerMonitoring(buildReports func() map[string]clusterstatus.
 	listReadiness := func() map[string]bool {
 		state, reports, readiness := a.view.GetState(), buildReports(), map[string]bool{}
 		for shard, group := range state.Groups {
-			isInUse := state.Map == nil || state.Map.Current.HasShard(shard) || state.Map.Move != nil && state.Map.Move.Target.HasShard(shard)
+			isInUse := state.Map == nil || state.Map.FindLayout(shard) != nil
 			if isInUse && slices.ContainsFunc(group.Replicas, func(replica shardmap.Replica) bool { return replica.Host == a.node.Name }) {
 				readiness[shard] = reports[shard].IsReady
 			}

@@ -113,7 +113,7 @@ func (m *failoverMonitor) monitorGroup(ctx context.Context, name string) {
 func (m *failoverMonitor) monitorReplicas(ctx context.Context, group *shardmap.Group) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	prober, decider := newGroupProber(m.controller, len(group.Replicas)), failover.NewDecider(len(group.Replicas), shardmap.WALPosition{})
+	prober, decider := newGroupProber(m.controller, len(group.Replicas)), failover.NewDecider(len(group.Replicas))
 	var blocked blockedElection
 	for name, replicas := group.Name, group.Replicas; ; {
 		state, replaced := m.view.WatchState()

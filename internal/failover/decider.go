@@ -67,9 +67,9 @@ type Decider struct {
 	termTime, stallTime, quorumTime, winnerTime time.Time
 }
 
-// NewDecider returns a decider for a group of replicaCount replicas, with the stored watermark.
-func NewDecider(replicaCount int, watermark shardmap.WALPosition) *Decider {
-	return &Decider{replicas: make([]replicaHistory, replicaCount), watermark: watermark}
+// NewDecider returns a decider for a group of replicaCount replicas.
+func NewDecider(replicaCount int) *Decider {
+	return &Decider{replicas: make([]replicaHistory, replicaCount)}
 }
 
 // GetWatermark returns the position that every future primary must have reached.

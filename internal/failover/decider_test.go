@@ -138,7 +138,7 @@ func TestDecider_Decide(t *testing.T) {
 			t.Parallel()
 			script, err := os.ReadFile(path)
 			require.NoError(t, err)
-			s := &scenario{t: t, now: time.Unix(1e9, 0), group: newGroup(3), decider: failover.NewDecider(3, shardmap.WALPosition{})}
+			s := &scenario{t: t, now: time.Unix(1e9, 0), group: newGroup(3), decider: failover.NewDecider(3)}
 			for line := range strings.Lines(string(script)) {
 				if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
 					t.Log(line)

@@ -42,7 +42,8 @@ func TestDecider_WinnerHasAcknowledgedCommits(t *testing.T) {
 		if rapid.Bool().Draw(t, "areVotesSlow") {
 			voteInterval = time.Minute
 		}
-		decider, now := failover.NewDecider(len(votes), watermark), time.Unix(1e9, 0)
+		decider, now := failover.NewDecider(len(votes)), time.Unix(1e9, 0)
+		decider.RaiseWatermark(watermark)
 		require.NoError(t, failover.StartElection(group.Term, true)(group))
 		for _, index := range rapid.Permutation(indexes).Draw(t, "voteOrder") {
 			require.NoError(t, failover.CastVote(group.Term, index, votes[index])(group))

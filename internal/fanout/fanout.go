@@ -34,7 +34,7 @@ func RunOnShards(ctx context.Context, shards []string, run func(ctx context.Cont
 }
 
 // RunOnAll calls run for all names in parallel, and returns when every call has.
-func RunOnAll(names []string, run func(name string)) {
+func RunOnAll[Name any](names []Name, run func(name Name)) {
 	var calls sync.WaitGroup
 	for _, name := range names {
 		calls.Go(func() { run(name) })
@@ -43,10 +43,10 @@ func RunOnAll(names []string, run func(name string)) {
 }
 
 // CollectResults calls fetch for all names in parallel. It omits each name whose call fails.
-func CollectResults[Result any](names []string, fetch func(name string) (Result, error)) map[string]Result {
+func CollectResults[Name comparable, Result any](names []Name, fetch func(name Name) (Result, error)) map[Name]Result {
 	var mutex sync.Mutex
-	results := map[string]Result{}
-	RunOnAll(names, func(name string) {
+	results := map[Name]Result{}
+	RunOnAll(names, func(name Name) {
 		if result, err := fetch(name); err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()

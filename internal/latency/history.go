@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
@@ -81,18 +82,7 @@ func fetchReports(ctx context.Context, client *http.Client, listRouters func(con
 	ctx, cancel := context.WithTimeout(ctx, sampleInterval)
 	defer cancel()
 	routers, _ := listRouters(ctx) // A failure leaves a gap in the history.
-	reports := map[shardmap.Router]*Report{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, router := range routers {
-		calls.Go(func() {
-			if report, err := rpc.FetchJSON[Report](ctx, client, router.AdminAddress, Path); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				reports[router] = report
-			}
-		})
-	}
-	calls.Wait()
-	return reports
+	return fanout.CollectResults(routers, func(router shardmap.Router) (*Report, error) {
+		return rpc.FetchJSON[Report](ctx, client, router.AdminAddress, Path)
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -105,7 +106,7 @@ func RevokeEpochs(ctx context.Context, runOnShards ShardRunner, layout *shardmap
 	}
 	return runOnShards(ctx, layout.Shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
 		return postgres.ExecuteDurably(conn.PgConn(), func() error {
-			_, err := conn.Exec(ctx, "UPDATE pgrekey.shard_state SET epoch = greatest(epoch, $1)", epoch)
+			_, err := conn.Exec(ctx, fence.FormatMinEpoch(epoch))
 			return err
 		})
 	})

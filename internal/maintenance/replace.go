@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
+	"github.com/pgrekey/pgrekey/internal/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/failover"
+	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -71,17 +72,11 @@ func (o *Operator) listCandidateHosts(ctx context.Context, host, successorHost s
 		}
 		return []string{successorHost}, nil
 	}
-	names := slices.Sorted(maps.Keys(o.View.GetState().Hosts))
-	var probes sync.WaitGroup
-	for index, name := range names {
-		probes.Go(func() {
-			if _, err := o.fetchReport(ctx, name); err != nil || name == host {
-				names[index] = ""
-			}
-		})
-	}
-	probes.Wait()
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" }), nil
+	reports := fanout.CollectResults(slices.Collect(maps.Keys(o.View.GetState().Hosts)), func(name string) (*clusterstatus.NodeReport, error) {
+		return o.fetchReport(ctx, name)
+	})
+	delete(reports, host)
+	return slices.Sorted(maps.Keys(reports)), nil
 }
 
 func (o *Operator) clearDiskLevel(ctx context.Context, host string) error {

@@ -55,12 +55,8 @@ type connections []*pgx.Conn
 // connect also returns the connections that it has opened before an error.
 func (c *Cluster) connect(ctx context.Context, shards []string) (connections, error) {
 	state, conns := c.View.GetState(), make(connections, len(shards))
-	return conns, conns.runOnAll(ctx, func(ctx context.Context, _ *pgx.Conn, shardIndex int) error {
-		group, err := state.FindGroup(shards[shardIndex])
-		if err == nil {
-			conns[shardIndex], err = c.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
-		}
-		if err != nil {
+	return conns, conns.runOnAll(ctx, func(ctx context.Context, _ *pgx.Conn, shardIndex int) (err error) {
+		if conns[shardIndex], err = c.Connector.ConnectToPrimary(ctx, state, shards[shardIndex]); err != nil {
 			return fmt.Errorf("shard %s: %w", shards[shardIndex], err)
 		}
 		return nil

@@ -32,5 +32,5 @@ func ChooseTableKey(layout *shardmap.Layout, tables []catalog.Table, table *cata
 
 // SplitsTenants reports whether rows with one value of the first key column can be in several ranges of layout.
 func SplitsTenants(layout *shardmap.Layout) bool {
-	return len(layout.KeyColumns) > 1 && slices.ContainsFunc(layout.LowerBounds, func(bound keyspace.ID) bool { return bound&(1<<tenantShift-1) != 0 })
+	return len(layout.KeyColumns) > 1 && slices.ContainsFunc(layout.LowerBounds, func(bound keyspace.ID) bool { return bound != GetTenantStart(bound) })
 }

@@ -62,15 +62,18 @@ func (r *report) checkConstraints(tables []catalog.Table, definitions *catalog.D
 		colocated: newAssumptions("pass --assume-colocated %s", request.AssumeColocated),
 	}
 	checker.checkTables(tables, definitions)
-	for _, assumed := range []*assumptions{checker.unique, checker.colocated} {
-		flag := strings.Fields(assumed.remedyFormat)[1]
-		for index, name := range assumed.names {
-			if !assumed.isMatched[index] && !strings.EqualFold(name, AssumeAll) {
-				r.addProblem(fmt.Sprintf("%s %q names nothing of that kind", flag, name), "correct the name or remove the flag")
-			}
+	r.checkAssumedNames("--assume-unique", checker.unique)
+	r.checkAssumedNames("--assume-colocated", checker.colocated)
+	return checker.canSplitTenants
+}
+
+// checkAssumedNames refuses each value of flag that has matched no constraint.
+func (r *report) checkAssumedNames(flag string, assumed *assumptions) {
+	for index, name := range assumed.names {
+		if !assumed.isMatched[index] && !strings.EqualFold(name, AssumeAll) {
+			r.addProblem(fmt.Sprintf("%s %q names nothing of that kind", flag, name), "correct the name or remove the flag")
 		}
 	}
-	return checker.canSplitTenants
 }
 
 func (c *constraintChecker) checkTables(tables []catalog.Table, definitions *catalog.Definitions) {

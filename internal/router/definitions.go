@@ -35,9 +35,7 @@ func (r *router) runDefinitionsRefresh(ctx context.Context) {
 			r.definitionsVersion.Store(shardMap.SchemaVersion)
 		}
 		markLoaded()
-		waitCtx, cancel := context.WithTimeout(ctx, definitionsInterval)
-		_, _ = r.View.WaitUntil(waitCtx, func(state *shardmap.State) bool { return state.Map.SchemaVersion != shardMap.SchemaVersion })
-		cancel()
+		r.View.WaitWithTimeout(ctx, definitionsInterval, func(state *shardmap.State) bool { return state.Map.SchemaVersion != shardMap.SchemaVersion })
 	}
 }
 
@@ -101,5 +99,5 @@ func (o *Options) connectToAnyShard(ctx context.Context) (*pgx.Conn, error) {
 	}
 	ctx, cancel := o.View.BindToPrimary(ctx, group) // A silent primary must not delay logins beyond its failover.
 	defer cancel()
-	return o.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
+	return o.Connector.ConnectToPrimary(ctx, state, group.Name)
 }

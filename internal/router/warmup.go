@@ -127,14 +127,12 @@ func (sample *statementSample) computeForms(shardMap *shardmap.Map) {
 	}
 	sample.forms = map[int][]pool.WarmUpStep{shardMap.Move.Target.ID: nil}
 	rangeCount := shardMap.Move.Target.CountRanges()
-	for _, pattern := range [][2]bool{{true, true}, {false, false}, {true, false}, {false, true}} {
+	for _, moved := range []shardmap.RangeSet{
+		shardmap.NewRangeSet(rangeCount, shardMap.Move.Target.ListAllRanges()...), shardmap.NewRangeSet(rangeCount),
+		shardmap.NewAlternatingRangeSet(rangeCount, 0), shardmap.NewAlternatingRangeSet(rangeCount, 1),
+	} {
 		staged, move := *shardMap, *shardMap.Move
-		staged.Move, move.Moved = &move, shardmap.NewRangeSet(rangeCount)
-		for rangeIndex := range rangeCount {
-			if pattern[rangeIndex%2] {
-				move.Moved.Add(rangeIndex)
-			}
-		}
+		staged.Move, move.Moved = &move, moved
 		var route sqlroute.Route
 		if request := sample.request; sample.plan.Route(&staged, &request, &route) != nil || route.RowTargets != nil {
 			continue

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"time"
 
@@ -17,15 +16,15 @@ const maxErrorBodySize = 4096
 
 // NewHTTPClient returns a client for the controllers' admin API.
 func NewHTTPClient(credentials *config.Credentials) *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		DialContext: tcpDialer.DialContext, TLSClientConfig: credentials.BuildClientTLSConfig(), IdleConnTimeout: 10 * time.Second,
-	}}
+	return NewHTTPClientWithTimeout(credentials, 0)
 }
 
-// NewHTTPClientWithTimeout is NewHTTPClient, but the connection and the handshake each fail after connectTimeout.
+// NewHTTPClientWithTimeout is NewHTTPClient, but the connection and the handshake each fail after connectTimeout, unless it is 0.
 func NewHTTPClientWithTimeout(credentials *config.Credentials, connectTimeout time.Duration) *http.Client {
+	dialer := *tcpDialer
+	dialer.Timeout = connectTimeout
 	return &http.Client{Transport: &http.Transport{
-		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSClientConfig: credentials.BuildClientTLSConfig(), TLSHandshakeTimeout: connectTimeout,
+		DialContext: dialer.DialContext, TLSClientConfig: credentials.BuildClientTLSConfig(), TLSHandshakeTimeout: connectTimeout, IdleConnTimeout: 10 * time.Second,
 	}}
 }
 

@@ -36,10 +36,7 @@ func BuildStages(shardMap *shardmap.Map, target *shardmap.Layout) Stages {
 	}
 	stages := Stages{Before: buildMap(shardMap.Current, nil), After: buildMap(target, nil)}
 	for parity := range stages.During {
-		moved := shardmap.NewRangeSet(target.CountRanges())
-		for rangeIndex := parity; rangeIndex < target.CountRanges(); rangeIndex += len(stages.During) {
-			moved.Add(rangeIndex)
-		}
+		moved := shardmap.NewAlternatingRangeSet(target.CountRanges(), parity)
 		stages.During[parity] = buildMap(shardMap.Current, &shardmap.Move{Target: target, Phase: shardmap.PhaseStreaming, Moved: moved})
 	}
 	return stages

@@ -77,3 +77,12 @@ func (s RangeSet) Subtract(other RangeSet) RangeSet {
 func (s RangeSet) AppendVarbit(buffer []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(s)*8)), s...) //nolint:gosec // At most MaxRangeCount.
 }
+
+// NewAlternatingRangeSet returns the set of the even ranges if parity is 0, and that of the odd ones if it is 1.
+func NewAlternatingRangeSet(rangeCount, parity int) RangeSet {
+	set := NewRangeSet(rangeCount)
+	for rangeIndex := parity; rangeIndex < rangeCount; rangeIndex += 2 {
+		set.Add(rangeIndex)
+	}
+	return set
+}

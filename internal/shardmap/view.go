@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 )
 
 // State is a consistent snapshot of the shared state. It and everything that it
@@ -61,6 +62,14 @@ func (v *View) WaitUntil(ctx context.Context, condition func(*State) bool) (*Sta
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// WaitWithTimeout reports whether a state satisfied condition within timeout.
+func (v *View) WaitWithTimeout(ctx context.Context, timeout time.Duration, condition func(*State) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := v.WaitUntil(ctx, condition)
+	return err == nil
 }
 
 // ErrPrimaryChanged is the cause of a context that BindToPrimary cancelled.

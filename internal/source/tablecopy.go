@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/change"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shuffle"
 	"github.com/pgrekey/pgrekey/internal/shuffle/shufflepb"
@@ -45,11 +46,11 @@ func (c *tableCopy) planChunks(ctx context.Context, states []*shufflepb.StreamSt
 		return err
 	}
 	c.planner = &chunkPlanner{targetBytes: min(max(pieceBytes*int64(len(states)), minChunkBytes), maxChunkBytes)}
-	err := conn.QueryRow(ctx, `SELECT pg_relation_filenode(t), pg_relation_size(t) / current_setting('block_size')::bigint, pg_table_size(t)
-		FROM CAST($1::text AS regclass) AS t`, c.table.QuotedName).Scan(&c.fileNode, &c.planner.blockCount, &c.planner.diskBytes)
+	storage, err := postgres.ReadTableStorage(ctx, conn, c.table.QuotedName)
 	if err != nil {
 		return err
 	}
+	c.fileNode, c.planner.blockCount, c.planner.diskBytes = storage.FileNode, storage.BlockCount, storage.DiskBytes
 	c.planner.bytesPerBlock = c.planner.diskBytes / max(c.planner.blockCount, 1)
 	for _, state := range states {
 		progress := state.GetTables()[int32(c.table.Index)] //nolint:gosec // A table index is small.

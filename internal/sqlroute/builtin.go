@@ -63,7 +63,7 @@ var refusedFunctions = []struct {
 	pattern      *regexp.Regexp
 	reason, hint string
 }{
-	{regexp.MustCompile(`^pg_(try_)?advisory_`), "here the advisory lock would exist on only one shard", "Call it in a SELECT that has nothing else."},
+	{advisoryFunctionPattern, "here the advisory lock would exist on only one shard", "Call it in a SELECT that has nothing else."},
 	{
 		regexp.MustCompile(`^set_config$`), "here it would change a setting of one pooled connection",
 		"Call it with constants or parameters in a SELECT that has only set_config calls, or use SET.",

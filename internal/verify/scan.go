@@ -64,12 +64,11 @@ func (c *checksums) addRows(rows pgx.Rows) error {
 // scanRelation adds the result of query, a formatScanQuery of relation, to totals. It
 // reads in parallel chunks of heap blocks, and calls beforeChunk with the size of each.
 func (s *snapshot) scanRelation(ctx context.Context, relation, query string, totals *checksums, beforeChunk func(context.Context, int64) error) error {
-	var blockCount, diskBytes int64
-	err := s.conns[0].QueryRow(ctx, `SELECT pg_relation_size(t) / current_setting('block_size')::bigint, pg_table_size(t)
-		FROM CAST($1::text AS regclass) AS t`, relation).Scan(&blockCount, &diskBytes)
+	storage, err := postgres.ReadTableStorage(ctx, s.conns[0], relation)
 	if err != nil {
 		return err
 	}
+	blockCount, diskBytes := storage.BlockCount, storage.DiskBytes
 	workerCount, chunkCount := postgres.ChooseScanWorkerCount(diskBytes), max(1, min(diskBytes/chunkBytes, blockCount))
 	if err := s.addConnections(ctx, workerCount); err != nil {
 		return err

@@ -34,7 +34,7 @@ func (w *Workflow) checkCapacity(ctx context.Context, state *shardmap.State, req
 
 // fetchCapacities omits each host whose agent does not answer.
 func (w *Workflow) fetchCapacities(ctx context.Context, state *shardmap.State) map[string]preflight.HostCapacity {
-	return callAgents(ctx, w, state, slices.Collect(maps.Keys(state.Hosts)), func(ctx context.Context, agent moverpb.MoverClient) (preflight.HostCapacity, error) {
+	return callAgents(ctx, w, state, slices.Collect(maps.Keys(state.Hosts)), func(ctx context.Context, _ string, agent moverpb.MoverClient) (preflight.HostCapacity, error) {
 		report, err := agent.GetCapacity(ctx, &moverpb.GetCapacityRequest{})
 		return preflight.HostCapacity{
 			MachineID: report.GetMachineId(), DiskID: report.GetDiskId(), CoreCount: int(report.GetCoreCount()), FreeDiskBytes: report.GetFreeDiskBytes(),

@@ -18,9 +18,7 @@ func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]st
 	if err != nil {
 		return nil, err
 	}
-	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool {
-		return state.Map.Current.HasShard(shard) || state.Map.Move != nil && state.Map.Move.Target.HasShard(shard)
-	})
+	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool { return state.Map.FindLayout(shard) != nil })
 	if isDryRun {
 		return retired, nil
 	}
@@ -38,11 +36,10 @@ func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]st
 // waitForAttachedTransactions keeps a prepared transaction from staying for good on a server that
 // outlives its shard. An unreachable server does not count, because forgetting it is the remedy for its loss.
 func (w *Workflow) waitForAttachedTransactions(ctx context.Context, state *shardmap.State, shard string) error {
-	group := state.Groups[shard]
-	if group.Attachment == nil {
+	if state.Groups[shard].Attachment == nil {
 		return nil
 	}
-	conn, err := w.Connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
+	conn, err := w.Connector.ConnectToPrimary(ctx, state, shard)
 	if err != nil {
 		return nil //nolint:nilerr // See above.
 	}

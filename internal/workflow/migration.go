@@ -38,10 +38,7 @@ func isInterruptedByMigration(seen, newest *shardmap.Map) bool {
 }
 
 func (d *driver) waitForMigration(ctx context.Context, shardMap *shardmap.Map) error {
-	ctx, cancel := context.WithTimeout(ctx, migrationReportDelay)
-	defer cancel()
-	_, err := d.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool { return state.Map.Migration == nil })
-	if err != nil {
+	if !d.Shuffle.View.WaitWithTimeout(ctx, migrationReportDelay, func(state *shardmap.State) bool { return state.Map.Migration == nil }) {
 		return fmt.Errorf("waiting for a migration of role %q", shardMap.Migration.User)
 	}
 	return nil

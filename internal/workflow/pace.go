@@ -2,10 +2,10 @@ package workflow
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/fanout"
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/throttle"
@@ -45,39 +45,24 @@ func (w *Workflow) paceHosts(ctx context.Context) {
 		if layoutID != state.Map.Move.Target.ID {
 			layoutID, controller, samples = state.Map.Move.Target.ID, throttle.NewController(), nil
 		}
-		startTime, hosts := time.Now(), listPrimaryHosts(state)
+		startTime, hosts := time.Now(), slices.Sorted(maps.Keys(groupShardsByHost(state)))
 		samples = w.runPaceInterval(ctx, state, hosts, controller.AssignRates(state.Map.Throttle, samples, hosts))
 		_ = timeutil.Sleep(ctx, throttle.Interval-time.Since(startTime)) // Every call may have failed at once.
 		if len(samples) == 0 {
-			idleCtx, cancel := context.WithTimeout(ctx, idlePaceInterval)
-			_, _ = w.Shuffle.View.WaitUntil(idleCtx, expectsPacedWork)
-			cancel()
+			w.Shuffle.View.WaitWithTimeout(ctx, idlePaceInterval, expectsPacedWork)
 		}
 	}
-}
-
-func listPrimaryHosts(state *shardmap.State) (hosts []string) {
-	for _, shard := range slices.Concat(state.Map.Current.Shards, state.Map.Move.Target.Shards) {
-		if group := state.Groups[shard]; group != nil {
-			hosts = append(hosts, group.GetAgentHost())
-		}
-	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts)
 }
 
 // runPaceInterval returns the samples of the hosts that have paced work and answer.
 func (w *Workflow) runPaceInterval(ctx context.Context, state *shardmap.State, hosts []string, rates map[string]float64) map[string]throttle.Sample {
 	ctx, cancel := context.WithTimeout(ctx, paceTimeout)
 	defer cancel()
+	reports := callAgents(ctx, w, state, hosts, func(ctx context.Context, host string, agent moverpb.MoverClient) (*moverpb.PaceReport, error) {
+		return agent.RunPaceInterval(ctx, &moverpb.PaceRequest{BytesPerSecond: rates[host]})
+	})
 	samples := map[string]throttle.Sample{}
-	for host, report := range fanout.CollectResults(hosts, func(host string) (*moverpb.PaceReport, error) {
-		connection, err := w.Shuffle.Dialer.GetConnection(state.Hosts[host].FormatAgentAddress())
-		if err != nil {
-			return nil, err
-		}
-		return moverpb.NewMoverClient(connection).RunPaceInterval(ctx, &moverpb.PaceRequest{BytesPerSecond: rates[host]})
-	}) {
+	for host, report := range reports {
 		if !report.GetIsBusy() {
 			continue
 		}

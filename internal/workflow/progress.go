@@ -27,14 +27,8 @@ func (w *Workflow) collectProgress(ctx context.Context, state *shardmap.State) c
 	if state.Map.Move == nil {
 		return progress
 	}
-	shardsByHost := map[string][]string{}
-	for _, shard := range state.Map.ListShards() {
-		if group := state.Groups[shard]; group != nil {
-			host := group.GetAgentHost()
-			shardsByHost[host] = append(shardsByHost[host], shard)
-		}
-	}
-	reports := callAgents(ctx, w, state, slices.Collect(maps.Keys(shardsByHost)), func(ctx context.Context, agent moverpb.MoverClient) (*moverpb.HostProgress, error) {
+	shardsByHost := groupShardsByHost(state)
+	reports := callAgents(ctx, w, state, slices.Collect(maps.Keys(shardsByHost)), func(ctx context.Context, _ string, agent moverpb.MoverClient) (*moverpb.HostProgress, error) {
 		return agent.GetProgress(ctx, &moverpb.GetProgressRequest{})
 	})
 	for host, report := range reports {
@@ -45,9 +39,21 @@ func (w *Workflow) collectProgress(ctx context.Context, state *shardmap.State) c
 	return progress
 }
 
+// groupShardsByHost returns the shards of the layouts in use, by the host of their agent.
+func groupShardsByHost(state *shardmap.State) map[string][]string {
+	shardsByHost := map[string][]string{}
+	for _, shard := range state.Map.ListShards() {
+		if group := state.Groups[shard]; group != nil {
+			host := group.GetAgentHost()
+			shardsByHost[host] = append(shardsByHost[host], shard)
+		}
+	}
+	return shardsByHost
+}
+
 // callAgents returns the result of call for each of hosts whose agent answers within progressTimeout.
 func callAgents[Result any](ctx context.Context, w *Workflow, state *shardmap.State, hosts []string,
-	call func(context.Context, moverpb.MoverClient) (Result, error),
+	call func(ctx context.Context, host string, agent moverpb.MoverClient) (Result, error),
 ) map[string]Result {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
@@ -56,7 +62,7 @@ func callAgents[Result any](ctx context.Context, w *Workflow, state *shardmap.St
 		if err != nil {
 			return result, err
 		}
-		return call(ctx, moverpb.NewMoverClient(connection))
+		return call(ctx, host, moverpb.NewMoverClient(connection))
 	})
 }
 

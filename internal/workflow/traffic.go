@@ -147,11 +147,7 @@ func (w *Workflow) createPlanner(ctx context.Context, state *shardmap.State) (pl
 }
 
 func (w *Workflow) readDefinitions(ctx context.Context, state *shardmap.State, shard string) (*catalog.Definitions, error) {
-	address, err := state.FindPrimaryAddress(shard)
-	if err != nil {
-		return nil, err
-	}
-	conn, err := w.Connector.WithLogin(state.Groups[shard].GetLogin()).Connect(ctx, address, state.Map.Database)
+	conn, err := w.Connector.ConnectToPrimary(ctx, state, shard)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -87,12 +88,7 @@ func Serve(ctx context.Context, node *config.Node, listener net.Listener) error 
 	GetHistory.registerHandler(mux, s.getHistory)
 	Check.registerHandler(mux, s.checkPartition)
 	getTime.registerHandler(mux, func(context.Context, Empty) (history.Time, error) { return history.GetTime(), nil })
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.Serve(tls.NewListener(listener, node.Credentials.BuildServerTLSConfig())); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return rpc.ServeHTTP(ctx, tls.NewListener(listener, node.Credentials.BuildServerTLSConfig()), mux, slog.Default())
 }
 
 func (s *Server) resetState(_ context.Context, options workload.DatasetOptions) (_ Empty, err error) {
