@@ -124,40 +124,13 @@ func (r *replica) replaceWithBaseBackup(ctx context.Context, group *shardmap.Gro
 	return r.startCopy(ctx, group, primaryAddress)
 }
 
-// rewind undoes the WAL that the primary does not have. If it fails, the next attempt takes a base backup.
-func (r *replica) rewind(ctx context.Context, group *shardmap.Group, primary *pgx.Conn, primaryAddress string) error {
-	r.logger.Info("rewinding to the primary's history", "primary", primaryAddress)
-	// Before version 16, pg_rewind reads the primary's timeline from its last checkpoint.
-	if _, err := primary.Exec(ctx, "CHECKPOINT"); err != nil {
-		return err
-	}
-	if err := errors.Join(r.stopServer(ctx), ctx.Err()); err != nil {
-		return err
-	}
-	if err := r.setMarker(incompleteMarker, true); err != nil {
-		return err
-	}
-	command, err := r.instance.CreateCommand(ctx, "pg_rewind")
-	if err != nil {
-		return err
-	}
-	r.manager.Connector.AddConnection(command.Cmd, primaryAddress, r.database)
-	err = command.Execute("--target-pgdata", filepath.Join(command.Directory, postgres.DataDirectoryName), "--source-server", "application_name=pgrekey")
-	if err != nil {
-		return err
-	}
-	return r.startCopy(ctx, group, primaryAddress)
-}
-
 // startCopy starts the result of a base backup or a rewind. It may need the primary's WAL to become consistent.
 func (r *replica) startCopy(ctx context.Context, group *shardmap.Group, primaryAddress string) error {
 	r.failureCount = 0
 	if err := errors.Join(r.setMarker(promotedMarker, false), r.startStandby(group, primaryAddress)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	if err := r.waitUntilAccepting(ctx); err != nil {
+	if err := r.waitForConsistency(ctx, walRemovedMessage); err != nil {
 		return fmt.Errorf("start the copy of the primary: %w", err)
 	}
 	return r.setMarker(incompleteMarker, false)

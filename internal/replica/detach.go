@@ -14,18 +14,14 @@ import (
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
-const (
-	pollInterval = 2 * time.Millisecond
-	// replayIdleDuration is longer than wal_retrieve_retry_interval, after which the startup process reads pg_wal again.
-	replayIdleDuration = 250 * time.Millisecond
-)
+const pollInterval = 2 * time.Millisecond
 
 // replayQuery reports whether the startup process has found no source of WAL. It also
 // terminates the slot synchronization worker, which would block a promotion while it waits for a silent primary.
 const replayQuery = `
 SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)
            AND EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'),
-       coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint,
+       pg_get_wal_replay_pause_state(), coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint,
        (SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE backend_type = 'slotsync worker')`
 
 var errStillAttached = errors.New("the standby has not yet reloaded primary_conninfo")
@@ -114,22 +110,30 @@ func (r *replica) resetManualConnection(ctx context.Context) error {
 }
 
 // waitForEndOfReplay returns the end of the last complete WAL record of a detached standby.
+//
+// An idle standby can be behind the received WAL for two reasons: that WAL ends within a record, or the startup
+// process went to sleep before it read the rest. It reads pg_wal between any two sleeps, so the sleep after the
+// one that was seen decides. A confirmed pause proves that the first sleep has ended, which no timeout could.
 func waitForEndOfReplay(ctx context.Context, conn *pgx.Conn) (uint64, error) {
-	var previousLSN uint64
-	for progressTime := time.Now(); ; {
+	for wasIdle, hasWoken := false, false; ; {
 		var isIdle bool
+		var pauseState string
 		var receiveLSN, replayLSN uint64
-		if err := conn.QueryRow(ctx, replayQuery).Scan(&isIdle, &receiveLSN, &replayLSN, nil); err != nil {
-			return 0, err
-		}
-		if replayLSN != previousLSN {
-			previousLSN, progressTime = replayLSN, time.Now()
-		}
-		// The received WAL can end within a record, which the replay never reaches.
-		if isIdle && (replayLSN >= receiveLSN || time.Since(progressTime) > replayIdleDuration) {
+		err := conn.QueryRow(ctx, replayQuery).Scan(&isIdle, &pauseState, &receiveLSN, &replayLSN, nil)
+		switch {
+		case err != nil:
+		case pauseState == "paused": // Also after an interrupted call.
+			hasWoken = wasIdle
+			_, err = conn.Exec(ctx, "SELECT pg_wal_replay_resume()")
+		case !isIdle || pauseState == "pause requested":
+			err = timeutil.Sleep(ctx, pollInterval)
+		case replayLSN >= receiveLSN || hasWoken:
 			return replayLSN, nil
+		default:
+			wasIdle = true
+			_, err = conn.Exec(ctx, "SELECT pg_wal_replay_pause()")
 		}
-		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -21,7 +21,7 @@ import (
 // vote with the same ID is complete too. Every doubt changes the ID, which only makes an election wait.
 
 const (
-	// identityFileName is written only when the data directory is created or rewound.
+	// identityFileName is written only when the data directory is created. pg_rewind skips it, and removes no acknowledged commit.
 	identityFileName = "PG_VERSION"
 	bootIDPath       = "/proc/sys/kernel/random/boot_id"
 	recordTimeout    = time.Second

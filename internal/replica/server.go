@@ -35,6 +35,14 @@ const (
 	shutdownTimeout       = time.Minute
 )
 
+// PostgreSQL logs these messages, and retries without end, when a standby lacks WAL.
+const (
+	// walEndedMessage is final for a detached standby, as after a crash while it received the first segment of a timeline again.
+	walEndedMessage = "waiting for WAL to become available"
+	// walRemovedMessage is the primary's error.
+	walRemovedMessage = "has already been removed"
+)
+
 func (r *replica) hasMarker(name string) bool {
 	return fileutil.IsPresent(filepath.Join(r.instance.Directory, name))
 }
@@ -129,7 +137,7 @@ func (r *replica) ensureStandby(ctx context.Context, group *shardmap.Group) erro
 			return err
 		}
 	}
-	err := r.waitForConsistency(ctx)
+	err := r.waitForConsistency(ctx, walEndedMessage)
 	if err != nil && ctx.Err() == nil {
 		r.failureCount++
 		return errors.Join(fmt.Errorf("start the standby: %w", err), r.killServer())
@@ -137,9 +145,8 @@ func (r *replica) ensureStandby(ctx context.Context, group *shardmap.Group) erro
 	return err
 }
 
-// waitForConsistency is waitUntilAccepting for a detached standby. It fails soon if the standby's own WAL ends before
-// its minimum recovery point, as after a crash while it received the first segment of a timeline again.
-func (r *replica) waitForConsistency(ctx context.Context) error {
+// waitForConsistency is waitUntilAccepting for a standby. It fails soon if the standby keeps logging missingWALMessage.
+func (r *replica) waitForConsistency(ctx context.Context, missingWALMessage string) error {
 	for deadline, wasWaiting := time.Now().Add(recoveryTimeout), false; ; {
 		checkCtx, cancel := context.WithTimeout(ctx, recoveryCheckInterval)
 		err := r.waitUntilAccepting(checkCtx)
@@ -147,18 +154,18 @@ func (r *replica) waitForConsistency(ctx context.Context) error {
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
-		isWaiting := r.isWaitingForWAL()
+		isWaiting := r.hasRecentlyLogged(missingWALMessage)
 		if isWaiting && wasWaiting {
-			return errors.New("its WAL ends before a consistent state")
+			return errors.New("it lacks the WAL to reach a consistent state")
 		}
 		wasWaiting = isWaiting
 	}
 }
 
-// isWaitingForWAL reads the log, because a server that is not consistent answers no query.
-func (r *replica) isWaitingForWAL() bool {
+// hasRecentlyLogged reads the log, because a server that is not consistent answers no query.
+func (r *replica) hasRecentlyLogged(message string) bool {
 	runs := strings.Split(postgres.ReadLogTail(filepath.Join(r.instance.Directory, postgres.LogFileName)), "starting PostgreSQL")
-	return strings.Contains(runs[len(runs)-1], "waiting for WAL to become available")
+	return strings.Contains(runs[len(runs)-1], message)
 }
 
 // reloadConfiguration applies the settings to the running instance. A non-empty primaryAddress attaches it to that primary.

@@ -117,22 +117,30 @@ func (r *replica) connectToPrimary(ctx context.Context, group *shardmap.Group, p
 	if err := r.prepareSlot(ctx, primary); err != nil {
 		return err
 	}
-	isInHistory, err := isInPrimaryHistory(ctx, primary, group.TimelineStart.Timeline, position)
+	commonLSN, err := r.findCommonLSN(ctx, primary, group.TimelineStart.Timeline, position)
 	if err != nil {
 		return err
 	}
-	if !isInHistory {
-		return r.rewind(ctx, group, primary, primaryAddress)
+	hasDiverged := commonLSN != position.LSN
+	if hasDiverged {
+		// Before version 16, pg_rewind reads the primary's timeline from its last checkpoint. A checkpoint also removes WAL.
+		if _, err := primary.Exec(ctx, "CHECKPOINT"); err != nil {
+			return err
+		}
 	}
+	// pg_rewind would succeed without that WAL, but its result could not start.
+	var firstSegment string
 	var hasWAL bool
-	err = primary.QueryRow(ctx, `SELECT min(right(name, 16) COLLATE "C") <= right(pg_walfile_name('0/0'::pg_lsn + $1::bigint::numeric + 1), 16)
-		FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'`, position.LSN).Scan(&hasWAL)
+	err = primary.QueryRow(ctx, `SELECT segment, (SELECT min(right(name, 16) COLLATE "C") FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$') <= segment
+		FROM right(pg_walfile_name('0/0'::pg_lsn + $1::bigint::numeric + 1), 16) AS segment`, commonLSN).Scan(&firstSegment, &hasWAL)
 	switch {
 	case err != nil:
 		return err
 	case !hasWAL:
 		r.logger.Warn("the primary no longer has the WAL that the standby needs", "position", position)
 		return r.replaceWithBaseBackup(ctx, group, primary, primaryAddress)
+	case hasDiverged:
+		return r.rewind(ctx, group, primaryAddress, firstSegment)
 	case r.hasMarker(promotedMarker):
 		return r.restartWithoutSlots(ctx, group, primaryAddress)
 	default:

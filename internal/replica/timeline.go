@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/fileutil"
@@ -70,15 +71,20 @@ func readPrimaryLSN(ctx context.Context, conn *pgx.Conn, expectedTimeline uint32
 	return lsn, nil
 }
 
-// isInPrimaryHistory reports whether the WAL up to position is a prefix of the primary's, which is on primaryTimeline.
-func isInPrimaryHistory(ctx context.Context, primary *pgx.Conn, primaryTimeline uint32, position shardmap.WALPosition) (bool, error) {
-	if position.Timeline >= primaryTimeline {
-		return position.Timeline == primaryTimeline, nil
+// findCommonLSN returns the end of the WAL that the standby, which is at position, shares with the primary on primaryTimeline.
+func (r *replica) findCommonLSN(ctx context.Context, primary *pgx.Conn, primaryTimeline uint32, position shardmap.WALPosition) (commonLSN uint64, err error) {
+	if position.Timeline == primaryTimeline {
+		return position.LSN, nil
 	}
-	var history string
-	if err := primary.QueryRow(ctx, "SELECT pg_read_file($1)", formatHistoryPath(primaryTimeline)).Scan(&history); err != nil {
-		return false, err
+	var primaryHistory string
+	if err := primary.QueryRow(ctx, "SELECT pg_read_file($1)", formatHistoryPath(primaryTimeline)).Scan(&primaryHistory); err != nil {
+		return 0, err
 	}
-	endLSN, isAncestor := postgres.ParseTimelineHistory(history)[position.Timeline]
-	return isAncestor && position.LSN <= uint64(endLSN), nil
+	ownHistory, _ := os.ReadFile(r.instance.GetDataPath(formatHistoryPath(position.Timeline))) // Timeline 1 has none.
+	ownEnds := postgres.ParseTimelineHistory(string(ownHistory))
+	ownEnds[position.Timeline] = pglogrepl.LSN(position.LSN)
+	for timeline, endLSN := range postgres.ParseTimelineHistory(primaryHistory) {
+		commonLSN = max(commonLSN, uint64(min(endLSN, ownEnds[timeline])))
+	}
+	return commonLSN, nil
 }

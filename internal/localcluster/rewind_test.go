@@ -1,0 +1,72 @@
+package localcluster_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/clusterstatus"
+)
+
+// replaceDivergedPrimary leaves primary offline with a WAL record that no standby has, and returns its successor.
+func (c *testCluster) replaceDivergedPrimary(primary testReplica) (successorDSN string) {
+	c.t.Helper()
+	// What follows fits into one segment.
+	primary.execute("SELECT pg_switch_wal()")
+	c.insertRows(1)
+	term := c.getStatus().Shards[0].Term
+	sendSignal(c.t, syscall.SIGSTOP, requireValue[[]int](c.t, primary.DSN, "SELECT array_agg(pid) FROM pg_stat_replication")...)
+	primary.execute("SET synchronous_commit = local", "INSERT INTO items VALUES (-1)")
+	primary.takeOffline()
+	c.waitForNewTerm(term)
+	replicas := c.getStatus().Shards[0].Replicas
+	return replicas[slices.IndexFunc(replicas, func(replica clusterstatus.Replica) bool { return replica.Role == clusterstatus.RolePrimary })].DSN
+}
+
+// pg_rewind deletes the WAL between the common checkpoint's redo position and its record, unless the primary has it too.
+func TestFailover_RewindKeepsTheWALOfALongCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--postgres-setting", "wal_keep_size=0")
+	primary, _ := cluster.getReplicas()
+	// A spread checkpoint sleeps for 100 ms after each of these pages.
+	primary.execute("CREATE TABLE pages WITH (fillfactor = 10, autovacuum_enabled = off) AS SELECT repeat('x', 500) FROM generate_series(1, 2000)")
+	checkpointResult := make(chan error, 1)
+	go func() {
+		_, err := queryValue[string](primary.DSN, waitTimeout, "SELECT pg_backup_start('spread')::text")
+		checkpointResult <- err
+	}()
+	primary.waitUntilTrue("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'CheckpointWriteDelay')")
+	for range 3 {
+		cluster.insertRows(1)
+		primary.execute("SELECT pg_switch_wal()")
+	}
+	primary.execute("ALTER SYSTEM SET checkpoint_completion_target = 0", "SELECT pg_reload_conf()")
+	require.NoError(t, <-checkpointResult)
+
+	cluster.replaceDivergedPrimary(primary)
+	primary.bringOnline()
+	cluster.requireConsistency()
+	require.Positive(t, cluster.countLogLines(primary.Host, "rewinding"))
+	require.Zero(t, cluster.countLogLines(primary.Host, "copying the primary"))
+}
+
+// pg_rewind succeeds even if the primary has removed the WAL that follows the fork.
+func TestFailover_FormerPrimaryMissesRemovedWAL(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--postgres-setting", "wal_keep_size=0")
+	primary, _ := cluster.getReplicas()
+	successorDSN := cluster.replaceDivergedPrimary(primary)
+	forkName := requireValue[string](t, successorDSN, "SELECT pg_walfile_name(pg_current_wal_lsn())")
+	successor := connect(t, successorDSN)
+	waitUntil(t, "the new primary has removed the segment of the fork", func() bool {
+		cluster.insertRows(1)
+		_, err := successor.Exec(t.Context(), "SELECT pg_switch_wal(); CHECKPOINT")
+		require.NoError(t, err)
+		return !requireValue[bool](t, successorDSN, "SELECT EXISTS (SELECT FROM pg_ls_waldir() WHERE name = $1)", forkName)
+	})
+	primary.bringOnline()
+	cluster.requireConsistency()
+	require.Zero(t, cluster.countLogLines(primary.Host, "rewinding"))
+}
