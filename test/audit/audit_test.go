@@ -105,11 +105,7 @@ func planCommands(random *rand.Rand, firstKeyColumn string) []string {
 		key = "tenant_id,account_id"
 	}
 	commands := []string{fmt.Sprintf("start --wait --allow-broken-traffic --assume-unique all --assume-colocated all --shards %d --key %s", 2+random.IntN(2), key)}
-	roundCount := 3
-	if *duration == 0 {
-		roundCount = 1 // The default run must fit into CI.
-	}
-	for range roundCount {
+	for range 3 {
 		commands = append(commands, fmt.Sprintf("cutover --percent %d", 20+random.IntN(81)), chooseElement(random, "verify", "rollback", "rollback", "resync"))
 	}
 	return append(commands, chooseElement(random, []string{"cutover --percent 70", "abort"}, []string{"cutover", "retire --yes"})...)
