@@ -67,6 +67,8 @@ CREATE FUNCTION pgrekey.apply_reference_changes(changes json) RETURNS void LANGU
 DECLARE
     change record;
     root regclass;
+    -- The next three variables describe this relation.
+    described_relation regclass;
     stored_columns text;
     settable_columns text;
     selection text;
@@ -83,13 +85,16 @@ BEGIN
                 USING ERRCODE = 'feature_not_supported', HINT = 'Insert the new row, update the rows that refer to the old one, and delete that.';
         END IF;
         deleted_from := CASE WHEN change.new_row IS NULL THEN change.relation END;
-        SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum), string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE attidentity <> 'a')
-        INTO stored_columns, settable_columns
-        FROM pg_catalog.pg_attribute WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
-        SELECT coalesce(string_agg(format('%I = ($1::%s).%1$I', key_column, change.relation), ' AND '),
-                        format('(tableoid, ctid) = (SELECT tableoid, ctid FROM %s WHERE ROW(%s)::text = (SELECT ROW(%2$s)::text FROM (SELECT ($1::%s).*) AS parsed) LIMIT 1)',
-                               root, stored_columns, change.relation))
-        INTO selection FROM unnest(change.key_columns) AS key_column;
+        IF described_relation IS DISTINCT FROM change.relation THEN
+            described_relation := change.relation;
+            SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum), string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE attidentity <> 'a')
+            INTO stored_columns, settable_columns
+            FROM pg_catalog.pg_attribute WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
+            SELECT coalesce(string_agg(format('%I = ($1::%s).%1$I', key_column, change.relation), ' AND '),
+                            format('(tableoid, ctid) = (SELECT tableoid, ctid FROM %s WHERE ROW(%s)::text = (SELECT ROW(%2$s)::text FROM (SELECT ($1::%s).*) AS parsed) LIMIT 1)',
+                                   root, stored_columns, change.relation))
+            INTO selection FROM unnest(change.key_columns) AS key_column;
+        END IF;
         PERFORM pg_catalog.set_config('pgrekey.reference_row', change.new_row, true);
         EXECUTE CASE
             WHEN change.old_row IS NULL THEN
