@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	pollInterval  = 50 * time.Millisecond
-	reportTimeout = 2 * time.Second
+	// Each poll reads the whole state from etcd, so a long wait, as for the copy of a replica, polls less often.
+	minPollInterval = 50 * time.Millisecond
+	maxPollInterval = time.Second
+	reportTimeout   = 2 * time.Second
 	// waitReportDelay keeps ordinary waits out of the progress.
 	waitReportDelay = 5 * time.Second
 	// concurrentShardCount is the number of shards that an operation works on at once.
@@ -151,7 +153,7 @@ func (o *Operator) waitForGroup(ctx context.Context, shard string, timeout time.
 			reportedReason = err.Error()
 			o.reportProgress("%s: waiting: %s", shard, reportedReason)
 		}
-		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
+		if err := timeutil.Sleep(ctx, min(max(time.Since(startTime)/10, minPollInterval), maxPollInterval)); err != nil {
 			return nil, err
 		}
 	}
