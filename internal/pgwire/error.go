@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -30,6 +31,27 @@ func DecodeError(message Message) *Error {
 		return NewError("08P01", "the server sent an invalid error message: %v", err)
 	}
 	return decoded
+}
+
+// The types of the fields of an ErrorResponse or NoticeResponse.
+const (
+	FieldCode    = 'C'
+	FieldMessage = 'M'
+	FieldRoutine = 'R'
+)
+
+// FindNoticeField returns one field of a NoticeResponse without decoding the others.
+// It returns an empty string if the field is absent or message has another type.
+func FindNoticeField(message Message, fieldType byte) string {
+	if message.GetType() != TypeNoticeResponse {
+		return ""
+	}
+	for field := range bytes.SplitSeq(message.GetBody(), []byte{0}) {
+		if len(field) > 0 && field[0] == fieldType {
+			return string(field[1:])
+		}
+	}
+	return ""
 }
 
 // GetCode returns the SQLSTATE of err, or an empty string if it does not wrap an *Error.

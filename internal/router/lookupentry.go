@@ -61,8 +61,7 @@ func (p *participant) collectEntry(message pgwire.Message) bool {
 	if !p.reportsEntries || message.GetType() != pgwire.TypeNoticeResponse {
 		return false
 	}
-	notice := pgwire.DecodeError(message)
-	entry, isReport := lookup.ParseReport(notice.Code, notice.Message)
+	entry, isReport := lookup.ParseReport(pgwire.FindNoticeField(message, pgwire.FieldCode), pgwire.FindNoticeField(message, pgwire.FieldMessage))
 	if isReport {
 		p.reportedEntries = append(p.reportedEntries, entry)
 	}

@@ -31,8 +31,8 @@ func (s *session) writeReferenceTable(e *execution) error {
 	}
 	var changes []string
 	for _, message := range reply {
-		if notice := decodeNotice(message); notice != nil && notice.Code == fence.CodeReferenceChange {
-			changes = append(changes, notice.Message)
+		if pgwire.FindNoticeField(message, pgwire.FieldCode) == fence.CodeReferenceChange {
+			changes = append(changes, pgwire.FindNoticeField(message, pgwire.FieldMessage))
 		} else {
 			s.output = append(s.output, message...)
 		}
@@ -58,12 +58,4 @@ func (s *session) writeReferenceTable(e *execution) error {
 	bound.arguments.Append([]byte("["+strings.Join(changes, ",")+"]"), pgwire.FormatText)
 	_, err = s.runStep(&execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute}})
 	return err
-}
-
-// decodeNotice returns nil unless message is a NoticeResponse.
-func decodeNotice(message pgwire.Message) *pgwire.Error {
-	if message.GetType() != pgwire.TypeNoticeResponse {
-		return nil
-	}
-	return pgwire.DecodeError(message)
 }

@@ -21,16 +21,13 @@ type rowMoveReports struct{ before, during, after string }
 
 // store reports whether message is a report.
 func (r *rowMoveReports) store(message pgwire.Message) bool {
-	notice := decodeNotice(message)
-	switch {
-	case notice == nil:
-		return false
-	case notice.Code == fence.CodeRowMovesBefore:
-		r.before = notice.Message
-	case notice.Code == fence.CodeRowMovesDuring:
-		r.during = notice.Message
-	case notice.Code == fence.CodeRowMovesAfter:
-		r.after = notice.Message
+	switch pgwire.FindNoticeField(message, pgwire.FieldCode) {
+	case fence.CodeRowMovesBefore:
+		r.before = pgwire.FindNoticeField(message, pgwire.FieldMessage)
+	case fence.CodeRowMovesDuring:
+		r.during = pgwire.FindNoticeField(message, pgwire.FieldMessage)
+	case fence.CodeRowMovesAfter:
+		r.after = pgwire.FindNoticeField(message, pgwire.FieldMessage)
 	default:
 		return false
 	}
