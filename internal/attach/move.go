@@ -110,7 +110,7 @@ func (i *Inspector) checkSource(ctx context.Context, conn *pgx.Conn, state *shar
 	}
 	credentials := i.connector.GetCredentials()
 	i.checkRoles(ctx, group.Name, credentials.BuildAdministratorLogin(), address, roles)
-	listed := []string{credentials.AdministratorUser, credentials.ApplicationUser}
+	listed := []string{credentials.AdministratorUser, credentials.ApplicationUser, postgres.RestrictedRole}
 	for _, role := range roles {
 		listed = append(listed, role.Name)
 	}

@@ -40,12 +40,18 @@ SELECT string_agg(format('GRANT USAGE, CREATE ON SCHEMA %1$I TO %2$I;
 FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'`
 
 // ownersQuery returns the statements that let the role $1 migrate what the schema has left to the administrator.
-// A table with row-level security stays the administrator's, because its policies would not apply to its owner.
+//
+// Role pgrekey_owner, which cannot log in, gets a table with row-level security, because its policies would not apply to its owner.
+// It also gets the functions and materialized views, which could otherwise run the application's triggers and casts as a superuser.
 const ownersQuery = `
-SELECT string_agg(format('ALTER %s %s OWNER TO %I;', kind, name, $1::text), '')
-FROM (SELECT 'TABLE', oid::regclass::text, 'pg_class'::regclass, oid, relowner, relnamespace FROM pg_class WHERE relkind IN ('r', 'p') AND NOT relrowsecurity
-      UNION ALL SELECT 'TYPE', oid::regtype::text, 'pg_type'::regclass, oid, typowner, typnamespace FROM pg_type WHERE typtype = 'e'
-) AS owned (kind, name, class_oid, object_oid, owner_oid, schema_oid)
+SELECT CASE WHEN to_regrole('pgrekey_owner') IS NULL THEN 'CREATE ROLE pgrekey_owner;' ELSE '' END
+    || format('ALTER ROLE pgrekey_owner BYPASSRLS; GRANT %I TO pgrekey_owner;', $1::text)
+    || string_agg(format('ALTER %s %s OWNER TO %I;', kind, name, CASE WHEN is_protected THEN 'pgrekey_owner' ELSE $1::text END), '')
+FROM (SELECT 'TABLE', oid::regclass::text, relrowsecurity OR relkind = 'm', 'pg_class'::regclass, oid, relowner, relnamespace FROM pg_class WHERE relkind IN ('r', 'p', 'm')
+      UNION ALL SELECT 'TYPE', oid::regtype::text, false, 'pg_type'::regclass, oid, typowner, typnamespace FROM pg_type WHERE typtype = 'e'
+      UNION ALL SELECT 'ROUTINE', oid::regprocedure::text, true, 'pg_proc'::regclass, oid, proowner, pronamespace FROM pg_proc
+                WHERE prolang IN (SELECT oid FROM pg_language WHERE lanpltrusted)
+) AS owned (kind, name, is_protected, class_oid, object_oid, owner_oid, schema_oid)
 WHERE pg_get_userbyid(owner_oid) = current_user AND schema_oid::regnamespace::text !~ '^(pg_|information_schema$)'
     AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e'))`
 

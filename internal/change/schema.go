@@ -210,6 +210,11 @@ func (t *Table) FormatIdentityIndexName() string {
 	return fmt.Sprintf("pgrekey_identity_%x", nameDigest[:8])
 }
 
+// FormatIdentityChange returns the administrator's statement that sets the table's REPLICA IDENTITY to clause, if the table exists.
+func (t *Table) FormatIdentityChange(clause string) string {
+	return postgres.FormatTableDDL(t.QuotedName, "ALTER TABLE IF EXISTS "+t.QuotedName+" REPLICA IDENTITY "+clause)
+}
+
 // FormatIdentityCondition returns the SQL condition that selects the row of relation, which is the table or
 // its parked table, whose identity equals the parameters from $1. Of identical rows it selects one.
 func (t *Table) FormatIdentityCondition(relation string) string {

@@ -7,7 +7,7 @@ FROM (
         ROW(relkind, relpersistence, relowner::regrole, relrowsecurity, relforcerowsecurity,
             pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid),
             ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = application_relation.oid ORDER BY inhseqno),
-            ARRAY(SELECT item::text COLLATE "C" FROM unnest(relacl) AS item WHERE item::text !~ '^(.*)=.*/\1$' ORDER BY 1),
+            ARRAY(SELECT item::text COLLATE "C" FROM unnest(relacl) AS item WHERE item::text !~ '^(.*)=.*/\1$' AND item::text !~ '^pgrekey_restricted=' ORDER BY 1),
             (SELECT ROW(seqtypid::regtype, seqincrement) FROM pg_sequence WHERE seqrelid = application_relation.oid),
             ARRAY(SELECT ROW(attname, format_type(atttypid, atttypmod), attcollation::regcollation, attnotnull,
                              attidentity, attgenerated, attacl, pg_get_expr(adbin, adrelid))::text

@@ -69,6 +69,9 @@ func (i *installer) install(ctx context.Context) error {
 	if err := postgres.RunLiveDDL(ctx, i.conn, func(tx pgx.Tx) error { return createSchema(ctx, tx) }); err != nil {
 		return err
 	}
+	if err := postgres.PrepareRestrictedRole(ctx, i.conn); err != nil {
+		return err
+	}
 	if i.rangeLayout != nil {
 		if err := i.runAtEpoch(ctx, lockWholeShard, func(tx pgx.Tx) error { return i.createRanges(ctx, tx) }); err != nil {
 			return err

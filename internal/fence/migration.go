@@ -28,9 +28,10 @@ const RunApprovedScript = "SELECT pgrekey.run_approved_script()"
 // ErrSchemaOutdated means that a migration has committed which the caller's map does not have yet.
 var ErrSchemaOutdated = errors.New("waiting for the map of a migration")
 
-// ApproveScript lets the transaction transactionID run script with the privileges of conn. It revokes any earlier approval.
+// ApproveScript lets the transaction transactionID run script once with the privileges of conn. It revokes any earlier approval.
 func ApproveScript(ctx context.Context, conn *pgx.Conn, transactionID uint64, script string) error {
-	_, err := conn.Exec(ctx, "WITH revoked AS (DELETE FROM pgrekey.approved_script) INSERT INTO pgrekey.approved_script VALUES ($1, $2)", transactionID, script)
+	_, err := conn.Exec(ctx, `WITH revoked AS (DELETE FROM pgrekey.approved_script)
+		INSERT INTO pgrekey.approved_script VALUES ($1, $2, nextval('pgrekey.script_run') + 1)`, transactionID, script)
 	return err
 }
 

@@ -5,14 +5,17 @@ CREATE TABLE pgrekey.schema_state (version bigint NOT NULL);
 INSERT INTO pgrekey.schema_state VALUES (0);
 
 -- The administrator's statements that one transaction of another role may run.
-CREATE UNLOGGED TABLE pgrekey.approved_script (transaction_id xid8 NOT NULL, script text NOT NULL);
+CREATE UNLOGGED TABLE pgrekey.approved_script (transaction_id xid8 NOT NULL, script text NOT NULL, run_number bigint NOT NULL);
+-- Limits a script to one run, even after ROLLBACK TO. In a second run its names could belong to other objects.
+CREATE UNLOGGED SEQUENCE pgrekey.script_run;
 
 CREATE FUNCTION pgrekey.run_approved_script() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
-    approved text := (SELECT script FROM pgrekey.approved_script WHERE transaction_id = pg_current_xact_id());
+    approved pgrekey.approved_script;
 BEGIN
-    IF approved IS NULL THEN
+    SELECT * INTO approved FROM pgrekey.approved_script WHERE transaction_id = pg_current_xact_id();
+    IF (CASE WHEN FOUND THEN nextval('pgrekey.script_run') <> approved.run_number ELSE true END) THEN
         RAISE EXCEPTION 'no script is approved for this transaction' USING ERRCODE = 'insufficient_privilege';
     END IF;
     WHILE NOT pg_try_advisory_xact_lock(1380339267, -4) LOOP
@@ -21,5 +24,5 @@ BEGIN
             AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
         PERFORM pg_sleep(0.002);
     END LOOP;
-    EXECUTE approved;
+    EXECUTE approved.script;
 END $$;

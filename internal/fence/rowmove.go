@@ -130,5 +130,5 @@ BEGIN
     %[3]s
 END`, postgres.QuoteLiteral(name)+"::regclass", strings.Join(values, " || ', ' || "), strings.Join(deletions, "\n    "))
 	return fmt.Sprintf(`CREATE OR REPLACE FUNCTION %s RETURNS void LANGUAGE plpgsql SECURITY DEFINER
-		SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS %s`, function, postgres.QuoteLiteral(body))
+		SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS %s; %s`, function, postgres.QuoteLiteral(body), postgres.FormatDefinerChange(function))
 }

@@ -23,7 +23,13 @@ const (
 
 func (i *installer) replaceTriggers(ctx context.Context, table *catalog.Table) error {
 	// The lock also waits for locking reads, which hold no range lock under the previous triggers.
-	return i.executeAtEpoch(ctx, "LOCK TABLE ONLY "+table.FormatName()+" IN EXCLUSIVE MODE", i.formatTriggers(table))
+	lockSQL := "LOCK TABLE ONLY " + table.FormatName() + " IN EXCLUSIVE MODE"
+	if !table.IsPartitioned {
+		// A row trigger on a partitioned table that has taken the name would evaluate its owner's partition key as the administrator.
+		lockSQL += "; DO " + postgres.QuoteLiteral(fmt.Sprintf(`BEGIN IF (SELECT relkind FROM pg_class WHERE oid = %[1]s::regclass) <> 'r' THEN
+			RAISE undefined_table USING MESSAGE = %[1]s || ' is no longer an ordinary table'; END IF; END`, postgres.QuoteLiteral(table.FormatName())))
+	}
+	return i.executeAtEpoch(ctx, lockSQL, i.formatTriggers(table))
 }
 
 // formatTriggers returns the statements that replace the fence triggers of table.
@@ -58,7 +64,8 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	if body != "" {
 		// The writer may not be allowed to read the rows that it conflicts with.
 		statements = append(statements, fmt.Sprintf(
-			"CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %s", function, postgres.QuoteLiteral(body)))
+			"CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %s", function, postgres.QuoteLiteral(body)),
+			postgres.FormatDefinerChange(function))
 		setTrigger(followerTriggerName, true, events, "FOR EACH ROW EXECUTE FUNCTION "+function)
 	} else {
 		statements = append(statements, "DROP FUNCTION IF EXISTS "+function+" CASCADE")

@@ -37,7 +37,7 @@ func FormatBuildScripts(layout *shardmap.Layout, tables []catalog.Table) []strin
 	for _, table := range tables {
 		// A partition inherits the triggers of its root, also if it is created later.
 		if indexes := listTableIndexes(layout, table.FormatName()); len(indexes) > 0 && table.Root == "" {
-			scripts = append(scripts, formatTriggers(layout, table.FormatName(), indexes)+formatScan(layout, table.FormatName(), indexes))
+			scripts = append(scripts, formatBuildScript(layout, table.FormatName(), indexes))
 		}
 	}
 	return scripts
@@ -65,9 +65,9 @@ func (i tableIndex) formatEntry(layout *shardmap.Layout, tableName, qualifier st
 		fence.FormatRangeExpression(layout, layout.TableKeys[tableName].FormatIDExpression(qualifier)), !i.IsUnique)
 }
 
-// formatTriggers creates an AFTER trigger, which sees the final values. Its name sorts after that of the fence's, whose refusal comes first.
+// formatBuildScript creates an AFTER trigger, which sees the final values. Its name sorts after that of the fence's, whose refusal comes first.
 // A second trigger never fires. It makes PostgreSQL refuse to drop an indexed column or to change its type, which would change the hashes.
-func formatTriggers(layout *shardmap.Layout, tableName string, indexes []tableIndex) string {
+func formatBuildScript(layout *shardmap.Layout, tableName string, indexes []tableIndex) string {
 	var checks strings.Builder
 	var indexedColumns []string
 	for _, index := range indexes {
@@ -82,14 +82,14 @@ func formatTriggers(layout *shardmap.Layout, tableName string, indexes []tableIn
 	}
 	slices.Sort(indexedColumns)
 	nameDigest := sha256.Sum256([]byte(tableName))
-	return fmt.Sprintf(`CREATE FUNCTION %[1]s RETURNS trigger LANGUAGE plpgsql AS %[2]s;
-		CREATE TRIGGER pgrekey_lookup AFTER INSERT OR UPDATE ON %[3]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
-		ALTER TABLE %[3]s ENABLE ALWAYS TRIGGER pgrekey_lookup;
-		CREATE TRIGGER pgrekey_lookup_columns AFTER UPDATE OF %[4]s ON %[3]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
-		ALTER TABLE %[3]s DISABLE TRIGGER pgrekey_lookup_columns;`,
-		fmt.Sprintf("pgrekey.index_row_%x()", nameDigest[:8]),
+	function := fmt.Sprintf("pgrekey.index_row_%x()", nameDigest[:8])
+	triggers := fmt.Sprintf(`CREATE TRIGGER pgrekey_lookup AFTER INSERT OR UPDATE ON %[2]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
+		ALTER TABLE %[2]s ENABLE ALWAYS TRIGGER pgrekey_lookup;
+		CREATE TRIGGER pgrekey_lookup_columns AFTER UPDATE OF %[3]s ON %[2]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
+		ALTER TABLE %[2]s DISABLE TRIGGER pgrekey_lookup_columns;`, function, tableName, postgres.FormatColumnList("", slices.Compact(indexedColumns)))
+	return fmt.Sprintf("CREATE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s; %s", function,
 		postgres.QuoteLiteral("DECLARE is_indexed boolean;\nBEGIN\n"+checks.String()+"RETURN NULL;\nEND"),
-		tableName, postgres.FormatColumnList("", slices.Compact(indexedColumns)))
+		postgres.FormatTableDDL(tableName, triggers+formatScan(layout, tableName, indexes)))
 }
 
 // formatScan hashes only the distinct combinations of the columns, which an index can often supply.

@@ -37,8 +37,12 @@ func (d *difference) listStatements(shard string) (statements []string, err erro
 			if text := d.next.shards[0].byName[table.QuotedName].Columns[column.Name].InitialText; text != nil {
 				initial = postgres.QuoteLiteral(*text)
 			}
-			statements = append(statements, fmt.Sprintf("ALTER TABLE %s ADD COLUMN %s %s DEFAULT %s", table.FormatParkedName(), postgres.QuoteIdentifier(column.Name), column.TypeName, initial))
+			statements = append(statements, postgres.FormatTableDDL(table.FormatParkedName(),
+				fmt.Sprintf("ALTER TABLE %s ADD COLUMN %s %s DEFAULT %s", table.FormatParkedName(), postgres.QuoteIdentifier(column.Name), column.TypeName, initial)))
 		}
+	}
+	if len(statements) > 0 {
+		statements = append(statements, postgres.RestrictedGrantsSQL)
 	}
 	return statements, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/cutover"
 	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 )
@@ -175,12 +176,12 @@ func (d *watchdog) terminateIdleBlockers(ctx context.Context) error {
 	rows, _ := d.conn.Query(ctx, `WITH activity AS MATERIALIZED (SELECT * FROM pg_stat_activity),
 		blocker AS MATERIALIZED (
 			SELECT pid FROM activity
-			WHERE usename <> current_user AND wait_event IN ('ClientRead', 'ClientWrite')
+			WHERE usename NOT IN (current_user, $2) AND wait_event IN ('ClientRead', 'ClientWrite')
 			AND state_change NOT BETWEEN clock_timestamp() - $1::interval AND clock_timestamp() + $1::interval
 			AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM activity
-			            WHERE wait_event_type = 'Lock' AND usename = current_user AND application_name LIKE 'pgrekey%'))
+			            WHERE wait_event_type = 'Lock' AND usename IN (current_user, $2) AND application_name LIKE 'pgrekey%'))
 		SELECT pid FROM blocker WHERE pg_terminate_backend(pid)`,
-		maxBlockerIdleDuration)
+		maxBlockerIdleDuration, postgres.RestrictedRole)
 	pids, err := pgx.CollectRows(rows, pgx.RowTo[int32])
 	if len(pids) > 0 {
 		d.logger.Warn("terminated idle transactions that blocked the move", "pids", pids)

@@ -112,6 +112,8 @@ func (c *Connector) BuildConfig(address, database string) *pgx.ConnConfig {
 		if c.login.SSLMode == config.SSLModePrefer {
 			connConfig.Fallbacks = []*pgconn.FallbackConfig{{Host: connConfig.Host, Port: connConfig.Port}}
 		}
+	} else {
+		connConfig.RuntimeParams[managedSetting] = "on"
 	}
 	return connConfig
 }

@@ -14,16 +14,23 @@ import (
 
 const scramIterationCount = 4096
 
+// SuppressStatementLogSQL keeps the password verifiers of a transaction out of the server's log.
+const SuppressStatementLogSQL = "SET LOCAL log_statement = none; SET LOCAL log_min_duration_statement = -1; SET LOCAL log_min_error_statement = panic"
+
 // BuildVerifier returns the SCRAM verifier of a role as pg_authid stores it. The
 // salt depends only on the cluster and the role, so every host computes the same
 // verifier, and a router can use one client's SCRAM key on every shard.
 func BuildVerifier(credentials *config.Credentials, role, password string) (string, error) {
+	return buildSaltedVerifier(credentials.CACertificate, role, password)
+}
+
+func buildSaltedVerifier(saltSeed, role, password string) (string, error) {
 	client, err := scram.SHA256.NewClient(role, password, "")
 	if err != nil {
 		// The library's error would contain the password.
 		return "", fmt.Errorf("the name or password of role %q has a character that SASLprep prohibits", role)
 	}
-	digest := sha256.Sum256([]byte(credentials.CACertificate + role))
+	digest := sha256.Sum256([]byte(saltSeed + role))
 	salt := digest[:16]
 	stored, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: string(salt), Iters: scramIterationCount})
 	if err != nil {
@@ -33,7 +40,7 @@ func BuildVerifier(credentials *config.Credentials, role, password string) (stri
 	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", scramIterationCount, encode(salt), encode(stored.StoredKey), encode(stored.ServerKey)), nil
 }
 
-// formatRoleStatements returns the SQL that sets the administrator's password and creates the application role.
+// formatRoleStatements returns the SQL that sets the administrator's password and creates the other roles.
 func formatRoleStatements(credentials *config.Credentials) ([]string, error) {
 	administratorVerifier, err := BuildVerifier(credentials, credentials.AdministratorUser, credentials.AdministratorPassword)
 	if err != nil {
@@ -43,7 +50,13 @@ func formatRoleStatements(credentials *config.Credentials) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	restrictedVerifier, err := buildRestrictedVerifier(credentials.AdministratorPassword)
+	if err != nil {
+		return nil, err
+	}
 	return []string{
+		"CREATE ROLE " + RestrictedRole + " LOGIN BYPASSRLS PASSWORD " + quoteString(restrictedVerifier),
+		"GRANT SET ON PARAMETER session_replication_role TO " + RestrictedRole,
 		"ALTER ROLE CURRENT_USER PASSWORD " + quoteString(administratorVerifier),
 		"CREATE ROLE " + pgx.Identifier{credentials.ApplicationUser}.Sanitize() + " LOGIN PASSWORD " + quoteString(applicationVerifier),
 	}, nil

@@ -13,13 +13,13 @@ import (
 // deadlock, and the application queues too. lock_timeout ends it. pg_dump --jobs has the same problem.
 const BeginReaderSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '10s'"
 
-// ImportSnapshot returns connCount new connections, each in a read-only transaction with the exported snapshot of that name.
+// ImportSnapshot returns connCount new connections of BuildRestrictedConfig, each in a read-only transaction with the exported snapshot of that name.
 func ImportSnapshot(ctx context.Context, config *pgx.ConnConfig, name string, connCount int) ([]*pgx.Conn, error) {
 	conns := make([]*pgx.Conn, connCount)
 	var group errgroup.Group
 	for connIndex := range conns {
 		group.Go(func() (err error) {
-			if conns[connIndex], err = pgx.ConnectConfig(ctx, config); err == nil {
+			if conns[connIndex], err = pgx.ConnectConfig(ctx, BuildRestrictedConfig(config)); err == nil {
 				_, err = conns[connIndex].Exec(ctx, BeginReaderSQL+"; SET TRANSACTION SNAPSHOT "+QuoteLiteral(name))
 			}
 			return err

@@ -18,7 +18,7 @@ func TestImportSnapshot_ReadersDoNotDeadlockWithExclusiveLock(t *testing.T) {
 	defer cancel()
 	server := postgrestest.StartServer(t)
 	exporter, maintainer := server.Connect(t), server.Connect(t)
-	_, err := exporter.Exec(ctx, "CREATE TABLE public.items (id integer); COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ")
+	_, err := exporter.Exec(ctx, "CREATE TABLE public.items (id integer); GRANT SELECT ON public.items TO PUBLIC; COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ")
 	require.NoError(t, err)
 	var name string
 	require.NoError(t, exporter.QueryRow(ctx, "SELECT pg_export_snapshot()").Scan(&name))

@@ -22,8 +22,8 @@ func (s *source) checkExtensionTables(ctx context.Context) error {
 		return fmt.Errorf("read the tables of extensions: %w", err)
 	}
 	for _, table := range tables {
-		var hasRows bool
-		if err := s.conn.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s %s)", table.Name, table.Condition)).Scan(&hasRows); err != nil {
+		var hasRows bool // An extension's table is a superuser's, and can be unreadable for others.
+		if err := s.adminConn.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s %s)", table.Name, table.Condition)).Scan(&hasRows); err != nil {
 			return fmt.Errorf("read table %s: %w", table.Name, err)
 		}
 		if hasRows {

@@ -97,7 +97,7 @@ func sampleLoad(ctx context.Context, sources []*source, target *shardmap.Layout)
 
 // measureRate sets the counters, and writtenIDs if the log can be read.
 func (s *source) measureRate(ctx context.Context, tables []sampledTable, loggedWriteCount int) (err error) {
-	if s.canReadWAL, err = canReadWAL(ctx, s.conn); err != nil {
+	if s.canReadWAL, err = canReadWAL(ctx, s.adminConn); err != nil {
 		return err
 	}
 	if s.canReadWAL {

@@ -57,6 +57,10 @@ var constraintCases = []checkCase{
 	{name: "exclusion with the key", schema: createItemsSQL + ", EXCLUDE (tenant_id WITH =, account_id WITH =))"},
 	{name: "foreign key without the key", schema: createItemsSQL + ", invoice_id bigint REFERENCES invoices)",
 		expectedProblems: []string{"--assume-colocated items_invoice_id_fkey"}},
+	{name: "tables of a superuser that are linked with those of another role",
+		schema: "ALTER TABLE invoices OWNER TO app; CREATE TABLE parts (" + keyColumnsSQL + ") PARTITION BY LIST (tenant_id);" +
+			"CREATE TABLE part PARTITION OF parts DEFAULT; ALTER TABLE part OWNER TO app",
+		expectedProblems: []string{`"invoice_lines" of superuser pgrekey_admin has a foreign key to table "public"."invoices" of role app`, `"parts" of superuser pgrekey_admin has as a partition`}},
 	{name: "foreign key that crosses the key columns",
 		schema:           createItemsSQL + ", FOREIGN KEY (id, customer_id, account_id, tenant_id) REFERENCES invoices (id, customer_id, tenant_id, account_id))",
 		expectedProblems: []string{"does not pair (tenant_id, account_id)"}},

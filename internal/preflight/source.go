@@ -33,7 +33,8 @@ SET jit = off`
 // source is one shard of the current layout, and what was read from its primary.
 type source struct {
 	shard string
-	conn  *pgx.Conn
+	// conn may use the application's tables. adminConn must not, and reads the log.
+	conn, adminConn *pgx.Conn
 
 	tables      []catalog.Table
 	definitions *catalog.Definitions
@@ -81,9 +82,7 @@ func runOnSources(ctx context.Context, sources []*source, run func(context.Conte
 }
 
 func (s *source) closeConnection(ctx context.Context) {
-	if s.conn != nil {
-		s.conn.Close(ctx)
-	}
+	postgres.CloseReaders(ctx, s.conn, s.adminConn)
 }
 
 // inspect connects to the primary and reads everything but the samples.
@@ -92,13 +91,18 @@ func (s *source) inspect(ctx context.Context, connector *postgres.Connector, sta
 	if err != nil {
 		return err
 	}
-	if s.conn, err = connector.WithLogin(state.Groups[s.shard].GetLogin()).Connect(ctx, address, state.Map.Database); err != nil {
+	if s.adminConn, err = connector.WithLogin(state.Groups[s.shard].GetLogin()).Connect(ctx, address, state.Map.Database); err != nil {
 		return err
 	}
-	if _, err := s.conn.Exec(ctx, sessionSettings); err != nil {
+	if s.conn, err = postgres.ConnectRestricted(ctx, s.adminConn); err != nil {
 		return err
 	}
-	if missing, err := ListMissingPrivileges(ctx, s.conn); err != nil || len(missing) > 0 {
+	for _, conn := range []*pgx.Conn{s.conn, s.adminConn} {
+		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
+			return err
+		}
+	}
+	if missing, err := ListMissingPrivileges(ctx, s.adminConn); err != nil || len(missing) > 0 {
 		return cmp.Or[error](err, &RefusalError{Problems: missing})
 	}
 	if s.firstCounter, err = readTransactionCounter(ctx, s.conn); err != nil {
@@ -117,6 +121,9 @@ func (s *source) inspect(ctx context.Context, connector *postgres.Connector, sta
 		return err
 	}
 	if s.unsupported, err = ListUnsupported(ctx, s.conn); err != nil {
+		return err
+	}
+	if err := s.checkOwners(ctx); err != nil {
 		return err
 	}
 	if err := s.checkExpressions(ctx); err != nil {

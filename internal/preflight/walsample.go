@@ -120,7 +120,7 @@ func (s *source) readTransactions(ctx context.Context, snapshot *walSnapshot, ta
 
 // readWALChunk decodes the log from start to end. The error is pgx.ErrNoRows if the server has removed that file.
 func (s *source) readWALChunk(ctx context.Context, decoder *wal.BackwardDecoder, start, end uint64) (records []wal.Record, validBytes int, err error) {
-	rows, _ := s.conn.Query(ctx, `SELECT chunk FROM pg_read_binary_file('pg_wal/' || pg_walfile_name('0/1'::pg_lsn + $1::bigint),
+	rows, _ := s.adminConn.Query(ctx, `SELECT chunk FROM pg_read_binary_file('pg_wal/' || pg_walfile_name('0/1'::pg_lsn + $1::bigint),
 		$1 % pg_size_bytes(current_setting('wal_segment_size')), $2, true) AS chunk WHERE chunk IS NOT NULL`, start, end-start)
 	records, err = pgx.CollectOneRow(rows, func(row pgx.CollectableRow) (decoded []wal.Record, _ error) {
 		decoded, validBytes = decoder.DecodeChunk(start, row.RawValues()[0])

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/failover"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
@@ -24,7 +25,7 @@ const (
 const openSessionsQuery = `
 SELECT coalesce(string_agg(format('pid %s of role %I (%s)', pid, usename, state), ', '), '')
 FROM (SELECT pid, usename, state FROM pg_stat_activity
-      WHERE backend_type = 'client backend' AND usename <> current_user
+      WHERE backend_type = 'client backend' AND usename NOT IN (current_user, '` + postgres.RestrictedRole + `')
           AND (state <> 'idle' OR state_change > clock_timestamp() - interval '400 ms' OR pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory'))
       ORDER BY xact_start LIMIT 3) AS sessions`
 

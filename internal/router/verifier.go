@@ -27,7 +27,7 @@ const (
 	maxVerifierReadCount = 2
 
 	verifierSQL = `SELECT rolpassword FROM pg_catalog.pg_authid
-		WHERE rolname = $1 AND rolcanlogin AND rolpassword IS NOT NULL AND coalesce(rolvaliduntil > now(), true)`
+		WHERE rolname = $1 AND rolname <> '` + postgres.RestrictedRole + `' AND rolcanlogin AND rolpassword IS NOT NULL AND coalesce(rolvaliduntil > now(), true)`
 )
 
 type cachedVerifier struct {

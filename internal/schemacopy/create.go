@@ -21,11 +21,9 @@ SET LOCAL xmloption = content;
 SET LOCAL client_min_messages = warning;
 SELECT pg_advisory_xact_lock(hashtextextended('pgrekey.schemacopy', 0))`
 
-// rolePreamble keeps password verifiers out of the server's log.
-const rolePreamble = "SET LOCAL log_statement = none; SET LOCAL log_min_duration_statement = -1; SET LOCAL log_min_error_statement = panic"
-
-// serverObjectPattern matches the statements about what the operator of an attached server has set up.
-var serverObjectPattern = regexp.MustCompile(`^(ALTER DATABASE (\S+|"[^"]*") OWNER TO |COMMENT ON DATABASE |(GRANT|REVOKE) [A-Z, ]+ ON (DATABASE |FUNCTION pg_catalog\.))`)
+// serverObjectPattern matches the statements about what the operator of an attached server has set up, and the grants to a role that it lacks.
+var serverObjectPattern = regexp.MustCompile(`^(ALTER DATABASE (\S+|"[^"]*") OWNER TO |COMMENT ON DATABASE |(GRANT|REVOKE) [A-Z, ]+ ON (DATABASE |FUNCTION pg_catalog\.)|` +
+	`GRANT .* TO ` + postgres.RestrictedRole + `;$)`)
 
 // CreateTables creates the roles and every object but those of schema.PostData in
 // the empty database on the server at targetAddress, in one transaction. It does
@@ -73,17 +71,24 @@ func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema, isAttach
 	if err != nil || len(relations) > 0 {
 		return err
 	}
-	lines := schema.preDataLines
-	if isAttached {
-		lines = slices.DeleteFunc(slices.Clone(lines), serverObjectPattern.MatchString)
-	} else if err := createRoles(ctx, conn, schema); err != nil {
-		return err
+	if !isAttached {
+		if err := createRoles(ctx, conn, schema); err != nil {
+			return err
+		}
 	}
-	return conn.PgConn().Exec(ctx, strings.Join(lines, "\n")).Close()
+	var statements []string
+	for _, entry := range schema.preData {
+		if isAttached {
+			statements = append(statements, slices.DeleteFunc(slices.Clone(entry.Lines), serverObjectPattern.MatchString)...)
+		} else {
+			statements = append(statements, entry.formatRestrictedSQL())
+		}
+	}
+	return conn.PgConn().Exec(ctx, strings.Join(statements, "\n")).Close()
 }
 
 func createRoles(ctx context.Context, conn *pgx.Conn, schema *Schema) error {
-	if _, err := conn.Exec(ctx, rolePreamble); err != nil {
+	if _, err := conn.Exec(ctx, postgres.SuppressStatementLogSQL); err != nil {
 		return err
 	}
 	var roleCreation string

@@ -45,8 +45,8 @@ type Schema struct {
 	roleNames []string
 	// roleScript alters the roles and grants their memberships. It contains password verifiers.
 	roleScript string
-	// preDataLines alter the database and create the objects that loading needs.
-	preDataLines []string
+	// preData alters the database and creates the objects that loading needs.
+	preData []Entry
 }
 
 // ownObjectPattern matches the SQL of an object that pgrekey created outside its own schema.
@@ -141,12 +141,10 @@ func (s *Schema) SetPasswords(credentials *config.Credentials, roles []config.Ro
 }
 
 func (s *Schema) setPreData(entries []Entry) {
-	var lines []string
 	for _, entry := range entries {
-		lines = append(lines, entry.Lines...)
+		entry.Lines = slices.DeleteFunc(entry.Lines, func(line string) bool { return strings.HasPrefix(line, "CREATE DATABASE ") })
+		s.preData = append(s.preData, entry)
 	}
-	lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasPrefix(line, "CREATE DATABASE ") })
-	s.preDataLines = lines
 }
 
 func (s *Schema) setPostData(entries []Entry) {
@@ -156,9 +154,9 @@ func (s *Schema) setPostData(entries []Entry) {
 		switch sql := entry.FormatSQL(); {
 		case sql == "", ownObjectPattern.MatchString(sql):
 		case entry.Type == "INDEX", entry.Type == "CONSTRAINT":
-			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: sql})
+			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: entry.formatRestrictedSQL()})
 		default:
-			others = append(others, Statement{Kind: KindOther, SQL: sql})
+			others = append(others, Statement{Kind: KindOther, SQL: entry.formatRestrictedSQL()})
 		}
 	}
 	s.PostData = append(s.PostData, others...)

@@ -54,13 +54,14 @@ func createTables(t *testing.T, server *postgrestest.Server, schema *schemacopy.
 	return schemacopy.CreateTables(t.Context(), server.Connector, server.Address, postgrestest.Database, schema)
 }
 
-// dumpServer returns pg_dumpall's description of the roles and schemas, without its random \restrict keys.
+// dumpServer returns pg_dumpall's description of the roles and schemas, without its random \restrict keys
+// and the memberships that creating the objects gives postgres.RestrictedRole.
 func dumpServer(t *testing.T, server *postgrestest.Server) string {
 	t.Helper()
 	output, err := server.Installation.CreateClientCommand(t.Context(), server.Connector, server.Address, postgrestest.Database,
 		"pg_dumpall", "--schema-only").CombinedOutput()
 	require.NoError(t, err, string(output))
-	return regexp.MustCompile(`(?m)^\\(un)?restrict \w{32,}$`).ReplaceAllString(string(output), "")
+	return regexp.MustCompile(`(?m)^\\(un)?restrict \w{32,}$|^GRANT \S+ TO pgrekey_restricted\b.*\n`).ReplaceAllString(string(output), "")
 }
 
 func TestCreateTables_ReproducesSource(t *testing.T) {
@@ -82,7 +83,7 @@ func TestCreateTables_ReproducesSource(t *testing.T) {
 
 	indexCount := slices.IndexFunc(schema.PostData, func(statement schemacopy.Statement) bool { return statement.Kind != schemacopy.KindIndex })
 	require.Equal(t, 9, indexCount)
-	const settingsQuery = "SELECT string_agg(name || setting, ',') FROM pg_settings"
+	const settingsQuery = "SELECT string_agg(name || setting, ',') FROM pg_settings WHERE name NOT LIKE 'plpgsql.%'" // Those appear with the first DO.
 	settings := queryText(t, target, settingsQuery)
 	for index, statement := range schema.PostData {
 		require.Equal(t, index < indexCount, statement.Kind == schemacopy.KindIndex)
@@ -154,7 +155,7 @@ func TestParseScript(t *testing.T) {
 	const body = "SELECT $_$\n-- Name: a; Type: INDEX; Schema: b; Owner: c\n\\connect $$\n$_$, 'it''s\nSET a = 1;\n', $1;"
 	entries, err := schemacopy.ParseScript("\\restrict key\nSET a = 1;\n-- it's\n-- Name: f(); Type: FUNCTION; Schema: -; Owner: \n\n" + body + "\n")
 	require.NoError(t, err)
-	require.Equal(t, []schemacopy.Entry{{}, {Type: "FUNCTION", Lines: []string{body}}}, entries)
+	require.Equal(t, []schemacopy.Entry{{}, {Type: "FUNCTION", Header: "-- Name: f(); Type: FUNCTION; Schema: -; Owner: ", Lines: []string{body}}}, entries)
 
 	_, err = schemacopy.ParseScript("SELECT 'open")
 	require.ErrorContains(t, err, "ends inside")

@@ -11,6 +11,8 @@ import (
 type Entry struct {
 	// Type is the type in the entry's header comment, such as "INDEX". It is empty before the first header.
 	Type string
+	// Header is that comment.
+	Header string
 	// Lines has no comment, psql meta-command or session setting. A line contains
 	// a newline only inside a quoted string or identifier.
 	Lines []string
@@ -40,7 +42,7 @@ func ParseScript(script string) ([]Entry, error) {
 		header := headerPattern.FindStringSubmatch(line)
 		switch {
 		case header != nil:
-			entries = append(entries, Entry{Type: header[1]})
+			entries = append(entries, Entry{Type: header[1], Header: line})
 		case line == "SET standard_conforming_strings = off;":
 			return nil, errors.New("the dump has standard_conforming_strings = off, which is not supported; set it to on")
 		// The access method is the only setting that is part of a table's definition.

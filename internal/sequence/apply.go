@@ -7,18 +7,24 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 // ApplyGrants confines each sequence on conn to the interval of shardIndex, in one
 // transaction. It is idempotent and never moves a sequence backward.
 func ApplyGrants(ctx context.Context, conn *pgx.Conn, grants []shardmap.SequenceGrant, shardIndex int) error {
-	err := pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
+	reader, err := postgres.ConnectRestricted(ctx, conn) // ReadStates queries the application's tables.
+	if err != nil {
+		return err
+	}
+	defer reader.Close(ctx)
+	err = pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
 		// Without the lock, a delayed caller could restart a sequence that another caller has put into use.
 		if _, err := transaction.Exec(ctx, "SELECT pg_catalog.pg_advisory_xact_lock(pg_catalog.hashtextextended('pgrekey.sequence', 0))"); err != nil {
 			return err
 		}
-		states, err := ReadStates(ctx, conn)
+		states, err := ReadStates(ctx, reader)
 		if err != nil {
 			return err
 		}

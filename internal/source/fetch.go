@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/change"
 	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 )
 
 // rowFetcher holds the connection of FetchRows and EmitBarrier, which most Readers never open.
@@ -35,7 +36,7 @@ func (f *rowFetcher) connect(ctx context.Context, config *pgx.ConnConfig) (err e
 		return errNotRunning
 	}
 	if f.conn == nil || f.conn.IsClosed() {
-		f.conn, err = pgx.ConnectConfig(ctx, config)
+		f.conn, err = pgx.ConnectConfig(ctx, postgres.BuildRestrictedConfig(config))
 	}
 	return err
 }

@@ -102,7 +102,7 @@ func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table
 		if _, err := tx.Exec(ctx, "INSERT INTO pgrekey.original_identity VALUES ($1, $2) ON CONFLICT DO NOTHING", table.QuotedName, status.clause); err != nil {
 			return err
 		}
-		_, err := tx.Exec(ctx, "ALTER TABLE "+table.QuotedName+" REPLICA IDENTITY "+clause)
+		_, err := tx.Exec(ctx, table.FormatIdentityChange(clause))
 		return err
 	})
 }
@@ -166,7 +166,7 @@ func restoreReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.T
 		} else if err != nil {
 			return err
 		}
-		_, err = tx.Exec(ctx, "ALTER TABLE IF EXISTS "+table.QuotedName+" REPLICA IDENTITY "+clause)
+		_, err = tx.Exec(ctx, table.FormatIdentityChange(clause))
 		return err
 	})
 	if err != nil {

@@ -49,10 +49,12 @@ type Applier struct {
 	// isDraining is true from the first transaction that drains the inbox until one finds it empty.
 	isDraining atomic.Bool
 
-	// loadMutex guards loadSession, isDrainedForDDL and lastDrainedCount. BeginGeneration excludes the loader
+	// loadMutex guards loadSession, adminSession, isDrainedForDDL and lastDrainedCount. BeginGeneration excludes the loader
 	// in shared mode, so that many sources can share one commit. control.commitMutex serializes their changes.
 	loadMutex   sync.RWMutex
 	loadSession *session
+	// adminSession runs the pending statements and VACUUM, in which PostgreSQL or postgres.FormatOwnerDDL leaves the superuser.
+	adminSession *session
 	// isDrainedForDDL is true if the inbox was empty at some time after the last index was built.
 	isDrainedForDDL bool
 	// lastDrainedCount is the number of changes of the last transaction that drained the inbox.
@@ -101,6 +103,9 @@ func (a *Applier) Run(ctx context.Context) (err error) {
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	defer a.closeSessions(ctx)
 	defer a.fail(errNotRunning)
+	if err := a.openAdminSession(ctx); err != nil {
+		return err
+	}
 	if a.tailSession, err = a.openSession(ctx, tailOrigin); err != nil {
 		return err
 	}
@@ -141,7 +146,7 @@ func (a *Applier) closeSessions(ctx context.Context) {
 	defer a.loadMutex.Unlock()
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
-	for _, s := range append([]*session{a.tailSession, a.loadSession}, a.workers.sessions...) {
+	for _, s := range append([]*session{a.tailSession, a.loadSession, a.adminSession}, a.workers.sessions...) {
 		if s != nil {
 			_ = s.conn.Close(ctx) // Nothing uncommitted was acknowledged.
 		}

@@ -84,7 +84,7 @@ func (a *Applier) runCatchUpStep(ctx context.Context) (hasMoreSteps bool, err er
 
 // runPendingStatement leaves the statement pending if the rows do not satisfy it yet.
 func (a *Applier) runPendingStatement(ctx context.Context, statement pendingStatement) error {
-	s := a.loadSession
+	s := a.adminSession
 	err := s.runTransaction(ctx, func() error {
 		if _, err := s.conn.PgConn().Exec(ctx, statement.SQL).ReadAll(); err != nil {
 			return err

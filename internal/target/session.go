@@ -18,13 +18,18 @@ const (
 	loadOrigin = change.OriginPrefix + "load"
 )
 
+// adminSessionName is the application_name of Applier.adminSession, which has no origin.
+const adminSessionName = change.OriginPrefix + "ddl"
+
 const sessionTerminationTimeoutMilliseconds = 2000
 
-// originSessionsSource selects the other sessions that have one of the origins in $1.
-const originSessionsSource = "FROM pg_stat_activity WHERE application_name = ANY ($1) AND usename = current_user AND pid <> pg_backend_pid()"
+// originSessionsSource selects the other sessions that have one of the names in $1.
+const originSessionsSource = "FROM pg_stat_activity WHERE application_name = ANY ($1) AND usename IN (current_user, '" + postgres.RestrictedRole +
+	"') AND pid <> pg_backend_pid()"
 
 // session is a connection whose writes carry an origin and fire no triggers, so
 // neither the fence nor the application's triggers and foreign keys see them.
+// It is no superuser's, because the tables' constraints and index expressions still run in it.
 type session struct {
 	conn *pgx.Conn
 	// statementNames has the name of each prepared row statement.
@@ -44,19 +49,45 @@ func (a *Applier) openSession(ctx context.Context, origin string) (*session, err
 	return s, nil
 }
 
-func connectSession(ctx context.Context, config *pgx.ConnConfig, origin string) (*session, error) {
+// openAdminSession sets adminSession, and creates what the other sessions need.
+func (a *Applier) openAdminSession(ctx context.Context) error {
+	conn, err := connectAsReplica(ctx, a.Config, adminSessionName)
+	if err != nil {
+		return err
+	}
+	a.adminSession = &session{conn: conn}
+	if err := terminateSessions(ctx, conn, adminSessionName); err != nil {
+		return err
+	}
+	if err := fence.HoldSchema(ctx, conn, a.Schema.Version); err != nil {
+		return err
+	}
+	return prepareOrigins(ctx, conn, append(listWorkerOrigins(), tailOrigin, loadOrigin)...)
+}
+
+// prepareOrigins lets connectSession use origins. An origin takes none of the server's limited states before its first session.
+func prepareOrigins(ctx context.Context, adminConn *pgx.Conn, origins ...string) error {
+	_, err := adminConn.Exec(ctx, "SELECT pg_replication_origin_create(origin) FROM unnest($1::text[]) AS origin WHERE pg_replication_origin_oid(origin) IS NULL", origins)
+	if err != nil {
+		return fmt.Errorf("create the replication origins: %w", err)
+	}
+	return postgres.PrepareRestrictedRole(ctx, adminConn)
+}
+
+func connectAsReplica(ctx context.Context, config *pgx.ConnConfig, applicationName string) (*pgx.Conn, error) {
 	config = config.Copy()
-	config.RuntimeParams["application_name"] = origin
+	config.RuntimeParams["application_name"] = applicationName
 	config.RuntimeParams["session_replication_role"] = "replica"
 	config.RuntimeParams["jit"] = "off" // With enable_seqscan off, any scan would exceed its cost threshold.
-	conn, err := pgx.ConnectConfig(ctx, config)
+	return pgx.ConnectConfig(ctx, config)
+}
+
+func connectSession(ctx context.Context, adminConfig *pgx.ConnConfig, origin string) (*session, error) {
+	conn, err := connectAsReplica(ctx, postgres.BuildRestrictedConfig(adminConfig), origin)
 	if err != nil {
 		return nil, err
 	}
 	if err = terminateSessions(ctx, conn, origin); err == nil {
-		_, err = conn.Exec(ctx, "SELECT pg_replication_origin_create($1) WHERE pg_replication_origin_oid($1) IS NULL", origin)
-	}
-	if err == nil {
 		_, err = conn.Exec(ctx, "SELECT pg_replication_origin_session_setup($1)", origin)
 	}
 	if err != nil {
@@ -67,8 +98,11 @@ func connectSession(ctx context.Context, config *pgx.ConnConfig, origin string) 
 }
 
 // RunWithOrigin calls write with a session like an Applier's, for a shard whose Applier has not started.
-func RunWithOrigin(ctx context.Context, config *pgx.ConnConfig, write func(*pgx.Conn) error) error {
-	s, err := connectSession(ctx, config, loadOrigin)
+func RunWithOrigin(ctx context.Context, adminConn *pgx.Conn, write func(*pgx.Conn) error) error {
+	if err := prepareOrigins(ctx, adminConn, loadOrigin); err != nil {
+		return err
+	}
+	s, err := connectSession(ctx, adminConn.Config(), loadOrigin)
 	if err != nil {
 		return err
 	}

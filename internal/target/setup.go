@@ -42,6 +42,7 @@ func Prepare(ctx context.Context, conn *pgx.Conn, schema *change.Schema, ddl *De
 			tableNames = append(tableNames, rootName)
 		}
 	}
+	statements = append(statements, postgres.RestrictedGrantsSQL)
 	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, strings.Join(statements, ";\n")); err != nil {
 			return err
@@ -63,7 +64,7 @@ func Remove(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 		tableNames = append(tableNames, table.FormatParkedName())
 	}
 	origins := append(listWorkerOrigins(), tailOrigin, loadOrigin)
-	if err := terminateSessions(ctx, conn, origins...); err != nil {
+	if err := terminateSessions(ctx, conn, append(origins, adminSessionName)...); err != nil {
 		return err
 	}
 	if _, err := conn.Exec(ctx, "SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE roname = ANY ($1)", origins); err != nil {

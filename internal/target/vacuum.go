@@ -46,7 +46,7 @@ func (v *loadVacuum) recordLoad(ctx context.Context, a *Applier, calls []*call[*
 	}
 	a.loadMutex.Lock()
 	defer a.loadMutex.Unlock()
-	_, err := a.loadSession.conn.Exec(ctx, "VACUUM (FREEZE, TRUNCATE false, INDEX_CLEANUP off, SKIP_LOCKED) "+strings.Join(slices.Sorted(maps.Keys(v.tableNames)), ", "))
+	_, err := a.adminSession.conn.Exec(ctx, "VACUUM (FREEZE, TRUNCATE false, INDEX_CLEANUP off, SKIP_LOCKED) "+strings.Join(slices.Sorted(maps.Keys(v.tableNames)), ", "))
 	*v = loadVacuum{}
 	return err
 }

@@ -69,7 +69,7 @@ func (s *Session) Close(ctx context.Context) {
 }
 
 func (s *Session) pinStream(ctx context.Context) (*moverpb.VerifyResponse, error) {
-	conn, err := pgx.ConnectConfig(ctx, s.Config)
+	conn, err := pgx.ConnectConfig(ctx, postgres.BuildRestrictedConfig(s.Config))
 	if err != nil {
 		return nil, err
 	}

@@ -49,13 +49,13 @@ func (w *Workflow) ListConflicts(ctx context.Context) ([]conflict.Conflict, erro
 		return nil, err
 	}
 	conflictsByShard := make([][]conflict.Conflict, len(shards))
-	err = d.runOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	err = d.runOnPrimaries(ctx, shards, runRestricted(func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		schema, err := change.NewSchema(shardMap, shard)
 		if err == nil {
 			conflictsByShard[slices.Index(shards, shard)], err = conflict.List(ctx, conn, shardMap, schema)
 		}
 		return err
-	})
+	}))
 	return append([]conflict.Conflict{}, slices.Concat(conflictsByShard...)...), err
 }
 
@@ -71,7 +71,9 @@ func (w *Workflow) ResolveConflict(ctx context.Context, rowID string) (*conflict
 	}
 	d := &driver{Workflow: w}
 	defer d.connections.closeAll(ctx)
-	err = d.runOnPrimary(ctx, row.Owner, func(ctx context.Context, conn *pgx.Conn, _ string) error { return conflict.DeleteRow(ctx, conn, *row) })
+	err = d.runOnPrimary(ctx, row.Owner, runRestricted(func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		return conflict.DeleteRow(ctx, conn, *row)
+	}))
 	// Class 23 is an integrity violation, and class P0 an exception that a trigger raised.
 	if code := postgres.GetSQLState(err); strings.HasPrefix(code, "23") || strings.HasPrefix(code, "P0") {
 		return nil, refuse("shard %s refused to delete the row: %w; change or delete one of the rows through the router", row.Owner, err)

@@ -98,6 +98,13 @@ func (d *driver) runOnPrimaries(ctx context.Context, shards []string, run shardF
 	return fanout.RunOnShards(ctx, shards, func(ctx context.Context, shard string) error { return d.runOnPrimary(ctx, shard, run) })
 }
 
+// runRestricted returns a shardFunc that calls run with a session that may use the application's tables.
+func runRestricted(run shardFunc) shardFunc {
+	return func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		return postgres.RunRestricted(ctx, conn, func(restricted *pgx.Conn) error { return run(ctx, restricted, shard) })
+	}
+}
+
 // runExclusively is runOnPrimaries for a function that installs or removes the move of shardMap.
 func (d *driver) runExclusively(ctx context.Context, shardMap *shardmap.Map, shards []string, run shardFunc) error {
 	return d.runOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {

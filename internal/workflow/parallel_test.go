@@ -20,6 +20,7 @@ const parallelSchema = `
 // failAfterWorkers makes every second commit of a watermark fail once the applier has workers, whose own commits remain.
 const failAfterWorkers = `
 	CREATE SEQUENCE pgrekey.commit_count;
+	GRANT USAGE ON pgrekey.commit_count TO PUBLIC;
 	CREATE FUNCTION pgrekey.fail_commit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 		PERFORM pg_stat_clear_snapshot();
 		IF EXISTS (SELECT FROM pg_stat_activity WHERE application_name LIKE 'pgrekey_worker%') AND nextval('pgrekey.commit_count') % 2 = 1 THEN

@@ -92,15 +92,15 @@ func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *sh
 	if hasReferenceTable(shardMap) {
 		// Preflight found the copies equal, so the targets spread their reads over all old shards.
 		oldShard := shardMap.Current.Shards[shardIndex%len(shardMap.Current.Shards)]
-		err := d.runOnPrimaries(ctx, []string{oldShard}, func(ctx context.Context, oldConn *pgx.Conn, _ string) error {
+		err := d.runOnPrimaries(ctx, []string{oldShard}, runRestricted(func(ctx context.Context, oldConn *pgx.Conn, _ string) error {
 			// The last write can still be prepared here.
 			if err := cmp.Or(fence.HoldReferenceWrites(ctx, oldConn), fence.ReleaseReferenceWrites(ctx, oldConn)); err != nil {
 				return err
 			}
-			return target.RunWithOrigin(ctx, conn.Config(), func(newConn *pgx.Conn) error {
+			return target.RunWithOrigin(ctx, conn, func(newConn *pgx.Conn) error {
 				return schemacopy.CopyReferenceTables(ctx, oldConn, newConn, shardMap.Tables)
 			})
-		})
+		}))
 		if err != nil {
 			return err
 		}

@@ -109,7 +109,7 @@ func (d *driver) searchRanges(ctx context.Context, target *shardmap.Layout, loca
 	spanIDs := keyspace.Interval{First: target.GetInterval(location.Span.First).First, Last: target.GetInterval(location.Span.First + location.Span.Count - 1).Last}
 	neighbors := map[string]bool{}
 	var mutex sync.Mutex
-	err := d.runOnPrimaries(ctx, location.Shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+	err := d.runOnPrimaries(ctx, location.Shards, runRestricted(func(ctx context.Context, conn *pgx.Conn, _ string) error {
 		tables, pageFraction, err := listSearchedTables(ctx, conn, target)
 		if err != nil {
 			return err
@@ -137,7 +137,7 @@ func (d *driver) searchRanges(ctx context.Context, target *shardmap.Layout, loca
 			mutex.Unlock()
 		}
 		return nil
-	})
+	}))
 	location.Neighbors = append(location.Neighbors, slices.Sorted(maps.Keys(neighbors))...)
 	return err
 }

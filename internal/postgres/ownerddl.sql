@@ -1,0 +1,30 @@
+-- REFRESH MATERIALIZED VIEW runs its query as the view's owner in a security-restricted operation. That refuses
+-- SET ROLE and whatever could outlast it (temporary objects, held cursors, deferred triggers), and undoes every SET.
+DECLARE
+    restricted CONSTANT regrole := to_regrole(':restricted_role');
+    owner_oid CONSTANT oid := :owner;
+    script CONSTANT text := :sql;
+    grants text;
+    revocations text;
+BEGIN
+    IF NOT :has_restricted_role OR owner_oid IN (:superuser_roles) THEN
+        EXECUTE script;
+        RETURN;
+    END IF;
+    IF NOT pg_has_role(restricted, owner_oid, 'USAGE') AND owner_oid <> 'pg_database_owner'::regrole THEN
+        EXECUTE format('GRANT %s TO %s%s', owner_oid::regrole, restricted, :membership_options);
+    END IF;
+    SELECT string_agg(format('GRANT %s ON SCHEMA %I TO %s;', privilege, nspname, restricted), ''),
+        string_agg(format('REVOKE %s ON SCHEMA %I FROM %s;', privilege, nspname, restricted), '') INTO grants, revocations
+    FROM pg_namespace, unnest(ARRAY['USAGE', 'CREATE']) AS privilege
+    WHERE nspname !~ '^(pg_|(information_schema|pgrekey)$)' AND (privilege = 'USAGE' OR nspname = :schema)
+        AND NOT has_schema_privilege(restricted, oid, privilege);
+    EXECUTE concat(grants, format($create$
+        CREATE SCHEMA pgrekey_ddl;
+        CREATE FUNCTION pgrekey_ddl.run_script() RETURNS boolean LANGUAGE plpgsql AS %2$L;
+        GRANT EXECUTE ON FUNCTION pgrekey_ddl.run_script TO %1$s;
+        CREATE MATERIALIZED VIEW pgrekey_ddl.runner AS SELECT pgrekey_ddl.run_script() WITH NO DATA;
+        ALTER MATERIALIZED VIEW pgrekey_ddl.runner OWNER TO %1$s;
+        REFRESH MATERIALIZED VIEW pgrekey_ddl.runner;
+        DROP SCHEMA pgrekey_ddl CASCADE;$create$, restricted, format('BEGIN EXECUTE %L; RETURN true; END', script)), revocations);
+END
