@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,7 +25,8 @@ const (
 	environmentSQL = `SELECT (SELECT pg_catalog.string_agg(pg_catalog.quote_ident(name), ',') FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) AS name),
 		pg_catalog.current_setting('default_transaction_isolation'),
 		pg_catalog.current_setting('default_transaction_read_only'), pg_catalog.current_setting('lock_timeout'), current_user,
-		pg_catalog.current_setting('statement_timeout')`
+		pg_catalog.current_setting('statement_timeout'),
+		pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('session_replication_role')`
 )
 
 type environmentKey struct{ user, settingsSQL string }
@@ -86,6 +88,11 @@ func (s *session) readEnvironment(resolved *environment, shard string) error {
 	defer connection.Release()
 	values, err := connection.Query(environmentSQL)
 	if err != nil {
+		return err
+	}
+	// A default of the role, the database or the server has the same effect as a SET.
+	if err := cmp.Or(sqlroute.CheckSetting("array_nulls", values[6]), sqlroute.CheckSetting("transform_null_equals", values[7]),
+		sqlroute.CheckSetting("session_replication_role", values[8])); err != nil {
 		return err
 	}
 	parameters := maps.Clone(connection.Parameters)

@@ -30,7 +30,9 @@ type analyzer struct {
 	writesReferenceTable bool
 	hasLockingClause     bool
 	usesCatalog          bool
-	callsNextval         bool
+	// mayHaveOuterAggregate is true if an aggregate in a subquery can belong to an enclosing query.
+	mayHaveOuterAggregate bool
+	callsNextval          bool
 	// settingCalls is nil unless the statement consists of set_config calls.
 	settingCalls []*pg.FuncCall
 
@@ -206,9 +208,12 @@ func (a *analyzer) analyzeExpressions(level *scope, nodes ...*pg.Node) {
 		if name := level.findFieldCall(node); name != "" && a.schema.classifyFunction(&pg.FuncCall{Funcname: []*pg.Node{pg.MakeStrNode(name)}}) == classAggregate {
 			a.refuse(newRefusal("Write it as a call.", "aggregate %s is not supported in the notation of a column", name))
 		}
-		if call := node.GetFuncCall(); call != nil && call.Over == nil && a.schema.isAggregateCall(call) && hasOnlyOuterColumns(level, node) {
-			a.refuse(newRefusal("Move the aggregate to the query whose columns it uses.",
-				"aggregate %s of an enclosing query's columns is not supported in a subquery", deriveColumnName(node)))
+		if call := node.GetFuncCall(); call.GetOver() == nil && a.schema.isAggregate(node) {
+			if hasOnlyOuterColumns(level, node) {
+				a.refuse(newRefusal("Move the aggregate to the query whose columns it uses.",
+					"aggregate %s of an enclosing query's columns is not supported in a subquery", deriveColumnName(node)))
+			}
+			a.mayHaveOuterAggregate = a.mayHaveOuterAggregate || mayHaveOnlyOuterColumns(level, node)
 		}
 		return true
 	}, nodes...)
@@ -226,4 +231,15 @@ func hasOnlyOuterColumns(level *scope, call *pg.Node) bool {
 		return node.GetSelectStmt() == nil
 	}, call)
 	return hasOuter && !hasLocal
+}
+
+// mayHaveOnlyOuterColumns is hasOnlyOuterColumns for the names that the router cannot resolve:
+// those that a FROM item with unknown columns may have, and those in a subquery of call.
+func mayHaveOnlyOuterColumns(level *scope, call *pg.Node) bool {
+	hasOuter := false
+	walkNodes(func(node *pg.Node) bool {
+		hasOuter = hasOuter || level.parent.resolveTerm(node) != nil
+		return !hasOuter
+	}, call)
+	return hasOuter && !containsNode(level.isLocalColumn, call)
 }

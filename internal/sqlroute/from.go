@@ -35,6 +35,12 @@ func (a *analyzer) analyzeFromItem(item *pg.Node, outer *scope, preceding namesp
 			outer = lateral
 		}
 		subquery := a.analyzeStatement(typed.RangeSubselect.Subquery, outer)
+		for index, column := range subquery.output.columns {
+			// An outer join or a grouping set can make the copy of a lateral column NULL, while the column is not.
+			if column.term != nil && slices.Contains(preceding.relations, column.term.relation) {
+				subquery.output.columns[index].term = nil
+			}
+		}
 		return newNamespace(subquery.output.applyAlias(typed.RangeSubselect.Alias), subquery.listRestrictable()...)
 	case *pg.Node_RangeFunction:
 		a.analyzeExpressions(lateral, typed.RangeFunction.Functions...)

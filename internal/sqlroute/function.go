@@ -42,6 +42,8 @@ type userFunction struct {
 	name     string
 	class    nameClass
 	takesRow bool
+	// hasPlainOverload is true if one of the functions is not an aggregate.
+	hasPlainOverload bool
 }
 
 func getStricterClass(first, second nameClass) nameClass {
@@ -57,6 +59,7 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 			}
 		}
 		combined.takesRow = combined.takesRow || function.TakesRow
+		combined.hasPlainOverload = combined.hasPlainOverload || !function.IsAggregate
 		s.functions[function.Name] = combined
 	}
 	for _, function := range functions {
@@ -176,10 +179,13 @@ func (s *schema) containsClass(nodes []*pg.Node, classes ...nameClass) bool {
 
 // containsAggregate reports whether nodes can aggregate the rows of their query level.
 func (s *schema) containsAggregate(nodes ...*pg.Node) bool {
-	return containsNode(func(node *pg.Node) bool {
-		call := node.GetFuncCall()
-		return node.GetJsonArrayAgg() != nil || node.GetJsonObjectAgg() != nil || call != nil && s.isAggregateCall(call)
-	}, nodes...)
+	return containsNode(s.isAggregate, nodes...)
+}
+
+// isAggregate is isAggregateCall for any node.
+func (s *schema) isAggregate(node *pg.Node) bool {
+	call := node.GetFuncCall()
+	return node.GetJsonArrayAgg() != nil || node.GetJsonObjectAgg() != nil || call != nil && s.isAggregateCall(call)
 }
 
 // inspectCall refuses a call that cannot be exact on any route.

@@ -15,12 +15,12 @@ const (
 	fieldValue = "COALESCE(%[1]s, NULL)"
 	// In fieldCollation, COALESCE keeps PostgreSQL from moving the cast inside a COLLATE, where it would no longer match GROUP BY.
 	fieldCollation = "pg_catalog.pg_collation_for(COALESCE(%[1]s, NULL)::pg_catalog.text)"
-	// fieldEnumRank counts labels because enumsortorder differs between shards.
+	// fieldEnumRank counts labels because enumsortorder differs between shards. concat returns the label, which a user's cast to text may not.
 	// The column aliases keep pg_enum's names from capturing those in the expression.
 	fieldEnumRank = `(SELECT pg_catalog.count(*)
 		FROM pg_catalog.pg_enum AS pgrekey_own (pgrekey_oid, pgrekey_type, pgrekey_order, pgrekey_label)
 		JOIN pg_catalog.pg_enum AS pgrekey_other (pgrekey_oid, pgrekey_type, pgrekey_order, pgrekey_label) USING (pgrekey_type)
-		WHERE pgrekey_type = pg_catalog.pg_typeof(COALESCE(%[1]s, NULL)) AND pgrekey_own.pgrekey_label = %[1]s::pg_catalog.text COLLATE "C"
+		WHERE pgrekey_type = pg_catalog.pg_typeof(COALESCE(%[1]s, NULL)) AND pgrekey_own.pgrekey_label = pg_catalog.concat(%[1]s) COLLATE "C"
 		AND pgrekey_other.pgrekey_order <= pgrekey_own.pgrekey_order)`
 	fieldDefaultCollation = `(SELECT datlocprovider = 'b' OR datlocprovider = 'c' AND datcollate IN ('C', 'POSIX', 'C.UTF-8', 'C.utf8')
 		FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())`

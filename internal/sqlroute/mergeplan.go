@@ -41,6 +41,8 @@ type probe struct {
 	collation int
 	// enumRank has the position of an enum's label, or zero, if the value can be an enum.
 	enumRank int
+	// isTableColumn is true if the expression is a column of an application table.
+	isTableColumn bool
 }
 
 type sortKey struct {
@@ -248,11 +250,15 @@ func (p *mergePlanner) addAggregate(expression *pg.Node, outputIndex int) {
 	call := stripWrappers(expression).GetFuncCall()
 	name := getBuiltinName(call.GetFuncname())
 	added := aggregate{function: aggregateFunctions[name], outputIndex: outputIndex, countField: noField}
-	switch {
-	case call == nil || !p.schema.isAggregateCall(call):
+	if call == nil || !p.schema.isAggregateCall(call) {
 		p.refuseFeature("an expression of aggregates")
+		return
+	}
+	switch function := p.schema.findUserFunction(call); {
 	case added.function == 0:
 		p.refuseFeature("aggregate " + getString(call.Funcname[len(call.Funcname)-1]))
+	case len(call.Args) > 1, function != nil && function.hasPlainOverload:
+		p.refuseFeature("a call of " + name + " that can be user-defined (write pg_catalog." + name + " for the built-in aggregate)")
 	case added.function == functionMinimum, added.function == functionMaximum:
 		// The shard with the extreme value has already applied the wrappers to it.
 		added.partial = p.addProbe(stripWrappers(expression))
@@ -318,8 +324,8 @@ func (p *mergePlanner) addProbe(expression *pg.Node) probe {
 	if p.schema.containsClass([]*pg.Node{expression}, classVolatile, classSet) {
 		p.refuseFeature("sorting or grouping by a volatile or set-returning function")
 	}
-	added := probe{value: p.addField(fieldValue, expression), collation: noField, enumRank: noField}
 	column := p.top.scope.resolveTerm(expression)
+	added := probe{value: p.addField(fieldValue, expression), collation: noField, enumRank: noField, isTableColumn: column != nil}
 	if column == nil || column.column.BuiltInTypeOID == 0 || isTextType(column.column.BuiltInTypeOID) {
 		added.collation = p.addField(fieldCollation, expression)
 		if p.plan.defaultCollationField == noField {

@@ -21,6 +21,8 @@ type operand struct {
 	isArray bool
 	// isStored is true for a value that an INSERT stores. The fence checks the placement of that row.
 	isStored bool
+	// isListItem is true in an IN list, whose items PostgreSQL converts to one common type.
+	isListItem bool
 }
 
 // parameter has what the whole statement says about the type of one $n.
@@ -106,10 +108,21 @@ func isBinaryFormat(formats []int16, index int) bool {
 // evaluate returns the value of an operand that is not an array.
 func (o *operand) evaluate(in inputs) (datum, bool) {
 	value, isExact := o.readValue(in)
-	if !isExact {
+	if !isExact || value.isNull && o.isListItem && !o.hasColumnType(in) {
 		return datum{}, false
 	}
 	return o.applyCasts(value)
+}
+
+// hasColumnType reports whether neither a cast nor a parameter's declared type differs from the type of the column.
+func (o *operand) hasColumnType(in inputs) bool {
+	columnType := o.casts[len(o.casts)-1]
+	if o.parameter != nil && in.literals == nil {
+		if _, _, typeOID := in.getParameter(o.parameter.index); typeOID != 0 && keyTypesByOID[typeOID] != columnType {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(o.casts, func(castType keyspace.Type) bool { return castType != columnType })
 }
 
 func (o *operand) applyCasts(value datum) (datum, bool) {

@@ -140,7 +140,7 @@ func (c condition) addValues(reference *pg.Node, values []*pg.Node, casts []keys
 	if column == nil || len(values) == 0 {
 		return
 	}
-	template := operand{casts: append(slices.Clone(casts), column.column.KeyType)}
+	template := operand{casts: append(slices.Clone(casts), column.column.KeyType), isListItem: len(values) > 1}
 	operands := make(constraint, len(values))
 	for index, value := range values {
 		var isExact bool

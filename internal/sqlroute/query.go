@@ -155,6 +155,8 @@ func (a *analyzer) planFanOut(statement *pg.Node, top queryLevel) (*mergePlan, *
 		return nil, refuseFanOut("a data-modifying WITH query")
 	case dependence != "":
 		return nil, refuseFanOut(dependence)
+	case a.mayHaveOuterAggregate:
+		return nil, refuseFanOut("an aggregate in a subquery that can belong to the enclosing query (qualify its columns)")
 	case selection == nil:
 		return nil, nil
 	case top.scope == nil:

@@ -160,6 +160,13 @@ func (s *scope) findFieldCall(node *pg.Node) string {
 	return ""
 }
 
+// isLocalColumn reports whether node certainly refers to a FROM item of s.
+func (s *scope) isLocalColumn(node *pg.Node) bool {
+	_, owner := s.resolveColumn(node)
+	_, matchCount := s.unqualified.findColumn(getBareName(node))
+	return owner == s && (getBareName(node) == "" || matchCount > 0)
+}
+
 func (s *scope) resolveTerm(node *pg.Node) *term {
 	column, _ := s.resolveColumn(node)
 	return column

@@ -36,8 +36,12 @@ func (m *mergePlan) appendValueKey(key []byte, source probe, value field, row *p
 	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID, moneyOID:
 		integer, _ := decodeInteger(value.value)
 		return appendIntegerKey(key, integer), nil
-	case pgtype.BoolOID, pgtype.UUIDOID, pgtype.OIDOID:
+	case pgtype.BoolOID, pgtype.UUIDOID:
 		return append(key, value.value...), nil
+	case pgtype.OIDOID:
+		if source.isTableColumn { // Any other OID, such as tableoid, can differ between shards.
+			return append(key, value.value...), nil
+		}
 	case pgtype.Float4OID, pgtype.Float8OID:
 		return appendFloatKey(key, decodeFloat(value.value)), nil
 	case pgtype.NumericOID:

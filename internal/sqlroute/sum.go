@@ -50,6 +50,9 @@ func (t *total) addPartial(partial field) error {
 
 func (t *total) addFloat(addend float64) error {
 	sum := t.float + addend
+	if t.typeOID == 0 {
+		sum = addend // The initial 0 would turn -0 into 0.
+	}
 	if math.IsInf(sum, 0) && !math.IsInf(t.float, 0) && !math.IsInf(addend, 0) {
 		return errSumOutOfRange
 	}

@@ -1,0 +1,73 @@
+package sqlroute_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/sqlroute"
+)
+
+// overloadSQL gives built-in names and casts another meaning for some types.
+const overloadSQL = `CREATE FUNCTION max(integer[]) RETURNS integer IMMUTABLE RETURN $1[1];
+	CREATE FUNCTION add_product(bigint, bigint, bigint) RETURNS bigint IMMUTABLE RETURN $1 + coalesce($2 * $3, 0);
+	CREATE AGGREGATE min(bigint, bigint) (SFUNC = add_product, STYPE = bigint, INITCOND = 0);
+	CREATE FUNCTION describe_priority(priority) RETURNS text IMMUTABLE RETURN 'low';
+	CREATE CAST (priority AS text) WITH FUNCTION describe_priority`
+
+// In each statement, PostgreSQL resolves a name or a type differently from what the syntax suggests.
+func TestPlan_Route_FollowsNameAndTypeResolution(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.installState(stateNoMove)
+	for _, conn := range cluster.shards {
+		executeSQL(t, conn, overloadSQL)
+	}
+	executeSQL(t, cluster.unsharded, overloadSQL+"; SET search_path = pg_catalog")
+	definitions, err := catalog.ReadDefinitions(t.Context(), cluster.unsharded)
+	require.NoError(t, err)
+	cluster.planner.SetDefinitions(definitions)
+	executeSQL(t, cluster.unsharded, "SET search_path = public")
+
+	const outerAggregate = "enclosing query"
+	for sql, expectedRefusal := range map[string]string{
+		"SELECT id FROM invoices i LEFT JOIN LATERAL (SELECT i.customer_id AS copied WHERE i.is_paid) s ON true WHERE copied IS NULL": "",
+		"SELECT id FROM invoices ORDER BY priority, id":                               "",
+		"SELECT sum('-0'::float8) FROM invoices":                                      "",
+		"SELECT pg_catalog.max(id), min(id) FROM invoices":                            "",
+		"SELECT id, (SELECT sum(item) FROM generate_series(1, 3) item) FROM invoices": "",
+		"SELECT max(ARRAY[account_id]) FROM invoices":                                 "user-defined",
+		"SELECT min(id, total) FROM invoices":                                         "user-defined",
+		"SELECT count(*) FROM invoices GROUP BY tableoid":                             "type with OID 26",
+		"SELECT (SELECT sum(total) FROM generate_series(1, 1)) FROM invoices":         outerAggregate,
+		"SELECT (SELECT sum((SELECT i.total))) FROM invoices i":                       outerAggregate,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			if refusal := cluster.requireSameResult(t, execution{sql: sql}); expectedRefusal == "" {
+				require.Nil(t, refusal)
+			} else {
+				require.ErrorContains(t, refusal, expectedRefusal)
+			}
+		})
+	}
+
+	// The items of an IN list get one common type, which a NULL can determine. As a real, 2^24 + 1 becomes 2^24.
+	t.Run("typed NULL in a list", func(t *testing.T) {
+		for customerID := uint64(1 << 24); customerID <= 1<<24+40; customerID += 4 {
+			insert := execution{sql: "INSERT INTO lines (id, customer_id) VALUES ($1, $1)", request: createBinaryRequest(pgtype.Int8OID, encodeInt8(customerID))}
+			plan, err := cluster.planner.GetPlan(cluster.shardMap, defaultSearchPath, insert.sql)
+			require.NoError(t, err)
+			var route sqlroute.Route
+			require.NoError(t, plan.Route(cluster.shardMap, &insert.request, &route))
+			_, err = cluster.shards[route.Targets[0].Shard].Exec(t.Context(), insert.sql, customerID)
+			require.NoError(t, err)
+			_, err = cluster.unsharded.Exec(t.Context(), insert.sql, customerID)
+			require.NoError(t, err)
+			require.Nil(t, cluster.requireSameResult(t, execution{sql: "SELECT id FROM lines WHERE customer_id IN ($1, $2)", request: sqlroute.Request{
+				Values: [][]byte{encodeInt8(customerID + 1), nil}, TypeOIDs: []uint32{pgtype.Int8OID, pgtype.Float4OID}, Formats: []int16{pgtype.BinaryFormatCode},
+			}}))
+		}
+	})
+}
