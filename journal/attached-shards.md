@@ -32,6 +32,16 @@ Limiting the old sequences at the start of a move would make `abort` advance and
 Counting in one row for each client would make direct writers wait for each other's commits, and one row for each transaction grows without bound; the table has one row for each session.
 Refusal needs no flag and no extra step: every cut changes a range version on every old shard.
 
+## Omitted shards
+
+Rows that were placed in 4 buckets also fit 2 buckets and 1, so a file with half of the shards passed the check of the rows.
+
+| Option | Verdict |
+|---|---|
+| Require the number of shards in the file | The author of an incomplete list would count that list. |
+| Refuse a sequence whose `INCREMENT` exceeds the number of shards | Larger increments are usual, to leave room for more shards. |
+| Test whether a shard's keys share one bucket under a prime multiple of the count | Chosen. The check already reads each key, and a few keys exclude all 172 primes. Evenly hashed keys give a finding with a probability of about 2^-24; `buckets` overrides it. |
+
 ## Wrong guesses
 
 - The system identifier was to detect a server that is listed twice. Shards that were split from one backup share it, so the start time is compared too.

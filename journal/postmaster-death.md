@@ -19,7 +19,9 @@ A read makes the call inside its assertion, after its snapshot. A write can see 
 The pipe is no longer held, so a shard whose postmaster dies under a paused agent now fails over instead of running on its orphans.
 
 The call needs `pg_read_server_files`. Hosted services do not grant that, and without it no SQL can tell in less than 1 ms that the postmaster is gone.
-Refusing those servers would refuse most attached shards for an event that their operator controls, so it is a stated condition on their failover instead.
+Refusing those servers would refuse most attached shards. At first it was a stated condition on their failover, which left the default unsafe.
+Now each new connection to an attached shard asks whether its session can make the call. If not, each of its answers waits for a heartbeat that is sent afterwards;
+concurrent answers share one. The cost is one or two quorum commits for each answer, and was not measured. `allow_asynchronous_failover` omits this, since it waives the promise.
 
 **`statement_timeout`.** PostgreSQL stops the timer before it commits, but a signal that has already arrived stays pending and cancels the wait.
 The first guess was that single statements are affected too. They are not: their commit runs at `Sync`, and reading that message raises a pending timeout first.

@@ -18,7 +18,16 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-const waiverRemedy = "or accept that a failover can lose acknowledged writes, with --allow-asynchronous-failover"
+const (
+	waiverRemedy = "or accept that a failover can lose acknowledged writes, with --allow-asynchronous-failover"
+
+	// An applier needs minOriginCount replication origins, and uses up to maxOriginCount if the primary has them free.
+	minOriginCount, maxOriginCount = 2, 10
+
+	// fileAccessQuery has the privileges that pgrekey.find_postmaster_path needs.
+	fileAccessQuery = `SELECT pg_has_role('pg_read_server_files', 'USAGE') AND has_function_privilege('pg_stat_file(text, boolean)', 'EXECUTE')
+		AND has_function_privilege('pg_read_file(text, bigint, bigint, boolean)', 'EXECUTE')`
+)
 
 // Inspector checks attached servers, and collects every problem. It changes nothing.
 type Inspector struct {
@@ -122,7 +131,25 @@ func (i *Inspector) inspectGroup(ctx context.Context, group *shardmap.Group, rol
 		i.checkFailover(group, primary) // It needs the privilege to see the standbys.
 	}
 	i.checkRoles(ctx, group.Name, attachment.Login, address, roles)
+	if err != nil || attachment.AllowsAsynchronousFailover {
+		return err
+	}
+	var hasFileAccess bool
+	if err = conn.QueryRow(ctx, fileAccessQuery).Scan(&hasFileAccess); err == nil && !hasFileAccess {
+		i.addWarning(group.Name, "each read will wait for a commit through the standbys, because the administrator cannot check that the postmaster is alive; "+
+			"grant it pg_read_server_files, and EXECUTE on pg_read_file(text, bigint, bigint, boolean) and pg_stat_file(text, boolean)")
+	}
 	return err
+}
+
+// checkOrigins checks that the server at address can track every replication origin that a move can use on primary.
+// A standby that cannot stops its replay, and PostgreSQL does not require it to have the primary's limit.
+func (i *Inspector) checkOrigins(shard, address string, server, primary probe) {
+	requiredCount := min(max(primary.MaxOriginCount, primary.ForeignOriginCount+minOriginCount), primary.ForeignOriginCount+maxOriginCount)
+	if server.MaxOriginCount < requiredCount {
+		i.addProblem(shard, fmt.Sprintf("server %s can track %d replication origins, and a move needs %d there", address, server.MaxOriginCount, requiredCount),
+			"raise max_replication_slots (from version 18, max_active_replication_origins) and restart the server")
+	}
 }
 
 // findPrimary sets group.PrimaryIndex to the primary on the highest timeline.
@@ -153,7 +180,10 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 		case other.SynchronousStandbyNames == "" && primary.SynchronousStandbyNames != "":
 			i.addWarning(group.Name, "standby %s has no synchronous_standby_names; its failover must set them before it promotes the server", address)
 		}
-		if errs[index] == nil && other.MaxPreparedCount == 0 {
+		if errs[index] != nil {
+			continue
+		}
+		if i.checkOrigins(group.Name, addresses[index], other, primary); other.MaxPreparedCount == 0 {
 			i.lacksPreparedTransactions.Store(true)
 			i.addWarning(group.Name, "max_prepared_transactions is 0 on %s, so routers refuse the transactions that write there and on another shard, "+
 				"which a move can make of any transaction with several keys; set it to 100 and restart the server", addresses[index])

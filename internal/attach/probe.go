@@ -13,7 +13,9 @@ import (
 const probeQuery = `SELECT system_identifier::text, pg_postmaster_start_time(),
 	CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
 	current_setting('synchronous_standby_names'), current_setting('wal_level'), current_setting('max_prepared_transactions')::integer,
-	(SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum'))
+	(SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum')),
+	coalesce(current_setting('max_active_replication_origins', true), current_setting('max_replication_slots'))::integer,
+	(SELECT count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'pgrekey_'))
 FROM pg_control_system()`
 
 var (
@@ -32,6 +34,8 @@ type probe struct {
 	WALLevel                string
 	MaxPreparedCount        int
 	ConnectedStandbyCount   int
+	// MaxOriginCount limits the replication origins that the server can track. ForeignOriginCount counts those of other programs.
+	MaxOriginCount, ForeignOriginCount int
 }
 
 func readProbe(ctx context.Context, conn *pgx.Conn) (probe, error) {

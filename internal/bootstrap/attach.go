@@ -12,6 +12,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/attach"
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/fence"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
 	"github.com/pgrekey/pgrekey/internal/placement"
 	"github.com/pgrekey/pgrekey/internal/preflight"
 	"github.com/pgrekey/pgrekey/internal/sequence"
@@ -149,7 +150,8 @@ func (a *attachment) checkShards(ctx context.Context) (int64, error) {
 		} else if hasRanges {
 			return errors.New("the database is part of a move of another cluster, or was closed by one; end that move, and run `pgrekey cluster detach` there")
 		}
-		return a.inspector.CheckRows(ctx, conn, a.state.Map.Current, a.groups[shardIndex].Name)
+		rule := a.request.Rule
+		return a.inspector.CheckRows(ctx, conn, a.state.Map.Current, a.groups[shardIndex].Name, len(rule.Buckets) == 0 && rule.Function != keyspace.FunctionRange)
 	})
 	if err != nil {
 		return 0, err

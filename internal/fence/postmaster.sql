@@ -28,3 +28,7 @@ BEGIN
     END IF;
     RAISE EXCEPTION 'the postmaster of this shard has exited' USING ERRCODE = 'PR001';
 END $$;
+
+-- Reports whether assert_postmaster_alive can fail in this session. Otherwise a router confirms each answer by a heartbeat.
+CREATE FUNCTION pgrekey.can_check_postmaster() RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
+RETURN pgrekey.assert_postmaster_alive() AND pgrekey.find_postmaster_path() IS NOT NULL;

@@ -62,6 +62,8 @@ type Connection struct {
 	processID uint32
 	lease     *lease
 	isClosed  atomic.Bool
+	// lacksPostmasterCheck is true if the session's statements cannot detect the death of the postmaster.
+	lacksPostmasterCheck bool
 
 	status byte
 	// isBusy is true from Send until ReadyForQuery.

@@ -38,10 +38,17 @@ type lease struct {
 	expiry atomic.Int64
 }
 
-// ConfirmLease returns nil if every answer that the connection has received so
-// far came from the shard's current primary. If the lease has expired, it waits
-// for a heartbeat, which proves the same. An error wraps ErrUnavailable.
+// ConfirmLease returns nil if every answer that the connection has received so far came from the
+// shard's current primary, and showed no commit that the postmaster's death exposed. An error wraps ErrUnavailable.
 func (c *Connection) ConfirmLease(ctx context.Context) error {
+	if c.lacksPostmasterCheck {
+		return c.ConfirmByHeartbeat(ctx)
+	}
+	return c.RequireLease(ctx)
+}
+
+// RequireLease returns nil if the server is the shard's current primary. If the lease has expired, it waits for a heartbeat.
+func (c *Connection) RequireLease(ctx context.Context) error {
 	answerTime := readClock()
 	c.owner.server.recordUse(answerTime)
 	if int64(answerTime) < c.lease.expiry.Load() {

@@ -132,6 +132,11 @@ func (r *rolePool) openConnection() (*Connection, error) {
 		connection.close()
 		return nil, err
 	}
+	if r.server.mayLackPostmasterCheck {
+		// Any failure selects the heartbeats, which are always safe. The connection's first user notices a lost one.
+		values, err := connection.queryWithTimeout("SELECT pgrekey.can_check_postmaster()")
+		connection.lacksPostmasterCheck = err != nil || values[0] != "t"
+	}
 	r.openedCount.Add(1)
 	r.server.lastDialedPool.Store(r)
 	r.server.startHeartbeats()

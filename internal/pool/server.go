@@ -20,6 +20,8 @@ type primary struct {
 	term           int64
 	// login is the zero value for a managed shard.
 	login config.Login
+	// mayLackPostmasterCheck is true for an attached shard whose failover must lose no commit that a client has read.
+	mayLackPostmasterCheck bool
 }
 
 func findPrimary(state *shardmap.State, shard string) (primary, error) {
@@ -33,7 +35,10 @@ func findPrimary(state *shardmap.State, shard string) (primary, error) {
 	}
 	if attachment := group.Attachment; attachment != nil {
 		// The term also increases when another agent takes over, which must not end the sessions.
-		return primary{shard: shard, address: address, term: int64(attachment.Timeline), login: attachment.Login}, nil
+		return primary{
+			shard: shard, address: address, term: int64(attachment.Timeline), login: attachment.Login,
+			mayLackPostmasterCheck: !attachment.AllowsAsynchronousFailover,
+		}, nil
 	}
 	return primary{shard: shard, address: address, term: group.Term}, nil
 }

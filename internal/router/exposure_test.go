@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -8,22 +9,34 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/router"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 // No agent runs here, as on an attached shard. The backend of each statement is paused until the
 // postmaster's death has ended another backend's wait for the standbys and so exposed its commit.
 func TestRun_DeadPostmasterExposesNoCommit(t *testing.T) {
 	t.Parallel()
-	for name, scenario := range map[string]struct{ prologue, statement string }{
-		"read":         {"", "SELECT total FROM items WHERE id = 2 AND customer_id = 1"},
-		"empty write":  {"", "INSERT INTO items VALUES (2, 1, 1) ON CONFLICT (id, customer_id, tenant_id) DO NOTHING"},
-		"violation":    {"", "INSERT INTO items VALUES (2, 1, 1)"},
-		"locking read": {"BEGIN", "SELECT total FROM items WHERE id = 2 AND customer_id = 1 FOR UPDATE"},
+	for name, scenario := range map[string]struct {
+		prologue, statement string
+		lacksFileAccess     bool
+	}{
+		"read":         {"", "SELECT total FROM items WHERE id = 2 AND customer_id = 1", false},
+		"empty write":  {"", "INSERT INTO items VALUES (2, 1, 1) ON CONFLICT (id, customer_id, tenant_id) DO NOTHING", false},
+		"violation":    {"", "INSERT INTO items VALUES (2, 1, 1)", false},
+		"locking read": {"BEGIN", "SELECT total FROM items WHERE id = 2 AND customer_id = 1 FOR UPDATE", false},
+
+		"read without file access":        {"", "SELECT total FROM items WHERE id = 2 AND customer_id = 1", true},
+		"empty write without file access": {"", "INSERT INTO items VALUES (2, 1, 1) ON CONFLICT (id, customer_id, tenant_id) DO NOTHING", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1, 0, router.Options{MaxHeldRequestCount: -1})
+			if scenario.lacksFileAccess {
+				c.attachWithoutFileAccess()
+			}
 			conn, writer := c.connect(), c.servers[0].Connect(t)
 			execute(t, conn, insertSQL, 1, 1, 1)
 			processIDs := queryColumn[int](t, writer, "SELECT pid FROM pg_stat_activity WHERE usename <> current_user AND backend_type = 'client backend'")
@@ -44,6 +57,31 @@ func TestRun_DeadPostmasterExposesNoCommit(t *testing.T) {
 			signalBackends(syscall.SIGCONT)
 			require.Regexp(t, "SQLSTATE (40001|08007)", <-result)
 		})
+	}
+}
+
+// attachWithoutFileAccess makes the only shard an attached one, whose fence belongs to a role without pg_read_server_files.
+func (c *cluster) attachWithoutFileAccess() {
+	execute(c.t, c.admins[onlyShard], `CREATE ROLE mover;
+		ALTER FUNCTION pgrekey.assert_postmaster_alive OWNER TO mover; ALTER FUNCTION pgrekey.can_check_postmaster OWNER TO mover`)
+	credentials, next := c.servers[0].Credentials, c.buildNextMap()
+	next.Roles = []config.Role{{Name: credentials.ApplicationUser, Password: credentials.ApplicationPassword}}
+	c.updateState(func(state *shardmap.State) {
+		attachment := &shardmap.Attachment{Addresses: []string{c.servers[0].Address}, Login: credentials.BuildAdministratorLogin(), Timeline: 1}
+		state.Map, state.Groups[onlyShard] = next, &shardmap.Group{Name: onlyShard, Attachment: attachment}
+	})
+}
+
+// The default of a role must not have a value that SET may not choose.
+func TestRun_RefusesUnsupportedDefaults(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0, router.Options{})
+	role := postgres.QuoteIdentifier(c.servers[0].Credentials.ApplicationUser)
+	for _, setting := range []string{"array_nulls = off", "transform_null_equals = on", "session_replication_role = replica"} {
+		execute(t, c.admins[onlyShard], "ALTER ROLE "+role+" RESET ALL; ALTER ROLE "+role+" SET "+setting)
+		_, err := pgx.ConnectConfig(t.Context(), c.buildConfig(c.startRouter(c.view, router.Options{})))
+		requireCode(t, "0A000", err)
+		require.ErrorContains(t, err, strings.Fields(setting)[0])
 	}
 }
 

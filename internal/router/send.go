@@ -45,7 +45,7 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 	commitsWrite := e.takesLock && e.mode == modeAutocommit
 	if commitsWrite {
 		// A write that is held here can be retried. One that a failing primary has received cannot.
-		err = classifyPoolError(p.connection.ConfirmLease(s.requestCtx))
+		err = classifyPoolError(p.connection.RequireLease(s.requestCtx))
 	}
 	if err == nil {
 		err = p.beginCancelableBatch()

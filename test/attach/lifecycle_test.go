@@ -226,6 +226,7 @@ func TestAttach_RefusesWithTheRemedy(t *testing.T) {
 	c.requireRefusal(formatAttach([]*shard{sources[1], sources[0]}, eventRule+waiver), `100 rows of table "public"."events" belong on other shards`, "check the key column")
 	c.requireRefusal(formatAttach(sources, strings.Replace(eventRule, "[kinds]", "[]", 1)+waiver), `table "public"."kinds" has no key column`, "reference table")
 	c.requireRefusal(formatAttach([]*shard{sources[0], sources[0]}, eventRule+waiver), "give each shard its own server")
+	c.requireRefusal(formatAttach(sources[1:], strings.Replace(eventRule, "buckets: [0, 1, 0]\n", "", 1)+waiver), "all 100 keys are also in one bucket of 3", "list every shard")
 	for _, test := range []struct{ breakSQL, repairSQL, expected string }{
 		{"ALTER ROLE mover NOREPLICATION", "ALTER ROLE mover REPLICATION", "run ALTER ROLE mover REPLICATION"},
 		{"REVOKE owner FROM mover", "GRANT owner TO mover", "run GRANT owner TO mover"},
