@@ -1,7 +1,6 @@
 package change
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -206,8 +205,7 @@ func (t *Table) FormatParkedDefinition() string {
 
 // FormatIdentityIndexName returns the name of the index on Identity that a move creates if the table has none.
 func (t *Table) FormatIdentityIndexName() string {
-	nameDigest := sha256.Sum256([]byte(t.QuotedName))
-	return fmt.Sprintf("pgrekey_identity_%x", nameDigest[:8])
+	return "pgrekey_identity_" + postgres.DigestName(t.QuotedName)
 }
 
 // FormatIdentityChange returns the administrator's statement that sets the table's REPLICA IDENTITY to clause, if the table exists.

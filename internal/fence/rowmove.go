@@ -2,7 +2,6 @@ package fence
 
 import (
 	"context"
-	"crypto/sha256"
 	_ "embed"
 	"errors"
 	"fmt"
@@ -46,7 +45,7 @@ func FormatRowMoveRecord(peer string, tag int64) string {
 // It raises unless the router can move rows of the table called tableName. move may be nil.
 func FormatRemovalStart(tableName string, move *shardmap.Move) string {
 	sql := "SELECT pgrekey.check_movable(" + postgres.QuoteLiteral(tableName) + ")"
-	if move.IsFencedByRange() && move.Moved.CountRanges() > 0 && move.Moved.CountRanges() < move.Target.CountRanges() {
+	if move.IsFencedByRange() && move.Moved.CountRanges() > 0 && !move.IsFullyMoved() {
 		sql += ", pgrekey.exclude_verification()"
 	}
 	return sql
@@ -94,8 +93,7 @@ func FormatEviction(oldRows string) string {
 // the follower rows that have both keys of the given row and conflict with it in a unique index, which makes them its copy.
 func (i *installer) formatEviction(table *catalog.Table) string {
 	name := table.FormatName()
-	nameDigest := sha256.Sum256([]byte(name))
-	function := fmt.Sprintf("pgrekey.evict_row_%x(old_values jsonb)", nameDigest[:8])
+	function := "pgrekey.evict_row_" + postgres.DigestName(name) + "(old_values jsonb)"
 	var deletions []string
 	for _, index := range table.UniqueIndexes {
 		if i.rangeLayout == nil || index.CoversKey(i.rangeLayout.TableKeys[name]) {

@@ -2,7 +2,6 @@ package fence
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,14 +52,13 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	}
 
 	// The row trigger is an AFTER trigger, so that it sees the final key values.
-	nameDigest := sha256.Sum256([]byte(name))
-	function := fmt.Sprintf("pgrekey.check_row_%x()", nameDigest[:8])
+	function := "pgrekey.check_row_" + postgres.DigestName(name) + "()"
 	statements = append(statements, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s",
 		function, postgres.QuoteLiteral(i.formatRowCheck(table))))
 	setTrigger(rowTriggerName, true, "AFTER INSERT OR UPDATE OR DELETE", "FOR EACH ROW EXECUTE FUNCTION "+function)
 
 	events, body := i.formatFollowerCheck(table)
-	function = fmt.Sprintf("pgrekey.check_follower_rows_%x()", nameDigest[:8])
+	function = "pgrekey.check_follower_rows_" + postgres.DigestName(name) + "()"
 	if body != "" {
 		// The writer may not be allowed to read the rows that it conflicts with.
 		statements = append(statements, fmt.Sprintf(

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"context"
-	"crypto/sha256"
 	_ "embed"
 	"fmt"
 	"slices"
@@ -81,8 +80,7 @@ func formatBuildScript(layout *shardmap.Layout, tableName string, indexes []tabl
 		}
 	}
 	slices.Sort(indexedColumns)
-	nameDigest := sha256.Sum256([]byte(tableName))
-	function := fmt.Sprintf("pgrekey.index_row_%x()", nameDigest[:8])
+	function := "pgrekey.index_row_" + postgres.DigestName(tableName) + "()"
 	triggers := fmt.Sprintf(`CREATE TRIGGER pgrekey_lookup AFTER INSERT OR UPDATE ON %[2]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
 		ALTER TABLE %[2]s ENABLE ALWAYS TRIGGER pgrekey_lookup;
 		CREATE TRIGGER pgrekey_lookup_columns AFTER UPDATE OF %[3]s ON %[2]s FOR EACH ROW EXECUTE FUNCTION %[1]s;

@@ -8,7 +8,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/change"
 	"github.com/pgrekey/pgrekey/internal/fence"
 	"github.com/pgrekey/pgrekey/internal/postgres"
-	"github.com/pgrekey/pgrekey/internal/source"
 )
 
 // listStatements returns the administrator's statements that make shard ready for rows under the next schema.
@@ -29,7 +28,7 @@ func (d *difference) listStatements(shard string) (statements []string, err erro
 	for _, table := range streamSchema.Tables {
 		earlier := d.earlierTables[table.QuotedName]
 		if earlier == nil {
-			statements = append(statements, table.FormatParkedDefinition(), source.FormatPublishing(table))
+			statements = append(statements, table.FormatParkedDefinition(), table.FormatPublishing())
 			continue
 		}
 		for _, column := range table.Columns[len(earlier.ListStoredColumns()):] {

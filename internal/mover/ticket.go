@@ -60,7 +60,7 @@ func (w *shardWorkers) confirmTickets(ctx context.Context) error {
 			return err
 		}
 		if interval == maxTicketPollInterval {
-			waitWithTimeout(ctx, w.mover.Shuffle.View, unmixedPollInterval, isMixed)
+			w.mover.Shuffle.View.WaitWithTimeout(ctx, unmixedPollInterval, isMixed)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (m *Mover) abortOverdueCuts(ctx context.Context) {
 			cut := getCut(state)
 			return cut == nil || cut.ID != cutID || cut.Decision != shardmap.DecisionPending
 		}
-		for timeout := cutover.Deadline; !waitWithTimeout(ctx, view, timeout, isDecided) && ctx.Err() == nil; timeout = minRestartInterval {
+		for timeout := cutover.Deadline; !view.WaitWithTimeout(ctx, timeout, isDecided) && ctx.Err() == nil; timeout = minRestartInterval {
 			abortCtx, cancel := context.WithTimeout(ctx, abortTimeout)
 			if _, err := cutover.Decide(abortCtx, m.Store, cutID, shardmap.DecisionAborted); err != nil && !errors.Is(err, cutover.ErrNoSuchCut) {
 				m.Logger.Warn("cannot abort an overdue cut", "cut_id", cutID, "error", err)
@@ -94,7 +94,7 @@ func (w *shardWorkers) runWatchdog(ctx context.Context) error {
 		return err
 	}
 	for ctx.Err() == nil {
-		if waitWithTimeout(ctx, view, watchdogInterval, d.hasDecisionToApply) {
+		if view.WaitWithTimeout(ctx, watchdogInterval, d.hasDecisionToApply) {
 			if err := d.applyDecision(ctx); err != nil {
 				return err
 			}
@@ -120,7 +120,7 @@ func (d *watchdog) applyDecision(ctx context.Context) error {
 	}
 	cut := getCut(state)
 	isFinished := func(state *shardmap.State) bool { return getCut(state) == nil || getCut(state).ID != cut.ID }
-	if !waitWithTimeout(ctx, view, decisionGracePeriod, isFinished) {
+	if !view.WaitWithTimeout(ctx, decisionGracePeriod, isFinished) {
 		if err := fence.ApplyDecision(ctx, d.conn, cut); err != nil {
 			return err
 		}

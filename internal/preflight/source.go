@@ -86,12 +86,8 @@ func (s *source) closeConnection(ctx context.Context) {
 }
 
 // inspect connects to the primary and reads everything but the samples.
-func (s *source) inspect(ctx context.Context, connector *postgres.Connector, state *shardmap.State) error {
-	address, err := state.FindPrimaryAddress(s.shard)
-	if err != nil {
-		return err
-	}
-	if s.adminConn, err = connector.WithLogin(state.Groups[s.shard].GetLogin()).Connect(ctx, address, state.Map.Database); err != nil {
+func (s *source) inspect(ctx context.Context, connector *postgres.Connector, state *shardmap.State) (err error) {
+	if s.adminConn, err = connector.ConnectToPrimary(ctx, state, s.shard); err != nil {
 		return err
 	}
 	if s.conn, err = postgres.ConnectRestricted(ctx, s.adminConn); err != nil {

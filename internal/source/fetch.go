@@ -63,15 +63,19 @@ func (r *Reader) FetchRows(ctx context.Context, encodedChanges [][]byte) (encode
 		return nil, err
 	}
 	rows, batch, binaryFormat := make([]change.Change, len(encodedChanges)), &pgconn.Batch{}, []int16{pgx.BinaryFormatCode}
+	isPrepared := map[int]bool{}
 	for index, encoded := range encodedChanges {
 		if rows[index], err = r.Schema.Decode(encoded); err != nil {
 			return nil, err
 		}
 		table := r.Schema.Tables[rows[index].TableIndex]
 		name := "fetch_" + strconv.Itoa(table.Index)
-		query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", table.FormatColumnList(), table.QuotedName, table.FormatIdentityCondition(table.QuotedName))
-		if _, err := f.conn.Prepare(ctx, name, query); err != nil {
-			return nil, err
+		if !isPrepared[table.Index] {
+			query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", table.FormatColumnList(), table.QuotedName, table.FormatIdentityCondition(table.QuotedName))
+			if _, err := f.conn.Prepare(ctx, name, query); err != nil {
+				return nil, err
+			}
+			isPrepared[table.Index] = true
 		}
 		batch.ExecPrepared(name, table.ListIdentityValues(rows[index].Values), binaryFormat, binaryFormat)
 	}

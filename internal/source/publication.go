@@ -23,24 +23,6 @@ type identityStatus struct {
 	usableIndex *string
 }
 
-const identityStatusQuery = `
-WITH candidate AS (
-    SELECT quote_ident(c.relname) AS name, i.indisprimary, i.indisreplident, i.indnkeyatts
-    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
-    JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])
-    WHERE i.indrelid = $1::text::regclass AND i.indisunique AND i.indisvalid AND i.indimmediate AND i.indpred IS NULL AND i.indexprs IS NULL
-    GROUP BY 1, 2, 3, 4
-    HAVING bool_and(a.attnotnull AND a.attgenerated = '') AND array_agg(a.attname::text) @> $2::text[]
-)
-SELECT CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' ELSE coalesce(
-           (SELECT 'USING INDEX ' || quote_ident(c.relname) FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
-            WHERE i.indrelid = t.oid AND i.indisreplident), 'DEFAULT') END,
-       -- Updates of a published table fail if its identity has a virtual column.
-       relreplident = 'f' AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND attgenerated = 'v')
-           OR EXISTS (SELECT FROM candidate WHERE relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident),
-       (SELECT name FROM candidate ORDER BY indnkeyatts, name LIMIT 1)
-FROM pg_class t WHERE oid = $1::text::regclass`
-
 // createPublication gives every table a sufficient replica identity, then
 // publishes the tables. In the other order the application's updates could fail.
 func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
@@ -79,7 +61,7 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 // setReplicaIdentity prefers an existing index, then a new one, then FULL, which writes the most WAL.
 func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table) error {
 	var status identityStatus
-	err := conn.QueryRow(ctx, identityStatusQuery, table.QuotedName, table.ListIdentityNames()).Scan(&status.clause, &status.isSufficient, &status.usableIndex)
+	err := conn.QueryRow(ctx, change.IdentityStatusQuery, table.QuotedName, table.ListIdentityNames()).Scan(&status.clause, &status.isSufficient, &status.usableIndex)
 	if err != nil || status.isSufficient {
 		return err
 	}
@@ -105,28 +87,6 @@ func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table
 		_, err := tx.Exec(ctx, table.FormatIdentityChange(clause))
 		return err
 	})
-}
-
-// FormatPublishing returns the statements that add an empty table to the publication.
-// They choose its identity as setReplicaIdentity does, but inside the transaction that created it.
-func FormatPublishing(table *change.Table) string {
-	identity, indexCreation := table.ListIdentityNames(), ""
-	if !table.NeedsFullIdentity(identity) {
-		indexCreation = fmt.Sprintf("IF usable_index IS NULL THEN CREATE UNIQUE INDEX %s ON %s (%s); usable_index := %s; END IF;",
-			table.FormatIdentityIndexName(), table.QuotedName, postgres.FormatColumnList("", identity), postgres.QuoteLiteral(table.FormatIdentityIndexName()))
-	}
-	var nameLiterals []string
-	for _, name := range identity {
-		nameLiterals = append(nameLiterals, postgres.QuoteLiteral(name))
-	}
-	block := fmt.Sprintf(`DECLARE original_clause text; is_sufficient boolean; usable_index text; BEGIN
-		EXECUTE %s INTO original_clause, is_sufficient, usable_index USING %s::text, ARRAY[%s]::text[];
-		IF is_sufficient THEN RETURN; END IF;
-		%s
-		INSERT INTO pgrekey.original_identity VALUES (%[2]s, original_clause);
-		EXECUTE 'ALTER TABLE ' || %[2]s || ' REPLICA IDENTITY ' || coalesce('USING INDEX ' || usable_index, 'FULL'); END`,
-		postgres.QuoteLiteral(identityStatusQuery), postgres.QuoteLiteral(table.QuotedName), strings.Join(nameLiterals, ", "), indexCreation)
-	return fmt.Sprintf("DO %s; ALTER PUBLICATION %s ADD TABLE ONLY %s", postgres.QuoteLiteral(block), change.PublicationName, table.QuotedName)
 }
 
 func dropIdentityIndex(ctx context.Context, conn *pgx.Conn, table *change.Table) error {

@@ -89,6 +89,12 @@ func (a *Applier) collectPieces(first *call[*shufflepb.LoadRowsRequest], deadlin
 	return calls
 }
 
+// isResynchronizing reports whether the loaded rows go to tables that have indexes, which the first backfill's do not.
+func (a *Applier) isResynchronizing() bool {
+	statement, isPending := a.getPendingStatement()
+	return !isPending || statement.Ordinal > 1
+}
+
 func (a *Applier) commitPieces(ctx context.Context, calls []*call[*shufflepb.LoadRowsRequest]) error {
 	a.loadMutex.Lock()
 	defer a.loadMutex.Unlock()
@@ -102,9 +108,7 @@ func (a *Applier) commitPieces(ctx context.Context, calls []*call[*shufflepb.Loa
 			return err
 		})
 	}
-	// Only a resynchronization loads into tables that have their indexes.
-	statement, isPending := a.getPendingStatement()
-	isParking := (!isPending || statement.Ordinal > 1) && slices.ContainsFunc(calls, func(next *call[*shufflepb.LoadRowsRequest]) bool {
+	isParking := a.isResynchronizing() && slices.ContainsFunc(calls, func(next *call[*shufflepb.LoadRowsRequest]) bool {
 		return a.Schema.Tables[next.request.GetTableIndex()].HasDeferrableIndex()
 	})
 	err := commit(isParking)

@@ -31,7 +31,7 @@ type loadVacuum struct {
 // recordLoad notes committed pieces, and vacuums their tables when enough have accumulated.
 func (v *loadVacuum) recordLoad(ctx context.Context, a *Applier, calls []*call[*shufflepb.LoadRowsRequest]) error {
 	// A resynchronization has few rows to freeze, and each run would scan the indexes.
-	if statement, isPending := a.getPendingStatement(); !isPending || statement.Ordinal > 1 {
+	if a.isResynchronizing() {
 		return nil
 	}
 	if v.tableNames == nil {
