@@ -15,6 +15,8 @@ type Node struct {
 	// Name selects an entry of Controllers, Hosts or Routers.
 	Name        string
 	Credentials *Credentials
+	// CanForceNewCluster lets a controller continue from its own data when all the others have lost theirs.
+	CanForceNewCluster bool
 }
 
 // Client is what a command needs to call the admin API.

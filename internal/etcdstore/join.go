@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -32,7 +31,7 @@ const (
 
 // GetStatus returns the member's answer to a starting member.
 func (m *Member) GetStatus() MemberStatus {
-	status := MemberStatus{Name: m.controller.Name, LogEnd: m.logEnd}
+	status := MemberStatus{Name: m.controller.Name, LogEnd: m.logEnd, HasUnreadableLog: m.hasUnreadableLog, CanForceNewCluster: m.node.CanForceNewCluster}
 	if server := m.server.Load(); server != nil {
 		self := server.Server.Cluster().Member(server.Server.MemberID())
 		status.IsVoting = self != nil && !self.IsLearner && !m.isJoining.Load()
@@ -68,7 +67,7 @@ func (m *Member) Start(ctx context.Context) error {
 }
 
 // tryBecomeVoter reports whether the cluster lists the member as a voter. The leader
-// refuses to promote a learner until it has caught up.
+// refuses to promote a learner until it has 90% of the log.
 func (m *Member) tryBecomeVoter(ctx context.Context, memberID uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, quorumReadTimeout)
 	defer cancel()
@@ -92,16 +91,16 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 	startTime, hasLoggedWait := time.Now(), false
 	for {
 		hasTimedOut := time.Since(startTime) > startOrderTimeout
-		switch ChooseStartMode(m.GetStatus(), m.fetchOtherStatuses(ctx, client), hasTimedOut) {
-		case StartFromDisk:
-			m.logger.Info("starting etcd from its disk", "log_term", m.logEnd.Term, "log_index", m.logEnd.Index)
-			return m.startServer(m.node.Controllers, embed.ClusterStateFlagExisting)
+		switch mode := ChooseStartMode(m.GetStatus(), m.fetchOtherStatuses(ctx, client), hasTimedOut); mode {
+		case StartFromDisk, StartAlone:
+			m.logger.Info("starting etcd from its disk", "mode", mode, "log_term", m.logEnd.Term, "log_index", m.logEnd.Index)
+			return m.startServer(m.node.Controllers, mode)
 		case StartNewCluster:
 			m.logger.Info("starting a new etcd cluster")
 			if err := os.RemoveAll(m.getDataDirectory()); err != nil {
 				return err
 			}
-			return m.startServer(m.node.Controllers, embed.ClusterStateFlagNew)
+			return m.startServer(m.node.Controllers, mode)
 		case StartAsLearner:
 			err := m.joinAsLearner(ctx)
 			if err == nil {
@@ -111,7 +110,7 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 			m.logger.Warn("cannot join etcd yet", "error", err)
 		case StartLater:
 			if hasTimedOut && !hasLoggedWait {
-				m.logger.Warn("this etcd member has no data; it waits for a majority of the other controllers or, in a new cluster, for all of them")
+				m.logger.Warn("this etcd member cannot start alone; it waits for a majority of the other controllers or, for a new cluster, for all of them")
 				hasLoggedWait = true
 			}
 		}
@@ -167,7 +166,7 @@ func (m *Member) joinAsLearner(ctx context.Context) error {
 	members := slices.DeleteFunc(slices.Clone(m.node.Controllers), func(controller config.Controller) bool {
 		return findMember(added.Members, controller) == nil
 	})
-	return m.startServer(members, embed.ClusterStateFlagExisting)
+	return m.startServer(members, StartAsLearner)
 }
 
 func findMember(members []*etcdserverpb.Member, controller config.Controller) *etcdserverpb.Member {

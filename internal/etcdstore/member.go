@@ -40,7 +40,8 @@ type Member struct {
 	logger     *slog.Logger
 	store      *Store
 	// logEnd is the end of the Raft log that was on disk when the process started.
-	logEnd LogPosition
+	logEnd           LogPosition
+	hasUnreadableLog bool
 	// server is nil until the member has started.
 	server       atomic.Pointer[embed.Etcd]
 	clientServer atomic.Pointer[grpc.Server]
@@ -63,7 +64,8 @@ func NewMember(node *config.Node, logger *slog.Logger) (*Member, error) {
 		return nil, err
 	}
 	if member.logEnd, err = readLogEnd(member.getDataDirectory()); err != nil {
-		logger.Warn("the etcd log is unreadable, so the member will be restored from the others", "error", err)
+		member.hasUnreadableLog = true
+		logger.Warn("the etcd log is unreadable, so the member waits until the others can restore it", "error", err)
 	}
 	if member.store, err = Open(node, logger); err != nil {
 		return nil, err
@@ -119,14 +121,17 @@ func (m *Member) Close() {
 
 func (m *Member) getDataDirectory() string { return filepath.Join(m.node.GetDirectory(), "etcd") }
 
-// startServer starts etcd. members and clusterState matter only if the data directory is empty.
-func (m *Member) startServer(members []config.Controller, clusterState string) error {
+// startServer starts etcd. members matters only if the data directory is empty.
+func (m *Member) startServer(members []config.Controller, mode StartMode) error {
 	tlsInfo, err := m.writeTLSFiles()
 	if err != nil {
 		return err
 	}
 	settings := embed.NewConfig()
-	settings.Name, settings.Dir, settings.ClusterState = m.controller.Name, m.getDataDirectory(), clusterState
+	settings.Name, settings.Dir, settings.ForceNewCluster = m.controller.Name, m.getDataDirectory(), mode == StartAlone
+	if mode != StartNewCluster {
+		settings.ClusterState = embed.ClusterStateFlagExisting
+	}
 	settings.PeerTLSInfo = tlsInfo
 	settings.AdvertiseClientUrls = []url.URL{buildURL(m.controller.FormatEtcdClientAddress())}
 	settings.AdvertisePeerUrls = []url.URL{buildURL(m.controller.FormatEtcdPeerAddress())}

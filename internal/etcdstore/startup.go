@@ -22,11 +22,17 @@ type MemberStatus struct {
 	Name string `json:"name"`
 	// LogEnd is the end of the log that the controller found on disk when it started.
 	LogEnd LogPosition `json:"log_end"`
+	// HasUnreadableLog is true if LogEnd is zero although the disk has a log, which may be the only copy.
+	HasUnreadableLog bool `json:"has_unreadable_log"`
+	// CanForceNewCluster is config.Node.CanForceNewCluster.
+	CanForceNewCluster bool `json:"can_force_new_cluster"`
 	// IsVoting is true if the member is running and is not a learner.
 	IsVoting     bool `json:"is_voting"`
 	HasLeader    bool `json:"has_leader"`
 	HasHadLeader bool `json:"has_had_leader"`
 }
+
+func (s *MemberStatus) hasData() bool { return !s.LogEnd.isEmpty() || s.HasHadLeader }
 
 // StartMode is the way in which a member starts.
 type StartMode string
@@ -37,10 +43,12 @@ const (
 	StartLater StartMode = "later"
 	// StartNewCluster starts from nothing, together with all the others.
 	StartNewCluster StartMode = "new cluster"
-	// StartAsLearner discards the disk, and votes only after it has caught up with the leader.
+	// StartAsLearner discards the disk, and votes only under a new member ID, as Raft requires.
 	StartAsLearner StartMode = "learner"
 	// StartFromDisk votes with the log on disk.
 	StartFromDisk StartMode = "from disk"
+	// StartAlone removes the other members from the log on disk. They then join as learners.
+	StartAlone StartMode = "alone"
 )
 
 // ChooseStartMode decides how the member self starts. others has a nil entry for each member that did not answer.
@@ -56,11 +64,17 @@ func ChooseStartMode(self MemberStatus, others []*MemberStatus, hasTimedOut bool
 	case slices.ContainsFunc(answers, func(other *MemberStatus) bool { return other.HasLeader }):
 		return StartAsLearner
 	case self.LogEnd.isEmpty():
-		hasData := func(other *MemberStatus) bool { return !other.LogEnd.isEmpty() || other.HasHadLeader }
+		mayHaveData := func(member *MemberStatus) bool { return member.hasData() || member.HasUnreadableLog }
 		// New members start in the order of their names. Two that start at once wait 1 s for each other's peer port.
 		isStartingFirst := func(other *MemberStatus) bool { return other.Name < self.Name && !other.IsVoting }
-		if hasAllAnswers && !slices.ContainsFunc(answers, hasData) && !slices.ContainsFunc(answers, isStartingFirst) {
+		if hasAllAnswers && !self.HasUnreadableLog && !slices.ContainsFunc(answers, mayHaveData) && !slices.ContainsFunc(answers, isStartingFirst) {
 			return StartNewCluster
+		}
+		return StartLater
+	case self.CanForceNewCluster && !slices.ContainsFunc(answers, (*MemberStatus).hasData):
+		// An absent member may have newer data, and two such members have a quorum.
+		if hasAllAnswers {
+			return StartAlone
 		}
 		return StartLater
 	case hasTimedOut || hasAllAnswers && isNeededForQuorum(self, answers):

@@ -16,6 +16,7 @@ func TestChooseStartMode(t *testing.T) {
 	empty := func() *status { return &status{} }
 	leading := func() *status { return &status{IsVoting: true, HasLeader: true, HasHadLeader: true} }
 	leaderless := func() *status { return &status{IsVoting: true, HasHadLeader: true} }
+	forcing := func() *status { return &status{LogEnd: withLog(9).LogEnd, CanForceNewCluster: true} }
 	for name, test := range map[string]struct {
 		members     [3]*status // The second one starts.
 		hasTimedOut bool
@@ -38,6 +39,12 @@ func TestChooseStartMode(t *testing.T) {
 		"two restarted, shorter log":         {[3]*status{leaderless(), withLog(8), withLog(9)}, false, etcdstore.StartLater},
 		"one member absent":                  {[3]*status{leaderless(), withLog(9), nil}, false, etcdstore.StartLater},
 		"one member absent for long":         {[3]*status{leaderless(), withLog(9), nil}, true, etcdstore.StartFromDisk},
+		"another log is unreadable":          {[3]*status{{IsVoting: true}, empty(), {HasUnreadableLog: true}}, true, etcdstore.StartLater},
+		"unreadable beside a quorum":         {[3]*status{leading(), {HasUnreadableLog: true}, nil}, false, etcdstore.StartAsLearner},
+		"forced, two disks lost":             {[3]*status{empty(), forcing(), {HasUnreadableLog: true}}, false, etcdstore.StartAlone},
+		"forced, one member absent":          {[3]*status{empty(), forcing(), nil}, true, etcdstore.StartLater},
+		"forced, another has data":           {[3]*status{empty(), forcing(), withLog(8)}, false, etcdstore.StartFromDisk},
+		"forced beside a quorum":             {[3]*status{leading(), forcing(), leading()}, false, etcdstore.StartAsLearner},
 	} {
 		for index, member := range test.members {
 			if member != nil {

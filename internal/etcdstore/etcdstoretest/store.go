@@ -16,19 +16,25 @@ import (
 // It returns the member's store, and the configuration with which others can be opened.
 func StartStore(t testing.TB) (*etcdstore.Store, *config.Node) {
 	t.Helper()
+	node := CreateNode(t)
+	member, err := etcdstore.NewMember(node, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(member.Close)
+	require.NoError(t, member.Start(t.Context()))
+	return member.GetStore(), node
+}
+
+// CreateNode returns the configuration of a cluster's only controller, which has no data yet.
+func CreateNode(t testing.TB) *config.Node {
+	t.Helper()
 	credentials, err := config.GenerateCredentials()
 	require.NoError(t, err)
 	controller := config.Controller{
 		Name: "controller", Address: postgrestest.GenerateLoopbackHost(),
 		APIPort: config.DefaultAPIPort, EtcdClientPort: config.DefaultEtcdClientPort, EtcdPeerPort: config.DefaultEtcdPeerPort,
 	}
-	node := &config.Node{
+	return &config.Node{
 		Cluster: &config.Cluster{DataDirectory: t.TempDir(), Controllers: []config.Controller{controller}},
 		Name:    controller.Name, Credentials: credentials,
 	}
-	member, err := etcdstore.NewMember(node, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	t.Cleanup(member.Close)
-	require.NoError(t, member.Start(t.Context()))
-	return member.GetStore(), node
 }
