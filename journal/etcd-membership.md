@@ -8,6 +8,12 @@ After a full restart the members exchange their log positions, and the majority 
 
 The removal follows a linearizable read: a leader that has just lost its quorum would log the removal and commit it when the member returns.
 
+## Two lost disks
+
+The manual said to restore one controller from a backup. Tried: the restored member exited at every start, because each restart beside a majority removes the member ID that the backup has.
+`--force-new-cluster` passes etcd's option of that name, but only when all other controllers answer without data, so a flag that stays in a unit file does not split a running cluster.
+Doing so without a flag was rejected: two disks that are merely not mounted look the same, and may have entries that the third lacks.
+
 ## Wrong guesses
 
 - Starting three new members at once took 2.2 s. Each asks the others whether it is already a member, and waits 1 s on a port that is open but not yet served. In name order it takes 0.4 to 0.6 s.

@@ -27,6 +27,22 @@ They must stay, because a standby fetches every history file in between.
 A vote is the replay position after all local WAL is replayed. The receive position is available sooner, but it can end within a record and is reset by a restart.
 The cost is that a voter with a replay backlog delays the election.
 
+An idle standby that is behind its receive position either has an incomplete record or has not yet read the rest. The first version decided by 250 ms without progress.
+That was a clock in a safety rule: a startup process that was not scheduled for so long produced a vote without acknowledged commits.
+
+| Option | Verdict |
+|---|---|
+| Restart the standby | Exact, but replays from the last restart point. Not built |
+| Read the next record's length from `pg_wal` | Exact, but must choose the timeline's file and skip page headers. Not built |
+| **Pause and resume the replay** | The startup process confirms the pause, so it has left its sleep, and it reads `pg_wal` before the next. The 250 ms are gone too |
+
+## The WAL of a rewind
+
+`pg_rewind` checks neither that the primary still has the WAL after the fork, nor that anyone has the WAL from the common checkpoint's redo position, and it deletes the target's copy of the latter.
+The result then asked for a removed segment until the 10-minute timeout, and took a base backup. By the source, this affects any shard whose last checkpoint spanned more WAL than `wal_keep_size`; the tests reproduce it with that set to 0.
+A `wal_keep_size` above `max_wal_size` would cost gigabytes on every instance, and would not cover a long absence. So the agent checks the fork's segment first, keeps the earlier ones by hard links,
+and gives up after two seconds of "has already been removed". That last rule has no test of its own.
+
 ## Old disks
 
 | Option | Verdict |

@@ -26,3 +26,14 @@ Widths are multiples of the increment, because hi/lo clients treat one value as 
 - The first version used the sequence's own maximum. Old dumps have `integer` columns filled by `bigint` sequences, where the second shard's first value would overflow. The narrowest column now counts.
 - Rows loaded with explicit ids can be above every interval. Preflight reads the maximum of each indexed column that the sequence fills, and starts above it.
 - Two controllers could both find a grant unapplied, and the slower one would restart a sequence in use. An advisory lock covers the check and the change.
+
+## Values across a failover
+
+`nextval` logs 32 values ahead, and only the call that logs gets a transaction ID. If that transaction is open or rolled back, other sessions commit its values without a flush, and a failover issues them again.
+An insert is safe, since its own commit follows that record. An application that reads an id first, as Hibernate does, may store it on another shard, where no index would notice the duplicate.
+
+| Option | Verdict |
+|---|---|
+| Advance every sequence after a promotion | No bound on the lost values is known, and attached shards fail over by themselves |
+| Add `pg_logical_emit_message` to the statement's transaction | Does not cover a pinned transaction, whose commit comes later or never |
+| **Answer after a heartbeat that was sent after the reply** | Existed already, and concurrent statements share it. Costs one quorum commit of latency for such a `SELECT`; not measured |
