@@ -29,7 +29,7 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 
 | Assumption | Evidence against it | Effect |
 |---|---|---|
-| A table's owner is trusted | `replication/logical/worker.c` switches to the owner (`SwitchToUntrustedUser`); the applier does not | The owner's constraints and index expressions run as the administrator, as `docs/migrations.md` says. `SET ROLE` would not help, because such code can reset it. The applier needs a login of its own without superuser. |
+| The owners of tables trust each other | `replication/logical/worker.c` switches to each table's owner (`SwitchToUntrustedUser`); the applier uses one role for all | That role is no superuser, but one owner's code can use another's tables. See `owner-privileges.md`. |
 | A standby can replay every origin | `replication/logical/origin.c` * fails without a free slot, and `access/transam/xlog.c` does not require the primary's limit | An attached standby with fewer than 10 free origins can stop. `docs/attach.md` says so; `attach` does not check it. |
 | Verification can delay reference writes likewise | As in row 12 | A transaction that has written elsewhere can get `40001`, as `docs/transactions.md` says. Not reproduced. |
 | In `refresh_follower_rows`, an `xmax` on `shard_state` means a cut | A row lock or an aborted update sets it too, and no agent confirms tickets before `streaming` | Probable cause of a `SERIALIZABLE` `INSERT ... ON CONFLICT` that got `40001` after 10 s early in a move, in 3 of 3 differential tests that ran together on an overloaded machine. Not proven. |

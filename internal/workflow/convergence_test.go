@@ -64,7 +64,8 @@ func (f *fixture) waitForHotSource(description string, condition func(workflow.S
 	f.t.Helper()
 	f.waitUntil(description, func(status *workflow.Status) bool {
 		source = findSource(status, f.layouts[0][0])
-		return condition(source)
+		// An agent that misses one status request counts as lagging without limit.
+		return source.State != workflow.StateUnreachable && condition(source)
 	})
 	return source
 }
@@ -93,7 +94,12 @@ func TestWorkflow_ReportsTheLagOfAPausedApplier(t *testing.T) {
 	require.Contains(t, lagging.DivergenceReason, "shard "+destination)
 	require.Nil(t, lagging.ConvergeSeconds)
 	require.Greater(t, lagging.WriteRate, lagging.ApplyRate)
-	require.Empty(t, findSource(f.getStatus(), f.layouts[0][1]).DivergenceReason)
+	var idle workflow.SourceStatus
+	f.waitUntil("the other source has reported", func(status *workflow.Status) bool {
+		idle = findSource(status, f.layouts[0][1])
+		return idle.State != workflow.StateUnreachable
+	})
+	require.Empty(t, idle.DivergenceReason)
 
 	f.execute(f.conns[destination], "COMMIT")
 	resumeTime := time.Now()

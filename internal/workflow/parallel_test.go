@@ -75,7 +75,7 @@ func testParallelApply(t *testing.T, hasFailures bool) {
 		f.waitForRowCount(destination, fmt.Sprintf("SELECT DISTINCT kind::text FROM events WHERE kind = %d", -1-index), 1)
 		f.requireLayoutsEqualOracle()
 	}
-	require.NotEmpty(t, f.queryTexts(destination, "SELECT roname FROM pg_replication_origin WHERE roname LIKE 'pgrekey_worker%'"))
+	require.NotEmpty(t, f.queryTexts(destination, "SELECT external_id FROM pg_replication_origin_status WHERE external_id LIKE 'pgrekey_worker%'"))
 	f.execute(destination, "DROP FUNCTION IF EXISTS pgrekey.fail_commit CASCADE; DROP SEQUENCE IF EXISTS pgrekey.commit_count")
 	f.runRequest(shardmap.CommandVerify, 0)
 	require.EqualValues(t, 1, findSource(f.getStatus(), source).Generation)
