@@ -136,7 +136,7 @@ func TestLookup_NeverMissesARow(t *testing.T) {
 		func() { f.runRequest(shardmap.CommandCutover, 100) },
 		func() { f.runRequest(shardmap.CommandRollback, 0) },
 		func() {
-			require.NoError(t, f.workflow.Resynchronize(t.Context(), f.getMap().Epoch, f.layouts[0][:1]))
+			f.submitResynchronization(f.layouts[0][:1])
 			f.runRequest(shardmap.CommandCutover, 100)
 		},
 		func() { f.runRequest(shardmap.CommandRetire, 0) },

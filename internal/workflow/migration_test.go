@@ -172,7 +172,7 @@ func TestMigration_StreamsFollowAdditiveDDL(t *testing.T) {
 		f := newMigrationFixture(t)
 		f.startMove()
 		f.waitUntilStreaming()
-		generation := f.getStatus().Sources[0].Generation
+		generation := f.readGeneration(f.layouts[0][0])
 		f.migrateBehindStoppedAgents(1, f.layouts[0])
 		f.requireVerified()
 
@@ -181,10 +181,10 @@ func TestMigration_StreamsFollowAdditiveDDL(t *testing.T) {
 		f.run("CREATE UNIQUE INDEX CONCURRENTLY ON replies_1 (customer_id, tenant_id, id, mood)", "ALTER TYPE mood_1 ADD VALUE 'calm'")
 		f.runForOwners("UPDATE replies_1 SET mood = 'calm' WHERE OWNED")
 		f.requireVerified()
-		require.Equal(t, generation, f.getStatus().Sources[0].Generation, "a migration made a stream copy its rows again")
+		require.Equal(t, generation, f.readGeneration(f.layouts[0][0]), "a migration made a stream copy its rows again")
 
 		// The copies of a resynchronization and the cuts overlap the migrations.
-		require.NoError(t, f.workflow.Resynchronize(t.Context(), f.getMap().Epoch, nil))
+		f.submitResynchronization(nil)
 		f.migrateBehindStoppedAgents(3, nil)
 		f.submitRequest(shardmap.CommandCutover, 100)
 		f.migrateBehindStoppedAgents(4, nil)

@@ -58,7 +58,7 @@ func TestWorkflow_ReplacesAnOldSnapshot(t *testing.T) {
 	f.runRequest(shardmap.CommandVerify, 0)
 	f.requireLayoutsEqualOracle()
 	for _, shard := range f.layouts[0] {
-		require.EqualValues(t, 1, findSource(f.getStatus(), shard).Generation, "the copy started over")
+		require.EqualValues(t, 1, f.readGeneration(shard), "the copy started over")
 	}
 }
 
@@ -95,7 +95,7 @@ func TestWorkflow_StopsBeforeADiskIsFull(t *testing.T) {
 	f.setThrottle(shardmap.Throttle{})
 	f.runRequest(shardmap.CommandVerify, 0)
 	f.requireLayoutsEqualOracle()
-	require.EqualValues(t, 1, findSource(f.getStatus(), f.layouts[0][1]).Generation, "a source that retained little WAL started over")
+	require.EqualValues(t, 1, f.readGeneration(f.layouts[0][1]), "a source that retained little WAL started over")
 }
 
 func TestWorkflow_SetThrottle(t *testing.T) {

@@ -94,7 +94,7 @@ func (f *fixture) isCopying(status *workflow.Status) bool {
 
 func (f *fixture) resynchronize() {
 	f.t.Helper()
-	require.NoError(f.t, f.workflow.Resynchronize(f.t.Context(), f.getMap().Epoch, nil))
+	f.submitResynchronization(nil)
 	f.waitUntil("every stream has a new generation", func(status *workflow.Status) bool {
 		return !slices.ContainsFunc(status.Sources, func(source workflow.SourceStatus) bool { return source.State != workflow.StateStreaming })
 	})
@@ -184,7 +184,7 @@ func TestWorkflow_KeepsACompleteKeylessCopyAfterARestart(t *testing.T) {
 	f.execute(slowShard, "ALTER TABLE invoices DROP CONSTRAINT refused")
 	f.runRequest(shardmap.CommandVerify, 0)
 	f.requireLayoutsEqualOracle()
-	require.EqualValues(t, 1, findSource(f.getStatus(), f.layouts[0][0]).Generation, "the copy started over")
+	require.EqualValues(t, 1, f.readGeneration(f.layouts[0][0]), "the copy started over")
 }
 
 func TestWorkflow_FiresEachTriggerOnce(t *testing.T) {

@@ -57,6 +57,28 @@ func findSource(status *workflow.Status, shard string) workflow.SourceStatus {
 	return status.Sources[index]
 }
 
+// readGeneration returns the generation of the stream of shard. A status has none if the agent answers too late.
+func (f *fixture) readGeneration(shard string) (generation int64) {
+	f.t.Helper()
+	f.waitUntil("the agent of "+shard+" reports its stream", func(status *workflow.Status) bool {
+		generation = findSource(status, shard).Generation
+		return generation > 0
+	})
+	return generation
+}
+
+// submitResynchronization repeats the command as the API's client does, because it fails if an agent answers too late.
+func (f *fixture) submitResynchronization(sources []string) {
+	f.t.Helper()
+	f.waitUntil("the resynchronization is accepted", func(*workflow.Status) bool {
+		err := f.workflow.Resynchronize(f.t.Context(), f.getMap().Epoch, sources)
+		if err != nil {
+			require.ErrorContains(f.t, err, "is not running")
+		}
+		return err == nil
+	})
+}
+
 func TestWorkflow_MovesEveryKindOfColumn(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, `
@@ -147,7 +169,7 @@ func TestWorkflow_ResumesTheCopyFromANewSnapshot(t *testing.T) {
 	f.runRequest(shardmap.CommandVerify, 0)
 	f.requireLayoutsEqualOracle()
 	for _, shard := range f.layouts[0] {
-		require.EqualValues(t, 1, findSource(f.getStatus(), shard).Generation, "the copy started over")
+		require.EqualValues(t, 1, f.readGeneration(shard), "the copy started over")
 	}
 }
 
@@ -197,7 +219,7 @@ func TestWorkflow_ResynchronizesASourceThatLostItsSlot(t *testing.T) {
 	f.writeUntil("the verification is done", random, rowCount, isRequestDone)
 	require.Empty(t, f.waitForRequest())
 	for _, source := range f.getStatus().Sources {
-		require.Equal(t, slices.Contains(lostShards, source.Shard), source.Generation == 2, "generation of %s", source.Shard)
+		require.Equal(t, slices.Contains(lostShards, source.Shard), f.readGeneration(source.Shard) == 2, "generation of %s", source.Shard)
 	}
 	f.runRequest(shardmap.CommandAbort, 0)
 	f.layouts[1] = f.layouts[0] // The new layout is closed and stale.
@@ -243,7 +265,7 @@ func TestWorkflow_ResyncRepairsAChangedFollowerRow(t *testing.T) {
 	f.submitRequest(shardmap.CommandVerify, 0)
 	require.Contains(t, f.waitForRequest(), "row (id="+id+", ")
 
-	require.NoError(t, f.workflow.Resynchronize(t.Context(), f.getMap().Epoch, nil))
+	f.submitResynchronization(nil)
 	f.waitUntil("every stream has a new generation", func(status *workflow.Status) bool {
 		return !slices.ContainsFunc(status.Sources, func(source workflow.SourceStatus) bool { return source.Generation != 2 })
 	})

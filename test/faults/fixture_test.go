@@ -187,6 +187,16 @@ func (f *fixture) getSource(shard string) workflow.SourceStatus {
 	return workflow.SourceStatus{}
 }
 
+// waitForSource is getSource for a running stream, whose agent can answer too late for one status.
+func (f *fixture) waitForSource(shard string) (source workflow.SourceStatus) {
+	f.t.Helper()
+	f.waitUntil("the agent of "+shard+" reports its stream", func() bool {
+		source = f.getSource(shard)
+		return source.Generation > 0
+	})
+	return source
+}
+
 func (f *fixture) getGroup(shard string) *shardmap.Group   { return f.View.GetState().Groups[shard] }
 func (f *fixture) getPrimary(shard string) faults.Instance { return f.ListInstances(shard)[0] }
 

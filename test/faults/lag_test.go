@@ -46,7 +46,7 @@ func TestStream_LaggingSourceFreezesNothing(t *testing.T) {
 		probes := prober.Stop()
 		wait, _ := faults.FindLongestWait(probes, startTime, history.GetTime(), func(faults.Probe) bool { return true })
 		require.LessOrEqual(t, wait, harness.WriteWaitLimit)
-		require.EqualValues(t, 1, f.getSource(f.shardA).Generation)
+		require.EqualValues(t, 1, f.waitForSource(f.shardA).Generation)
 		f.requireMatch(probes...)
 	})
 }

@@ -73,7 +73,7 @@ func TestStream_SnapshotAndVerificationWithDelayedStandbys(t *testing.T) {
 	runLoadedScenario(t, func(f *fixture) {
 		f.runScript("start --wait")
 		writer, observer := f.connectPrimary(f.shardA), f.connectPrimary(f.shardA)
-		generation, term := f.getSource(f.shardA).Generation, f.getGroup(f.shardA).Term
+		generation, term := f.waitForSource(f.shardA).Generation, f.getGroup(f.shardA).Term
 		removeDelay := f.requireFault(f.DelayPackets(standbyDelay, f.GetReplicationLink(f.shardA)))
 		stopWrites := f.repeatInBackground(0, func(id int64) error {
 			startTime := time.Now()
@@ -172,7 +172,7 @@ func (f *fixture) writeTenMegabytes(conn *pgx.Conn) {
 // loseSlot writes 500 MB on shard while its agent is stopped, and waits for the resynchronization.
 func (f *fixture) loseSlot(shard string) {
 	f.t.Helper()
-	conn, generation := f.connectPrimary(shard), f.getSource(shard).Generation
+	conn, generation := f.connectPrimary(shard), f.waitForSource(shard).Generation
 	resumeAgent := f.requireFault(faults.Pause(faults.SelectNode(f.getPrimary(shard).Host)))
 	for range 50 {
 		f.writeTenMegabytes(conn)
@@ -193,9 +193,9 @@ func TestStream_SlotLimit(t *testing.T) {
 				f.writeTenMegabytes(conn)
 				f.waitUntil("the inboxes have the writes", func() bool { return f.getSource(f.shardA).RetainedWALBytes < 40<<20 })
 			}
-			require.Equal(t, workflow.StateCopying, f.getSource(f.shardA).State)
+			require.Equal(t, workflow.StateCopying, f.waitForSource(f.shardA).State)
 			f.runScript("resume; start --wait")
-			require.EqualValues(t, 1, f.getSource(f.shardA).Generation)
+			require.EqualValues(t, 1, f.waitForSource(f.shardA).Generation)
 			f.requireMatchAfterCutoverAndAbort()
 		})
 	})
