@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -61,7 +60,7 @@ func (r *result) printRow(workloadName, endpointName string, shardCount int, dir
 // measureWorkload includes the clients' connection setup in the CPU times, but not in the rate of pgbench.
 func (b *testbed) measureWorkload(ctx context.Context, measured workload, target endpoint) (*result, error) {
 	run := b.runCopy
-	if !measured.isCopy {
+	if measured.copyCount == 0 {
 		run = b.runTransactions
 		// Opens the proxy's connections and fills the backends' caches.
 		clientCount := min(measured.clientCount, 64)
@@ -135,22 +134,30 @@ func takeLatencies(logPrefix string) (latencies []int, err error) {
 	return latencies, nil
 }
 
-// runCopy offers copyRowCount rows on the standard input. Each endpoint gets other keys.
+// runCopy puts the rows of each COPY FROM into the script. Each endpoint and workload gets other keys.
 func (b *testbed) runCopy(ctx context.Context, measured workload, target endpoint) (*result, error) {
-	var input bytes.Buffer
-	for index := range copyRowCount {
-		fmt.Fprintf(&input, "%d\t%d\t%[2]d\t%[2]d\t0\t%0100d\n", target.port, index, index)
+	var script strings.Builder
+	b.copyRunCount++
+	for copyIndex := range measured.copyCount {
+		if script.WriteString(measured.script); measured.script != copyFromScript {
+			continue
+		}
+		for index := range measured.copyRowCount {
+			key := copyIndex*measured.copyRowCount + index
+			fmt.Fprintf(&script, "%d\t%d\t%[2]d\t%[2]d\t0\t%0*d\n", b.copyRunCount, key, measured.bodyBytes, key)
+		}
+		script.WriteString("\\.\n")
 	}
-	command, err := b.buildClientCommand(ctx, "psql", target, measured.script, "-X", "-v", "ON_ERROR_STOP=1")
+	command, err := b.buildClientCommand(ctx, "psql", target, script.String(), "-X", "-v", "ON_ERROR_STOP=1")
 	if err != nil {
 		return nil, err
 	}
-	command.Stdin = &input
+	totalRowCount := measured.copyCount * measured.copyRowCount
 	startTime := time.Now()
 	if output, err := command.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("psql: %w\n%s", err, output)
 	}
-	return &result{count: copyRowCount, rate: copyRowCount / time.Since(startTime).Seconds()}, nil
+	return &result{count: float64(totalRowCount), rate: float64(totalRowCount) / time.Since(startTime).Seconds()}, nil
 }
 
 func (b *testbed) runPgbench(ctx context.Context, target endpoint, script string, arguments ...string) (string, error) {

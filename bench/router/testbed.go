@@ -57,6 +57,8 @@ type testbed struct {
 	endpoints      []endpoint
 	postmasterPIDs []int
 	proxies        []*exec.Cmd
+	// copyRunCount is the id of the rows of the latest COPY measurement.
+	copyRunCount int
 }
 
 // createTestbed creates the directories. The caller must call destroy.

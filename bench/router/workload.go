@@ -3,21 +3,21 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
 const (
-	rowCount     = 32_000
-	copyRowCount = 5 * rowCount
-	schemaSQL    = `CREATE TABLE items (
+	rowCount  = 32_000
+	schemaSQL = `CREATE TABLE items (
 		id bigint, customer_id bigint, tenant_id bigint, account_id bigint, total bigint NOT NULL DEFAULT 0, body text NOT NULL DEFAULT repeat('x', 100),
 		PRIMARY KEY (id, customer_id, tenant_id, account_id)) WITH (fillfactor = 70);
 		CREATE TABLE copied_items (LIKE items INCLUDING ALL);`
 	keyCondition = " WHERE id = :id AND customer_id = :id AND tenant_id = :id AND account_id = :id;\n"
 	selectSQL    = "SELECT total, body FROM items" + keyCondition
 	updateSQL    = "UPDATE items SET total = total + 1" + keyCondition
+
+	copyFromScript = "COPY copied_items FROM STDIN;\n"
 
 	seedClientCount = 32
 )
@@ -35,8 +35,10 @@ type workload struct {
 	rate int
 	// transactionCount, for each client, replaces the duration.
 	transactionCount int
-	// isCopy runs script with psql, and counts rows instead of transactions.
-	isCopy bool
+	// copyCount, unless zero, is the number of times that psql runs script. Rows are then counted instead of transactions.
+	copyCount int
+	// copyRowCount and bodyBytes describe the rows of one COPY.
+	copyRowCount, bodyBytes int
 	// endpoints names those that it runs on.
 	endpoints []string
 	// maxShardCount is that of the largest cluster that it runs on. Zero stands for one.
@@ -59,8 +61,10 @@ var workloads = []workload{
 	newScatterWorkload("scatter-1-row", drawKey+"SELECT total, body FROM items WHERE id = :id;\n", 500),
 	newScatterWorkload("scatter-all-rows", "SELECT * FROM items;\n", 15),
 	newScatterWorkload("scatter-sorted", "SELECT * FROM items ORDER BY id;\n", 15),
-	newCopyWorkload("copy-to", strings.Repeat("\\copy items TO '/dev/null'\n", copyRowCount/rowCount)),
-	newCopyWorkload("copy-from", "\\copy copied_items FROM pstdin\n"),
+	newCopyWorkload("copy-to", "\\copy items TO '/dev/null'\n", 5, rowCount, 100),
+	newCopyWorkload("copy-from", copyFromScript, 1, 500_000, 100),
+	newCopyWorkload("copy-from-wide", copyFromScript, 1, 50_000, 1500),
+	newCopyWorkload("copy-from-100-rows", copyFromScript, 300, 100, 100),
 }
 
 func newScatterWorkload(name, script string, transactionCount int) workload {
@@ -70,8 +74,11 @@ func newScatterWorkload(name, script string, transactionCount int) workload {
 	}
 }
 
-func newCopyWorkload(name, script string) workload {
-	return workload{name: name, script: script, isCopy: true, endpoints: bulkEndpoints, maxShardCount: shardmap.MaxShardCount}
+func newCopyWorkload(name, script string, copyCount, copyRowCount, bodyBytes int) workload {
+	return workload{
+		name: name, script: script, copyCount: copyCount, copyRowCount: copyRowCount, bodyBytes: bodyBytes,
+		endpoints: bulkEndpoints, maxShardCount: shardmap.MaxShardCount,
+	}
 }
 
 func (w workload) appliesTo(target endpoint, shardCount int) bool {

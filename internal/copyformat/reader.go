@@ -8,12 +8,16 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // MaxRowBytes limits the size of one row in the input.
 const MaxRowBytes = 64 << 20
+
+// Consecutive values share one allocation of blockBytes.
+const blockBytes = 32 << 10
 
 var (
 	// ErrMalformed is the cause of every error that reports invalid input.
@@ -35,6 +39,8 @@ type Reader struct {
 	terminator string
 	// isSpecial is true for the bytes that can have a meaning in a line.
 	isSpecial [256]bool
+	// spare is empty. Its capacity is the unused end of the block that has the latest values.
+	spare []byte
 }
 
 // NewReader returns a reader of rows with columnCount values.
@@ -95,7 +101,7 @@ type line struct {
 }
 
 func (r *Reader) readLine() ([][]byte, error) {
-	current := line{values: make([][]byte, 0, r.columnCount), field: []byte{}}
+	current := line{values: make([][]byte, 0, r.columnCount), field: r.getSpare()}
 	for byteCount := 0; byteCount <= MaxRowBytes; byteCount++ {
 		if byteCount += r.addOrdinaryBytes(&current); byteCount > MaxRowBytes {
 			break
@@ -167,8 +173,22 @@ func (r *Reader) addCharacter(current *line, character byte) error {
 	return nil
 }
 
+// getSpare returns the empty slice to which the next value is appended. It must be passed to finishValue.
+func (r *Reader) getSpare() []byte {
+	if cap(r.spare) < blockBytes/32 {
+		r.spare = make([]byte, 0, blockBytes)
+	}
+	return r.spare
+}
+
+// finishValue returns value without its unused capacity, which the next values get.
+func (r *Reader) finishValue(value []byte) []byte {
+	r.spare = value[len(value):]
+	return slices.Clip(value)
+}
+
 func (r *Reader) finishField(current *line) (err error) {
-	value := current.field
+	value := r.finishValue(current.field)
 	switch {
 	case !current.hasQuotes && string(value) == r.options.Null:
 		value = nil
@@ -184,7 +204,7 @@ func (r *Reader) finishField(current *line) (err error) {
 	if len(current.values) <= r.columnCount {
 		current.values = append(current.values, value)
 	}
-	current.field, current.hasQuotes = []byte{}, false
+	current.field, current.hasQuotes = r.getSpare(), false
 	return err
 }
 
@@ -208,12 +228,12 @@ func (r *Reader) readBytes(count int) ([]byte, error) {
 	if count > MaxRowBytes {
 		return nil, ErrRowTooLarge
 	}
-	data := bytes.NewBuffer([]byte{})
 	if next, err := r.source.Peek(count); err == nil {
-		data.Write(next)
+		value := r.finishValue(append(r.getSpare(), next...))
 		_, err = r.source.Discard(count)
-		return data.Bytes(), err
+		return value, err
 	}
+	data := bytes.NewBuffer([]byte{})
 	_, err := io.CopyN(data, r.source, int64(count))
 	if errors.Is(err, io.EOF) {
 		return nil, r.newError("the data ends unexpectedly")

@@ -15,6 +15,8 @@ const (
 	headerBytes     = 5
 	lengthBytes     = 4
 	readBufferBytes = 8 << 10
+	// maxPreallocatedBytes bounds the memory that a length field claims before its bytes have arrived.
+	maxPreallocatedBytes = 128 << 10
 )
 
 // The types of the messages that a client sends.
@@ -115,6 +117,7 @@ func (r *Reader) ReadMessage() (Message, error) {
 	}
 	if length >= readBufferBytes {
 		var message bytes.Buffer
+		message.Grow(min(1+length, maxPreallocatedBytes) + bytes.MinRead)
 		_, err := io.CopyN(&message, r.source, int64(1+length))
 		return message.Bytes(), err
 	}

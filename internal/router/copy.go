@@ -3,7 +3,6 @@ package router
 import (
 	"bytes"
 	"errors"
-	"io"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,14 +14,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sqlroute"
 )
 
-// COPY TO runs as a SELECT whose reply is converted. COPY FROM is divided into batches in the
-// client's transaction. A batch is routed, held and retried as an INSERT, and each shard gets its rows by COPY.
-
-// One batch of a COPY FROM has at most this many values, unless one row has more, and about this many bytes.
-const (
-	maxCopyBatchValueCount = 8000
-	maxCopyBatchBytes      = 4 << 20
-)
+// COPY TO runs as a SELECT whose reply is converted. copyfrom.go has COPY FROM.
 
 // batchLinePattern matches the line number in the context of an error, which counts only one shard's rows of one batch.
 var batchLinePattern = regexp.MustCompile(`(?m)^(COPY .*?), line \d+`)
@@ -33,6 +25,8 @@ type copyOperation struct {
 	writer copyformat.Writer
 	// rowCount is the sum of the counts in the command tags.
 	rowCount int
+	// shardData is the buffer of queueCopy.
+	shardData []byte
 }
 
 func (c *copyOperation) getValueFormat() int16 {
@@ -138,120 +132,4 @@ func (s *session) startCopyOutput(operation *copyOperation, message pgwire.Messa
 		s.sendCopyData(operation.writer.AppendHeader(nil, names))
 	}
 	return nil
-}
-
-func (s *session) receiveCopyRows(operation *copyOperation, isLast bool) error {
-	insert, err := s.prepareCopyInsert(operation, 1)
-	if err != nil {
-		return err
-	}
-	s.send(new(pgproto3.CopyInResponse(operation.buildResponse(operation.ColumnCount))))
-	if err := s.flush(); err != nil {
-		return err
-	}
-	rows := copyformat.NewReader(&copyInput{reader: s.reader}, operation.Options, operation.ColumnCount)
-	for isEnd := false; !isEnd; {
-		batch := &portal{}
-		if isEnd, err = operation.readBatch(rows, &batch.arguments); err != nil || len(batch.arguments.Values) == 0 {
-			return err
-		}
-		if len(batch.arguments.Values) != insert.parameterCount {
-			if insert, err = s.prepareCopyInsert(operation, len(batch.arguments.Values)/operation.ColumnCount); err != nil {
-				return err
-			}
-		}
-		batch.statement = insert
-		if err := s.executeForCopy(&execution{portal: batch, copy: operation, isLast: isLast && isEnd}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// queueCopy replaces the INSERT of target. The rows are one message, which the
-// server reads whole before it sends anything, so that neither side's write can block.
-func (e *execution) queueCopy(p *participant, target *sqlroute.Target) {
-	st, bound := e.portal.selectPart(target)
-	arguments := &pgwire.Arguments{Values: slices.Clone(bound.Values), Formats: bound.Formats}
-	p.translateArguments(st, arguments)
-	writer := copyformat.Writer{Options: copyformat.GetDefaultOptions(copyformat.FormatText)}
-	if e.copy.Format == copyformat.FormatBinary {
-		writer.Options = e.copy.Options
-	}
-	var data []byte
-	for row := range slices.Chunk(arguments.Values, e.copy.ColumnCount) {
-		data = writer.AppendRow(data, row)
-	}
-	p.connection.QueueCopy(e.copy.ShardSQL, writer.AppendTrailer(data))
-	p.markStatement()
-}
-
-// prepareCopyInsert describes the statement, because binary values need their types.
-func (s *session) prepareCopyInsert(operation *copyOperation, rowCount int) (*statement, error) {
-	insert, err := s.createStatement(operation.FormatInsert(rowCount), nil)
-	if err != nil {
-		return nil, err
-	}
-	return insert, s.describeStatement(insert)
-}
-
-// readBatch appends rows to arguments until the batch is full or the data has ended.
-func (c *copyOperation) readBatch(rows *copyformat.Reader, arguments *pgwire.Arguments) (isEnd bool, err error) {
-	for byteCount := 0; byteCount < maxCopyBatchBytes && len(arguments.Values)+c.ColumnCount <= max(maxCopyBatchValueCount, c.ColumnCount); {
-		row, err := rows.ReadRow()
-		switch {
-		case errors.Is(err, io.EOF):
-			return true, nil
-		case errors.Is(err, copyformat.ErrMalformed):
-			return false, pgwire.NewError(codeBadCopyFormat, "%v", err)
-		case errors.Is(err, copyformat.ErrRowTooLarge):
-			return false, pgwire.NewError(codeLimitExceeded, "%v", err)
-		case err != nil:
-			return false, err
-		}
-		for _, value := range row {
-			arguments.Append(value, c.getValueFormat())
-			byteCount += len(value)
-		}
-	}
-	return false, nil
-}
-
-// copyInput reads the client's CopyData messages. It returns io.EOF only after CopyDone.
-type copyInput struct {
-	reader *pgwire.Reader
-	data   []byte
-	err    error
-}
-
-func (c *copyInput) Read(buffer []byte) (int, error) {
-	for len(c.data) == 0 {
-		if c.err != nil {
-			return 0, c.err
-		}
-		c.data, c.err = c.readMessage()
-	}
-	byteCount := copy(buffer, c.data)
-	c.data = c.data[byteCount:]
-	return byteCount, nil
-}
-
-func (c *copyInput) readMessage() ([]byte, error) {
-	message, err := c.reader.ReadMessage()
-	if errors.Is(err, io.EOF) {
-		return nil, io.ErrUnexpectedEOF
-	} else if err != nil {
-		return nil, err
-	}
-	switch message.GetType() {
-	case pgwire.TypeCopyData:
-		return message.GetBody(), nil
-	case pgwire.TypeCopyDone:
-		return nil, io.EOF
-	case pgwire.TypeCopyFail:
-		return nil, pgwire.NewError(codeQueryCanceled, "COPY from stdin failed: %s", bytes.ReplaceAll(message.GetBody(), []byte{0}, nil))
-	case pgwire.TypeFlush, pgwire.TypeSync:
-		return nil, nil
-	}
-	return nil, pgwire.NewError(codeProtocolViolation, "unexpected message type %q during COPY from stdin", message.GetType())
 }

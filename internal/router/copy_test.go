@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/router"
@@ -65,4 +66,53 @@ func TestRun_CopyFrom(t *testing.T) {
 		return len(queryColumn[int](t, c.admins[shard], "SELECT 1 FROM pg_stat_activity WHERE pid = $1 AND state <> 'idle'", processID)) == 0
 	}, testTimeout, pollInterval)
 	requireRowCount(2 * rowCount)
+}
+
+// formatSpreadRows returns rows of items (id, customer_id, tenant_id) for all shards and ranges.
+func formatSpreadRows(rowCount int) string {
+	var rows strings.Builder
+	for id := range rowCount {
+		fmt.Fprintf(&rows, "%d\t%d\t%d\n", id, id%101, id%103)
+	}
+	return rows.String()
+}
+
+func TestRun_CopyFromDuringMove(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, targetShardCount, router.Options{})
+	c.startMove()
+	c.freezeTenant(1).commit()
+	frozen := c.freezeTenant(2)
+	conn := c.connect()
+	const rowCount = 20_000 // Batches of four sizes.
+	result := startAsync(func() error {
+		_, err := conn.PgConn().CopyFrom(t.Context(), strings.NewReader(formatSpreadRows(rowCount)), "COPY items (id, customer_id, tenant_id) FROM STDIN")
+		return err
+	})
+	requireHeld(t, result)
+	frozen.commit()
+	require.NoError(t, <-result)
+	require.Equal(t, []int{rowCount}, queryColumn[int](t, conn, "SELECT count(*) FROM items WHERE customer_id = id % 101 AND tenant_id = id % 103"))
+}
+
+// The router reads ahead of the shards. A client that learns of an error can omit CopyDone, or be inside a message.
+func TestRun_CopyFromReportsErrorBeforeEnd(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, targetShardCount, router.Options{})
+	conn := c.connect()
+	lateData, err := (&pgproto3.CopyData{Data: []byte("9999\t1\t1\n")}).Encode(nil)
+	require.NoError(t, err)
+	writeBytes := func(data []byte) {
+		_, err := conn.PgConn().Conn().Write(data)
+		require.NoError(t, err)
+	}
+	for _, earlyByteCount := range []int{0, 1, 7, len(lateData)} {
+		sendMessages(t, conn, buildCopy("", "0\t0\t0\n"+formatSpreadRows(3000))[:2]...)
+		writeBytes(lateData[:earlyByteCount])
+		require.Contains(t, receiveUntil(t, conn, "ReadyForQuery"), "ErrorResponse ERROR 23505 at 0")
+		if earlyByteCount > 0 {
+			writeBytes(lateData[earlyByteCount:])
+		}
+		require.Equal(t, []int{0}, queryColumn[int](t, conn, "SELECT count(*) FROM items"))
+	}
 }

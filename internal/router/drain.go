@@ -87,6 +87,7 @@ func (s *session) readClientMessage(isBetweenRequests bool) (pgwire.Message, err
 		since = int64(s.router.readClock())
 		s.idleSince.CompareAndSwap(sessionBusy, since)
 	}
+	s.waitForCopyReader()
 	message, err := s.reader.ReadMessage()
 	if !s.idleSince.CompareAndSwap(since, sessionBusy) {
 		return nil, errDrained

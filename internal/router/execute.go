@@ -156,7 +156,7 @@ func (s *session) routeExecution(e *execution) error {
 		return err
 	}
 	request := e.portal.buildRequest()
-	request.Departure = e.departure
+	request.Departure, request.IsRowList = e.departure, e.isShardCopy()
 	switch st.plan.Kind {
 	case sqlroute.KindShow:
 		destination := shardmap.Destination{Shard: s.selectAnyShard(e.shardMap), Range: shardmap.NoRange}

@@ -61,7 +61,7 @@ func (s *session) sendToTarget(e *execution, target *sqlroute.Target) error {
 	p.recordChangedTables(e)
 	s.queueReportBefore(e, p)
 	p.beginEntryReports(e)
-	if e.copy != nil && e.copy.ShardSQL != "" {
+	if e.isShardCopy() {
 		e.queueCopy(p, target)
 	} else {
 		s.queueStatement(e, p, target)

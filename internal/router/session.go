@@ -50,6 +50,8 @@ type session struct {
 	lastCursorIndex int
 	// isSkippingToSync is true after an error in the extended protocol.
 	isSkippingToSync bool
+	// copyReadDone, unless nil, is closed when the goroutine of the last COPY FROM has stopped using reader.
+	copyReadDone <-chan struct{}
 	// preferredShard answers the statements that any shard can answer, or is empty.
 	preferredShard string
 

@@ -33,6 +33,9 @@ func (s *session) observeStatement(e *execution, isAlone bool) {
 		Fingerprint: st.plan.Fingerprint, SQL: st.plan.SQL, SearchPath: st.searchPath, Hint: tx.effective.hint,
 		Values: e.portal.arguments.Values, Formats: e.portal.arguments.Formats, TypeOIDs: st.parameterTypes,
 	}
+	if e.isShardCopy() {
+		e.copy.describeBatch(&observed)
+	}
 	s.router.recorder.RecordStatement(&observed)
 	// Any other statement leaves the transaction's shards as they are.
 	if isAlone || e.mode != modeJoin {

@@ -21,8 +21,8 @@ type Copy struct {
 	ForceQuoteColumns []string
 	// ColumnCount is the number of values in a row of a KindCopyIn.
 	ColumnCount int
-	// ShardSQL is the COPY FROM STDIN, in text or binary format, that can replace a Target
-	// of FormatInsert. It is empty for a table with row-level security, where PostgreSQL refuses COPY.
+	// ShardSQL is the COPY FROM STDIN, in text or binary format, that replaces the Targets of FormatInsert(1)
+	// under Request.IsRowList. It is empty for a reference table, and under row-level security, where PostgreSQL refuses COPY.
 	ShardSQL string
 
 	insertPrefix string
@@ -88,7 +88,7 @@ func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *
 	if columnList := strings.Join(columns, ", "); statement.IsFrom {
 		p.Kind, p.Copy.ColumnCount = KindCopyIn, len(columns)
 		p.Copy.insertPrefix = "INSERT INTO " + table.FormatName() + " (" + columnList + ") OVERRIDING SYSTEM VALUE VALUES "
-		if p.schema.findRelation(statement.Relation, searchPath).policies == nil {
+		if !table.IsReference && p.schema.findRelation(statement.Relation, searchPath).policies == nil {
 			p.Copy.ShardSQL = "COPY " + table.FormatName() + " (" + columnList + ") FROM STDIN"
 		}
 	} else {

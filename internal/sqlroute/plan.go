@@ -140,6 +140,9 @@ type Request struct {
 	// TypeOIDs are the parameter types of Parse; a missing or zero entry is
 	// unspecified. Prefer those of ParameterDescription if they are at hand.
 	TypeOIDs []uint32
+	// IsRowList is true if the plan is that of Copy.FormatInsert(1), and Values has the values of any number of rows.
+	// Formats and TypeOIDs then apply to each row, and each Target has RowIndexes instead of SQL.
+	IsRowList bool
 	// PreferredShard is where a KindAnyShard runs if that shard is serving, such
 	// as a shard that the transaction already uses. It may be empty.
 	PreferredShard string
@@ -161,6 +164,8 @@ type Target struct {
 	// ParameterIndexes is nil unless SQL is a part of a split INSERT. It then has
 	// the index in Request.Values of each parameter that precedes the fence's.
 	ParameterIndexes []int
+	// RowIndexes has the shard's rows, in ascending order, if Request.IsRowList is true.
+	RowIndexes []int
 }
 
 // Route is the result of Plan.Route. A session reuses one Route, so that

@@ -30,6 +30,8 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 			Code:    codeProtocolViolation,
 			Message: fmt.Sprintf("the statement requires %d parameters, but %d were supplied", p.ParameterCount, valueCount),
 		}
+	case in.request.IsRowList:
+		return p.routeRowList(shardMap, in.request, route)
 	case valueCount > MaxParameterCount:
 		return &Error{Code: codeLimitExceeded, Message: fmt.Sprintf("%d parameters were supplied; the limit is %d", valueCount, MaxParameterCount)}
 	case p.query.writesReferenceTable:

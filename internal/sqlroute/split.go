@@ -52,11 +52,10 @@ func (p *Plan) splitInsert(shardMap *shardmap.Map, in inputs, route *Route) *Err
 	references, union := p.query.references, destinationUnion{shardMap: shardMap}
 	route.RowTargets = make([]int, len(references))
 	for index := range references {
-		if route.destinations = references[index].appendDestinations(route.destinations[:0], shardMap, in); len(route.destinations) > 1 {
-			return p.query.explainFanOutRefusal(shardMap, in)
+		var err *Error
+		if route.RowTargets[index], err = p.query.addRowOwner(&union, &references[index], in); err != nil {
+			return err
 		}
-		union.addDestinations(route.destinations)
-		route.RowTargets[index] = union.indexes[route.destinations[0].Shard]
 	}
 	rows := findValuesRows(p.SQL, len(references))
 	if rows == nil {
@@ -77,6 +76,42 @@ func (p *Plan) splitInsert(shardMap *shardmap.Map, in inputs, route *Route) *Err
 		route.Targets = append(route.Targets, Target{Destination: destination, SQL: string(parts[index].sql), ParameterIndexes: parts[index].parameterIndexes})
 	}
 	route.ConflictRisk = p.query.assessConflictRisk(shardMap.Move)
+	return nil
+}
+
+// addRowOwner adds the shard of an inserted row to union, and returns its index there.
+func (q *query) addRowOwner(union *destinationUnion, row *tableReference, in inputs) (int, *Error) {
+	var buffer [1]shardmap.Destination
+	owners := row.appendDestinations(buffer[:0], union.shardMap, in)
+	if len(owners) > 1 {
+		return 0, q.explainFanOutRefusal(union.shardMap, in)
+	}
+	union.addDestinations(owners)
+	return union.indexes[owners[0].Shard], nil
+}
+
+// routeRowList fills route with one Target for each shard that owns a row of a Request.IsRowList.
+func (p *Plan) routeRowList(shardMap *shardmap.Map, request *Request, route *Route) *Error {
+	if len(p.query.references) != 1 {
+		return &Error{Code: codeInternalError, Message: "a list of rows requires an INSERT of one row into a sharded table"}
+	}
+	union, row := destinationUnion{shardMap: shardMap}, *request
+	for rowIndex := range len(request.Values) / p.ParameterCount {
+		row.Values = request.Values[rowIndex*p.ParameterCount:][:p.ParameterCount]
+		targetIndex, err := p.query.addRowOwner(&union, &p.query.references[0], inputs{request: &row})
+		if err != nil {
+			return err
+		}
+		if targetIndex == len(route.Targets) {
+			route.Targets = append(route.Targets, Target{})
+		}
+		route.Targets[targetIndex].RowIndexes = append(route.Targets[targetIndex].RowIndexes, rowIndex)
+	}
+	for index, destination := range union.destinations {
+		route.Targets[index].Destination = destination
+	}
+	route.destinations, route.ConflictRisk = union.destinations, p.query.assessConflictRisk(shardMap.Move)
+	p.query.describeLookups(shardMap, inputs{request: request}, route)
 	return nil
 }
 
