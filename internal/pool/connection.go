@@ -214,7 +214,7 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 			}
 			c.Parameters[parameter.Name] = parameter.Value
 		case pgwire.TypeNoticeResponse:
-			if pgwire.DecodeError(message).Routine != postgres.ReplicationWaitRoutine {
+			if pgwire.FindNoticeField(message, pgwire.FieldRoutine) != postgres.ReplicationWaitRoutine {
 				return message, nil
 			}
 			c.isCommitNotReplicated = true
