@@ -159,6 +159,11 @@ func TestSwitchover_MovesAndSpreadsPrimariesWithoutAClientError(t *testing.T) {
 		cluster.requireCommand("switchover", "--shard", fmt.Sprint("shard1_00", index), "--to", "host2")
 	}
 	require.Equal(t, map[string]int{"host2": 3}, cluster.countPrimaries())
+	// The shards restart concurrently, and must not all choose one standby's host.
+	progress, err := cluster.run("restart", "--host", "host2")
+	require.NoError(t, err)
+	require.Contains(t, progress, "from host2 to host0")
+	require.Contains(t, progress, "from host2 to host1")
 	cluster.requireCommand("switchover", "--spread")
 	require.Equal(t, []int{1, 1, 1}, slices.Collect(maps.Values(cluster.countPrimaries())))
 	stopWriters()
