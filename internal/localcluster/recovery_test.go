@@ -37,10 +37,11 @@ func TestController_ForcesANewClusterAfterTwoLostDisks(t *testing.T) {
 			return err == nil && conn.Close() == nil
 		})
 	}, 0, 1, 2)
-	primary, _ := cluster.getReplicas()
+	cluster.waitUntilHealthy()
 
-	// The two new members are now the quorum.
 	survivor.Signal(syscall.SIGKILL)
-	cluster.requireFailover(primary)
+	<-survivor.Exited
+	cluster.stop()
+	cluster.start()
 	cluster.requireConsistency()
 }

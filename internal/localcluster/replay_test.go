@@ -55,10 +55,9 @@ func TestFailover_VoteIncludesWALThatASleepingStandbyHasNotReplayed(t *testing.T
 		standby.waitUntilTrue("SELECT current_setting('wal_retrieve_retry_interval') = '1h'")
 		startupPIDs = append(startupPIDs, standby.pauseIdleStartupProcess())
 	}
-	cluster.insertRows(3)
-	commitLSN := requireValue[uint64](t, primary.DSN, "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint")
+	commitLSN := requireValue[uint64](t, primary.DSN, "SELECT (pg_logical_emit_message(true, 'test', '') - '0/0')::bigint")
 	for _, standby := range standbys {
-		waitUntil(t, "the standby has received the rows", func() bool {
+		waitUntil(t, "the standby has received the message", func() bool {
 			return requireValue[bool](t, standby.DSN, "SELECT pg_last_wal_receive_lsn() - '0/0' >= $1::bigint", commitLSN)
 		})
 	}
