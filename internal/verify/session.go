@@ -44,6 +44,8 @@ func (s *Session) RunStep(ctx context.Context, request *moverpb.VerifyRequest) (
 	switch step := request.GetStep(); {
 	case step == moverpb.VerifyRequest_STEP_PIN && s.follower == nil:
 		return s.pinStream(ctx)
+	case step == moverpb.VerifyRequest_STEP_HOLD_REFERENCE_WRITES && s.pin != nil:
+		return &moverpb.VerifyResponse{}, s.holdLeaderWrites(ctx)
 	case step == moverpb.VerifyRequest_STEP_SNAPSHOT && s.pin != nil:
 		return &moverpb.VerifyResponse{}, s.takeSecondSnapshot(ctx)
 	case step == moverpb.VerifyRequest_STEP_RELEASE && s.pin != nil:
@@ -90,16 +92,19 @@ func (s *Session) pinStream(ctx context.Context) (*moverpb.VerifyResponse, error
 		return nil, err
 	}
 	s.owner = &snapshot{config: s.Config, conns: []*pgx.Conn{s.pin.Conn}}
-	if s.isReferenceLeader, err = fence.IsReferenceLeader(ctx, conn, s.Schema.Shard, s.Schema.OwnLayout, s.Schema.RangeLayout); s.isReferenceLeader {
-		err = fence.HoldReferenceWrites(ctx, conn)
-	}
-	if err != nil {
-		return nil, err
-	}
 	return &moverpb.VerifyResponse{ServerVersion: int32(postgres.GetMajorVersion(conn.PgConn()))}, nil //nolint:gosec // A version is small.
 }
 
-// takeSecondSnapshot finds no write to a reference table half committed, because the leader has held them since STEP_PIN.
+// holdLeaderWrites follows the pins of all shards, because their slots wait for open transactions, which may go on to write a reference table.
+func (s *Session) holdLeaderWrites(ctx context.Context) (err error) {
+	conn := s.follower.conns[0]
+	if s.isReferenceLeader, err = fence.IsReferenceLeader(ctx, conn, s.Schema.Shard, s.Schema.OwnLayout, s.Schema.RangeLayout); s.isReferenceLeader {
+		err = fence.HoldReferenceWrites(ctx, conn)
+	}
+	return err
+}
+
+// takeSecondSnapshot finds no write to a reference table half committed, because the leader holds them.
 func (s *Session) takeSecondSnapshot(ctx context.Context) error {
 	conn := s.follower.conns[0]
 	if !s.isReferenceLeader {

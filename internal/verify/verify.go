@@ -68,7 +68,9 @@ func Run(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet, 
 
 func (v *verification) takeSnapshots() error {
 	v.oldestServerVersion = math.MaxInt32
-	for _, step := range []moverpb.VerifyRequest_Step{moverpb.VerifyRequest_STEP_PIN, moverpb.VerifyRequest_STEP_SNAPSHOT, moverpb.VerifyRequest_STEP_RELEASE} {
+	for _, step := range []moverpb.VerifyRequest_Step{
+		moverpb.VerifyRequest_STEP_PIN, moverpb.VerifyRequest_STEP_HOLD_REFERENCE_WRITES, moverpb.VerifyRequest_STEP_SNAPSHOT, moverpb.VerifyRequest_STEP_RELEASE,
+	} {
 		responses, err := v.callShards(func(string) *moverpb.VerifyRequest { return &moverpb.VerifyRequest{Step: step} })
 		if err != nil {
 			return fmt.Errorf("take the snapshots: %w", err)

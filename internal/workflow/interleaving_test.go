@@ -139,6 +139,28 @@ func TestWorkflow_VerificationYieldsToAWriterThatWaitsForTheStreams(t *testing.T
 	require.Empty(t, f.waitForRequest())
 }
 
+// The snapshot of a verification waits for a transaction on one shard, which then writes a reference table on the leader.
+func TestWorkflow_VerificationHoldsNoReferenceWriteWhileItWaitsForWriters(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(300))
+	f.startMove()
+	f.runRequest(shardmap.CommandCutover, 100)
+	target := f.getMap().Move.Target
+	leader := target.Shards[target.RangeShards[0]]
+	other := target.Shards[(target.RangeShards[0]+1)%len(target.Shards)]
+	writer := f.servers[other].Connect(t)
+	f.execute(writer, "BEGIN; SELECT pg_current_xact_id()")
+	f.submitRequest(shardmap.CommandVerify, 0)
+	f.waitUntil("the verification waits for the transaction", func(*workflow.Status) bool {
+		return len(f.queryTexts(f.conns[other], "SELECT query FROM pg_stat_activity WHERE wait_event = 'transactionid'")) > 0
+	})
+	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		f.execute(f.conns[leader], "BEGIN; SET LOCAL lock_timeout = '5s'; SELECT pgrekey.begin_reference_write('leader'); COMMIT")
+	}
+	f.execute(writer, "COMMIT")
+	require.Empty(t, f.waitForRequest())
+}
+
 func TestWorkflow_LockedStateRowIsNoReasonToWaitForTheStreams(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, formatInvoiceSchema(10))

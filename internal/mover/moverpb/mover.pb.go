@@ -26,25 +26,29 @@ type VerifyRequest_Step int32
 const (
 	// Take the owner snapshot, and hold the outgoing stream at its position.
 	VerifyRequest_STEP_PIN VerifyRequest_Step = 0
+	// Delay the writes to reference tables on their leader. Before all owner snapshots exist, that could deadlock.
+	VerifyRequest_STEP_HOLD_REFERENCE_WRITES VerifyRequest_Step = 1
 	// Take the follower snapshot, while all streams are held.
-	VerifyRequest_STEP_SNAPSHOT VerifyRequest_Step = 1
-	VerifyRequest_STEP_RELEASE  VerifyRequest_Step = 2
-	VerifyRequest_STEP_SCAN     VerifyRequest_Step = 3
+	VerifyRequest_STEP_SNAPSHOT VerifyRequest_Step = 2
+	VerifyRequest_STEP_RELEASE  VerifyRequest_Step = 3
+	VerifyRequest_STEP_SCAN     VerifyRequest_Step = 4
 )
 
 // Enum value maps for VerifyRequest_Step.
 var (
 	VerifyRequest_Step_name = map[int32]string{
 		0: "STEP_PIN",
-		1: "STEP_SNAPSHOT",
-		2: "STEP_RELEASE",
-		3: "STEP_SCAN",
+		1: "STEP_HOLD_REFERENCE_WRITES",
+		2: "STEP_SNAPSHOT",
+		3: "STEP_RELEASE",
+		4: "STEP_SCAN",
 	}
 	VerifyRequest_Step_value = map[string]int32{
-		"STEP_PIN":      0,
-		"STEP_SNAPSHOT": 1,
-		"STEP_RELEASE":  2,
-		"STEP_SCAN":     3,
+		"STEP_PIN":                   0,
+		"STEP_HOLD_REFERENCE_WRITES": 1,
+		"STEP_SNAPSHOT":              2,
+		"STEP_RELEASE":               3,
+		"STEP_SCAN":                  4,
 	}
 )
 
@@ -1145,16 +1149,17 @@ const file_mover_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\x05R\x06ranges\x12/\n" +
 	"\x13timeout_nanoseconds\x18\x04 \x01(\x03R\x12timeoutNanoseconds\x12.\n" +
 	"\x13ignores_parked_rows\x18\x05 \x01(\bR\x11ignoresParkedRows\"\x18\n" +
-	"\x16WaitForBarrierResponse\"\xd5\x01\n" +
+	"\x16WaitForBarrierResponse\"\xf5\x01\n" +
 	"\rVerifyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x128\n" +
 	"\x04step\x18\x02 \x01(\x0e2$.pgrekey.mover.v1.VerifyRequest.StepR\x04step\x12*\n" +
-	"\x04scan\x18\x03 \x01(\v2\x16.pgrekey.mover.v1.ScanR\x04scan\"H\n" +
+	"\x04scan\x18\x03 \x01(\v2\x16.pgrekey.mover.v1.ScanR\x04scan\"h\n" +
 	"\x04Step\x12\f\n" +
-	"\bSTEP_PIN\x10\x00\x12\x11\n" +
-	"\rSTEP_SNAPSHOT\x10\x01\x12\x10\n" +
-	"\fSTEP_RELEASE\x10\x02\x12\r\n" +
-	"\tSTEP_SCAN\x10\x03\"\xc5\x02\n" +
+	"\bSTEP_PIN\x10\x00\x12\x1e\n" +
+	"\x1aSTEP_HOLD_REFERENCE_WRITES\x10\x01\x12\x11\n" +
+	"\rSTEP_SNAPSHOT\x10\x02\x12\x10\n" +
+	"\fSTEP_RELEASE\x10\x03\x12\r\n" +
+	"\tSTEP_SCAN\x10\x04\"\xc5\x02\n" +
 	"\x04Scan\x12\x1f\n" +
 	"\vtable_index\x18\x01 \x01(\x05R\n" +
 	"tableIndex\x12!\n" +
