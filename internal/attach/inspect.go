@@ -152,8 +152,8 @@ func (i *Inspector) checkOrigins(shard, address string, server, primary probe) {
 	}
 }
 
-// findPrimary sets group.PrimaryIndex to the primary on the highest timeline.
-func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (primary probe, err error) {
+// probeServers returns a probe or an error for each address of group.
+func (i *Inspector) probeServers(ctx context.Context, group *shardmap.Group) ([]probe, []error) {
 	addresses := group.Attachment.Addresses
 	probes, errs := make([]probe, len(addresses)), make([]error, len(addresses))
 	for index, address := range addresses {
@@ -162,6 +162,15 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 			probes[index], errs[index] = readProbe(ctx, conn)
 			_ = conn.Close(ctx) // The probe has been read.
 		}
+	}
+	return probes, errs
+}
+
+// findPrimary sets group.PrimaryIndex to the primary on the highest timeline.
+func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (primary probe, err error) {
+	addresses := group.Attachment.Addresses
+	probes, errs := i.probeServers(ctx, group)
+	for index := range probes {
 		if probes[index].Timeline > primary.Timeline {
 			primary, group.PrimaryIndex = probes[index], index
 		}

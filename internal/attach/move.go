@@ -16,11 +16,13 @@ import (
 )
 
 const (
-	// bytewiseCollation is the result of collationQuery for a database that orders text like a managed one.
+	// bytewiseCollation is the result of collationQuery for a database that orders text and converts its case like a managed one.
 	bytewiseCollation = "C"
 	// The column with the locale of the other providers has another name before version 17.
+	// The conversion of the sample tells the rules of ASCII, of Turkish and of full Unicode case mapping from the simple ones.
 	collationQuery = `SELECT CASE WHEN datlocprovider = 'i' THEN 'ICU ' || coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale')
 		WHEN datlocprovider = 'b' OR datcollate ~ '^(C|POSIX)($|\.)' THEN 'C' ELSE replace(lower(datcollate), '-', '') END
+		|| CASE upper('éiß') WHEN 'ÉIß' THEN '' ELSE ' with upper(''éiß'') = ' || quote_literal(upper('éiß')) END
 		FROM pg_database AS d WHERE datname = current_database()`
 
 	// unlistedRolesQuery returns the roles of a managed shard that can log in and are not in $1.
@@ -54,8 +56,8 @@ func CheckMove(ctx context.Context, installation *postgres.Installation, connect
 	}
 	switch {
 	case targets == nil && collations[0] != bytewiseCollation:
-		i.addProblem(sources[0].Name, fmt.Sprintf("the database has collation %s, but managed shards order text by its bytes", collations[0]),
-			"create the new databases with that collation, and pass them as --targets")
+		i.addProblem(sources[0].Name, fmt.Sprintf("the database has collation %s, but managed shards have LC_COLLATE C and LC_CTYPE C.UTF-8", collations[0]),
+			"create the new databases with the same locale, and pass them as --targets")
 	case targets == nil:
 	case targets.Database != i.database, len(targets.Attachments) != len(plan.Target.Shards):
 		i.addProblem("the targets", fmt.Sprintf("%d databases called %q are listed", len(targets.Attachments), targets.Database),
@@ -103,10 +105,17 @@ func (i *Inspector) checkSource(ctx context.Context, conn *pgx.Conn, state *shar
 	if group.Attachment != nil {
 		i.checkRoles(ctx, group.Name, group.Attachment.Login, address, roles)
 		primary, err := readProbe(ctx, conn)
-		if err == nil {
-			i.checkFailover(group, primary)
+		if err != nil {
+			return err
 		}
-		return err
+		i.checkFailover(group, primary)
+		probes, errs := i.probeServers(ctx, group)
+		for index, server := range probes {
+			if errs[index] == nil {
+				i.checkOrigins(group.Name, group.Attachment.Addresses[index], server, primary)
+			}
+		}
+		return nil
 	}
 	credentials := i.connector.GetCredentials()
 	i.checkRoles(ctx, group.Name, credentials.BuildAdministratorLogin(), address, roles)

@@ -43,6 +43,7 @@ var sessionSettings = map[string]string{
 	"synchronous_commit":                  "on",
 	"default_transaction_isolation":       "read committed",
 	"default_transaction_read_only":       "off",
+	"lc_monetary":                         "C", // pg_dump does not choose the format of a money constant.
 }
 
 // valueSettings make the text of a value or a definition the same on every shard. Client
@@ -81,7 +82,7 @@ func NewConnector(credentials *config.Credentials) (*Connector, error) {
 	template.TLSConfig = credentials.BuildClientTLSConfig()
 	template.TLSConfig.MinVersion = tls.VersionTLS12
 	template.ConnectTimeout = connectTimeout
-	template.OnNotice = recordNotice
+	template.OnNotice, template.AfterConnect = recordNotice, disableTransactionTimeout
 	template.RuntimeParams = maps.Clone(sessionSettings)
 	maps.Copy(template.RuntimeParams, valueSettings)
 	template.RuntimeParams["application_name"] = "pgrekey"
@@ -89,6 +90,14 @@ func NewConnector(credentials *config.Credentials) (*Connector, error) {
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
 	template.DialFunc = dialer.DialContext
 	return &Connector{credentials: credentials, template: template}, nil
+}
+
+// disableTransactionTimeout completes sessionSettings. Before version 17, that setting would fail the startup message.
+func disableTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
+	if GetMajorVersion(conn) < 17 {
+		return nil
+	}
+	return conn.Exec(ctx, "SET transaction_timeout = 0").Close()
 }
 
 // WithLogin returns the connector of a group whose GetLogin returns login.

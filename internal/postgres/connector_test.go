@@ -80,3 +80,17 @@ func TestExecuteDurably(t *testing.T) {
 	require.ErrorIs(t, <-result, postgres.ErrCommitNotReplicated)
 	require.NoError(t, postgres.ExecuteDurably(writer.PgConn(), func() error { return writer.Ping(t.Context()) }))
 }
+
+// Like pg_dump, the administrator's sessions have long transactions, whatever the database's default is.
+func TestConnector_Connect_DisablesTransactionTimeout(t *testing.T) {
+	t.Parallel()
+	server := postgrestest.StartServer(t)
+	if server.Installation.MajorVersion < 17 {
+		t.Skip("transaction_timeout exists from version 17")
+	}
+	_, err := server.Connect(t).Exec(t.Context(), "ALTER DATABASE "+postgrestest.Database+" SET transaction_timeout = '1h'")
+	require.NoError(t, err)
+	var timeout string
+	require.NoError(t, server.Connect(t).QueryRow(t.Context(), "SHOW transaction_timeout").Scan(&timeout))
+	require.Equal(t, "0", timeout)
+}

@@ -84,7 +84,10 @@ func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema, isAttach
 			statements = append(statements, entry.formatRestrictedSQL())
 		}
 	}
-	return conn.PgConn().Exec(ctx, strings.Join(statements, "\n")).Close()
+	if err := conn.PgConn().Exec(ctx, strings.Join(statements, "\n")).Close(); err != nil {
+		return err
+	}
+	return copyDefaults(ctx, conn, schema.defaults)
 }
 
 func createRoles(ctx context.Context, conn *pgx.Conn, schema *Schema) error {

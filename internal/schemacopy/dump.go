@@ -47,11 +47,23 @@ type Schema struct {
 	roleScript string
 	// preData alters the database and creates the objects that loading needs.
 	preData []Entry
+	// defaults has the source's settings by name.
+	defaults map[string]string
 }
 
 // ownObjectPattern matches the SQL of an object that pgrekey created outside its own schema.
 var ownObjectPattern = regexp.MustCompile(`^(CREATE|ALTER|COMMENT ON) (UNIQUE |CONSTRAINT |EVENT )?(INDEX|TRIGGER|PUBLICATION) ` +
 	`((\w+|("[^"]*")+)\.)?"?~?pgrekey_`)
+
+// namePattern matches a possibly qualified and quoted name.
+const namePattern = `(?:[^\s"]|"[^"]*")+`
+
+// These patterns capture the name of the view and of the indexed relation. pg_dump
+// postpones a materialized view that depends on a primary key, so its indexes cannot come first.
+var (
+	materializedViewPattern = regexp.MustCompile(`^CREATE MATERIALIZED VIEW (` + namePattern + `)`)
+	indexPattern            = regexp.MustCompile(`^CREATE (?:UNIQUE )?INDEX ` + namePattern + ` ON (` + namePattern + `)`)
+)
 
 // Dump returns the roles and the schema of database on the server at sourceAddress, without the objects of pgrekey.
 func Dump(ctx context.Context, installation *postgres.Installation, connector *postgres.Connector, sourceAddress, database string) (*Schema, error) {
@@ -83,6 +95,9 @@ func Dump(ctx context.Context, installation *postgres.Installation, connector *p
 		archive, err := runProgram(nil, "pg_dump", "--format=custom", "--schema-only", "--encoding=UTF8",
 			"--exclude-schema=pgrekey", "--no-subscriptions", "--lock-wait-timeout=10s")
 		if err != nil {
+			return err
+		}
+		if schema.defaults, err = readDefaults(ctx, connector.BuildConfig(sourceAddress, database)); err != nil {
 			return err
 		}
 		script, err := runProgram(archive, "pg_restore", "--file=-", "--no-tablespaces", "--section=pre-data", "--create")
@@ -149,11 +164,16 @@ func (s *Schema) setPreData(entries []Entry) {
 
 func (s *Schema) setPostData(entries []Entry) {
 	var others []Statement
+	postponedViews := map[string]bool{}
 	for _, entry := range entries {
 		entry.Lines = slices.DeleteFunc(entry.Lines, func(line string) bool { return strings.HasPrefix(line, "SET default_") })
-		switch sql := entry.FormatSQL(); {
+		sql := entry.FormatSQL()
+		if view := materializedViewPattern.FindStringSubmatch(sql); view != nil {
+			postponedViews[view[1]] = true
+		}
+		switch index := indexPattern.FindStringSubmatch(sql); {
 		case sql == "", ownObjectPattern.MatchString(sql):
-		case entry.Type == "INDEX", entry.Type == "CONSTRAINT":
+		case entry.Type == "INDEX" && (index == nil || !postponedViews[index[1]]), entry.Type == "CONSTRAINT":
 			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: entry.formatRestrictedSQL()})
 		default:
 			others = append(others, Statement{Kind: KindOther, SQL: entry.formatRestrictedSQL()})

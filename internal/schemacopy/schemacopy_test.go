@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -95,6 +96,43 @@ func TestCreateTables_ReproducesSource(t *testing.T) {
 	require.Equal(t, settings, queryText(t, target, settingsQuery))
 	require.NoError(t, createTables(t, servers[1], schema))
 	require.Equal(t, expected, dumpServer(t, servers[1]))
+}
+
+// pg_dump postpones a materialized view that depends on a primary key to the post-data section.
+func TestDump_OrdersAnIndexAfterItsMaterializedView(t *testing.T) {
+	t.Parallel()
+	servers := postgrestest.StartServers(t, 2)
+	execute(t, servers[0].Connect(t), `SET search_path = public; CREATE TABLE items (id integer PRIMARY KEY, name text);
+		CREATE MATERIALIZED VIEW "Item names" AS SELECT id, name FROM items GROUP BY id WITH NO DATA; CREATE UNIQUE INDEX ON "Item names" (id)`)
+	schema, target := dumpSchema(t, servers[0]), servers[1].Connect(t)
+	require.NoError(t, createTables(t, servers[1], schema))
+	for _, statement := range schema.PostData {
+		execute(t, target, statement.SQL)
+	}
+	require.Equal(t, dumpServer(t, servers[0]), dumpServer(t, servers[1]))
+}
+
+func TestCreateTables_CopiesServerDefaults(t *testing.T) {
+	t.Parallel()
+	servers := postgrestest.StartServers(t, 2)
+	source := servers[0].Connect(t)
+	execute(t, source, "CREATE TABLE public.items (); CREATE TEXT SEARCH CONFIGURATION public.own (COPY = german)")
+	for _, setting := range []string{"TimeZone = 'Asia/Tokyo'", "DateStyle = 'ISO, DMY'", `search_path = "My schema", public`, "default_text_search_config = 'public.own'"} {
+		execute(t, source, "ALTER SYSTEM SET "+setting)
+	}
+	execute(t, source, "SELECT pg_reload_conf()")
+	readDefaults := func(server *postgrestest.Server) string {
+		config := server.Connector.BuildConfig(server.Address, postgrestest.Database)
+		clear(config.RuntimeParams)
+		conn, err := pgx.ConnectConfig(t.Context(), config)
+		require.NoError(t, err)
+		defer conn.Close(t.Context())
+		return queryText(t, conn, "SELECT concat_ws('|', '01/02/2020'::timestamptz, current_setting('search_path'), get_current_ts_config())")
+	}
+	const expected = `2020-02-01 00:00:00+09|"My schema", public|own`
+	require.Eventually(t, func() bool { return readDefaults(servers[0]) == expected }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, createTables(t, servers[1], dumpSchema(t, servers[0])))
+	require.Equal(t, expected, readDefaults(servers[1]))
 }
 
 func TestCreateTables_IsAtomic(t *testing.T) {

@@ -253,6 +253,8 @@ func TestAttach_RefusesWithTheRemedy(t *testing.T) {
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	c.requireRefusal("reshard plan --key tenant_id --targets "+c.writeFile(sources, waiver), "the server is also that of")
+	sources[0].execute("UPDATE pg_database SET datctype = 'C' WHERE datname = current_database()")
+	c.requireRefusal("reshard plan --shards 2 --key tenant_id --assume-unique all", "upper('éiß') = 'éIß'", "LC_CTYPE C.UTF-8")
 	c.requireRefusal(formatAttach(sources, "key: customer_id\nfunction: crc32\nreference_tables: [kinds]\n"+waiver), "already initialized")
 	require.Equal(t, []int{300}, queryColumn[int](t, c.connectRouter(), "SELECT count(*) FROM events"))
 	_, err = pgx.Connect(t.Context(), strings.Replace(c.getStatus().Routers[0].DSN, "web-secret", "wrong", 1))
