@@ -2,6 +2,7 @@
 
 A reader who wrote none of the code compared it with the sources of PostgreSQL (18.6; the rows marked * also in 15.18), pgx 5.14.1, etcd 3.7.4 and gRPC, as in `go.mod`.
 PostgreSQL's paths are below `src/backend`. Versions 16 and 17 were read only in the history of the fixes in row 9.
+On 16.14 and 17.10 from conda-forge, the tests of `internal/workflow`, nine failover and switchover tests of `internal/localcluster`, and `TestFailover_OfASourceDuringTheMove/while_streaming` passed once each, or skipped a newer feature. CI does not run them there.
 
 ## Mismatches that are fixed
 
@@ -21,6 +22,11 @@ Each test failed before its fix. Row 11 has none.
 | 10 | `ADD COLUMN` changes only its own table's rows | `utils/adt/rowtypes.c`, `record_recv`: "wrong number of columns" | After `ADD ATTRIBUTE`, or `ADD COLUMN` on a table whose row type is a column's type, a change in flight would stop its stream. | Refused in a move. `TestMigration_RefusesToExtendTheTypeOfAColumn` |
 | 11 | A mounted Btrfs cannot return to a snapshot | btrfs-subvolume(8): a snapshot has the original's content in its own inode namespace, and can be renamed into its position | An old disk could have the recorded disk ID. | No disk ID on Btrfs. **No test**, since it needs a mount. |
 | 12 | Verification can delay row moves until it has its snapshots | `replication/logical/snapbuild.c` *: a new slot waits for every open writing transaction | A deadlock until the row move failed with `40001` after 10 s, in 2 of 9 repetitions of the differential test | After 3 s the row move continues, and the verification is repeated. `TestRun_KeyUpdateOverridesAStalledVerification` |
+| 13 | An idle standby that makes no progress for 250 ms has replayed all its WAL | `access/transam/xlogrecovery.c`, `WaitForWALToBecomeAvailable`: when the receiver is gone, it can sleep before it reads the rest | **Lost writes.** A vote lacked an acknowledged commit if the startup process was delayed, so a standby with less WAL could win. | A confirmed pause replaces the timeout ([failover.md](failover.md)). `TestFailover_VoteIncludesWALThatASleepingStandbyHasNotReplayed` checks the vote, with a lengthened sleep. |
+| 14 | A committed `nextval` is durable | `commands/sequence.c`: only the call that logs 32 values ahead gets a transaction ID | **Duplicate ids** after a failover, for an application that reads an id before its insert | The router waits for a heartbeat ([sequence-intervals.md](sequence-intervals.md)). `TestRun_SequenceValueWaitsForTheStandbys` |
+| 15 | The result of a successful `pg_rewind` can start | `src/bin/pg_rewind`: `findLastCheckpoint` keeps the segments from the checkpoint's record, not from its redo position, and nothing checks the source's WAL | A former primary waited 10 minutes for removed WAL, and then took a base backup. | Hard links, and a check before the rewind. `TestFailover_RewindKeepsTheWALOfALongCheckpoint`, `TestFailover_FormerPrimaryMissesRemovedWAL` |
+| 16 | An etcd log that cannot be read is as good as none | etcd's `storage/wal` fails on one damaged record | **Lost map.** If no controller could read its log, a new cluster deleted them all. | Such a member waits. `TestMember_Start_KeepsAnUnreadableLog` |
+| 17 | A controller's backup can restore a quorum | `etcdserver/server.go`, `Process`, refuses a removed ID, and a restart beside a majority removes one | The documented recovery from two lost disks did not work, as a manual run showed. | `--force-new-cluster` ([etcd-membership.md](etcd-membership.md)). `TestController_ForcesANewClusterAfterTwoLostDisks` |
 
 Rows 2 to 4 are refused instead of copied. Copying them needs the reports to be rows of a table, which every reference write would pay for.
 For row 8, the walsender could return to TCP, which adds TLS to every message.
@@ -34,6 +40,11 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 | Verification can delay reference writes likewise | As in row 12 | A transaction that has written elsewhere can get `40001`, as `docs/transactions.md` says. Not reproduced. |
 | In `refresh_follower_rows`, an `xmax` on `shard_state` means a cut | A row lock or an aborted update sets it too, and no agent confirms tickets before `streaming` | Probable cause of a `SERIALIZABLE` `INSERT ... ON CONFLICT` that got `40001` after 10 s early in a move, in 3 of 3 differential tests that ran together on an overloaded machine. Not proven. |
 | `value::text` is exact in a row move | It drops the trailing spaces of a `bpchar` without a length, and a user's cast can do anything | Such a value changes. Not tested. |
+| Only a complete copy acknowledges commits | `syncrep.c` counts any streaming walsender, also while its standby replays a base backup or a rewind | That replica votes as empty, so it and one old disk are two faults, as `docs/cluster.md` says. Not reproduced. |
+| A controller with an old disk never votes | It uses its disk after 5 s if a member is absent | With a lagging second member and the third down, the map can go back. Waiting would instead stop the cluster whenever one is down and another restarts. Not reproduced. |
+| A restart of a controller costs no quorum | Between `MemberRemove` and `MemberPromote` there are two voters | If one of them fails in that second, etcd stops until it returns. |
+| A shutdown exposes no unreplicated commit | `syncrep.c`: `ProcDiePending` ends the wait | In a forced switchover, a session that has not yet received its own `SIGTERM` could read such a commit. It is lost only if the shutdown's WAL also reaches no standby. Not reproduced. |
+| A snapshot sees the rows of a table that is locked after it | Manual, "Caveats" of MVCC: a rewriting `ALTER TABLE` empties the table for older snapshots | One that bypasses the routers between a copy's snapshot and its lock leaves the table uncopied. Verification finds that. Not reproduced. |
 
 ## Assumptions that hold
 
@@ -62,10 +73,18 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 | A watch resumes at its next revision, and reports a compaction | `client/v3/watch.go`: `nextRev`, `CompactRevision` |
 | A request is encoded before its call returns, so its buffer can be reused | gRPC `stream.go`: `SendMsg` calls `prepareMsg` first |
 | The coalescing connection hides no socket option from gRPC. 10 s is its shortest ping interval. | `http2_client.go` sets `TCP_USER_TIMEOUT` before the handshake; `dialoptions.go` |
+| A learner is safe to promote, although it needs only 90% of the log | `etcdserver/server.go`, `readyPercentThreshold`. It has a new ID, so Raft's rule for one change at a time applies. |
+| `pg_rewind` accepts a cleanly stopped standby, empties `pg_replslot`, and syncs its result. It skips `PG_VERSION`, so the disk ID stays, which is right. | `pg_rewind.c`, `filemap.c` |
+| The first start of a base backup syncs it; it has no slots; its WAL stream is no synchronous standby | `xlog.c`, `SyncDataDirectory`; `backup/basebackup.c`; `streamutil.c` names the stream after the program |
+| A synchronized slot is never ahead of its standby's WAL, is temporary until it can decode, and is blocked by a local slot of its name. Promotion waits for the worker. | `replication/logical/slotsync.c`: `synchronize_one_slot`, `update_and_persist_local_synced_slot`, `ShutDownSlotSync` |
+| A clean shutdown waits until each connected standby has flushed all WAL. A switchover's safety rests on the election, not on that. | `walsender.c`, `WalSndDone` |
+| A standby follows a new timeline only if it has not passed the fork | `xlogrecovery.c`, `rescanLatestTimeLine` |
+| The watermark's commit covers the workers' earlier asynchronous commits | `xact.c` flushes, and waits for the standbys, up to `XactLastRecEnd`. The repetition after a crash was traced through `Coalescer` and `rowWriter`, also for other batch boundaries. |
+| A row that is in no logged change keeps its block in every snapshot, unless the file node changes | Manual, "System Columns": only an update or `VACUUM FULL` changes `ctid`; `commands/cluster.c` swaps the file node |
+| The offsets and flags in `internal/wal` | `heapam_xlog.h` *, `xlogrecord.h` *, `xact.h`. A subtransaction counts as a transaction, which affects statistics only. |
 
 ## Not compared with a source
 
-Read without a finding, but only against the code's own reasoning: the repeatability of parallel apply, the repair of a copy from several snapshots, `internal/wal` (statistics only),
-the end of replay in an election, and the order in which Linux releases a process's memory and descriptors.
+Read without a finding, but only against the code's own reasoning: the order in which Linux releases a process's memory and descriptors.
 
-Not read: etcd's membership changes, `pg_rewind`, base backups and slot synchronization, sequences across a failover, the key hashes, `schemacopy`, the SQL planner, and the planned switchover.
+Not read: the key hashes, `schemacopy`, and the SQL planner.
