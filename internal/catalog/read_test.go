@@ -51,6 +51,17 @@ func TestReadTables_Columns(t *testing.T) {
 	require.Equal(t, "public", searchPath)
 }
 
+// PostgreSQL prefers an operator on a domain to that of its base type, so values with different hashes can be equal.
+func TestReadTables_DomainWithItsOwnEqualityIsNoKey(t *testing.T) {
+	t.Parallel()
+	tables, err := catalog.ReadTables(t.Context(), createSchema(t, `CREATE DOMAIN email AS text;
+		CREATE FUNCTION is_same_email(email, email) RETURNS boolean IMMUTABLE RETURN lower($1) = lower($2);
+		CREATE OPERATOR = (LEFTARG = email, RIGHTARG = email, FUNCTION = is_same_email);
+		CREATE TABLE members (address email)`), nil)
+	require.NoError(t, err)
+	require.Empty(t, tables[0].Columns[0].KeyType)
+}
+
 func TestReadTables_Constraints(t *testing.T) {
 	t.Parallel()
 	conn := createSchema(t, `

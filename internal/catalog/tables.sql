@@ -29,6 +29,7 @@ SELECT json_build_object(
             'built_in_type_oid', CASE WHEN atttypid < 10000 THEN atttypid::bigint END,
             'key_type', CASE
                 WHEN attcollation <> 0 AND NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation) THEN NULL
+                WHEN base_oid <> atttypid AND EXISTS (SELECT FROM pg_operator WHERE oprname = '=' AND atttypid IN (oprleft, oprright)) THEN NULL
                 WHEN base_oid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) THEN 'integer'
                 WHEN base_oid IN ('text'::regtype, 'varchar'::regtype) THEN 'text'
                 WHEN base_oid = 'bpchar'::regtype THEN 'character'

@@ -71,6 +71,8 @@ SELECT reason, remedy FROM (VALUES
      'fewer than 4 replication slots are free', 'drop unused slots, or raise max_replication_slots and restart the server'),
     (current_setting('max_wal_senders')::integer < 4 + (SELECT count(*) FROM pg_stat_replication),
      'fewer than 4 WAL senders are free', 'raise max_wal_senders and restart the server'),
+    (hashtextextended('abcd' COLLATE "C", 0) <> -1038429303365892052,
+     'the server is big-endian, so its keys would hash differently in routers', 'use a little-endian server'),
     (current_setting('server_encoding') <> 'UTF8',
      format('the database has encoding %s, so text keys would hash differently in routers', current_setting('server_encoding')), 'use a UTF8 database')
 ) AS server_check (is_failed, reason, remedy)

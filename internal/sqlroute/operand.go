@@ -126,7 +126,11 @@ func (o *operand) hasColumnType(in inputs) bool {
 }
 
 func (o *operand) applyCasts(value datum) (datum, bool) {
-	for _, castType := range o.casts {
+	for index, castType := range o.casts {
+		// Only a user's operator compares text with another type, and it need not convert as the cast does.
+		if index == len(o.casts)-1 && !o.isStored && castType == keyspace.TypeText && value.valueType != "" && value.valueType != castType {
+			return datum{}, false
+		}
 		var isExact bool
 		if value, isExact = value.convertTo(castType); !isExact {
 			return datum{}, false

@@ -15,7 +15,9 @@ const overloadSQL = `CREATE FUNCTION max(integer[]) RETURNS integer IMMUTABLE RE
 	CREATE FUNCTION add_product(bigint, bigint, bigint) RETURNS bigint IMMUTABLE RETURN $1 + coalesce($2 * $3, 0);
 	CREATE AGGREGATE min(bigint, bigint) (SFUNC = add_product, STYPE = bigint, INITCOND = 0);
 	CREATE FUNCTION describe_priority(priority) RETURNS text IMMUTABLE RETURN 'low';
-	CREATE CAST (priority AS text) WITH FUNCTION describe_priority`
+	CREATE CAST (priority AS text) WITH FUNCTION describe_priority;
+	CREATE FUNCTION has_number(text, integer) RETURNS boolean IMMUTABLE RETURN $1 = concat('t', $2);
+	CREATE OPERATOR = (LEFTARG = text, RIGHTARG = integer, FUNCTION = has_number)`
 
 // In each statement, PostgreSQL resolves a name or a type differently from what the syntax suggests.
 func TestPlan_Route_FollowsNameAndTypeResolution(t *testing.T) {
@@ -52,6 +54,14 @@ func TestPlan_Route_FollowsNameAndTypeResolution(t *testing.T) {
 			}
 		})
 	}
+
+	t.Run("user's operator on a text key", func(t *testing.T) {
+		cluster.installState(stateAllMoved)
+		defer cluster.installState(stateNoMove)
+		for _, condition := range []string{"= 0", "= 1", "= 2", "= 3", "= ANY ('{1}'::integer[])", "= ANY (ARRAY[2])"} {
+			require.Nil(t, cluster.requireSameResult(t, execution{sql: "SELECT id FROM lines WHERE tenant_id " + condition}))
+		}
+	})
 
 	// The items of an IN list get one common type, which a NULL can determine. As a real, 2^24 + 1 becomes 2^24.
 	t.Run("typed NULL in a list", func(t *testing.T) {
