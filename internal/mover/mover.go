@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -77,6 +78,7 @@ func (m *Mover) Run(ctx context.Context) {
 	defer m.reconcile(ctx, &shardmap.State{})
 	for {
 		state, replaced := m.Shuffle.View.WatchState()
+		m.pacer.failovers.RecordGroups(time.Now(), state.Groups)
 		m.reconcile(ctx, state)
 		select {
 		case <-replaced:

@@ -42,6 +42,7 @@ type pacer struct {
 	stepTime  atomic.Pointer[time.Time]
 	// The bytes of changes in this interval that the host has sent to inboxes, and stored in its own.
 	inboxSentBytes, inboxStoredBytes atomic.Int64
+	failovers                        throttle.FailoverWatch
 	// turn is held while a reservation waits, so that all later ones get the newest rate.
 	turn chan struct{}
 
@@ -94,6 +95,9 @@ func (p *pacer) prepareStep(ctx context.Context, w *shardWorkers) {
 	permitted := float64(limits.MinRate)
 	if time.Since(p.assignTime) < assignmentDuration {
 		permitted = min(max(permitted, p.assignedRate), float64(limits.MaxRate))
+	}
+	if p.failovers.IsFailingOver(time.Now()) {
+		permitted = min(permitted, shardmap.DefaultMinRate)
 	}
 	p.limiter.SetLimit(rate.Limit(permitted))
 	p.limiter.SetBurst(max(stepBytes, int(permitted*burstDuration.Seconds())))
@@ -189,6 +193,9 @@ type readerPacer struct {
 }
 
 func (r *readerPacer) WaitForBytes(ctx context.Context, byteCount int) error {
+	if err := r.workers.window.ReserveBytes(ctx, int64(byteCount)); err != nil {
+		return err
+	}
 	return r.workers.mover.pacer.waitForBytes(ctx, r.workers, byteCount)
 }
 
@@ -211,7 +218,10 @@ func (r *readerPacer) GetMaxSnapshotAge() time.Duration {
 
 // waitForScan is verify.Session.WaitForBytes.
 func (w *shardWorkers) waitForScan(ctx context.Context, byteCount int64) error {
-	return w.mover.pacer.waitForBytes(ctx, w, int(byteCount/scanCostDivisor))
+	if err := w.mover.pacer.waitForBytes(ctx, w, int(byteCount/scanCostDivisor)); err != nil {
+		return err
+	}
+	return w.window.ReserveBytes(ctx, byteCount)
 }
 
 func (m *Mover) getThrottle() shardmap.Throttle {

@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/target"
+	"github.com/pgrekey/pgrekey/internal/throttle"
 	"github.com/pgrekey/pgrekey/internal/verify"
 )
 
@@ -54,6 +55,10 @@ type shardWorkers struct {
 	synchronousStandbyCount int
 	logger                  *slog.Logger
 
+	// window bounds the reads of the backfill and the verification, with the commits of windowSession.
+	window        *throttle.Window
+	windowSession *windowSession
+
 	// minGeneration is that of the running reader.
 	minGeneration                                             int64
 	readerWorker, applierWorker, watchdogWorker, ticketWorker worker
@@ -75,9 +80,10 @@ func newShardWorkers(m *Mover, state *shardmap.State, shard string, primary prim
 		config = config.Copy()
 		postgres.UseLocalSocket(config)
 	}
+	session := newWindowSession(config)
 	return &shardWorkers{
 		mover: m, shard: shard, primary: primary, shardMap: state.Map, logger: m.Logger.With("shard", shard),
-		config: config, tcpConfig: tcpConfig,
+		config: config, tcpConfig: tcpConfig, window: throttle.NewWindow(session.runCommit), windowSession: session,
 		synchronousStandbyCount: group.CountSynchronousStandbys(),
 	}
 }
@@ -93,6 +99,7 @@ func (w *shardWorkers) stopUnassigned(next assignment) {
 	}
 	if isReplaced {
 		w.watchdogWorker.stop()
+		w.windowSession.close()
 	}
 }
 

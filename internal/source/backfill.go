@@ -43,9 +43,10 @@ func (r *Reader) runBackfill(ctx context.Context, copySnapshot *snapshot, states
 // copyTables sends every row of the generation's ranges that a destination lacks.
 func (r *Reader) copyTables(ctx context.Context, copySnapshot *snapshot, states []*shufflepb.StreamState) error {
 	var keylessCopies, copies []*tableCopy
+	schedule := newReadSchedule(len(copySnapshot.conns))
 	if ranges := shardmap.RangeSet(states[0].GetCopiedRanges()); ranges.CountRanges() > 0 {
 		for _, table := range r.Schema.Tables {
-			next := &tableCopy{reader: r, snapshot: copySnapshot, table: table, ranges: ranges}
+			next := &tableCopy{reader: r, snapshot: copySnapshot, table: table, ranges: ranges, schedule: schedule}
 			if err := next.planChunks(ctx, states); err != nil {
 				return fmt.Errorf("table %s: %w", table.QuotedName, err)
 			}

@@ -37,6 +37,8 @@ type tableCopy struct {
 	// ranges has the ranges that the source owned when the generation began.
 	ranges  shardmap.RangeSet
 	planner *chunkPlanner
+	// schedule is shared by the copies of all tables.
+	schedule *readSchedule
 }
 
 func (c *tableCopy) planChunks(ctx context.Context, states []*shufflepb.StreamState) error {
@@ -90,18 +92,22 @@ func (c *tableCopy) skipLaterBlocks(ctx context.Context, deliveries *errgroup.Gr
 }
 
 func (c *tableCopy) copyChunks(ctx context.Context, conn *pgx.Conn, deliveries *errgroup.Group) error {
-	for {
-		if err := c.waitUntilResumed(ctx); err != nil {
-			return err
-		}
-		next, exists := c.planner.takeChunk()
-		if !exists {
-			return nil
-		}
-		if err := c.copyChunk(ctx, conn, deliveries, next); err != nil {
+	for exists := true; exists; {
+		err := c.schedule.runInSlot(ctx, func() error {
+			if err := c.waitUntilResumed(ctx); err != nil {
+				return err
+			}
+			var next chunk
+			if next, exists = c.planner.takeChunk(); !exists {
+				return nil
+			}
+			return c.copyChunk(ctx, conn, deliveries, next)
+		})
+		if err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // waitUntilResumed returns errSnapshotExpired once the snapshot is too old, unless the table can be read from no other.
@@ -158,6 +164,8 @@ func (c *tableCopy) deliverPieces(ctx context.Context, deliveries *errgroup.Grou
 	budget, read, chunkBytes := c.reader.CopyBudget, splitter.chunk, c.planner.targetBytes
 	unusedBytes := chunkBytes
 	defer func() { budget.Release(unusedBytes) }()
+	c.schedule.deliveryMutex.Lock()
+	defer c.schedule.deliveryMutex.Unlock()
 	for peerIndex := range splitter.pieces {
 		piece := &splitter.pieces[peerIndex]
 		if !read.isNeeded[peerIndex] {

@@ -32,9 +32,10 @@ const (
 	outlierFactor = 10
 
 	initialRate = 24e6
-	// The rate grows by slowStartFactor until half of the margin is used, and then changes by gain for each margin of error.
+	// The rate grows by slowStartFactor until half of the margin is used, and then changes by the gain for each margin of error.
 	slowStartFactor = 1.5
-	gain            = 0.1
+	// The gain falls by gainDecay in each interval. A high one finds the rate quickly, and a low one does not follow the probes' noise, whose peaks would set the p99.
+	initialGain, minGain, gainDecay = 0.1, 0.025, 0.99
 	// maxError is the same in both directions, so that noise does not move the rate on average.
 	maxError = 3
 	// maxHeadroom bounds the rate by the achieved one, so that a decrease takes effect at once.
@@ -68,6 +69,7 @@ type Controller struct {
 	// rate and its moving average achievedRate are those of the host with the most remaining bytes.
 	rate, achievedRate float64
 	isSlowStart        bool
+	gain               float64
 	// quietCount is the number of quiet intervals to come, including the running one.
 	quietCount int
 	// busyCount is the number of intervals since the last quiet one.
@@ -76,7 +78,7 @@ type Controller struct {
 
 // NewController returns a Controller that begins with quiet intervals.
 func NewController() *Controller {
-	return &Controller{hosts: map[string]*host{}, rate: initialRate, achievedRate: initialRate, isSlowStart: true, quietCount: quietLength - 1 + minBaselineLength}
+	return &Controller{hosts: map[string]*host{}, rate: initialRate, achievedRate: initialRate, isSlowStart: true, gain: initialGain, quietCount: quietLength - 1 + minBaselineLength}
 }
 
 // AssignRates records an interval's samples by host name, and returns the bytes per second of each of hostNames for the next.
@@ -90,7 +92,7 @@ func (c *Controller) AssignRates(stored shardmap.Throttle, samples map[string]Sa
 	}
 	switch {
 	case len(samples) == 0: // The next work is of another kind, so its rate must be found again.
-		c.rate, c.isSlowStart = max(c.rate, initialRate), true
+		c.rate, c.isSlowStart, c.gain = max(c.rate, initialRate), true, initialGain
 		c.achievedRate = c.rate
 	case c.quietCount > 0:
 		c.recordQuietInterval(limits, samples)
@@ -166,7 +168,8 @@ func (c *Controller) adjustRate(limits shardmap.Throttle, samples map[string]Sam
 	case c.isSlowStart:
 		c.rate *= slowStartFactor
 	default:
-		c.rate *= 1 + gain*min(max(1-usedMargin, -maxError), maxError)
+		c.rate *= 1 + c.gain*min(max(1-usedMargin, -maxError), maxError)
+		c.gain = max(c.gain*gainDecay, minGain)
 	}
 }
 
