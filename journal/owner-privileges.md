@@ -57,3 +57,4 @@ An applier has one more connection, for DDL and `VACUUM`.
 ## Test
 
 `TestWorkflow_RunsNoCodeOfAnOwnerWithElevatedRights` puts one function into each kind of expression. It logs whether it has or can regain a superuser's rights, in every phase of a move.
+It fails if any one of the restricted login, the restricted operation and the owner of the definer functions is removed.

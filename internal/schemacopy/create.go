@@ -71,23 +71,27 @@ func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema, isAttach
 	if err != nil || len(relations) > 0 {
 		return err
 	}
-	if !isAttached {
+	var script string
+	if isAttached {
+		script = formatAttachedScript(schema.preData)
+	} else {
 		if err := createRoles(ctx, conn, schema); err != nil {
 			return err
 		}
+		script = formatAdministratorScript(schema.preData...)
 	}
-	var statements []string
-	for _, entry := range schema.preData {
-		if isAttached {
-			statements = append(statements, slices.DeleteFunc(slices.Clone(entry.Lines), serverObjectPattern.MatchString)...)
-		} else {
-			statements = append(statements, entry.formatRestrictedSQL())
-		}
-	}
-	if err := conn.PgConn().Exec(ctx, strings.Join(statements, "\n")).Close(); err != nil {
+	if err := conn.PgConn().Exec(ctx, script).Close(); err != nil {
 		return err
 	}
 	return copyDefaults(ctx, conn, schema.defaults)
+}
+
+func formatAttachedScript(entries []Entry) string {
+	var lines []string
+	for _, entry := range entries {
+		lines = append(lines, entry.Lines...)
+	}
+	return strings.Join(slices.DeleteFunc(lines, serverObjectPattern.MatchString), "\n")
 }
 
 func createRoles(ctx context.Context, conn *pgx.Conn, schema *Schema) error {

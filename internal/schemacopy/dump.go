@@ -174,9 +174,9 @@ func (s *Schema) setPostData(entries []Entry) {
 		switch index := indexPattern.FindStringSubmatch(sql); {
 		case sql == "", ownObjectPattern.MatchString(sql):
 		case entry.Type == "INDEX" && (index == nil || !postponedViews[index[1]]), entry.Type == "CONSTRAINT":
-			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: entry.formatRestrictedSQL()})
+			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: formatAdministratorScript(entry)})
 		default:
-			others = append(others, Statement{Kind: KindOther, SQL: entry.formatRestrictedSQL()})
+			others = append(others, Statement{Kind: KindOther, SQL: formatAdministratorScript(entry)})
 		}
 	}
 	s.PostData = append(s.PostData, others...)

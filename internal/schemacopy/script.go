@@ -21,6 +21,8 @@ type Entry struct {
 // FormatSQL returns the statements of the entry.
 func (e Entry) FormatSQL() string { return strings.Join(e.Lines, "\n") }
 
+const accessMethodPrefix = "SET default_table_access_method = "
+
 var (
 	headerPattern = regexp.MustCompile(`^-- Name: .*; Type: ([A-Z ]+); Schema: .*; Owner:`)
 	// omittedLinePattern matches blank lines, comments, meta-commands and session settings.
@@ -46,7 +48,7 @@ func ParseScript(script string) ([]Entry, error) {
 		case line == "SET standard_conforming_strings = off;":
 			return nil, errors.New("the dump has standard_conforming_strings = off, which is not supported; set it to on")
 		// The access method is the only setting that is part of a table's definition.
-		case !omittedLinePattern.MatchString(line), strings.HasPrefix(line, "SET default_table_access_method = "):
+		case !omittedLinePattern.MatchString(line), strings.HasPrefix(line, accessMethodPrefix):
 			entry := &entries[len(entries)-1]
 			entry.Lines = append(entry.Lines, line)
 		}
