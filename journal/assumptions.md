@@ -6,7 +6,7 @@ On 16.14 and 17.10 from conda-forge, the tests of `internal/workflow`, nine fail
 
 ## Mismatches that are fixed
 
-Each test failed before its fix. Row 11 has none.
+Each test failed before its fix, unless its row says otherwise.
 
 | | Assumption | Evidence against it | Effect | Fix and test |
 |---|---|---|---|---|
@@ -27,6 +27,22 @@ Each test failed before its fix. Row 11 has none.
 | 15 | The result of a successful `pg_rewind` can start | `src/bin/pg_rewind`: `findLastCheckpoint` keeps the segments from the checkpoint's record, not from its redo position, and nothing checks the source's WAL | A former primary waited 10 minutes for removed WAL, and then took a base backup. | Hard links, and a check before the rewind. `TestFailover_RewindKeepsTheWALOfALongCheckpoint`, `TestFailover_FormerPrimaryMissesRemovedWAL` |
 | 16 | An etcd log that cannot be read is as good as none | etcd's `storage/wal` fails on one damaged record | **Lost map.** If no controller could read its log, a new cluster deleted them all. | Such a member waits. `TestMember_Start_KeepsAnUnreadableLog` |
 | 17 | A controller's backup can restore a quorum | `etcdserver/server.go`, `Process`, refuses a removed ID, and a restart beside a majority removes one | The documented recovery from two lost disks did not work, as a manual run showed. | `--force-new-cluster` ([etcd-membership.md](etcd-membership.md)). `TestController_ForcesANewClusterAfterTwoLostDisks` |
+| 18 | `value::text` is exact in a row move | `pg_cast.dat`: the cast of `bpchar` is a function that trims, and a user's cast replaces the output function | **Changed values** in a moved row | The output function and assignment casts ([row-moves.md](row-moves.md)). `TestRun_KeyUpdatePreservesValues` |
+| 19 | A standby can replay every origin | `replication/logical/origin.c` * fails without a free slot, and `access/transam/xlog.c` does not require the primary's limit | An attached standby could stop. | Refused when attaching and planning, for each server that answers. `TestInspector_CreateGroups_ChecksOriginsAndFileAccess`, which was written with the fix and covers attaching. |
+| 20 | Verification can delay reference writes while it takes its snapshots | As in row 12 | A transaction that had written on another shard waited for the leader until `40001`. | The delay begins after every slot exists. `TestWorkflow_VerificationHoldsNoReferenceWriteWhileItWaitsForWriters` |
+| 21 | In `refresh_follower_rows`, an `xmax` on `shard_state` means a cut | A row lock or an aborted update sets it too | A needless `40001` | It tries to lock the row (2ae4115). `TestWorkflow_LockedStateRowIsNoReasonToWaitForTheStreams` |
+| 22 | `=` on a key means equal hashes | `parser/parse_oper.c`, `binary_oper_exact`: a user's operator on a domain, or between text and an integer, is chosen first | **Missing rows** | Such a domain is no key type, and such a comparison gives no value. `TestReadTables_DomainWithItsOwnEqualityIsNoKey`, `TestPlan_Route_FollowsNameAndTypeResolution` |
+| 23 | NULL in an `IN` list matches nothing, so its type does not matter | `parser/parse_expr.c`, `transformAExprIn`, converts all items to one type | **Missing rows:** a `real` NULL rounds the other keys. | A NULL of another type gives no value. `TestPlan_Route_FollowsNameAndTypeResolution` |
+| 24 | A subquery's copy of a column is NULL only if the column is | An outer join adds NULL for a `LATERAL` subquery | **Missing rows** for `IS NULL` | The copy is no key. Same test. |
+| 25 | An aggregate belongs to its subquery unless the router resolves its columns outside | `parser/parse_agg.c`, `check_agg_arguments_walker`, uses the real columns, also in nested queries | **One row for each shard** | Refused on several shards. Same test. |
+| 26 | `max` and the like are the built-in aggregates | They can be overloaded by a function, or by an aggregate of two arguments | **Rows merged wrongly** | Refused on several shards. Same test. |
+| 27 | A name in `ORDER BY` that the router finds in no output column is an input column | `parser/parse_clause.c`, `findTargetlistEntrySQL92`, also sees the fields of `(value).*` | **Wrong order** | Refused on several shards. Same test. |
+| 28 | An enum's text is its label; an `oid` compares across shards; a sum starts at 0 | A user's cast; `tableoid`; -0 + 0 is 0 | **Wrong order, split groups,** a lost sign | The output function; only a table's column; the first addend. Same test. |
+| 29 | Only `SET` changes `array_nulls`, `transform_null_equals` and `session_replication_role` | Roles, databases and servers have defaults | Wrong routes, or no fence triggers | The login is refused. `TestRun_RefusesUnsupportedDefaults`, written with the fix. |
+| 30 | Every server hashes like the router | `src/common/hashfn.c` reads words in the CPU's byte order | Wrong shards for text on a big-endian server | Refused. **No test** of the refusal, since it needs such a CPU. |
+| 31 | `pg_dump` has everything that affects an answer | It has no setting of `postgresql.conf`, and its `CREATE DATABASE` with the locale is not used | **Other answers and stored values** after a cut: `TimeZone`, `DateStyle`, `search_path`, text search, `upper` and `lower` | The defaults are copied, and another case mapping is refused. `TestCreateTables_CopiesServerDefaults`; `TestAttach_RefusesWithTheRemedy`, extended with the fix. |
+| 32 | Every index can precede the rest of the post-data section | `src/bin/pg_dump/pg_dump_sort.c` postpones a materialized view that depends on a primary key | The move could not finish its copy. | Its indexes keep their position. `TestDump_OrdersAnIndexAfterItsMaterializedView` |
+| 33 | The administrator's sessions have `pg_dump`'s settings, and its output depends on no other | `pg_dump.c` also disables `transaction_timeout`, and does not set `lc_monetary` | A default timeout would end every snapshot; a `money` constant would be misread. | Both are set. `TestConnector_Connect_DisablesTransactionTimeout`; **no test** of `lc_monetary`, since it needs another locale. |
 
 Rows 2 to 4 are refused instead of copied. Copying them needs the reports to be rows of a table, which every reference write would pay for.
 For row 8, the walsender could return to TCP, which adds TLS to every message.
@@ -36,15 +52,13 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 | Assumption | Evidence against it | Effect |
 |---|---|---|
 | The owners of tables trust each other | `replication/logical/worker.c` switches to each table's owner (`SwitchToUntrustedUser`); the applier uses one role for all | That role is no superuser, but one owner's code can use another's tables. See `owner-privileges.md`. |
-| A standby can replay every origin | `replication/logical/origin.c` * fails without a free slot, and `access/transam/xlog.c` does not require the primary's limit | An attached standby with fewer than 10 free origins can stop. `docs/attach.md` says so; `attach` does not check it. |
-| Verification can delay reference writes likewise | As in row 12 | A transaction that has written elsewhere can get `40001`, as `docs/transactions.md` says. Not reproduced. |
-| In `refresh_follower_rows`, an `xmax` on `shard_state` means a cut | A row lock or an aborted update sets it too, and no agent confirms tickets before `streaming` | Probable cause of a `SERIALIZABLE` `INSERT ... ON CONFLICT` that got `40001` after 10 s early in a move, in 3 of 3 differential tests that ran together on an overloaded machine. Not proven. |
-| `value::text` is exact in a row move | It drops the trailing spaces of a `bpchar` without a length, and a user's cast can do anything | Such a value changes. Not tested. |
 | Only a complete copy acknowledges commits | `syncrep.c` counts any streaming walsender, also while its standby replays a base backup or a rewind | That replica votes as empty, so it and one old disk are two faults, as `docs/cluster.md` says. Not reproduced. |
 | A controller with an old disk never votes | It uses its disk after 5 s if a member is absent | With a lagging second member and the third down, the map can go back. Waiting would instead stop the cluster whenever one is down and another restarts. Not reproduced. |
 | A restart of a controller costs no quorum | Between `MemberRemove` and `MemberPromote` there are two voters | If one of them fails in that second, etcd stops until it returns. |
 | A shutdown exposes no unreplicated commit | `syncrep.c`: `ProcDiePending` ends the wait | In a forced switchover, a session that has not yet received its own `SIGTERM` could read such a commit. It is lost only if the shutdown's WAL also reaches no standby. Not reproduced. |
 | A snapshot sees the rows of a table that is locked after it | Manual, "Caveats" of MVCC: a rewriting `ALTER TABLE` empties the table for older snapshots | One that bypasses the routers between a copy's snapshot and its lock leaves the table uncopied. Verification finds that. Not reproduced. |
+| `=`, a key type's name and a one-argument aggregate with a built-in's name have the built-in meaning | `catalog/namespace.c` searches `pg_catalog` first only if `search_path` omits it. A user's `max(uuid)` is an overload on any path. | One that is redefined to mean something else gives wrong routes or merges. The router resolves no types, and refusing every such name would refuse all users of `citext` and `vector`. |
+| A merged `double precision` sum is printed in its shortest exact form | Manual, `extra_float_digits`: 0 or less rounds | Such a session sees more digits of the same value. |
 
 ## Assumptions that hold
 
@@ -82,9 +96,14 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 | The watermark's commit covers the workers' earlier asynchronous commits | `xact.c` flushes, and waits for the standbys, up to `XactLastRecEnd`. The repetition after a crash was traced through `Coalescer` and `rowWriter`, also for other batch boundaries. |
 | A row that is in no logged change keeps its block in every snapshot, unless the file node changes | Manual, "System Columns": only an update or `VACUUM FULL` changes `ctid`; `commands/cluster.c` swaps the file node |
 | The offsets and flags in `internal/wal` | `heapam_xlog.h` *, `xlogrecord.h` *, `xact.h`. A subtransaction counts as a transaction, which affects statistics only. |
+| The hashes of integers, text, `char(n)`, `bytea` and `uuid`, with and without a seed; a deterministic collation has no effect | `src/common/hashfn.c`; `access/hash/hashfunc.c`; `utils/adt/varchar.c`, `bcTruelen` |
+| `boolean` and `date` hash like an integer. `numeric` ignores sign and scale, and has constants for zero and the special values. A row of one field has the field's hash. | `hashcharextended`, `hashdateextended`, `hash_numeric_extended`, `hash_record_extended` |
+| `partition_hash` has PostgreSQL's seed and addend, and puts NULL in remainder 0 | `partitioning/partbounds.c`, `compute_partition_hash_value`; `hash_combine64` |
+| A literal that is compared with a domain gets the base type, without the domain's rounding | `parse_oper.c`, `binary_oper_exact` |
+| `GROUP BY` prefers an input column and `ORDER BY` an output column. A schema without `USAGE` is skipped. | `findTargetlistEntrySQL92`; `namespace.c`, and the router reads `current_schemas` |
+| The scale of a merged `avg`, the order of intervals, and a NULL or negative `LIMIT` | `numeric.c`, `select_div_scale`; `timestamp.c`, `interval_cmp_value`; `executor/nodeLimit.c` |
+| A dump's dollar quote does not occur in its body, its dates and floats are exact, and the `SET` lines that are omitted change no definition but a tablespace | `src/fe_utils/string_utils.c`, `appendStringLiteralDQ`; `pg_dump.c`; `pg_backup_archiver.c` |
 
 ## Not compared with a source
 
 Read without a finding, but only against the code's own reasoning: the order in which Linux releases a process's memory and descriptors.
-
-Not read: the key hashes, `schemacopy`, and the SQL planner.

@@ -18,6 +18,16 @@ in every `UPDATE`, so statements that set a key and change nothing must stay as 
 Only rows that really leave are deleted: a concurrent update of a row that stays would otherwise find it gone and report 0 rows.
 Tables with triggers are refused, because the application would get `DELETE` and `INSERT` events for an `UPDATE`.
 
+## Exact values
+
+The values travel as text, because the router computes the new keys from them.
+
+| Option | Verdict |
+|---|---|
+| `value::text` | The first version. It trims `bpchar`, runs a user's cast, and left `SET quantity = 1.6` on a domain to the input function. |
+| An explicit cast to the column's type, then the output function | It truncates a `varchar` that an assignment refuses. Used for literals and the other built-in types. |
+| **A PL/pgSQL assignment, then the output function** | Chosen for the rest, and for cascades, whose two columns can have different types. |
+
 ## Seeing the row once
 
 A statement takes its snapshots at different moments, so no commit order helps: it can read the source before the delete and the destination after the insert.

@@ -193,6 +193,8 @@ func (s *scope) listOutput(targets []*pg.Node) *source {
 func (s *scope) expandStar(output *source, fields []*pg.Node) {
 	var item *source
 	switch len(fields) {
+	case 0: // The fields of (value).* can have any name, also that of an input column.
+		output.columns = append(output.columns, sourceColumn{})
 	case 1:
 		item = &s.unqualified
 	case 2:

@@ -41,6 +41,7 @@ func TestPlan_Route_FollowsNameAndTypeResolution(t *testing.T) {
 		"SELECT pg_catalog.max(id), min(id) FROM invoices":                            "",
 		"SELECT id, (SELECT sum(item) FROM generate_series(1, 3) item) FROM invoices": "",
 		"SELECT max(ARRAY[account_id]) FROM invoices":                                 "user-defined",
+		"SELECT (ROW(-id, 0, 0, '', 0, 0)::lines).* FROM invoices ORDER BY id":        "cannot resolve",
 		"SELECT min(id, total) FROM invoices":                                         "user-defined",
 		"SELECT count(*) FROM invoices GROUP BY tableoid":                             "type with OID 26",
 		"SELECT (SELECT sum(total) FROM generate_series(1, 1)) FROM invoices":         outerAggregate,
