@@ -52,6 +52,9 @@ func (c *tableCopy) planChunks(ctx context.Context, states []*shufflepb.StreamSt
 	if err != nil {
 		return err
 	}
+	if storage.IsNewerThanSnapshot {
+		return fmt.Errorf("%w: the table was rewritten after the snapshot", errGap)
+	}
 	c.fileNode, c.planner.blockCount, c.planner.diskBytes = storage.FileNode, storage.BlockCount, storage.DiskBytes
 	c.planner.bytesPerBlock = c.planner.diskBytes / max(c.planner.blockCount, 1)
 	for _, state := range states {
