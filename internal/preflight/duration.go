@@ -23,6 +23,11 @@ const (
 	fixedSecondsPerShard = 0.07
 )
 
+// countSpareCores returns the cores that a move gets.
+func (h HostCapacity) countSpareCores() float64 {
+	return max(maxCoreShare*float64(h.CoreCount)-h.BusyCoreCount, minCoreShare*float64(h.CoreCount))
+}
+
 // Durations is the estimated time of a move, after its new servers have started.
 type Durations struct {
 	// CopySeconds includes the indexes. TotalSeconds lasts until every range is verified and cut over.
@@ -42,7 +47,7 @@ func (p *Plan) EstimateDurations(groups []*shardmap.Group, hosts map[string]Host
 			return 0
 		}
 		work[host.MachineID] += coreSeconds
-		return work[host.MachineID] / max(maxCoreShare*float64(host.CoreCount)-host.BusyCoreCount, minCoreShare*float64(host.CoreCount))
+		return work[host.MachineID] / host.countSpareCores()
 	}
 	throttle := p.Throttle.WithDefaults()
 	for _, shard := range p.Before {
