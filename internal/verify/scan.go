@@ -65,7 +65,7 @@ func (c *checksums) addRows(rows pgx.Rows) error {
 // reads in parallel chunks of heap blocks, and calls beforeChunk with the size of each.
 func (s *snapshot) scanRelation(ctx context.Context, relation, query string, totals *checksums, beforeChunk func(context.Context, int64) error) error {
 	storage, err := postgres.ReadTableStorage(ctx, s.conns[0], relation)
-	if err != nil {
+	if err != nil || storage.BlockCount == 0 { // Most tables of parked rows have no block.
 		return err
 	}
 	blockCount, diskBytes := storage.BlockCount, storage.DiskBytes
@@ -88,7 +88,7 @@ func (s *snapshot) scanRelation(ctx context.Context, relation, query string, tot
 				if err := beforeChunk(ctx, diskBytes/chunkCount); err != nil {
 					return err
 				}
-				rows, _ := conn.Query(ctx, query, findChunkStart(chunkIndex), findChunkStart(chunkIndex+1))
+				rows, _ := conn.Query(ctx, query, pgx.QueryExecModeExec, findChunkStart(chunkIndex), findChunkStart(chunkIndex+1))
 				if err := totals.addRows(rows); err != nil {
 					return fmt.Errorf("scan %s: %w", relation, err)
 				}
