@@ -27,6 +27,7 @@ type stateCache struct {
 	// writtenValues has this process's own writes, which the watches may not have delivered yet.
 	writtenValues map[string]storedValue
 	views         map[*shardmap.View]bool
+	codec         mapCodec
 }
 
 func newStateCache() *stateCache {
@@ -121,7 +122,7 @@ func (c *stateCache) applyChanges(changes map[string]storedValue, revision int64
 	state := *c.state
 	state.Groups, state.Hosts = maps.Clone(state.Groups), maps.Clone(state.Hosts)
 	for key, value := range changes {
-		if err := setValue(&state, key, value); err != nil {
+		if err := c.setValue(&state, key, value); err != nil {
 			return err
 		}
 	}
@@ -135,10 +136,10 @@ func (c *stateCache) applyChanges(changes map[string]storedValue, revision int64
 	return nil
 }
 
-func setValue(state *shardmap.State, key string, value storedValue) (err error) {
+func (c *stateCache) setValue(state *shardmap.State, key string, value storedValue) (err error) {
 	switch {
 	case key == mapKey:
-		state.Map, err = decodeOptional[shardmap.Map](key, value)
+		state.Map, err = c.codec.decodeMap(value)
 	case key == settingsKey:
 		state.Settings, err = decodeOptional[shardmap.Settings](key, value)
 	case strings.HasPrefix(key, groupPrefix):

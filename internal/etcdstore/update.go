@@ -14,12 +14,19 @@ import (
 // incremented, and writes the result by compare-and-set. update runs again after
 // a conflict. If it fails on the current map, nothing is written and its error is returned.
 // If ctx ends, the write may or may not have happened.
+//
+// The slices and maps inside a table, a key or a lookup index are shared with other versions. Replace them instead of modifying them.
 func (s *Store) UpdateMap(ctx context.Context, update func(*shardmap.Map) error) (*shardmap.Map, error) {
-	return updateValue(ctx, s, mapKey, func(shardMap *shardmap.Map) error {
-		shardMap.FormatVersion = shardmap.FormatVersion
-		shardMap.Epoch++
-		return update(shardMap)
-	})
+	var written *shardmap.Map
+	if _, err := updateValue(ctx, s, mapKey, func(stored *storedMap) (err error) {
+		stored.FormatVersion = shardmap.FormatVersion
+		stored.Epoch++
+		written, err = s.cache.codec.applyUpdate(stored, update)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return written, nil
 }
 
 // updateValue is a compare-and-set loop on key. A missing key is passed to update as the

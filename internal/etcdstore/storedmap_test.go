@@ -1,0 +1,58 @@
+package etcdstore_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/catalog"
+	"github.com/pgrekey/pgrekey/internal/etcdstore/etcdstoretest"
+	"github.com/pgrekey/pgrekey/internal/keyspace"
+	"github.com/pgrekey/pgrekey/internal/shardmap"
+)
+
+func TestStore_UpdateMap_StoresEachChangeOfTheSchema(t *testing.T) {
+	t.Parallel()
+	store, node := etcdstoretest.StartStore(t)
+	reader := openStore(t, node)
+	createLayout := func(id int) *shardmap.Layout {
+		keys := map[string]keyspace.Key{"a": {Length: id}}
+		return &shardmap.Layout{ID: id, TableKeys: keys, Lookups: []shardmap.LookupIndex{{Name: "index", TableKeys: map[string]keyspace.Key{"b": {Length: id}}}}}
+	}
+	startMove := func(m *shardmap.Map) {
+		m.Move = &shardmap.Move{Target: createLayout(m.Current.ID + 1), SequenceGrants: []shardmap.SequenceGrant{{Name: "ids", FirstValue: m.Epoch}}}
+	}
+	updates := []func(*shardmap.Map){
+		func(m *shardmap.Map) {
+			m.Tables, m.Sequences, m.Current = []catalog.Table{{Name: "a"}}, []shardmap.Sequence{{Name: "ids"}}, createLayout(1)
+		},
+		startMove,
+		func(m *shardmap.Map) { m.Tables[0].Name = "b" },
+		func(m *shardmap.Map) { m.Sequences[0].NextValue++ },
+		func(m *shardmap.Map) { m.Move.SequenceGrants[0].ValueCount++ },
+		func(m *shardmap.Map) { m.Move.Target.TableKeys["c"] = keyspace.Key{Length: 3} },
+		func(m *shardmap.Map) { m.Current.Lookups[0].IsUnique = true },
+		func(m *shardmap.Map) { m.Current, m.LastMove, m.Move = m.Move.Target, m.Move, nil },
+		startMove,
+	}
+	expected := shardmap.Map{FormatVersion: shardmap.FormatVersion}
+	for index, update := range updates {
+		expected.Epoch++
+		update(&expected)
+		written, err := store.UpdateMap(t.Context(), func(m *shardmap.Map) error { update(m); return nil })
+		require.NoError(t, err)
+		require.Equal(t, &expected, written, "update %d", index)
+		state, err := reader.LoadState(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, &expected, state.Map, "update %d", index)
+	}
+
+	before, err := reader.LoadState(t.Context())
+	require.NoError(t, err)
+	_, err = store.UpdateMap(t.Context(), incrementLayoutID)
+	require.NoError(t, err)
+	after, err := reader.LoadState(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 1, after.Map.LastLayoutID)
+	require.Same(t, &before.Map.Tables[0], &after.Map.Tables[0], "an unchanged schema is not decoded again")
+}
