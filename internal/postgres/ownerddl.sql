@@ -19,12 +19,15 @@ BEGIN
     FROM pg_namespace, unnest(ARRAY['USAGE', 'CREATE']) AS privilege
     WHERE nspname !~ '^(pg_|(information_schema|pgrekey)$)' AND (privilege = 'USAGE' OR nspname = :schema)
         AND NOT has_schema_privilege(restricted, oid, privilege);
+    -- A session keeps the plans of a dropped function, and scans them at each later catalog change. Calling an empty replacement frees them.
     EXECUTE concat(grants, format($create$
         CREATE SCHEMA pgrekey_ddl;
-        CREATE FUNCTION pgrekey_ddl.run_script() RETURNS boolean LANGUAGE plpgsql AS %2$L;
+        CREATE FUNCTION pgrekey_ddl.run_script() RETURNS void LANGUAGE plpgsql AS %2$L;
         GRANT EXECUTE ON FUNCTION pgrekey_ddl.run_script TO %1$s;
-        CREATE MATERIALIZED VIEW pgrekey_ddl.runner AS SELECT pgrekey_ddl.run_script() WITH NO DATA;
+        CREATE MATERIALIZED VIEW pgrekey_ddl.runner AS SELECT pgrekey_ddl.run_script() IS NULL WITH NO DATA;
         ALTER MATERIALIZED VIEW pgrekey_ddl.runner OWNER TO %1$s;
         REFRESH MATERIALIZED VIEW pgrekey_ddl.runner;
-        DROP SCHEMA pgrekey_ddl CASCADE;$create$, restricted, format('BEGIN EXECUTE %L; RETURN true; END', script)), revocations);
+        CREATE OR REPLACE FUNCTION pgrekey_ddl.run_script() RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
+        SELECT pgrekey_ddl.run_script();
+        DROP SCHEMA pgrekey_ddl CASCADE;$create$, restricted, format('BEGIN EXECUTE %L; END', script)), revocations);
 END
