@@ -99,8 +99,12 @@ func (m *stepMeter) measureStep(ctx context.Context, name string, run func() err
 	if err != nil {
 		return err
 	}
+	if removed := m.cpuSeconds["postgres"] - cpuSeconds["postgres"]; removed > 0 { // An agent inherits the time of a shard that it stops.
+		m.cpuSeconds["postgres"] -= removed
+		m.cpuSeconds["agent"] += removed
+	}
 	for _, role := range roles {
-		fmt.Printf(" %7.2f", max(0, cpuSeconds[role]-m.cpuSeconds[role])) // The time of a removed shard leaves the sum.
+		fmt.Printf(" %7.2f", cpuSeconds[role]-m.cpuSeconds[role])
 	}
 	m.cpuSeconds = cpuSeconds
 	status, err := m.cluster.GetMoveStatus(ctx)

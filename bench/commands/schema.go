@@ -16,6 +16,7 @@ const (
 		"PRIMARY KEY (id, customer_id, tenant_id, account_id)"
 	// rowsPerTable is also the number of rows in a partition.
 	rowsPerTable = 100
+	firstID      = 1 << 50
 )
 
 // formatExtraSchema returns the tables and the partitions that follow the example schema.
@@ -60,9 +61,9 @@ func (o *options) seedExtraTables(ctx context.Context, cluster *harness.Cluster)
 	return copyRows(ctx, conn, "invoices", o.tenantCount)
 }
 
-// copyRows gives each row a tenant of its own, and a negative id, which the dataset does not use.
+// copyRows gives each row a tenant of its own, and an id that the dataset does not use.
 func copyRows(ctx context.Context, conn *pgx.Conn, table string, rowCount int) error {
 	_, err := conn.CopyFrom(ctx, pgx.Identifier{table}, []string{"id", "customer_id", "tenant_id", "account_id"},
-		pgx.CopyFromSlice(rowCount, func(index int) ([]any, error) { return []any{-1 - index, index, -1 - index, index}, nil }))
+		pgx.CopyFromSlice(rowCount, func(index int) ([]any, error) { return []any{firstID + index, index, firstID + index, index}, nil }))
 	return err
 }
