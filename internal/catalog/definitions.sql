@@ -37,13 +37,13 @@ SELECT json_build_object(
             UNION ALL SELECT 'default of domain', typname, 0, typdefaultbin FROM pg_type
             UNION ALL SELECT 'index', relname, indrelid, tree FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid, LATERAL (VALUES (indexprs), (indpred)) AS part (tree)
             UNION ALL SELECT 'policy', polname, polrelid, tree FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS part (tree)
-        ), inspected_function AS MATERIALIZED (
-            SELECT oid::text FROM pg_proc WHERE oid >= 16384 OR proname ~ '_to_xml|^ts_stat$|^ts_rewrite$'
+        ), inspected_builtin AS MATERIALIZED (
+            SELECT oid::text FROM pg_proc WHERE oid < 16384 AND proname ~ '_to_xml|^ts_stat$|^ts_rewrite$'
         ), code (kind, name, relation_oid, sql) AS (
             -- Deparsing locks the table, so it is limited to the expressions that can reach other code.
             SELECT kind, name, relation_oid, pg_get_expr(tree, relation_oid) FROM expression
             WHERE strpos(tree::text, '{SUBLINK') > 0
-                OR EXISTS (SELECT FROM regexp_matches(tree::text, ':funcid (\d+)', 'g') AS call WHERE call[1] IN (TABLE inspected_function))
+                OR EXISTS (SELECT FROM regexp_matches(tree::text, ':funcid (\d+)', 'g') AS call WHERE call[1]::oid >= 16384 OR call[1] IN (TABLE inspected_builtin))
             UNION ALL
             SELECT 'trigger', tgname, tgrelid, replace(substring(pg_get_triggerdef(oid) FROM ' FOR EACH .*'), ' EXECUTE FUNCTION ', ' ')
             FROM pg_trigger WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^~?pgrekey_'

@@ -11,6 +11,7 @@ import (
 )
 
 // expressionsQuery returns each expression with a user-defined function that storing a row evaluates.
+// A join with the constraints of domains, in place of ARRAY, would scan all constraints for each table.
 const expressionsQuery = `
 SELECT formatted_name, sql
 FROM application_relation
@@ -23,8 +24,8 @@ CROSS JOIN LATERAL (
     SELECT 'pg_attrdef'::regclass, pg_attrdef.oid, pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
     WHERE adrelid = application_relation.oid AND attgenerated <> ''
     UNION ALL
-    SELECT 'pg_constraint'::regclass, pg_constraint.oid, format('%I::text::%s', attname, atttypid::regtype)
-    FROM pg_attribute JOIN pg_constraint ON contypid = atttypid WHERE attrelid = application_relation.oid AND NOT attisdropped
+    SELECT 'pg_constraint'::regclass, unnest(ARRAY(SELECT oid FROM pg_constraint WHERE contypid = atttypid)), format('%I::text::%s', attname, atttypid::regtype)
+    FROM pg_attribute WHERE attrelid = application_relation.oid AND NOT attisdropped
 ) AS expression (class_oid, object_oid, sql)
 WHERE relkind = 'r' AND EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = (class_oid, object_oid, 'pg_proc'::regclass))
 ORDER BY 1, 2`

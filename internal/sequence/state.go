@@ -32,6 +32,7 @@ type State struct {
 
 // definitionsQuery returns each sequence, with a subquery for the maximum of each
 // column that it fills. Only columns that lead an index are read, which bounds the time.
+// The CASE keeps a server without statistics from scanning all defaults, by the index on classid, for each sequence.
 const definitionsQuery = `
 WITH integer_type (type_oid, max_value) AS (
     VALUES ('int2'::regtype, 32767), ('int4'::regtype, 2147483647), ('int8'::regtype, 9223372036854775807)
@@ -48,7 +49,7 @@ CROSS JOIN LATERAL (
     FROM (SELECT refobjid, refobjsubid FROM pg_depend
           WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = 'pg_class'::regclass
           UNION
-          SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+          SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef ON pg_attrdef.oid = CASE classid WHEN 'pg_attrdef'::regclass THEN objid END
           WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid) AS filled (table_oid, column_number)
     JOIN pg_attribute ON (attrelid, attnum) = (table_oid, column_number)
     JOIN pg_type ON pg_type.oid = atttypid
