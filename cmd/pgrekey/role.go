@@ -13,6 +13,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/monitoring"
+	"github.com/pgrekey/pgrekey/internal/process"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 )
 
@@ -35,6 +36,11 @@ func newRoleCommand(role, description string, run func(context.Context, *config.
 			return err
 		}
 		logger = logger.With("node", node.Name)
+		if process.IsSessionLeader() {
+			if _, err := process.RaiseSessionPriority(); err != nil {
+				logger.Info("cannot raise the CPU priority, so latency suffers if PostgreSQL keeps this machine's cores busy", "error", err)
+			}
+		}
 		endpoint := monitoring.NewEndpoint(role)
 		// The endpoint outlasts the signal, so that a router reports its drain.
 		monitoringCtx, stopMonitoring := context.WithCancel(context.WithoutCancel(command.Context()))

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,6 +22,9 @@ const (
 	supervisorName = "supervisor"
 	// restartDelay applies to a process that ran for less than that. Any other restarts at once.
 	restartDelay = 300 * time.Millisecond
+	// The processes share one machine, and Go wakes an idle thread for each ready goroutine. With a thread
+	// for every core, a router takes 60% more CPU time (journal/scheduling.md).
+	coresPerThread, minThreadCount = 8, 2
 )
 
 // child is one pgrekey process of a local cluster. Its arguments identify it, so no pid file can go stale.
@@ -81,6 +86,8 @@ func (d dataDirectory) startChild(executable string, c child) (*process.Process,
 	defer logFile.Close()
 	command := exec.Command(executable, c.arguments...)
 	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = "/", logFile, logFile, &syscall.SysProcAttr{Setsid: true}
+	// A later entry overrides an earlier one, so the user's GOMAXPROCS holds.
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(max(minThreadCount, runtime.GOMAXPROCS(0)/coresPerThread))}, os.Environ()...)
 	return process.Start(command)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgrekey/pgrekey/internal/process"
 	"github.com/pgrekey/pgrekey/test/harness"
 )
 
@@ -15,7 +16,13 @@ import (
 func Execute(command *cobra.Command) {
 	command.SilenceUsage, command.CompletionOptions.DisableDefaultCmd = true, true
 	ctx, stop := harness.NotifyInterrupt(context.Background())
-	err := command.ExecuteContext(ctx)
+	// The load generator stands for clients on other machines, so its own wait for a core must not count as latency.
+	restorePriority, err := process.RaiseSessionPriority()
+	if err != nil {
+		command.PrintErrln("The load generator runs at the ordinary CPU priority:", err)
+	}
+	err = command.ExecuteContext(ctx)
+	restorePriority()
 	stop()
 	if err != nil {
 		os.Exit(1)
