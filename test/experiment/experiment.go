@@ -143,6 +143,9 @@ func (r *runner) prepareCluster(ctx context.Context) (distribution, error) {
 	if err := WaitForStandbys(ctx, dsns, r.Cluster.ReplicaCount-1); err != nil {
 		return nil, err
 	}
+	if err := checkpointReplicas(ctx, r.testbed.Cluster); err != nil {
+		return nil, err
+	}
 	syscall.Sync() // The kernel would write the standbys' copies of the seed in one burst, 30 s later.
 	return readDistribution(ctx, dsns)
 }

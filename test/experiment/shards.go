@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/timeutil"
+	"github.com/pgrekey/pgrekey/test/harness"
 	"github.com/pgrekey/pgrekey/test/history"
 )
 
@@ -138,5 +139,24 @@ func WaitForStandbys(ctx context.Context, dsns []string, standbyCount int) error
 				return err
 			}
 		}
+	})
+}
+
+// checkpointReplicas makes every replica recycle the WAL of the seeding. A database that has existed for
+// a while writes into recycled segments, and flushing one takes half as long as flushing a new file.
+func checkpointReplicas(ctx context.Context, cluster *harness.Cluster) error {
+	status, err := cluster.GetClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var dsns []string
+	for _, shard := range status.Shards {
+		for _, replica := range shard.Replicas {
+			dsns = append(dsns, replica.DSN)
+		}
+	}
+	return queryShards(ctx, dsns, func(ctx context.Context, conn *pgx.Conn, _ int) error {
+		_, err := conn.Exec(ctx, "CHECKPOINT")
+		return err
 	})
 }

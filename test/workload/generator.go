@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -156,9 +157,7 @@ func (g *Generator) startWorkers(ctx, scheduleCtx context.Context, workers []*wo
 		defer close(arrivals)
 		for intendedTime := history.GetTime(); ; {
 			intendedTime += int64(random.ExpFloat64() / rate * float64(time.Second))
-			if delay := time.Duration(intendedTime - history.GetTime()); delay > 0 {
-				_ = timeutil.Sleep(scheduleCtx, delay)
-			}
+			sleepUntil(scheduleCtx, intendedTime)
 			select {
 			case arrivals <- intendedTime:
 			case <-scheduleCtx.Done():
@@ -174,6 +173,18 @@ func (g *Generator) startWorkers(ctx, scheduleCtx context.Context, workers []*wo
 				send(w, ctx, min(intendedTime, history.GetTime()))
 			}
 		})
+	}
+}
+
+// sleepUntil returns at wakeTime, or when ctx ends. Go's timers are up to a millisecond late in an idle
+// process, which would count as latency and send the requests in bursts, so the kernel times the end of the wait.
+func sleepUntil(ctx context.Context, wakeTime history.Time) {
+	const timerError = 2 * time.Millisecond
+	if delay := time.Duration(wakeTime-history.GetTime()) - timerError; delay > 0 {
+		_ = timeutil.Sleep(ctx, delay)
+	}
+	for ctx.Err() == nil && history.GetTime() < wakeTime {
+		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(wakeTime-history.GetTime())), nil) // A signal ends it early.
 	}
 }
 
