@@ -8,6 +8,10 @@ import (
 	"strings"
 )
 
+// BulkFlushSize is the backend_flush_after of a standby's replay and of the backfill's loader, whose writes the kernel would
+// otherwise collect into bursts. The application and the tail must not wait for the writeback of the scattered pages that they evict.
+const BulkFlushSize = "256kB"
+
 // BuildDefaultSettings returns the settings of a managed instance with sharedBufferBytes of cache.
 // The limits that a standby must share with its primary do not depend on the machine.
 func (i *Installation) BuildDefaultSettings(sharedBufferBytes int64) map[string]string {
@@ -43,7 +47,6 @@ func (i *Installation) BuildDefaultSettings(sharedBufferBytes int64) map[string]
 		"tcp_keepalives_count":         "5",
 
 		// Commits share the disk with bulk writes, so those must be few and must not arrive in bursts.
-		"backend_flush_after":       "256kB",
 		"wal_init_zero":             "off",
 		"recovery_init_sync_method": "syncfs",
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/pgrekey/pgrekey/internal/postgres"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -14,7 +15,7 @@ const (
 	minSharedBufferBytes = 16 << 20
 	maxSharedBufferBytes = 8 << 30
 	// maxLocalSharedBufferBytes leaves the memory of a development machine to its other programs.
-	maxLocalSharedBufferBytes = 256 << 20
+	maxLocalSharedBufferBytes = 1 << 30
 	// memoryDivisor gives the instances an eighth of the memory, so that those of a move's target fit beside them.
 	memoryDivisor      = 8
 	manyInstancesCount = 100
@@ -36,6 +37,9 @@ func (r *replica) formatOwnName() string {
 func (r *replica) buildSettings(group *shardmap.Group, primaryAddress string) map[string]string {
 	installation := r.manager.Installation
 	settings := installation.BuildDefaultSettings(r.manager.measureMachine().computeSharedBufferBytes())
+	if primaryAddress != "" {
+		settings["backend_flush_after"] = postgres.BulkFlushSize
+	}
 	for name, value := range r.manager.Node.Postgres.Settings {
 		settings[strings.ToLower(name)] = value
 	}

@@ -79,6 +79,9 @@ func connectAsReplica(ctx context.Context, config *pgx.ConnConfig, applicationNa
 	config.RuntimeParams["application_name"] = applicationName
 	config.RuntimeParams["session_replication_role"] = "replica"
 	config.RuntimeParams["jit"] = "off" // With enable_seqscan off, any scan would exceed its cost threshold.
+	if applicationName == loadOrigin {
+		config.RuntimeParams["backend_flush_after"] = postgres.BulkFlushSize
+	}
 	return pgx.ConnectConfig(ctx, config)
 }
 
