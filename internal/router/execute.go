@@ -169,10 +169,10 @@ func (s *session) routeExecution(e *execution) error {
 	if err != nil {
 		return err
 	}
-	st.tenant = plan.ComputeTenant(e.shardMap, &request)
 	if err := s.routeWithLookups(e, plan, &request); err != nil {
 		return err
 	}
+	st.tenant = s.route.Tenant
 	return s.finishRouting(e)
 }
 

@@ -48,10 +48,10 @@ func (c constraint) listHashes(in inputs, function *keyspace.Function) []uint64 
 }
 
 // appendIntervals appends keyspace intervals of layout that contain the
-// reference's relevant rows, at least one. layout is nil if it does not matter.
-func (r *tableReference) appendIntervals(intervals []keyspace.Interval, layout *shardmap.Layout, in inputs) []keyspace.Interval {
-	if layout == nil {
-		return append(intervals, keyspace.FullInterval)
+// reference's relevant rows, at least one, and returns their tenant. layout is nil if it does not matter.
+func (r *tableReference) appendIntervals(intervals []keyspace.Interval, layout *shardmap.Layout, in inputs) (_ []keyspace.Interval, tenant uint64) {
+	if tenant = unknownTenant; layout == nil {
+		return append(intervals, keyspace.FullInterval), tenant
 	}
 	key := layout.TableKeys[r.tableName]
 	var prefix [keyspace.MaxKeyLength]uint64
@@ -59,15 +59,18 @@ func (r *tableReference) appendIntervals(intervals []keyspace.Interval, layout *
 	for ; length < len(key.Columns); length++ {
 		values := r.findConstraint(key.Columns[length].Name)
 		if values != nil && !values.isSingleValue() {
-			return append(intervals, r.listIntervals(layout, in)...)
+			return append(intervals, r.listIntervals(layout, in)...), tenant
 		}
 		value, isExact := values.evaluateSingle(in)
 		if !isExact {
 			break
 		}
-		prefix[length] = value.computeKeyHash(key.Columns[length].Function)
+		function := key.Columns[length].Function
+		if prefix[length] = value.computeKeyHash(function); length == 0 {
+			tenant = value.computeTenant(function, prefix[0])
+		}
 	}
-	return append(intervals, key.ComputeInterval(prefix[:length]))
+	return append(intervals, key.ComputeInterval(prefix[:length])), tenant
 }
 
 // listIntervals is appendIntervals for value lists. It omits intervals that cover the same ranges as another.
@@ -102,8 +105,9 @@ func (r *tableReference) appendKeyDestinations(destinations []shardmap.Destinati
 		current, target = nil, serving
 	}
 	var currentBuffer, targetBuffer [1]keyspace.Interval
-	currentIntervals := r.appendIntervals(currentBuffer[:0], current, in)
-	targetIntervals := r.appendIntervals(targetBuffer[:0], target, in)
+	currentIntervals, currentTenant := r.appendIntervals(currentBuffer[:0], current, in)
+	targetIntervals, targetTenant := r.appendIntervals(targetBuffer[:0], target, in)
+	in.route.recordTenant(currentTenant, targetTenant)
 	if len(currentIntervals) > 1 && len(currentIntervals)*len(targetIntervals) > maxKeyCombinations {
 		currentIntervals = append(currentIntervals[:0], keyspace.FullInterval)
 	}

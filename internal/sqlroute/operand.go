@@ -87,6 +87,8 @@ func (a *analyzer) parseOperand(node *pg.Node, template operand) (operand, bool)
 type inputs struct {
 	request  *Request
 	literals []literal
+	// route receives the tenant of each reference that is routed.
+	route *Route
 }
 
 // getParameter returns the value, the format and the type of a client's parameter. The type is 0 if unspecified.

@@ -180,6 +180,9 @@ type Route struct {
 	// columns from a RowDescription; the Merger removes them from the rows.
 	HiddenColumnCount int
 	ConflictRisk      ConflictRisk
+	// Tenant is a hash, never zero, of the value that the statement gives the
+	// first column of the shard key. During a move it prefers the new key.
+	Tenant uint64
 	// RowTargets is nil unless an INSERT is split. It then has the index in Targets of each VALUES row.
 	RowTargets []int
 	// WritesReferenceTable is true if the only Target is the leader, whose changes every other shard must get.
@@ -202,6 +205,8 @@ type Route struct {
 	// limit is negative if there is none.
 	limit, offset int64
 	destinations  []shardmap.Destination
+	// hasTargetTenant is true if Tenant is a value of the new key.
+	hasTargetTenant bool
 }
 
 // RowSource is the stream of rows of one Target.

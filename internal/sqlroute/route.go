@@ -12,8 +12,8 @@ import (
 
 // Route overwrites route with the Targets of one execution under shardMap.
 func (p *Plan) Route(shardMap *shardmap.Map, request *Request, route *Route) error {
-	*route = Route{Targets: route.Targets[:0], destinations: route.destinations[:0], limit: -1, HintArgument: p.hint.argument}
-	if err := p.computeRoute(shardMap, inputs{request, p.literals}, route); err != nil {
+	*route = Route{Targets: route.Targets[:0], destinations: route.destinations[:0], limit: -1, Tenant: unknownTenant, HintArgument: p.hint.argument}
+	if err := p.computeRoute(shardMap, inputs{request, p.literals, route}, route); err != nil {
 		route.Targets = route.Targets[:0]
 		return err
 	}

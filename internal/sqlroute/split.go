@@ -98,7 +98,7 @@ func (p *Plan) routeRowList(shardMap *shardmap.Map, request *Request, route *Rou
 	union, row := destinationUnion{shardMap: shardMap}, *request
 	for rowIndex := range len(request.Values) / p.ParameterCount {
 		row.Values = request.Values[rowIndex*p.ParameterCount:][:p.ParameterCount]
-		targetIndex, err := p.query.addRowOwner(&union, &p.query.references[0], inputs{request: &row})
+		targetIndex, err := p.query.addRowOwner(&union, &p.query.references[0], inputs{request: &row, route: route})
 		if err != nil {
 			return err
 		}
@@ -111,7 +111,7 @@ func (p *Plan) routeRowList(shardMap *shardmap.Map, request *Request, route *Rou
 		route.Targets[index].Destination = destination
 	}
 	route.destinations, route.ConflictRisk = union.destinations, p.query.assessConflictRisk(shardMap.Move)
-	p.query.describeLookups(shardMap, inputs{request: request}, route)
+	p.query.describeLookups(shardMap, inputs{request: request, route: route}, route)
 	return nil
 }
 

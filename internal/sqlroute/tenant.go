@@ -1,33 +1,24 @@
 package sqlroute
 
-import "github.com/pgrekey/pgrekey/internal/shardmap"
+import "github.com/pgrekey/pgrekey/internal/keyspace"
 
 // unknownTenant is shared by the statements that have no single value for the first column of a key.
 const unknownTenant = 1
 
-// ComputeTenant returns a hash, never zero, of the value that the statement gives the
-// first column of the shard key. During a move it prefers the new key.
-func (p *Plan) ComputeTenant(shardMap *shardmap.Map, request *Request) uint64 {
-	if p.query == nil || len(request.Values) < p.ParameterCount {
-		return unknownTenant
+// computeTenant returns the Route.Tenant of a first key column's value. keyHash is its computeKeyHash.
+func (d datum) computeTenant(function *keyspace.Function, keyHash uint64) uint64 {
+	if function != nil { // Its result is a bucket, which many tenants share.
+		keyHash = d.computeHash()
 	}
-	in := inputs{request, p.literals}
-	if shardMap.Move.IsFencedByRange() {
-		if tenant := p.query.hashFirstKeyColumn(shardMap.Move.Target, in); tenant != unknownTenant {
-			return tenant
-		}
-	}
-	return p.query.hashFirstKeyColumn(shardMap.GetServingLayout(), in)
+	return max(keyHash, unknownTenant+1)
 }
 
-func (q *query) hashFirstKeyColumn(layout *shardmap.Layout, in inputs) uint64 {
-	for index := range q.references {
-		reference := &q.references[index]
-		if columns := layout.TableKeys[reference.tableName].Columns; len(columns) > 0 {
-			if value, isExact := reference.findConstraint(columns[0].Name).evaluateSingle(in); isExact {
-				return max(value.computeHash(), unknownTenant+1)
-			}
-		}
+// recordTenant takes the tenants of one table reference under Map.Current and Move.Target. The first reference with a value wins.
+func (r *Route) recordTenant(currentTenant, targetTenant uint64) {
+	switch {
+	case targetTenant != unknownTenant && !r.hasTargetTenant:
+		r.Tenant, r.hasTargetTenant = targetTenant, true
+	case r.Tenant == unknownTenant:
+		r.Tenant = currentTenant
 	}
-	return unknownTenant
 }
