@@ -44,6 +44,10 @@ Each test failed before its fix, unless its row says otherwise.
 | 32 | Every index can precede the rest of the post-data section | `src/bin/pg_dump/pg_dump_sort.c` postpones a materialized view that depends on a primary key | The move could not finish its copy. | Its indexes keep their position. `TestDump_OrdersAnIndexAfterItsMaterializedView` |
 | 33 | The administrator's sessions have `pg_dump`'s settings, and its output depends on no other | `pg_dump.c` also disables `transaction_timeout`, and does not set `lc_monetary` | A default timeout would end every snapshot; a `money` constant would be misread. | Both are set. `TestConnector_Connect_DisablesTransactionTimeout`; **no test** of `lc_monetary`, since it needs another locale. |
 | 34 | A snapshot sees the rows of a table that is locked after it | Manual, "Caveats" of MVCC: a rewriting `ALTER TABLE` empties the table for older snapshots | **Missing rows**, which verification found, if such a statement bypassed the routers before the copy's lock | The copy starts again if the snapshot has another file node. `TestWorkflow_CopiesATableThatIsRewrittenAfterTheSnapshot` |
+| 35 | A shutdown exposes no unreplicated commit | `syncrep.c`: `ProcDiePending` ends the wait, and `postmaster/postmaster.c` * signals the backends one at a time | A session without its own `SIGTERM` read a commit that a failover can lose. | Statements fail once the postmaster is stopping ([postmaster-death.md](postmaster-death.md)). `TestRun_ShutdownExposesNoCommit` |
+| 36 | Only a complete copy acknowledges commits | `syncrep.c` counts any streaming walsender, also while its standby replays a base backup or a rewind | That replica votes as empty, so one old disk could lose a commit. | Another name until it is consistent ([failover.md](failover.md)). `TestFailover_IncompleteCopyAcknowledgesNoCommit` |
+| 37 | A controller with an old disk never votes | It used its disk after 5 s if a member was absent | **The map went back.** | It waits, unless its disk is proven ([etcd-membership.md](etcd-membership.md)). `TestController_OldDiskAndLaggingMemberAreNoQuorum` |
+| 38 | A restart of a controller costs no quorum | Between `MemberRemove` and `MemberPromote` there are two voters | If one of them failed in that second, etcd stopped until it returned. | A proven disk keeps its vote; after a reboot the gap is unavoidable. `TestController_RestartKeepsItsVote` |
 
 Rows 2 to 4 are refused instead of copied. Copying them needs the reports to be rows of a table, which every reference write would pay for.
 For row 8, the walsender could return to TCP, which adds TLS to every message.
@@ -53,10 +57,6 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 | Assumption | Evidence against it | Effect |
 |---|---|---|
 | The owners of tables trust each other | `replication/logical/worker.c` switches to each table's owner (`SwitchToUntrustedUser`); the applier uses one role for all | That role is no superuser, but one owner's code can use another's tables. See `owner-privileges.md`. |
-| Only a complete copy acknowledges commits | `syncrep.c` counts any streaming walsender, also while its standby replays a base backup or a rewind | That replica votes as empty, so it and one old disk are two faults, as `docs/cluster.md` says. Not reproduced. |
-| A controller with an old disk never votes | It uses its disk after 5 s if a member is absent | With a lagging second member and the third down, the map can go back. Waiting would instead stop the cluster whenever one is down and another restarts. Not reproduced. |
-| A restart of a controller costs no quorum | Between `MemberRemove` and `MemberPromote` there are two voters | If one of them fails in that second, etcd stops until it returns. |
-| A shutdown exposes no unreplicated commit | `syncrep.c`: `ProcDiePending` ends the wait | In a forced switchover, a session that has not yet received its own `SIGTERM` could read such a commit. It is lost only if the shutdown's WAL also reaches no standby. Not reproduced. |
 | `=`, a key type's name and a one-argument aggregate with a built-in's name have the built-in meaning | `catalog/namespace.c` searches `pg_catalog` first only if `search_path` omits it. A user's `max(uuid)` is an overload on any path. | One that is redefined to mean something else gives wrong routes or merges. The router resolves no types, and refusing every such name would refuse all users of `citext` and `vector`. |
 | A merged `double precision` sum is printed in its shortest exact form | Manual, `extra_float_digits`: 0 or less rounds | Such a session sees more digits of the same value. |
 

@@ -61,6 +61,18 @@ The price is that after a reboot, two replicas wait for the third.
 The watermark is the standbys' replay position as the primary reports it. The flush position would be fresher, but it can lie within a record that no vote ever reaches.
 It is stored under one key outside the watched prefix; in the group's value it would wake every router 80 times a second.
 
+## A replica that is being rebuilt
+
+From the start of a rewind until consistency, a replica votes as empty, and the rule for all three votes took it for a disk that had nothing to lose. With an old disk on the primary, two kinds of commit could vanish.
+
+- Those that it acknowledged while it streamed toward consistency. It now streams under a name outside `synchronous_standby_names`, and reconnects when it is consistent.
+  An ordinary failover rewinds no voter, so it does not wait for that.
+- Those that it acknowledged before the rewind. It now stores the end of its WAL first, and votes with that position. Its primary had reached it, so a winner below it proves an old disk, and the election waits.
+  The primary's flush position would be simpler to obtain, but can lie within a record that no vote reaches.
+
+The second rule detects the loss and cannot undo it, since `pg_rewind` works in place. Preventing it needs a base backup whenever the other standby lags or is absent.
+That would turn a write outage of seconds into one of hours on a large shard, so it was not built, and `docs/guarantees.md` states the limit.
+
 ## Measured
 
 One shard on tmpfs, load average near 100, from the signal to the next acknowledged insert through a router:

@@ -23,6 +23,18 @@ Refusing those servers would refuse most attached shards. At first it was a stat
 Now each new connection to an attached shard asks whether its session can make the call. If not, each of its answers waits for a heartbeat that is sent afterwards;
 concurrent answers share one. The cost is one or two quorum commits for each answer, and was not measured. `allow_asynchronous_failover` omits this, since it waives the promise.
 
+**A fast shutdown**, as in a switchover, ends those waits too. The postmaster signals its backends one at a time, so one can read another's exposed commit while the postmaster is alive.
+
+| Option | Verdict |
+|---|---|
+| Kill the primary if a switchover is forced | The target may then lack the last WAL and lose the election. Misses a router that wakes after the drain, and attached shards |
+| Stop every backend, signal them all, continue them | An agent that dies in between leaves them stopped; misses attached shards |
+| A marker file that the agent writes first | Misses attached shards and `pg_ctl stop` |
+| **Read the status line of `postmaster.pid`** | The postmaster writes `stopping` before its first signal, whoever asked. Chosen |
+
+The whole check went from 5.3, 5.7 and 7.9 µs to 11.2, 11.3 and 13.0 µs for each statement (three alternating runs of 100,000 calls, PostgreSQL 18, shared machine).
+A smart shutdown writes the same status and then waits for the routers' sessions, whose statements now fail. So an agent treats a stopping primary as failed; an attached server needs a fast shutdown.
+
 **`statement_timeout`.** PostgreSQL stops the timer before it commits, but a signal that has already arrived stays pending and cancels the wait.
 The first guess was that single statements are affected too. They are not: their commit runs at `Sync`, and reading that message raises a pending timeout first.
 An explicit `COMMIT` is now preceded by `SET LOCAL statement_timeout = 0` in the same round trip. The race itself was not reproduced; the test shows that no timer runs.

@@ -44,7 +44,7 @@ func formatFlagRow(option *pflag.Flag) string {
 
 // writeCommandReference omits the flags of clusterFlags, if command has them all.
 func writeCommandReference(output *strings.Builder, command *cobra.Command, clusterFlags *pflag.FlagSet) {
-	if !command.HasAvailableSubCommands() {
+	if !command.HasAvailableSubCommands() || command.LocalNonPersistentFlags().Lookup("config") != nil {
 		flags := command.LocalFlags()
 		flags.AddFlagSet(command.InheritedFlags())
 		fmt.Fprintf(output, "\n## %s\n\n%s.", strings.TrimSuffix(command.UseLine(), " [flags]"), command.Short)

@@ -17,13 +17,14 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/pgrekey/pgrekey/internal/config"
+	"github.com/pgrekey/pgrekey/internal/fileutil"
 	"github.com/pgrekey/pgrekey/internal/rpc"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
 
 const (
-	// startOrderTimeout is how long a member with a log waits for the others before it uses that log.
-	startOrderTimeout = 5 * time.Second
+	// waitLogDelay keeps the ordinary wait for the other members out of the log.
+	waitLogDelay      = 5 * time.Second
 	statusTimeout     = 500 * time.Millisecond
 	quorumReadTimeout = time.Second
 	membershipTimeout = 5 * time.Second
@@ -37,6 +38,9 @@ func (m *Member) GetStatus() MemberStatus {
 		status.IsVoting = self != nil && !self.IsLearner && !m.isJoining.Load()
 		// A learner never campaigns, so it does not notice the loss of its leader.
 		status.HasLeader = status.IsVoting && server.Server.Leader() != 0
+		status.IsLearner = !status.IsVoting
+	} else {
+		status.HasRecordedDisk = m.hasRecordedDisk
 	}
 	if m.isJoining.Load() {
 		status.LogEnd = LogPosition{}
@@ -47,15 +51,17 @@ func (m *Member) GetStatus() MemberStatus {
 
 // Start starts the member in the mode that ChooseStartMode selects, and returns when it is a voter in a cluster with a leader.
 func (m *Member) Start(ctx context.Context) error {
-	if err := m.startInChosenMode(ctx); err != nil {
-		return err
+	if err := m.startInChosenMode(ctx); ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
+		return m.invalidateDisk(err)
 	}
 	// etcd's own readiness is not awaited: a learner's first proposal is often dropped, and then repeated only after 5 s.
 	server := m.server.Load().Server
 	for !m.tryBecomeVoter(ctx, uint64(server.MemberID())) {
 		select {
 		case <-server.StopNotify():
-			return errors.New("the etcd member stopped during startup; restart the controller")
+			return m.invalidateDisk(errors.New("the etcd member stopped during startup; restart the controller"))
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(retryDelay):
@@ -63,6 +69,9 @@ func (m *Member) Start(ctx context.Context) error {
 	}
 	m.hasHadLeader.Store(true)
 	m.isJoining.Store(false)
+	if err := m.recordDisk(); err != nil {
+		m.logger.Warn("cannot record the disk ID, so the next start will treat the disk as a possible old copy", "error", err)
+	}
 	return nil
 }
 
@@ -90,8 +99,8 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 	defer client.CloseIdleConnections()
 	startTime, hasLoggedWait := time.Now(), false
 	for {
-		hasTimedOut := time.Since(startTime) > startOrderTimeout
-		switch mode := ChooseStartMode(m.GetStatus(), m.fetchOtherStatuses(ctx, client), hasTimedOut); mode {
+		isDiskTrusted := fileutil.IsPresent(m.getNodePath(trustFileName))
+		switch mode := ChooseStartMode(m.GetStatus(), m.fetchOtherStatuses(ctx, client), isDiskTrusted); mode {
 		case StartFromDisk, StartAlone:
 			m.logger.Info("starting etcd from its disk", "mode", mode, "log_term", m.logEnd.Term, "log_index", m.logEnd.Index)
 			return m.startServer(m.node.Controllers, mode)
@@ -109,8 +118,9 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 			}
 			m.logger.Warn("cannot join etcd yet", "error", err)
 		case StartLater:
-			if hasTimedOut && !hasLoggedWait {
-				m.logger.Warn("this etcd member cannot start alone; it waits for a majority of the other controllers or, for a new cluster, for all of them")
+			if time.Since(startTime) > waitLogDelay && !hasLoggedWait {
+				m.logger.Warn("this etcd member's disk is empty or may be an old copy, so it waits until the other controllers have a quorum or all of them answer; " +
+					"if one is lost and this disk was not restored, run `pgrekey controller trust-disk` here")
 				hasLoggedWait = true
 			}
 		}

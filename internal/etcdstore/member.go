@@ -42,6 +42,7 @@ type Member struct {
 	// logEnd is the end of the Raft log that was on disk when the process started.
 	logEnd           LogPosition
 	hasUnreadableLog bool
+	hasRecordedDisk  bool
 	// server is nil until the member has started.
 	server       atomic.Pointer[embed.Etcd]
 	clientServer atomic.Pointer[grpc.Server]
@@ -60,13 +61,14 @@ func NewMember(node *config.Node, logger *slog.Logger) (*Member, error) {
 		return nil, err
 	}
 	member := &Member{node: node, controller: controller, logger: logger, etcdLogLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}
-	if err := os.MkdirAll(node.GetDirectory(), 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(node.GetDirectory(), 0o700), os.RemoveAll(member.getNodePath(trustFileName))); err != nil {
 		return nil, err
 	}
 	if member.logEnd, err = readLogEnd(member.getDataDirectory()); err != nil {
 		member.hasUnreadableLog = true
 		logger.Warn("the etcd log is unreadable, so the member waits until the others can restore it", "error", err)
 	}
+	member.hasRecordedDisk = !member.logEnd.isEmpty() && member.checkRecordedDisk()
 	if member.store, err = Open(node, logger); err != nil {
 		return nil, err
 	}
@@ -90,7 +92,7 @@ func (m *Member) Wait(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	case <-server.Server.StopNotify():
-		return errors.New("the etcd member has stopped; restart the controller")
+		return m.invalidateDisk(errors.New("the etcd member has stopped; restart the controller"))
 	case err := <-server.Err():
 		return fmt.Errorf("the etcd member has failed; restart the controller: %w", err)
 	}

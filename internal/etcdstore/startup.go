@@ -26,8 +26,11 @@ type MemberStatus struct {
 	HasUnreadableLog bool `json:"has_unreadable_log"`
 	// CanForceNewCluster is config.Node.CanForceNewCluster.
 	CanForceNewCluster bool `json:"can_force_new_cluster"`
-	// IsVoting is true if the member is running and is not a learner.
+	// HasRecordedDisk is true if the member has not started yet, and its disk cannot be an old copy.
+	HasRecordedDisk bool `json:"has_recorded_disk"`
+	// A running member is either voting or a learner.
 	IsVoting     bool `json:"is_voting"`
+	IsLearner    bool `json:"is_learner"`
 	HasLeader    bool `json:"has_leader"`
 	HasHadLeader bool `json:"has_had_leader"`
 }
@@ -53,15 +56,18 @@ const (
 
 // ChooseStartMode decides how the member self starts. others has a nil entry for each member that did not answer.
 //
-// Raft assumes that a disk forgets nothing, but a member cannot tell whether its
-// disk is an old copy. So it uses the disk only if the others have no quorum without it.
-// After a full restart, the majority with the longest logs starts first; it then has
-// every committed entry even if one disk is old. hasTimedOut ends the wait for that order.
-func ChooseStartMode(self MemberStatus, others []*MemberStatus, hasTimedOut bool) StartMode {
+// Raft assumes that a disk forgets nothing. So a member whose disk may be an old copy uses it only if
+// all others answer and have no quorum without it; an absent member may have the only intact copy of an entry.
+// After a reboot of all, the majority with the longest logs starts first; it then has every
+// committed entry even if one disk is old. isDiskTrusted is the operator's override of that wait.
+func ChooseStartMode(self MemberStatus, others []*MemberStatus, isDiskTrusted bool) StartMode {
 	hasAllAnswers := !slices.Contains(others, nil)
 	answers := slices.DeleteFunc(slices.Clone(others), func(other *MemberStatus) bool { return other == nil })
 	switch {
 	case slices.ContainsFunc(answers, func(other *MemberStatus) bool { return other.HasLeader }):
+		if self.HasRecordedDisk {
+			return StartFromDisk
+		}
 		return StartAsLearner
 	case self.LogEnd.isEmpty():
 		mayHaveData := func(member *MemberStatus) bool { return member.hasData() || member.HasUnreadableLog }
@@ -77,7 +83,7 @@ func ChooseStartMode(self MemberStatus, others []*MemberStatus, hasTimedOut bool
 			return StartAlone
 		}
 		return StartLater
-	case hasTimedOut || hasAllAnswers && isNeededForQuorum(self, answers):
+	case self.HasRecordedDisk || isDiskTrusted || hasAllAnswers && isNeededForQuorum(self, answers):
 		return StartFromDisk
 	default:
 		return StartLater
@@ -92,9 +98,10 @@ func isNeededForQuorum(self MemberStatus, others []*MemberStatus) bool {
 		order := cmp.Or(cmp.Compare(other.LogEnd.Term, self.LogEnd.Term), cmp.Compare(other.LogEnd.Index, self.LogEnd.Index))
 		hasRunningCluster = hasRunningCluster || other.HasHadLeader
 		hasLongestLog = hasLongestLog && order <= 0
-		if other.IsVoting {
+		// A member with a recorded disk is about to vote, whatever the length of its log.
+		if other.IsVoting || other.HasRecordedDisk {
 			votingCount++
-		} else if cmp.Or(order, cmp.Compare(self.Name, other.Name)) > 0 {
+		} else if !other.IsLearner && cmp.Or(order, cmp.Compare(self.Name, other.Name)) > 0 {
 			precedingCount++
 		}
 	}

@@ -17,10 +17,11 @@ func TestChooseStartMode(t *testing.T) {
 	leading := func() *status { return &status{IsVoting: true, HasLeader: true, HasHadLeader: true} }
 	leaderless := func() *status { return &status{IsVoting: true, HasHadLeader: true} }
 	forcing := func() *status { return &status{LogEnd: withLog(9).LogEnd, CanForceNewCluster: true} }
+	recorded := func(index uint64) *status { return &status{LogEnd: withLog(index).LogEnd, HasRecordedDisk: true} }
 	for name, test := range map[string]struct {
-		members     [3]*status // The second one starts.
-		hasTimedOut bool
-		expected    etcdstore.StartMode
+		members       [3]*status // The second one starts.
+		isDiskTrusted bool
+		expected      etcdstore.StartMode
 	}{
 		"new cluster":                        {[3]*status{{IsVoting: true}, empty(), empty()}, false, etcdstore.StartNewCluster},
 		"new cluster, first member starting": {[3]*status{empty(), empty(), empty()}, false, etcdstore.StartLater},
@@ -38,7 +39,13 @@ func TestChooseStartMode(t *testing.T) {
 		"two restarted, longer log":          {[3]*status{leaderless(), withLog(9), withLog(8)}, false, etcdstore.StartFromDisk},
 		"two restarted, shorter log":         {[3]*status{leaderless(), withLog(8), withLog(9)}, false, etcdstore.StartLater},
 		"one member absent":                  {[3]*status{leaderless(), withLog(9), nil}, false, etcdstore.StartLater},
-		"one member absent for long":         {[3]*status{leaderless(), withLog(9), nil}, true, etcdstore.StartFromDisk},
+		"one member absent, trusted disk":    {[3]*status{leaderless(), withLog(9), nil}, true, etcdstore.StartFromDisk},
+		"trusted beside a quorum":            {[3]*status{leading(), withLog(9), nil}, true, etcdstore.StartAsLearner},
+		"recorded beside a quorum":           {[3]*status{leading(), recorded(9), leading()}, false, etcdstore.StartFromDisk},
+		"recorded, the others absent":        {[3]*status{nil, recorded(9), nil}, false, etcdstore.StartFromDisk},
+		"a shorter log is recorded":          {[3]*status{recorded(7), withLog(8), withLog(9)}, false, etcdstore.StartLater},
+		"a longer log is recorded":           {[3]*status{recorded(9), withLog(8), withLog(7)}, false, etcdstore.StartFromDisk},
+		"a longer log is a learner's":        {[3]*status{{LogEnd: withLog(9).LogEnd, IsLearner: true}, withLog(8), withLog(9)}, false, etcdstore.StartFromDisk},
 		"another log is unreadable":          {[3]*status{{IsVoting: true}, empty(), {HasUnreadableLog: true}}, true, etcdstore.StartLater},
 		"unreadable beside a quorum":         {[3]*status{leading(), {HasUnreadableLog: true}, nil}, false, etcdstore.StartAsLearner},
 		"forced, two disks lost":             {[3]*status{empty(), forcing(), {HasUnreadableLog: true}}, false, etcdstore.StartAlone},
@@ -51,6 +58,6 @@ func TestChooseStartMode(t *testing.T) {
 				member.Name = fmt.Sprint("controller", index)
 			}
 		}
-		require.Equal(t, test.expected, etcdstore.ChooseStartMode(*test.members[1], []*status{test.members[0], test.members[2]}, test.hasTimedOut), name)
+		require.Equal(t, test.expected, etcdstore.ChooseStartMode(*test.members[1], []*status{test.members[0], test.members[2]}, test.isDiskTrusted), name)
 	}
 }

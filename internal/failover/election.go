@@ -14,6 +14,7 @@ package failover
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -65,11 +66,10 @@ func ConfirmPrimaryStopped(term int64) Step {
 	return newStep(term, func(group *shardmap.Group) { group.Election.IsPrimaryStopped = true })
 }
 
-// CastVote records the vote of the replica at replicaIndex. Until there is a winner, it replaces a vote with less WAL.
+// CastVote records the vote of the replica at replicaIndex, if the election accepts it.
 func CastVote(term int64, replicaIndex int, vote shardmap.Vote) Step {
 	return newStep(term, func(group *shardmap.Group) {
-		previous := group.Election.Votes[replicaIndex]
-		if previous == nil || group.Election.WinnerIndex == nil && vote.Position.Compare(previous.Position) > 0 {
+		if group.Election.AcceptsVote(replicaIndex, vote) {
 			group.Election.Votes[replicaIndex] = &vote
 		}
 	})
@@ -127,7 +127,7 @@ func findLongestWAL(group *shardmap.Group, voters []int) int {
 // A replica that has not caught up since it started may have an old disk, so its vote may
 // omit commits that it acknowledged. With one such disk, these sets still have every commit:
 // a quorum of replicas that have caught up, and all replicas. Any other quorum is
-// returned only after the missing replicas have timed out, and must also pass hasProvenQuorum.
+// returned only after the missing replicas have timed out, and must also pass explainPossibleLoss.
 func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
 	quorum := countQuorum(group)
 	if caughtUp := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp }); len(caughtUp) >= quorum {
@@ -145,10 +145,29 @@ func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
 	return winner, len(withData) >= quorum && haveAbsenteesTimedOut
 }
 
-// hasProvenQuorum reports whether the votes have every acknowledged commit even if one disk is old.
+// hasProvenQuorum reports whether a quorum has voted with disks that cannot be old.
 func hasProvenQuorum(group *shardmap.Group) bool {
-	proven := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp || vote.HasRecordedDisk })
-	return len(proven) >= countQuorum(group) || countVotes(group) == len(group.Replicas)
+	return len(listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp || vote.HasRecordedDisk })) >= countQuorum(group)
+}
+
+// explainPossibleLoss returns "" if position has every acknowledged commit even if one disk is old, or else the reason for doubt.
+//
+// A replica that is being rebuilt may be the only standby that acknowledged a commit. Its primary
+// had reached the replica's DiscardedPosition, so a lower position means that the primary's disk is old.
+func explainPossibleLoss(group *shardmap.Group, position shardmap.WALPosition) string {
+	if hasProvenQuorum(group) {
+		return ""
+	}
+	if countVotes(group) < len(group.Replicas) {
+		return "a voter may have been restored from an old disk; start the other replicas, with an empty disk if theirs is lost"
+	}
+	for index, vote := range group.Election.Votes {
+		if vote.DiscardedPosition.Compare(position) > 0 {
+			return fmt.Sprintf("the longest WAL ends at %s, but a replica had reached %s before it was rebuilt, so a disk is old; "+
+				"restore that disk, or accept the loss by deleting the shard's directory on host %s", position, vote.DiscardedPosition, group.Replicas[index].Host)
+		}
+	}
+	return ""
 }
 
 func countVotes(group *shardmap.Group) int {

@@ -70,6 +70,18 @@ func TestFailover_OnlyPostmasterIsPaused(t *testing.T) {
 	cluster.requireConsistency()
 }
 
+// A smart shutdown waits for the routers' sessions, whose statements fail meanwhile.
+func TestFailover_PrimaryIsShuttingDown(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	primary, _ := cluster.getReplicas()
+	cluster.insertRows(3)
+	term := cluster.getStatus().Shards[0].Term
+	sendSignal(t, syscall.SIGTERM, primary.PID)
+	cluster.waitForNewTerm(term)
+	cluster.requireConsistency()
+}
+
 func TestFailover_PausedAgentsCauseNoElection(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,4 +70,42 @@ func TestFailover_FormerPrimaryMissesRemovedWAL(t *testing.T) {
 	primary.bringOnline()
 	cluster.requireConsistency()
 	require.Zero(t, cluster.countLogLines(primary.Host, "rewinding"))
+}
+
+// A replica votes without data until its rewind has reached consistency, so it must not be the only standby with a commit.
+func TestFailover_IncompleteCopyAcknowledgesNoCommit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	rewound, standbys := cluster.getReplicas()
+	if cluster.replaceDivergedPrimary(rewound) != standbys[0].DSN {
+		slices.Reverse(standbys)
+	}
+	successor, standby := standbys[0], standbys[1]
+	// The rewind copies this setting, with which a standby streams but never reports consistency.
+	successor.execute("ALTER SYSTEM SET hot_standby = off")
+	rewound.bringOnline()
+	successor.waitUntilTrue("SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn IS NOT NULL")
+	successor.execute("ALTER SYSTEM RESET hot_standby")
+	standby.takeOffline()
+	require.False(t, cluster.tryInsert(2*time.Second), "only the incomplete copy can have acknowledged the insert")
+
+	// Its vote says how much WAL it had before the rewind.
+	store := cluster.openStore()
+	sendSignal(t, syscall.SIGKILL, successor.PID)
+	waitUntil(t, "the incomplete copy has voted", func() bool {
+		state, err := store.LoadState(t.Context())
+		if err != nil {
+			return false
+		}
+		group := state.Groups["shard1_000"]
+		index := group.FindReplicaIndex(rewound.Host)
+		if group.Election == nil || group.Election.Votes[index] == nil {
+			return false
+		}
+		require.Zero(t, group.Election.Votes[index].Position)
+		require.Positive(t, group.Election.Votes[index].DiscardedPosition.LSN)
+		return true
+	})
+	standby.bringOnline()
+	cluster.requireConsistency()
 }

@@ -80,6 +80,9 @@ func (i *Instance) IsLockedBy(postmaster *process.Process) bool {
 	return i.readPIDFileLine(pidLine) == strconv.Itoa(postmaster.PID)
 }
 
+// IsStopping reports whether the postmaster has begun a shutdown.
+func (i *Instance) IsStopping() bool { return i.readPIDFileLine(statusLine) == "stopping" }
+
 func (i *Instance) readPIDFileLine(index int) string {
 	content, _ := os.ReadFile(i.GetDataPath(pidFileName)) // A missing file has no lines.
 	if lines := strings.Split(string(content), "\n"); index < len(lines) {

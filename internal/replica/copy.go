@@ -133,5 +133,9 @@ func (r *replica) startCopy(ctx context.Context, group *shardmap.Group, primaryA
 	if err := r.waitForConsistency(ctx, walRemovedMessage); err != nil {
 		return fmt.Errorf("start the copy of the primary: %w", err)
 	}
-	return r.setMarker(incompleteMarker, false)
+	if err := r.setMarker(incompleteMarker, false); err != nil {
+		return err
+	}
+	// The standby reconnects under the name that acknowledges commits.
+	return r.reloadConfiguration(group, primaryAddress)
 }

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/pgrekey/pgrekey/internal/failover"
+	"github.com/pgrekey/pgrekey/internal/fileutil"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
@@ -23,24 +23,12 @@ import (
 const (
 	// identityFileName is written only when the data directory is created. pg_rewind skips it, and removes no acknowledged commit.
 	identityFileName = "PG_VERSION"
-	bootIDPath       = "/proc/sys/kernel/random/boot_id"
 	recordTimeout    = time.Second
 )
 
-// identifiableFileSystems cannot return to a snapshot while they are mounted, unlike Btrfs, ZFS and network file systems.
-var identifiableFileSystems = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
-
 // readDiskID returns a value that changes with a reboot, a new mount and a replacement of the data directory, or "" if there is none.
 func (r *replica) readDiskID() string {
-	path := r.instance.GetDataPath(identityFileName)
-	var file unix.Statx_t
-	var fileSystem unix.Statfs_t
-	bootID, err := os.ReadFile(bootIDPath)
-	if err != nil || unix.Statfs(path, &fileSystem) != nil || !slices.Contains(identifiableFileSystems, fileSystem.Type) ||
-		unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &file) != nil || file.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%s/%d/%d/%d.%d", strings.TrimSpace(string(bootID)), file.Mnt_id, file.Ino, file.Ctime.Sec, file.Ctime.Nsec)
+	return fileutil.ReadIdentity(r.instance.GetDataPath(identityFileName))
 }
 
 // hasRecordedDisk reports whether the data directory is the one that recordDisk saw last.
@@ -64,8 +52,7 @@ func (r *replica) recordDisk(ctx context.Context, group *shardmap.Group) {
 }
 
 // invalidateRestoredDisk changes the disk ID if the WAL that ends at position was not written in place by PostgreSQL.
-// A restore such as rsync's skips the identity file, because it is unchanged. It must rewrite the last
-// segment and set its modification time, which then differs from the change time, as after no ordinary write.
+// A restore such as rsync's skips the identity file, because it is unchanged, but it must rewrite the last segment.
 func (r *replica) invalidateRestoredDisk(position shardmap.WALPosition) error {
 	var segment unix.Stat_t
 	// The pattern is valid. All segments have the same size.
@@ -73,7 +60,7 @@ func (r *replica) invalidateRestoredDisk(position shardmap.WALPosition) error {
 	if len(paths) > 0 && unix.Stat(paths[len(paths)-1], &segment) == nil && segment.Size > 0 {
 		lastByte := position.LSN - 1
 		name := fmt.Sprintf("%08X%08X%08X", position.Timeline, lastByte>>32, (lastByte&0xFFFFFFFF)/uint64(segment.Size))
-		if unix.Stat(r.instance.GetDataPath("pg_wal", name), &segment) == nil && segment.Mtim == segment.Ctim {
+		if fileutil.IsWrittenInPlace(r.instance.GetDataPath("pg_wal", name)) {
 			return nil
 		}
 	}

@@ -98,11 +98,10 @@ func (r *replica) takePartInElection(ctx context.Context, group *shardmap.Group)
 	if r.hasCompleteData() {
 		vote.Position, err = r.detachStandby(ctx, group)
 		vote.IsCaughtUp, vote.HasRecordedDisk = r.server.isCaughtUp, r.hasRecordedDisk(group)
-	} else if previousVote == nil {
-		err = r.killServer()
+	} else if vote.DiscardedPosition, err = r.readDiscardedPosition(); previousVote == nil {
+		err = errors.Join(err, r.killServer())
 	}
-	// A replica votes again if its proper disk has returned.
-	if err != nil || previousVote != nil && (election.WinnerIndex != nil || vote.Position.Compare(previousVote.Position) <= 0) {
+	if err != nil || !election.AcceptsVote(r.index, vote) {
 		return err
 	}
 	return r.updateGroup(ctx, failover.CastVote(group.Term, r.index, vote))

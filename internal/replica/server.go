@@ -28,6 +28,9 @@ const (
 	promotedMarker = "promoted"
 )
 
+// incompleteNameSuffix makes an application_name that is not in synchronous_standby_names.
+const incompleteNameSuffix = "_incomplete"
+
 const (
 	// recoveryTimeout ends the wait for a standby that needs WAL that it does not have.
 	recoveryTimeout       = 10 * time.Minute
@@ -68,12 +71,13 @@ func (r *replica) hasUsableData() bool {
 }
 
 // discardFailedServer kills what is left of a postmaster that has exited, or whose data directory was replaced.
+// It also ends a shutdown that another process requested, during which the routers' statements fail.
 func (r *replica) discardFailedServer() error {
 	postmaster := r.server.postmaster
-	if postmaster == nil || !postmaster.HasExited() && (!r.server.isAccepting || r.instance.IsLockedBy(postmaster)) {
+	if postmaster == nil || !postmaster.HasExited() && (!r.server.isAccepting || r.instance.IsLockedBy(postmaster) && !r.instance.IsStopping()) {
 		return nil
 	}
-	r.logger.Warn("PostgreSQL has exited or has lost its data directory", "pid", postmaster.PID)
+	r.logger.Warn("PostgreSQL has exited, is shutting down or has lost its data directory", "pid", postmaster.PID)
 	return r.killServer()
 }
 
@@ -95,9 +99,18 @@ func (r *replica) stopServer(ctx context.Context) error {
 
 func (r *replica) resetServer() { r.server = server{} }
 
+// writeConfiguration keeps an incomplete copy out of the commit quorum, because it votes without its WAL.
+func (r *replica) writeConfiguration(group *shardmap.Group, primaryAddress string) error {
+	settings := r.buildSettings(group, primaryAddress)
+	if primaryAddress != "" && r.hasMarker(incompleteMarker) {
+		settings["primary_conninfo"] = r.instance.FormatPrimaryConnection(primaryAddress, r.database, r.formatOwnName()+incompleteNameSuffix)
+	}
+	return r.instance.WriteConfiguration(settings)
+}
+
 // startServer starts the instance, which must not be running. A non-empty primaryAddress attaches it to that primary.
 func (r *replica) startServer(group *shardmap.Group, primaryAddress string) (err error) {
-	if err := r.instance.WriteConfiguration(r.buildSettings(group, primaryAddress)); err != nil {
+	if err := r.writeConfiguration(group, primaryAddress); err != nil {
 		return err
 	}
 	r.server = server{isConfigured: true}
@@ -170,7 +183,7 @@ func (r *replica) hasRecentlyLogged(message string) bool {
 
 // reloadConfiguration applies the settings to the running instance. A non-empty primaryAddress attaches it to that primary.
 func (r *replica) reloadConfiguration(group *shardmap.Group, primaryAddress string) error {
-	if err := r.instance.WriteConfiguration(r.buildSettings(group, primaryAddress)); err != nil {
+	if err := r.writeConfiguration(group, primaryAddress); err != nil {
 		return err
 	}
 	r.server.postmaster.Signal(syscall.SIGHUP)

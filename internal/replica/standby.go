@@ -40,8 +40,8 @@ func (r *replica) followPrimary(ctx context.Context, group *shardmap.Group) (boo
 	}
 	var isStreaming bool
 	var replayLSN uint64
-	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
-		(pg_last_wal_replay_lsn() - '0/0')::bigint`).Scan(&isStreaming, &replayLSN)
+	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming' AND strpos(conninfo, $1) = 0),
+		(pg_last_wal_replay_lsn() - '0/0')::bigint`, r.formatOwnName()+incompleteNameSuffix).Scan(&isStreaming, &replayLSN)
 	if err != nil {
 		return false, err
 	}
@@ -133,6 +133,9 @@ func (r *replica) connectToPrimary(ctx context.Context, group *shardmap.Group, p
 	var hasWAL bool
 	err = primary.QueryRow(ctx, `SELECT segment, (SELECT min(right(name, 16) COLLATE "C") FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$') <= segment
 		FROM right(pg_walfile_name('0/0'::pg_lsn + $1::bigint::numeric + 1), 16) AS segment`, commonLSN).Scan(&firstSegment, &hasWAL)
+	if err == nil && (hasDiverged || !hasWAL) {
+		err = r.recordDiscardedPosition(position)
+	}
 	switch {
 	case err != nil:
 		return err

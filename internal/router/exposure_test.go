@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,6 +59,25 @@ func TestRun_DeadPostmasterExposesNoCommit(t *testing.T) {
 			require.Regexp(t, "SQLSTATE (40001|08007)", <-result)
 		})
 	}
+}
+
+// A fast shutdown, as in a switchover, marks the postmaster as stopping and then terminates the backends one by one.
+// A smart shutdown does only the first, so the test can hold the state in which only the committing backend has its signal.
+func TestRun_ShutdownExposesNoCommit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0, router.Options{MaxHeldRequestCount: -1})
+	conn, writer, instance := c.connect(), c.servers[0].Connect(t), c.servers[0].Instance
+	execute(t, conn, "BEGIN")
+	execute(t, conn, insertSQL, 1, 1, 1)
+	c.setStandbyNames("missing")
+	commitResult := executeAsync(t, writer, "INSERT INTO public.items VALUES (2, 1, 1)")
+	c.waitForBackend(onlyShard, blockedCommitCondition+fmt.Sprint(" AND pid = ", writer.PgConn().PID()))
+	instance.FindPostmaster().Signal(syscall.SIGTERM)
+	c.waitForBackend(onlyShard, "pg_read_file('postmaster.pid') LIKE '%stopping%'")
+	require.NoError(t, syscall.Kill(int(writer.PgConn().PID()), syscall.SIGTERM))
+	require.Error(t, <-commitResult)
+	require.Equal(t, []int{2}, queryColumn[int](t, c.admins[onlyShard], "SELECT id FROM public.items"), "the commit is not exposed")
+	requireCode(t, "40001", tryExecute(t, conn, "SELECT total FROM items WHERE id = 2 AND customer_id = 1"))
 }
 
 // attachWithoutFileAccess makes the only shard an attached one, whose fence belongs to a role without pg_read_server_files.

@@ -111,11 +111,15 @@ func TestCluster_ApplicationsRunWhileAllControllersAreDown(t *testing.T) {
 // etcd's own listener would open only when a lost first proposal is repeated, 5.8 s after some restarts.
 func TestController_ServesTheMapOnceItHasRejoined(t *testing.T) {
 	runScenario(t, faults.ClusterOptions{}, func(f *fixture) {
-		for range 20 {
+		for iteration := range 30 {
 			leader, err := f.FindLeader(f.ctx)
 			require.NoError(t, err)
 			controller := f.Config.Controllers[slices.Index(f.ListControllers(), leader)]
-			f.requireFault(faults.Kill(faults.SelectNode(controller.Name)))
+			if iteration%3 == 0 {
+				f.requireFault(faults.Kill(faults.SelectNode(controller.Name)))
+			} else { // Only a controller without its recorded disk rejoins as a learner.
+				f.requireFault(f.GetControllerDisk(controller.Name).Wipe())
+			}
 			f.sleep(soakDuration / 2)
 			f.waitUntilHealthy()
 			cluster := *f.Config.Cluster
