@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,10 @@ import (
 
 // provisionTimeout is how long shards may take to start before the reason is reported. The step is then repeated.
 const provisionTimeout = time.Minute
+
+// preparedShardsPerCore bounds the new shards that the controller prepares at once. With 128 for each
+// core, etcd missed its heartbeats, and transactions that held locks exceeded their idle timeout.
+const preparedShardsPerCore = 8
 
 func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) error {
 	layout := shardMap.Move.Target
@@ -61,7 +66,7 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 	if err != nil {
 		return err
 	}
-	err = d.runExclusively(ctx, shardMap, shardMap.Move.Target.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	prepareShard := func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		if isPrepared, err := target.IsPrepared(ctx, conn); err != nil || isPrepared {
 			return err
 		}
@@ -73,9 +78,11 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 			return err
 		}
 		return d.prepareTarget(ctx, conn, shardMap, shard, schema.PostData)
-	})
-	if err != nil {
-		return err
+	}
+	for shards := range slices.Chunk(shardMap.Move.Target.Shards, preparedShardsPerCore*runtime.NumCPU()) {
+		if err := d.runExclusively(ctx, shardMap, shards, prepareShard); err != nil {
+			return err
+		}
 	}
 	return d.enterPhase(ctx, shardMap, shardmap.PhaseCopying)
 }
