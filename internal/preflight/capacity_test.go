@@ -20,6 +20,7 @@ func TestPlan_CheckCapacity(t *testing.T) {
 	// One replica needs 67 MB for the instance, and about 24 MB each for the table and its WAL.
 	check := func(secondDisk string, freeBytes int64, ignoresDiskSpace bool) (preflight.Plan, error) {
 		checked := *plan
+		checked.Throttle.MinRate = shardmap.UnlimitedRate
 		err := checked.CheckCapacity(groups, map[string]preflight.HostCapacity{
 			"a": {DiskID: "first", FreeDiskBytes: freeBytes, CoreCount: 1}, "b": {DiskID: secondDisk, FreeDiskBytes: freeBytes, CoreCount: 1},
 		}, ignoresDiskSpace)

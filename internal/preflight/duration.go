@@ -14,6 +14,8 @@ const (
 	verifyCoreSeconds  = 3.6e-9
 	// A move gets maxCoreShare of a machine less the cores that are busy already, and at least minCoreShare.
 	minCoreShare, maxCoreShare = 0.2, 0.85
+	// The throttle's feedback leaves some of those cores idle, which lengthens their work by feedbackFactor.
+	feedbackFactor = 1.6
 	// The rates bound one shard, however many cores its machine has.
 	sourceBytesPerSecond = 250e6
 	targetBytesPerSecond = 50e6
@@ -39,7 +41,7 @@ type Durations struct {
 // EstimateDurations takes the time of each stage from the machine, the shard or the throttled host that needs longest.
 // groups has the new shards. A host that is not in hosts limits nothing.
 func (p *Plan) EstimateDurations(groups []*shardmap.Group, hosts map[string]HostCapacity) Durations {
-	var copySeconds, verifySeconds, floorSeconds float64
+	var copySeconds, verifySeconds, floorSeconds, busiestCopySeconds float64
 	copyWork, verifyWork, readBytes := map[string]float64{}, map[string]float64{}, map[string]float64{}
 	addWork := func(work map[string]float64, hostName string, coreSeconds float64) float64 {
 		host := hosts[hostName]
@@ -53,7 +55,8 @@ func (p *Plan) EstimateDurations(groups []*shardmap.Group, hosts map[string]Host
 	for _, shard := range p.Before {
 		byteCount, host := float64(shard.Bytes), p.SourceHosts[shard.Shard]
 		readBytes[host] += byteCount
-		copySeconds = max(copySeconds, byteCount/sourceBytesPerSecond, readBytes[host]/float64(throttle.MaxRate), addWork(copyWork, host, byteCount*readCoreSeconds))
+		copySeconds = max(copySeconds, byteCount/sourceBytesPerSecond, readBytes[host]/float64(throttle.MaxRate))
+		busiestCopySeconds = max(busiestCopySeconds, addWork(copyWork, host, byteCount*readCoreSeconds))
 		verifySeconds = max(verifySeconds, byteCount/verifyBytesPerSecond, addWork(verifyWork, host, byteCount*verifyCoreSeconds))
 		floorSeconds = max(floorSeconds, readBytes[host]/float64(throttle.MinRate))
 	}
@@ -63,10 +66,11 @@ func (p *Plan) EstimateDurations(groups []*shardmap.Group, hosts map[string]Host
 		if index := slices.IndexFunc(groups, func(group *shardmap.Group) bool { return group.Name == shard.Shard }); index >= 0 {
 			verifySeconds = max(verifySeconds, addWork(verifyWork, groups[index].GetPrimary().Host, byteCount*verifyCoreSeconds))
 			for _, replica := range groups[index].Replicas {
-				copySeconds = max(copySeconds, addWork(copyWork, replica.Host, byteCount*replicaCoreSeconds))
+				busiestCopySeconds = max(busiestCopySeconds, addWork(copyWork, replica.Host, byteCount*replicaCoreSeconds))
 			}
 		}
 	}
+	copySeconds = max(copySeconds, busiestCopySeconds, min(feedbackFactor*busiestCopySeconds, floorSeconds))
 	otherSeconds := fixedSeconds + fixedSecondsPerShard*float64(len(p.Before)+len(p.After)) + verifySeconds
 	return Durations{CopySeconds: copySeconds, TotalSeconds: copySeconds + otherSeconds, FloorSeconds: max(copySeconds, floorSeconds) + otherSeconds}
 }

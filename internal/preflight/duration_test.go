@@ -45,8 +45,10 @@ func TestPlan_EstimateDurations(t *testing.T) {
 	t.Parallel()
 	const hour = 3600
 	// The measured moves of docs/capacity.md.
-	require.InEpsilon(t, 162, estimateDurations(t, 16, 28e9, 3.4e9, 12, 4, 1.6, shardmap.Throttle{}).TotalSeconds, 0.3)
-	require.InEpsilon(t, 105, estimateDurations(t, 16, 28e9, 3.4e9, 24, 4, 1.8, shardmap.Throttle{}).TotalSeconds, 0.3)
+	unthrottled := shardmap.Throttle{MinRate: shardmap.UnlimitedRate}
+	require.InEpsilon(t, 162, estimateDurations(t, 16, 28e9, 3.4e9, 12, 4, 1.6, unthrottled).TotalSeconds, 0.3)
+	require.InEpsilon(t, 105, estimateDurations(t, 16, 28e9, 3.4e9, 24, 4, 1.8, unthrottled).TotalSeconds, 0.3)
+	require.InEpsilon(t, 330, estimateDurations(t, 16, 203e9, 24e9, 54, 4, 0.5, shardmap.Throttle{}).TotalSeconds, 0.3)
 	// Its extrapolation.
 	require.InDelta(t, 3.9, estimateDurations(t, 64, 40e12, 3e12, 192, 64, 40, shardmap.Throttle{}).TotalSeconds/hour, 0.1)
 	throttled := estimateDurations(t, 64, 40e12, 3e12, 192, 64, 30, shardmap.Throttle{MinRate: 50e6, MaxRate: 100e6})

@@ -27,7 +27,7 @@ const provisionTimeout = time.Minute
 
 // preparedShardsPerCore bounds the new shards that the controller prepares at once. With 128 for each
 // core, etcd missed its heartbeats, and transactions that held locks exceeded their idle timeout.
-const preparedShardsPerCore = 8
+const preparedShardsPerCore = 32
 
 func (d *driver) provisionTargets(ctx context.Context, shardMap *shardmap.Map) error {
 	layout := shardMap.Move.Target
