@@ -82,3 +82,28 @@ On tmpfs the same moves had 9.2, 9.2 and 9.5 ms, so the disk makes the differenc
 
 `backend_flush_after = 0` wrote 9.3 instead of 12.8 GB during an unthrottled 2 GB move (141, 159 and 93 MB/s against 97, 128 and 113). It only defers those writes to the kernel's bursts,
 which in longer moves caused the stalls above, so the setting stays.
+
+## A window of commits
+
+After a source's machine was lost, its shard once stalled for 33 s ([scale.md](scale.md), run 19). I blamed the unpaced base backups, which was a **wrong guess**.
+Run 26 repeated the stall, for 37 s, and `pg_waldump` showed that 99.9% of the WAL was `FPI_FOR_HINT`: the backfill had reached the quarter of the table that was not all-visible,
+and with data checksums its first hint bit logs each page. That made 45 MB/s, of which the only standby received 25 on a busy link, so the backlog grew to 450 MB.
+Any table with many recent writes can do that, also without a failover. With the backfill finished, the base backup alone ran at 65 MB/s with a write p99 of 45 ms, so it stays unpaced.
+
+| Option | Outcome |
+|---|---|
+| Let the feedback go below `--min-rate` | It probes one shard of each host, and verification reads at 16 times the default floor. Not built. |
+| Pause while a probe commit is overdue | Needs a threshold in time, and probes on every shard. Not built. |
+| Read at most 32 MB ahead of a quorum commit, for each shard | Chosen. No timer, and one commit for each 8 MB. The same fault had a slowest write of 0.58 s during the same flood of WAL (run 28). |
+
+The failover itself took 3.8 s in run 26, and writes waited 4.5 s. The standby needed 1.3 s to connect to the new primary, apparently a lost SYN on links that the backfill kept full.
+Hosts now drop to 8 MB/s for 3 s when a term rises. The slowest write of run 28 took 2.2 s; that is one failover each, so chance may be part of it.
+
+## Workers in lockstep, and the gain
+
+A source's six workers took turns for each piece, so they finished together and then read six chunks at once: 96 MB with 64 destinations. They now deliver one chunk at a time, and start one by one.
+With a gain of 0.1, the rate of four noisy hosts moved between 7 and 81 MB/s within seconds, so the gain now decays to 0.025. Run 27 tried both in turn,
+but the median read drifted between 3.5 and 8 ms meanwhile, so **their separate gains are unknown**. `SCHED_IDLE` for the new shards' processes changed nothing measurable.
+
+On 12 hosts, the write p99 was about 30 ms without a move and with the tail alone, 32 ms at 32 MB/s in all, and 37 to 50 ms at 100 MB/s.
+So 1.25 times the baseline would allow about 5 MB/s for each host, and 200 GB would take over 12 minutes on 54 of them.

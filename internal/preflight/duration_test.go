@@ -48,7 +48,12 @@ func TestPlan_EstimateDurations(t *testing.T) {
 	unthrottled := shardmap.Throttle{MinRate: shardmap.UnlimitedRate}
 	require.InEpsilon(t, 162, estimateDurations(t, 16, 28e9, 3.4e9, 12, 4, 1.6, unthrottled).TotalSeconds, 0.3)
 	require.InEpsilon(t, 105, estimateDurations(t, 16, 28e9, 3.4e9, 24, 4, 1.8, unthrottled).TotalSeconds, 0.3)
-	require.InEpsilon(t, 330, estimateDurations(t, 16, 203e9, 24e9, 54, 4, 0.5, shardmap.Throttle{}).TotalSeconds, 0.3)
+	// Feedback lengthens the copy, but not beyond the time at the minimum rate.
+	estimateCopy := func(minRate int64) float64 {
+		return estimateDurations(t, 16, 200e9, 24e9, 48, 4, 0.5, shardmap.Throttle{MinRate: minRate}).CopySeconds
+	}
+	require.InEpsilon(t, 1.6*estimateCopy(shardmap.UnlimitedRate), estimateCopy(0), 0.001)
+	require.InEpsilon(t, 24e9/100e6, estimateCopy(100e6), 0.001)
 	// Its extrapolation.
 	require.InDelta(t, 3.9, estimateDurations(t, 64, 40e12, 3e12, 192, 64, 40, shardmap.Throttle{}).TotalSeconds/hour, 0.1)
 	throttled := estimateDurations(t, 64, 40e12, 3e12, 192, 64, 30, shardmap.Throttle{MinRate: 50e6, MaxRate: 100e6})
