@@ -54,7 +54,28 @@ Other commands in the same runs:
 | `abort` or `retire` after a full cutover | 1.16 (abort) | 1.46 (retire) | 3.11 (abort, after the rollback) |
 | `cleanup` | 0.24 | 0.46 | 0.97 |
 
-`reversing` is the largest fixed cost, and is unchanged. No large data set was timed.
+`reversing` was the largest fixed cost in these runs.
+
+## Many tables and much data
+
+`bench/commands --replicas 1 --shards 2 --target-shards 4` on tmpfs, with a load average of 20 to 70, so compare CPU times. No command has a fixed wait,
+and none grew faster than the data or the number of tenants. Several grew with the number of tables, or its square.
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| The map's tables, keys and sequences are stored compressed, and decoded only when they change | 1,000 tables: CPU-seconds of the Go processes in a cutover | 15 to 17 | 0.9, 1.5 |
+| | median pause of a range | 106, 165 ms | 17, 28 ms |
+| A restricted DDL operation frees its plans | Backend's ms for each of the first and of the last 500 of 2,000 | 3.1, 8.8 | 2.7, 2.2 |
+| Verification skips empty tables and prepares no statement | 1,000 tables: CPU-seconds of PostgreSQL | 28, 29 | 15, 17 |
+| | of the agents | 17, 17 | 6, 9 |
+| The definitions, which each router reads every 5 s, list no user function | 3,000 tables | 806 ms | 162 ms |
+| Preflight finds the constraints of domains by their index | 3,000 tables | 9,032 ms | 137 ms |
+| The sequences' query avoids the wrong index of `pg_depend` | 3,000 tables, no statistics yet | 4,715 ms | 97 ms |
+
+The map's schema could also have its own etcd key. That would save its compressed bytes in each update, but every read, watch and compare-and-set would have to pair two keys. Not built.
+
+What remains is linear in the tables. The largest part is one restricted operation of 4 to 6 ms for each index and each table with a lookup index: with 3,000 tables, 44 of a new shard's 70 s of statements in `start`.
+Batching them needs the tables' sizes, since a large index should keep its own transaction. With 3,000 tables the closed layout also exceeds its 5 s for the removal of the move's objects, and keeps some until `cleanup`.
 
 ## The cut of 943 ms
 

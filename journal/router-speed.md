@@ -31,6 +31,7 @@ Before, writes were 58% of the router's time, and the one to the shard was the l
 | No loop over the ranges while none has moved | routing by the old key, 4,096 ranges, shared cores | 205 µs, 50 kB | 3.9 µs, 0.5 kB |
 | COPY text in runs of ordinary bytes | router's µs for each row of `COPY TO`, 1 shard | 2.3 | 1.1 |
 | | of `COPY FROM` | 12.4 | 6.4 |
+| The tenant comes from routing, which hashes the key anyway | share of a point read's samples in the separate call, 1 core; some were cache misses that routing now takes | 3.1% | 0 |
 
 ## Batches
 
@@ -80,7 +81,8 @@ An earlier, noisier run added 216 µs at p50, and PgBouncer 115 µs.
 | `COPY TO`, rows/s | 983,000 | 1,026,000 | 979,000 | 919,000 |
 | `COPY FROM`, rows/s | 320,000 | 129,000 | 103,000 | 104,000 |
 
-The direct client decrypts TLS itself, which the router's client does not. `COPY FROM` is the worst gap; on 4 shards two thirds of the router's time there is routing.
+The direct client decrypts TLS itself, which the router's client does not. `COPY FROM` was the worst gap, and [has since changed](copy-through-the-router.md#speed).
+A later profile found 67% of a point read and 63% of a write in system calls, and at most 7% in routing.
 
 ## Not kept
 

@@ -41,7 +41,9 @@ func (p *Plan) SpareBusyHosts(groups []*shardmap.Group, hosts map[string]HostCap
 		}
 	}
 	computeSeconds := func(name string) float64 { return work[name] / hosts[name].countSpareCores() }
-	names := slices.SortedFunc(maps.Keys(hosts), func(a, b string) int { return cmp.Or(cmp.Compare(computeSeconds(b), computeSeconds(a)), cmp.Compare(a, b)) })
+	names := slices.SortedFunc(maps.Keys(hosts), func(a, b string) int {
+		return cmp.Or(cmp.Compare(computeSeconds(b), computeSeconds(a)), cmp.Compare(a, b))
+	})
 	medianSeconds := computeSeconds(names[len(names)/2])
 	for _, name := range names[:len(names)/sparedHostDivisor] {
 		if readWork[name] > 0 && medianSeconds > 0 && computeSeconds(name) > bottleneckFactor*medianSeconds {
