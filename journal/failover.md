@@ -73,6 +73,9 @@ From the start of a rewind until consistency, a replica votes as empty, and the 
 The second rule detects the loss and cannot undo it, since `pg_rewind` works in place. Preventing it needs a base backup whenever the other standby lags or is absent.
 That would turn a write outage of seconds into one of hours on a large shard, so it was not built, and `docs/guarantees.md` states the limit.
 
+From the kill of a primary and its agent to the next insert took a median of 166 ms before these rules and 168 ms after (64 alternating runs each, one idle shard, shared machine).
+Seeded moves with `kill-host` varied too much to compare: medians of 0.89 and 1.33 s before, 0.96 and 1.32 s after. One wait took 3.26 s, with three clusters on ten shared cores; its cause was not established.
+
 ## Measured
 
 One shard on tmpfs, load average near 100, from the signal to the next acknowledged insert through a router:
