@@ -66,6 +66,7 @@ and none grew faster than the data or the number of tenants. Several grew with t
 | The map's tables, keys and sequences are stored compressed, and decoded only when they change | 1,000 tables: CPU-seconds of the Go processes in a cutover | 15 to 17 | 0.9, 1.5 |
 | | median pause of a range | 106, 165 ms | 17, 28 ms |
 | A restricted DDL operation frees its plans | Backend's ms for each of the first and of the last 500 of 2,000 | 3.1, 8.8 | 2.7, 2.2 |
+| The indexes of 64 partitions are attached in one operation | 1,000 partitions: CPU-seconds of PostgreSQL in `start` | 145, 141 | 106 |
 | Verification skips empty tables and prepares no statement | 1,000 tables: CPU-seconds of PostgreSQL | 28, 29 | 15, 17 |
 | | of the agents | 17, 17 | 6, 9 |
 | The definitions, which each router reads every 5 s, list no user function | 3,000 tables | 806 ms | 162 ms |

@@ -163,7 +163,7 @@ func (s *Schema) setPreData(entries []Entry) {
 }
 
 func (s *Schema) setPostData(entries []Entry) {
-	var others []Statement
+	var others [][]Entry
 	postponedViews := map[string]bool{}
 	for _, entry := range entries {
 		entry.Lines = slices.DeleteFunc(entry.Lines, func(line string) bool { return strings.HasPrefix(line, "SET default_") })
@@ -176,8 +176,24 @@ func (s *Schema) setPostData(entries []Entry) {
 		case entry.Type == "INDEX" && (index == nil || !postponedViews[index[1]]), entry.Type == "CONSTRAINT":
 			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: formatAdministratorScript(entry)})
 		default:
-			others = append(others, Statement{Kind: KindOther, SQL: formatAdministratorScript(entry)})
+			others = appendToGroups(others, entry)
 		}
 	}
-	s.PostData = append(s.PostData, others...)
+	for _, group := range others {
+		s.PostData = append(s.PostData, Statement{Kind: KindOther, SQL: formatAdministratorScript(group...)})
+	}
+}
+
+// maxAttachmentCount bounds the locks of one Statement.
+const maxAttachmentCount = 64
+
+// appendToGroups starts a new group, unless entry continues the attachments of partitions' indexes.
+// Those read no rows, so a transaction for each would cost far more than they do.
+func appendToGroups(groups [][]Entry, entry Entry) [][]Entry {
+	last := len(groups) - 1
+	if last < 0 || entry.Type != "INDEX ATTACH" || groups[last][0].Type != entry.Type || len(groups[last]) == maxAttachmentCount {
+		return append(groups, []Entry{entry})
+	}
+	groups[last] = append(groups[last], entry)
+	return groups
 }
