@@ -36,7 +36,8 @@ func newRoleCommand(role, description string, run func(context.Context, *config.
 			return err
 		}
 		logger = logger.With("node", node.Name)
-		if process.IsSessionLeader() {
+		// No client waits for an agent, whose copying would take the cores from the shards.
+		if role != "agent" && process.IsSessionLeader() {
 			if _, err := process.RaiseSessionPriority(); err != nil {
 				logger.Info("cannot raise the CPU priority, so latency suffers if PostgreSQL keeps this machine's cores busy", "error", err)
 			}
