@@ -138,7 +138,7 @@ func (c *cluster) buildConfig(address string) *pgx.ConnConfig {
 	server := c.servers[0]
 	config := server.Connector.BuildConfig(address, postgrestest.Database)
 	config.User, config.Password = server.Credentials.ApplicationUser, server.Credentials.ApplicationPassword
-	config.RuntimeParams, config.OnNotice = map[string]string{}, nil
+	config.RuntimeParams, config.OnNotice, config.AfterConnect = map[string]string{}, nil, nil
 	config.TLSConfig = &tls.Config{RootCAs: config.TLSConfig.RootCAs, ServerName: config.TLSConfig.ServerName}
 	return config
 }
