@@ -15,7 +15,7 @@ const UnlimitedRate = 1_000_000_000_000
 // The defaults of Throttle.
 const (
 	DefaultMinRate        = 8_000_000
-	DefaultLatencyMargin  = time.Millisecond
+	DefaultLatencyMargin  = 700 * time.Microsecond
 	DefaultMaxSnapshotAge = 5 * time.Minute
 )
 
