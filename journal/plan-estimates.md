@@ -11,6 +11,6 @@ which overstates a bloated source. The inbox is bounded by the WAL that the sour
 | Work per machine over all of its cores, fitted to the hot host in runs 5 and 12 | `806659c` | 177, 162 s and 109, 105 s (run 17); 240, 128 s (run 18). Its costs included the hot shard's traffic, so it doubled the time of other hosts |
 | **Work per machine over its idle cores**, fitted to the hot and the ordinary hosts of run 19 | `609199c` | 258, 265 s (run 22). It was landed before that run, and not changed afterwards |
 | The same, with the default throttle | `95993e1` | 193, 332 s (run 32): **42% too low**. The hosts used 1.7 of 4 cores |
-| **The same, and 1.6 times as long a copy under feedback** | `64c063e` | Fitted to run 32, and to run 25, whose rate would have given 1.5 times its estimate |
+| **The same, and 1.6 times as long a copy under feedback** | `64c063e` | Fitted to run 32, and to run 25, whose rate would have given 1.5 times its estimate. The only later `full` run lost a machine: 286, about 408 s (run 35) |
 
-The 50 MB/s per target is still an assumption. Near a shard's saturation the model is a lower bound: the moves of runs 20 and 29 took up to four times its estimate, which is why the plan also shows the time at the floor.
+The 50 MB/s per target is still an assumption. Near a shard's saturation the model is a lower bound: the moves of runs 20, 29 and 36 took up to four times its estimate, which is why the plan also shows the time at the floor.

@@ -15,7 +15,7 @@ No move had more than 5 GB or 80 shards, and the deployment benchmark seeded, lo
 
 ## Every run
 
-All runs together took 553 core-hours. The machines are described in [capacity.md](../docs/capacity.md#measurements). "Hosts" have 4 cores unless stated. A run passed the checker unless it says otherwise.
+All runs together took 818 core-hours. The machines are described in [capacity.md](../docs/capacity.md#measurements). "Hosts" have 4 cores unless stated. A run passed the checker unless it says otherwise.
 
 | | Commit | Run | Result |
 |---|---|---|---|
@@ -41,6 +41,19 @@ All runs together took 553 core-hours. The machines are described in [capacity.m
 | 22 | `609199c` | `full`, minimum rate 160 MB/s, 8 cores for the largest source | 265 s, retired. 101 CPU-s per GB, 6.1 bytes written per byte |
 | 23 | `609199c` | `wide`, and 16 to 64 with 1 GB, on the same 36 hosts | 41 and 18 s; median pauses 255 and 145 ms |
 | 24 | `609199c` | 10 GB on 6 and 12 hosts | 156 and 110 s (planned: 155 and 104). Copying took 115 and 57 s; why the rest took 41 and 53 s was not examined |
+| 25 | `33bf758` | 4 to 16, 20 GB, 12 hosts, a third of the load | The default throttle chose about 95 MB/s; the rate was then set by hand. Runs 25 to 28 are one **unchecked** history |
+| 26 | `33bf758` | The same, minimum rate 100 MB/s, the hot source's machine cut off and wiped | Writes waited 4.5 s in the failover, and later **37 s**, with over 700 errors |
+| 27 | Before `e474fbd` | Gains and read schedules in turn | Inconclusive; **stopped** at 14 GB |
+| 28 | Before `e474fbd` | Run 26 with the window of commits | 2.2 s in the failover and 0.58 s afterwards; 10 errors |
+| 29 | Before `e474fbd` | 4 to 16, 1 GB, 11 hosts, rising load | 15, 20 and 21 s up to 1,020 + 5,100. Then, **unchecked**: 34 s at 1,260 + 6,300, and **stopped** after 90 s at 1,500 + 7,500, where the hot host was 80% busy before the move and reads waited 7 s |
+| 30 | `2a67f7d` | 28 GB on 24 and 12 hosts, unthrottled | 69.5 and 110 s (planned: 64 and 115). Copying took 50 and 87 s, and verification with the cuts 10 and 13 s |
+| 31 | `2a67f7d` | `full`, 48 hosts | **Refused** by the plan: 12 disks were up to 2 GB short |
+| 32 | `95993e1` | `full`, default throttle, 54 hosts, 8 cores for the largest source | 332 s (planned: 193), retired |
+| 33 | `95993e1` | `wide`, and 16 to 64 with 1 GB, on 24 hosts | 105 and 16 s; median pauses 233 and 85 ms. Preparing took 57 s, with two changes of leader, one needless election and a write of 1.8 s |
+| 34 | `65836d5` | `wide`, 24 hosts | 71 s, of which preparing took 33; median pause 288 ms |
+| 35 | `64c063e` | `full`, default throttle, three machines destroyed and replaced | Copy 357 s, verification 35 s, abort 26 s; 4 errors. It was verified after 405 s, and the plan said 286 |
+| 36 | `87d9ebf` | Rising load, 3 GB, 45 hosts | 25, 35 and 72 s at 4, 6 and 8 times the load. **Failed**: at 8 times, 41 writes waited over 2 s. There was no other violation |
+| 37 | `87d9ebf` | `wide`, and 16 to 64 with 1 GB, on 54 hosts | 47 and 12 s; median pauses 242 and 103 ms, which is **2.3 times** |
 
 From run 16 on, the seeding writes no full-page images, so a promoted standby has no hint bits.
 
@@ -52,7 +65,7 @@ One unpartitioned checker then passed all 3.3 million requests and 60 million ro
 
 90 s after the first loss, the shard that had failed over committed almost nothing for 33 s. Its new primary's host was sending 225 MB/s, about the link's limit: the backfill at its forced rate,
 two base backups, and WAL for the only standby, with a checkpoint every 7 s, probably from the hint bits that the backfill set. The blocked requests took all of the load generators' connections,
-so every shard's latency rose. **Not fixed**, and the cause is inferred from the logs. Base backups are not paced, and `--min-rate` overrides the feedback that would have yielded.
+so every shard's latency rose. Run 26 showed that the hint bits were the cause, and not the base backups; [backfill-pacing.md](backfill-pacing.md#a-window-of-commits) has the fix.
 
 ## What was fixed
 
@@ -62,10 +75,15 @@ so every shard's latency rose. **Not fixed**, and the cause is inferred from the
 | 2.5 busy cores per host in run 3 without any copying | Each standby connected to its primary twice a second until its slot was synchronized; ticket polls at 20 Hz on every primary | A kept connection; slow polls unless a shard has both owned and follower rows | Not measured apart: run 10 also has the larger batches of cuts |
 | The largest source's hosts had no room for their share of new replicas | Placement counted replicas | A limit per host from its free space | `full` fits on 48 disks of 25 GB |
 | Median pause 2.6 times that of 16 sources | A batch grew to 46 new shards | At most 16 | 1.8 times (run 23), on other machines; some of that is a slower run at 16 sources |
+| The hot source's host bounds both speed and latency | It got as many new replicas as any other | Up to a tenth of the hosts get fewer, and stay underused after the move | Twice the hosts gain 1.58 instead of 1.4 to 1.5 times; on other machines, and together with the read schedule |
+| Run 33 | The controller prepared 256 shards at once on 2 cores | 8 for each core (run 34), then 32 | Preparing from 57 s to 33 s, and to 19 s on more hosts; no change of leader |
 
 ## Left as it is
 
-- **The throttle on noisy machines** (run 15). The mean of five probes varies by several margins, and a host's latency comes mostly from other hosts' rows.
-  Multiplicative changes keep whatever ratio chance gives the hosts, and the slowest decides. One rate for the cluster, divided by the remaining bytes, should fix both; it is not built.
-- **Doubling the hosts gains 1.4 to 1.5 times.** The hot source's host is at 3.4 of 4 cores in both cases. Keeping new replicas off it would help, but leave the new layout unbalanced for good.
+- **The latency limit.** The default margin gives 1.6 to 1.7 times the p99. The rate that would keep 1.25 times misses the 10 minutes, and bare PostgreSQL misses 10 ms anyway.
+- **Doubling the hosts gains 1.58 times.** About 20 s of each move are planning, preparing, verifying and cutting.
+- **A primary near saturation** (runs 20, 29 and 36). In run 36, 613 sessions of the hot primary waited for a table lock just before its stream began, and with 5.7 of 8 cores busy anyway, the backlog lasted 15 s.
+  The move causes that, and nothing makes it wait for a quieter moment. The 5.0 s of run 20 did not recur at that load, so their cause is unproven.
+- **The map is sent whole**, three times for each cut. Storing the ranges apart from what a cut changes would make etcd's traffic linear.
+- **The pause at 64 sources** was 1.8 times that at 16 in run 23, and 2.3 to 3.4 times in runs 33, 34 and 37. It stayed near 250 ms, while that at 16 fell. Freeze and close wait for the slowest of 64 shards.
 - A replica group's members are the same three hosts for many shards, so a failover moves all of a lost host's primaries to two hosts.
