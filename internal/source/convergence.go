@@ -133,7 +133,7 @@ func (t *tail) describeBottleneck(lag time.Duration) string {
 	// Decoding also lags behind a slow destination, once its queue has filled the budget.
 	isQueueSlow := slowest != nil && (t.queuedBytes > t.reader.TailBudgetBytes/2 || t.clock.measureAge(t.decoded.LSN) < lag/2)
 	switch {
-	case t.measureReleaseStall() > 0:
+	case t.measureReleaseStall() >= lag/2: // A short stall does not explain a long lag.
 		return "the source or its standbys do not confirm its log"
 	case t.hold != nil && (slowest == nil || slowest.entries[0].position.IsAfter(t.released)):
 		return "a verification holds the stream"
