@@ -4,7 +4,6 @@ package postgrestest
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -98,9 +97,4 @@ func CreateTempDirectory(t testing.TB) string {
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	require.NoError(t, postgres.SetOwner(directory))
 	return directory
-}
-
-// GenerateLoopbackHost returns a random address in 127.0.0.0/8, so that parallel tests can use the same ports.
-func GenerateLoopbackHost() string {
-	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)) //nolint:gosec // Not a secret.
 }
