@@ -48,6 +48,8 @@ Each test failed before its fix, unless its row says otherwise.
 | 36 | Only a complete copy acknowledges commits | `syncrep.c` counts any streaming walsender, also while its standby replays a base backup or a rewind | That replica votes as empty, so one old disk could lose a commit. | Another name until it is consistent ([failover.md](failover.md)). `TestFailover_IncompleteCopyAcknowledgesNoCommit` |
 | 37 | A controller with an old disk never votes | It used its disk after 5 s if a member was absent | **The map went back.** | It waits, unless its disk is proven ([etcd-membership.md](etcd-membership.md)). `TestController_OldDiskAndLaggingMemberAreNoQuorum` |
 | 38 | A restart of a controller costs no quorum | Between `MemberRemove` and `MemberPromote` there are two voters | If one of them failed in that second, etcd stopped until it returned. | A proven disk keeps its vote; after a reboot the gap is unavoidable. `TestController_RestartKeepsItsVote` |
+| 39 | `=`, a key type's name and a one-argument aggregate with a built-in's name have the built-in meaning | `catalog/namespace.c` searches `pg_catalog` first only if `search_path` omits it. A user's `max(uuid)` or `=` on `varchar` is an overload on any path. | **Wrong routes or merges** | Refused where such a definition exists; the aggregates of known extensions such as `citext` are exempt. `TestPlan_Route_FollowsNameAndTypeResolution`, extended with the fix. |
+| 40 | A merged `double precision` sum is printed in its shortest exact form | `utils/adt/float.c`, `float8out`: an `extra_float_digits` of 0 or less rounds | More digits than one database prints | The router rounds too, which is no more code than a refusal. `TestRun_MergedSumFollowsExtraFloatDigits`, written with the fix. |
 
 Rows 2 to 4 are refused instead of copied. Copying them needs the reports to be rows of a table, which every reference write would pay for.
 For row 8, the walsender could return to TCP, which adds TLS to every message.
@@ -57,8 +59,6 @@ For row 8, the walsender could return to TCP, which adds TLS to every message.
 | Assumption | Evidence against it | Effect |
 |---|---|---|
 | The owners of tables trust each other | `replication/logical/worker.c` switches to each table's owner (`SwitchToUntrustedUser`); the applier uses one role for all | That role is no superuser, but one owner's code can use another's tables. See `owner-privileges.md`. |
-| `=`, a key type's name and a one-argument aggregate with a built-in's name have the built-in meaning | `catalog/namespace.c` searches `pg_catalog` first only if `search_path` omits it. A user's `max(uuid)` is an overload on any path. | One that is redefined to mean something else gives wrong routes or merges. The router resolves no types, and refusing every such name would refuse all users of `citext` and `vector`. |
-| A merged `double precision` sum is printed in its shortest exact form | Manual, `extra_float_digits`: 0 or less rounds | Such a session sees more digits of the same value. |
 
 ## Assumptions that hold
 

@@ -16,6 +16,15 @@ type Definitions struct {
 	Relations    []Relation     `json:"relations"`
 	Functions    []Function     `json:"functions"`
 	ImplicitCode []ImplicitCode `json:"implicit_code"`
+	Overrides    []Override     `json:"overrides"`
+}
+
+// Override is an operator = on a key type, or a type with a key type's name, that PostgreSQL can select instead of the built-in one.
+type Override struct {
+	Schema      string `json:"schema"`
+	Description string `json:"description"`
+	// IsInCatalog is true if pg_catalog has an object with the same name and argument types, so that the order of search_path decides.
+	IsInCatalog bool `json:"is_in_catalog"`
 }
 
 // ImplicitCode is an object that runs SQL although no statement names it. An expression of built-in functions alone is omitted.
@@ -49,11 +58,12 @@ type Function struct {
 	// Extension is empty for a function of the application.
 	Extension string `json:"extension"`
 	// Body also has the defaults of the arguments. An aggregate's has calls of its support functions.
-	Body        string `json:"body"`
-	IsAggregate bool   `json:"is_aggregate"`
-	ReturnsSet  bool   `json:"returns_set"`
-	IsVolatile  bool   `json:"is_volatile"`
-	IsImmutable bool   `json:"is_immutable"`
+	Body          string `json:"body"`
+	ArgumentCount int    `json:"argument_count"`
+	IsAggregate   bool   `json:"is_aggregate"`
+	ReturnsSet    bool   `json:"returns_set"`
+	IsVolatile    bool   `json:"is_volatile"`
+	IsImmutable   bool   `json:"is_immutable"`
 	// TakesRow is true if the first argument is composite, so that row.name can call the function.
 	TakesRow bool `json:"takes_row"`
 }

@@ -21,6 +21,7 @@ SELECT json_build_object(
                 WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e'),
             'body', concat_ws(E'\n', pg_get_expr(proargdefaults, 0), prosrc, pg_get_function_sqlbody(pg_proc.oid), (
                 SELECT format('%s() %s()', aggtransfn, aggfinalfn) FROM pg_aggregate WHERE aggfnoid = pg_proc.oid)),
+            'argument_count', pronargs,
             'is_aggregate', prokind IN ('a', 'w'),
             'returns_set', proretset,
             'is_volatile', provolatile = 'v',
@@ -30,6 +31,21 @@ SELECT json_build_object(
         FROM pg_proc
         JOIN application_schema ON application_schema.oid = pronamespace
         JOIN pg_language ON pg_language.oid = prolang),
+    'overrides', (
+        WITH key_type AS (
+            SELECT oid, typname FROM pg_type
+            WHERE oid = ANY ('{int2,int4,int8,numeric,text,varchar,bpchar,name,bytea,uuid,bool,date,timestamp,timestamptz}'::regtype[])
+        ), override (schema_oid, description, is_in_catalog) AS (
+            SELECT typnamespace, 'type ' || oid::regtype, true FROM pg_type WHERE oid >= 16384 AND typname IN (SELECT typname FROM key_type)
+            UNION ALL
+            SELECT oprnamespace, 'operator ' || custom.oid::regoperator, EXISTS (
+                SELECT FROM pg_operator WHERE oid < 16384 AND (oprname, oprleft, oprright) = (custom.oprname, custom.oprleft, custom.oprright))
+            FROM pg_operator AS custom JOIN pg_type AS left_type ON left_type.oid = oprleft JOIN pg_type AS right_type ON right_type.oid = oprright
+            -- The router derives no key from a comparison across type categories.
+            WHERE custom.oid >= 16384 AND oprname = '=' AND left_type.typcategory = right_type.typcategory
+                AND oprleft IN (SELECT oid FROM key_type) AND oprright IN (SELECT oid FROM key_type))
+        SELECT json_agg(json_build_object('schema', nspname, 'description', description, 'is_in_catalog', is_in_catalog) ORDER BY description COLLATE "C")
+        FROM override JOIN application_schema ON application_schema.oid = schema_oid),
     'implicit_code', (
         WITH expression (kind, name, relation_oid, tree) AS (
             SELECT 'default of column', attname, adrelid, adbin FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,7 +27,8 @@ const (
 		pg_catalog.current_setting('default_transaction_isolation'),
 		pg_catalog.current_setting('default_transaction_read_only'), pg_catalog.current_setting('lock_timeout'), current_user,
 		pg_catalog.current_setting('statement_timeout'),
-		pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('session_replication_role')`
+		pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('session_replication_role'),
+		pg_catalog.current_setting('extra_float_digits')`
 )
 
 type environmentKey struct{ user, settingsSQL string }
@@ -47,6 +49,7 @@ type environment struct {
 	isReadOnly          bool
 	hasLockTimeout      bool
 	hasStatementTimeout bool
+	extraFloatDigits    int
 	// hint is set only in a transaction's own copy.
 	hint sqlroute.Hint
 }
@@ -101,7 +104,8 @@ func (s *session) readEnvironment(resolved *environment, shard string) error {
 	resolved.isolationLevel, resolved.isReadOnly, resolved.hasLockTimeout = values[1], values[2] == "on", values[3] != "0"
 	resolved.hasStatementTimeout = values[5] != "0"
 	resolved.parserSettings = strings.Join([]string{string(resolved.searchPath), parameters["TimeZone"], parameters["DateStyle"], parameters["IntervalStyle"]}, "\x00")
-	return nil
+	resolved.extraFloatDigits, err = strconv.Atoi(values[9])
+	return err
 }
 
 // reportParameters sends a ParameterStatus for each value that has changed since the last call.

@@ -24,7 +24,7 @@ func (s *session) runOnMultipleShards(e *execution) error {
 	}
 	// Whether a write may stand is unknown until every shard has replied.
 	e.isBuffered = e.isStep || e.takesLock || e.rowLimit > 0
-	rowCount, err := s.mergeRows(e, s.route.NewMerger(sources, e.portal.arguments.ResultFormats, e.participants[0].rankText))
+	rowCount, err := s.mergeRows(e, s.route.NewMerger(sources, e.portal.arguments.ResultFormats, s.transaction.effective.extraFloatDigits, e.participants[0].rankText))
 	if err != nil {
 		return err
 	}

@@ -190,7 +190,7 @@ func (c *testCluster) executeSharded(shardMap *shardmap.Map, e execution) (actua
 	}
 	rows := sources[0]
 	if len(sources) > 1 {
-		rows = route.NewMerger(sources, e.resultFormats, c.rankText)
+		rows = route.NewMerger(sources, e.resultFormats, 1, c.rankText)
 	}
 	for {
 		row, err := rows.ReadRow()

@@ -42,8 +42,8 @@ type userFunction struct {
 	name     string
 	class    nameClass
 	takesRow bool
-	// hasPlainOverload is true if one of the functions is not an aggregate.
-	hasPlainOverload bool
+	// canOverrideAggregate is true if a call with at most one argument can resolve to a function with unknown merge semantics.
+	canOverrideAggregate bool
 }
 
 func getStricterClass(first, second nameClass) nameClass {
@@ -59,7 +59,8 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 			}
 		}
 		combined.takesRow = combined.takesRow || function.TakesRow
-		combined.hasPlainOverload = combined.hasPlainOverload || !function.IsAggregate
+		combined.canOverrideAggregate = combined.canOverrideAggregate || !function.IsAggregate ||
+			function.ArgumentCount <= 1 && !slices.Contains(selfContainedExtensions, function.Extension)
 		s.functions[function.Name] = combined
 	}
 	for _, function := range functions {

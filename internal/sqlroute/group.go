@@ -32,12 +32,13 @@ type accumulator struct {
 
 // groupReader reads every source to its end, then yields one row for each group.
 type groupReader struct {
-	plan          *mergePlan
-	sources       []RowSource
-	resultFormats []int16
-	groupsByKey   map[string]*group
-	groups        []*group
-	byteCount     int
+	plan             *mergePlan
+	sources          []RowSource
+	resultFormats    []int16
+	extraFloatDigits int
+	groupsByKey      map[string]*group
+	groups           []*group
+	byteCount        int
 }
 
 func (r *groupReader) ReadRow() ([][]byte, error) {
@@ -148,7 +149,7 @@ func (r *groupReader) finishGroup(finished *group) error {
 		state := &finished.accumulators[index]
 		var output []byte
 		var err error
-		if totals[index], output, err = state.computeResult(definition.function); err != nil {
+		if totals[index], output, err = state.computeResult(definition.function, r.extraFloatDigits); err != nil {
 			return err
 		}
 		switch {

@@ -257,7 +257,7 @@ func (p *mergePlanner) addAggregate(expression *pg.Node, outputIndex int) {
 	switch function := p.schema.findUserFunction(call); {
 	case added.function == 0:
 		p.refuseFeature("aggregate " + getString(call.Funcname[len(call.Funcname)-1]))
-	case len(call.Args) > 1, function != nil && function.hasPlainOverload:
+	case len(call.Args) > 1, function != nil && function.canOverrideAggregate:
 		p.refuseFeature("a call of " + name + " that can be user-defined (write pg_catalog." + name + " for the built-in aggregate)")
 	case added.function == functionMinimum, added.function == functionMaximum:
 		// The shard with the extreme value has already applied the wrappers to it.

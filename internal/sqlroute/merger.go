@@ -39,11 +39,12 @@ func evaluateRowCount(rowCount *operand, in inputs, clause, negativeCode string)
 // Merger yields the client's rows from those of several Targets. It holds one
 // row for each source or, for an aggregation, DISTINCT or a linguistic collation, at most MaxGroupBytes.
 type Merger struct {
-	plan          *mergePlan
-	sources       []RowSource
-	resultFormats []int16
-	ranker        TextRanker
-	rowTargets    []int
+	plan             *mergePlan
+	sources          []RowSource
+	resultFormats    []int16
+	extraFloatDigits int
+	ranker           TextRanker
+	rowTargets       []int
 	// rows is nil before the first call of ReadRow.
 	rows RowSource
 	// remainingLimit is negative if there is no limit.
@@ -54,12 +55,12 @@ type Merger struct {
 }
 
 // NewMerger returns the Merger of sources, one for each Target, for a read or a
-// write with RETURNING. resultFormats are the client's result format codes. The
-// Merger does not refer to r afterwards.
-func (r *Route) NewMerger(sources []RowSource, resultFormats []int16, ranker TextRanker) *Merger {
+// write with RETURNING. resultFormats are the client's result format codes, and
+// extraFloatDigits is its extra_float_digits. The Merger does not refer to r afterwards.
+func (r *Route) NewMerger(sources []RowSource, resultFormats []int16, extraFloatDigits int, ranker TextRanker) *Merger {
 	return &Merger{
 		plan: cmp.Or(r.merge, &mergePlan{}), sources: slices.Clone(sources), resultFormats: slices.Clone(resultFormats), ranker: ranker,
-		remainingLimit: r.limit, remainingOffset: r.offset, rowTargets: r.RowTargets,
+		remainingLimit: r.limit, remainingOffset: r.offset, rowTargets: r.RowTargets, extraFloatDigits: extraFloatDigits,
 	}
 }
 
@@ -74,7 +75,7 @@ func (m *Merger) openRows() (rows RowSource, err error) {
 		}
 	}
 	if plan.isGrouped {
-		return &groupReader{plan: plan, sources: m.sources, resultFormats: m.resultFormats}, nil
+		return &groupReader{plan: plan, sources: m.sources, resultFormats: m.resultFormats, extraFloatDigits: m.extraFloatDigits}, nil
 	}
 	return &sortedReader{plan: plan, unreadSources: m.sources}, nil
 }

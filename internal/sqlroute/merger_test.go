@@ -26,7 +26,7 @@ func createIntegerRow(clientValue []byte, hiddenValue uint64) [][]byte {
 func createMerger(t *testing.T, sql string, sources ...sqlroute.RowSource) *sqlroute.Merger {
 	route, err := routeStatement(createMap(t, listTestTables(), stateNoMove), sql, sqlroute.Request{})
 	require.NoError(t, err)
-	return route.NewMerger(sources, nil, nil)
+	return route.NewMerger(sources, nil, 1, nil)
 }
 
 func TestMerger_ReadRow_ReportsFirstErrorBeforeAnyRow(t *testing.T) {

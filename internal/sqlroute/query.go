@@ -82,6 +82,9 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	if a.err != nil {
 		return a.err
 	}
+	if err := p.schema.checkOverrides(searchPath); err != nil && len(a.relations)+len(a.insertedRows) > 0 {
+		return err
+	}
 	p.ParameterCount, p.CommandTag = a.parameterCount, getCommandTag(statement)
 	p.query = &query{
 		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount, texts: new(atomic.Pointer[[]rewrittenText]),

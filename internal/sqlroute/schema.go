@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -54,6 +55,7 @@ type schema struct {
 	functions     map[string]*userFunction
 	// implicitCode is by catalog.ImplicitCode.Table, with the root table standing for a partition.
 	implicitCode map[string][]CodeEffects
+	overrides    []catalog.Override
 	plans        planCache
 }
 
@@ -76,6 +78,7 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 		isReference, isListed := s.relationNames[name.name]
 		s.relationNames[name.name] = (isReference || !isListed) && named.table != nil && named.table.IsReference
 	}
+	s.overrides = definitions.Overrides
 	s.addFunctions(definitions.Functions)
 	s.addImplicitCode(definitions)
 	for _, relation := range definitions.Relations {
@@ -98,4 +101,20 @@ func (s *schema) findRelation(reference *pg.RangeVar, searchPath SearchPath) nam
 		}
 	}
 	return namedRelation{}
+}
+
+// checkOverrides refuses a searchPath under which = or the name of a key type can differ from the built-in one, on which routing relies.
+func (s *schema) checkOverrides(searchPath SearchPath) *Error {
+	for _, override := range s.overrides {
+		schemas := strings.Split(string(searchPath), searchPathSeparator)
+		// The index of an omitted pg_catalog is -1, which is also its precedence.
+		if index := slices.Index(schemas, override.Schema); index >= 0 && (!override.IsInCatalog || index < slices.Index(schemas, "pg_catalog")) {
+			hint := "Drop it, or remove its schema from search_path."
+			if override.IsInCatalog {
+				hint = "Put pg_catalog first in search_path."
+			}
+			return newRefusal(hint, "%s takes precedence over the built-in one in this search_path, so the router cannot determine shard keys", override.Description)
+		}
+	}
+	return nil
 }

@@ -14,6 +14,14 @@ import (
 const overloadSQL = `CREATE FUNCTION max(integer[]) RETURNS integer IMMUTABLE RETURN $1[1];
 	CREATE FUNCTION add_product(bigint, bigint, bigint) RETURNS bigint IMMUTABLE RETURN $1 + coalesce($2 * $3, 0);
 	CREATE AGGREGATE min(bigint, bigint) (SFUNC = add_product, STYPE = bigint, INITCOND = 0);
+	CREATE AGGREGATE bool_or(integer) (SFUNC = int4pl, STYPE = integer);
+	CREATE SCHEMA operators;
+	CREATE OPERATOR operators.= (LEFTARG = bigint, RIGHTARG = bigint, FUNCTION = int8ne);
+	CREATE SCHEMA types;
+	CREATE DOMAIN types.int8 AS numeric(5, -1);
+	CREATE SCHEMA overloads;
+	CREATE FUNCTION overloads.is_similar(varchar, varchar) RETURNS boolean IMMUTABLE RETURN lower($1) = lower($2);
+	CREATE OPERATOR overloads.= (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = overloads.is_similar);
 	CREATE FUNCTION describe_priority(priority) RETURNS text IMMUTABLE RETURN 'low';
 	CREATE CAST (priority AS text) WITH FUNCTION describe_priority;
 	CREATE FUNCTION has_number(text, integer) RETURNS boolean IMMUTABLE RETURN $1 = concat('t', $2);
@@ -42,6 +50,7 @@ func TestPlan_Route_FollowsNameAndTypeResolution(t *testing.T) {
 		"SELECT id, (SELECT sum(item) FROM generate_series(1, 3) item) FROM invoices": "",
 		"SELECT max(ARRAY[account_id]) FROM invoices":                                 "user-defined",
 		"SELECT (ROW(-id, 0, 0, '', 0, 0)::lines).* FROM invoices ORDER BY id":        "cannot resolve",
+		"SELECT bool_or(1) FROM invoices":                                             "user-defined",
 		"SELECT min(id, total) FROM invoices":                                         "user-defined",
 		"SELECT count(*) FROM invoices GROUP BY tableoid":                             "type with OID 26",
 		"SELECT (SELECT sum(total) FROM generate_series(1, 1)) FROM invoices":         outerAggregate,
@@ -52,6 +61,27 @@ func TestPlan_Route_FollowsNameAndTypeResolution(t *testing.T) {
 				require.Nil(t, refusal)
 			} else {
 				require.ErrorContains(t, refusal, expectedRefusal)
+			}
+		})
+	}
+
+	for searchPath, expectedRefusal := range map[string]string{
+		"operators, pg_catalog, public":        "operator operators.=(bigint,bigint)",
+		"types, pg_catalog, public":            "type types.int8",
+		"public, overloads":                    "operator overloads.=(character varying,character varying)",
+		"operators, types, public":             "",
+		"public, pg_catalog, operators, types": "",
+	} {
+		t.Run("search_path "+searchPath, func(t *testing.T) {
+			parsedPath := sqlroute.ParseSearchPath(searchPath, "")
+			_, err := cluster.planner.GetPlan(cluster.shardMap, parsedPath, "SELECT set_config('search_path', 'public', false)")
+			require.NoError(t, err)
+			for _, sql := range []string{"SELECT id FROM lines WHERE customer_id = 1::int8", "INSERT INTO lines (id, customer_id) VALUES (1, 1::int8)"} {
+				if _, err := cluster.planner.GetPlan(cluster.shardMap, parsedPath, sql); expectedRefusal == "" {
+					require.NoError(t, err)
+				} else {
+					require.ErrorContains(t, err, expectedRefusal)
+				}
 			}
 		})
 	}

@@ -61,7 +61,7 @@ func (t *total) addFloat(addend float64) error {
 }
 
 // computeResult returns the sum or the average, as a field and as text. Both are nil for NULL.
-func (t *total) computeResult(function aggregateFunction) (result field, text []byte, err error) {
+func (t *total) computeResult(function aggregateFunction, extraFloatDigits int) (result field, text []byte, err error) {
 	switch {
 	case t.typeOID == 0:
 		return field{}, nil, nil
@@ -72,7 +72,7 @@ func (t *total) computeResult(function aggregateFunction) (result field, text []
 		if function == functionAverage {
 			value /= float64(t.rowCount)
 		}
-		return field{t.typeOID, binary.BigEndian.AppendUint64(nil, math.Float64bits(value))}, formatFloat(value), nil
+		return field{t.typeOID, binary.BigEndian.AppendUint64(nil, math.Float64bits(value))}, formatFloat(value, extraFloatDigits), nil
 	case function == functionAverage:
 		average := t.exact.divideByCount(t.rowCount)
 		return field{pgtype.NumericOID, average.formatBinary()}, average.formatText(), nil
@@ -90,13 +90,18 @@ func (t *total) computeResult(function aggregateFunction) (result field, text []
 	return field{t.typeOID, value}, strconv.AppendInt(nil, integer, 10), nil
 }
 
-// formatFloat is float8out with the default extra_float_digits.
-func formatFloat(value float64) []byte {
+// float8Digits is DBL_DIG, the precision to which an extra_float_digits of 0 or less is added.
+const float8Digits = 15
+
+// formatFloat is float8out.
+func formatFloat(value float64, extraFloatDigits int) []byte {
 	switch magnitude := math.Abs(value); {
 	case math.IsInf(value, 1):
 		return []byte("Infinity")
 	case math.IsInf(value, -1):
 		return []byte("-Infinity")
+	case extraFloatDigits <= 0:
+		return strconv.AppendFloat(nil, value, 'g', max(float8Digits+extraFloatDigits, 1), 64)
 	case magnitude != 0 && (magnitude < 1e-4 || magnitude >= 1e15):
 		return strconv.AppendFloat(nil, value, 'e', -1, 64)
 	}
