@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -132,7 +133,10 @@ func TestRun_Cut(t *testing.T) {
 				requireCode(t, "40001", tryExecute(t, stale, sql, 5, 1, first))
 			}
 			requireCode(t, "40001", tryExecute(t, stale, "SELECT count(*) FROM items"))
-			requireCode(t, "40001", tryExecute(t, holding, readSQL, 1, 1, first))
+			for _, sql := range []string{readSQL, incrementSQL, insertSQL} {
+				requireHoldTimeout(t, holding, sql, 5, 1, first)
+			}
+			requireHoldTimeout(t, holding, "SELECT count(*) FROM items")
 			staleView.SetState(c.view.GetState())
 			require.Equal(t, []int64{1}, queryColumn[int64](t, stale, "SELECT total FROM items WHERE tenant_id = $1", first))
 			require.Equal(t, []int64{1}, queryWithRetries[int64](t, holding, readSQL, 1, 1, first))
@@ -277,4 +281,15 @@ func TestRun_WarmsTargets(t *testing.T) {
 	for _, shard := range c.target.Shards {
 		c.waitForBackend(shard, countBackends+" >= 3")
 	}
+}
+
+// requireHoldTimeout requires that sql fails with 40001. It repeats sql if the same short timeout has ended the wait for a connection.
+func requireHoldTimeout(t *testing.T, conn *pgx.Conn, sql string, arguments ...any) {
+	t.Helper()
+	var err error
+	require.Eventually(t, func() bool {
+		err = tryExecute(t, conn, sql, arguments...)
+		return err == nil || !strings.Contains(err.Error(), "SQLSTATE 53300")
+	}, testTimeout, pollInterval)
+	requireCode(t, "40001", err)
 }
