@@ -20,8 +20,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/twophase"
 )
 
-// closedShardTimeout bounds the removal of the move from the layout that no longer serves.
-const closedShardTimeout = 5 * time.Second
+const (
+	// closedShardTimeout is the time in which a shard of the layout that no longer serves must commit, or else be skipped.
+	closedShardTimeout = 5 * time.Second
+	// tableRemovalTimeout extends it for each table once the shard has committed, because the removal alters every table.
+	tableRemovalTimeout = 100 * time.Millisecond
+)
 
 // abortMove moves traffic back first, and then verifies the ranges that took writes on the new layout.
 func (d *driver) abortMove(ctx context.Context, shardMap *shardmap.Map) error {
@@ -92,10 +96,8 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		return err
 	}
 	// A closed shard takes no writes, so what a failure leaves there retains no WAL.
-	closedCtx, cancel := context.WithTimeout(ctx, closedShardTimeout)
-	defer cancel()
 	fanout.RunOnAll(closed.Shards, func(shard string) {
-		if err := d.runExclusively(closedCtx, shardMap, []string{shard}, removeStreams); err != nil {
+		if err := d.runOnClosedShard(ctx, shardMap, shard, removeStreams); err != nil {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
 		}
 	})
@@ -104,4 +106,20 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		newest.Move.Request.IsDone = true
 		newest.Current, newest.LastMove, newest.Move = serving, newest.Move, nil
 	})
+}
+
+// runOnClosedShard is runExclusively for a shard that may be unreachable or lack a quorum, and must not block the end of the move.
+func (d *driver) runOnClosedShard(ctx context.Context, shardMap *shardmap.Map, shard string, run shardFunc) error {
+	probeCtx, cancelProbe := context.WithTimeout(ctx, closedShardTimeout)
+	defer cancelProbe()
+	err := d.runOnPrimary(probeCtx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		_, err := fence.EmitBarrier(ctx, conn)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, closedShardTimeout+time.Duration(len(shardMap.Tables))*tableRemovalTimeout)
+	defer cancel()
+	return d.runExclusively(ctx, shardMap, []string{shard}, run)
 }
