@@ -47,3 +47,23 @@ Nothing could undo that: `cluster attach` needs a key function, and none describ
 - Attaching reports problems in rounds (grants, failover, key, rows), so a misspelled `function` appears only once the servers are in order.
 - `cutover --percent 10` at 50% succeeds, moves nothing, and does not say so.
 - After `retire`, `abort` and `rollback` suggest `reshard start`, and do not say that the move is final.
+
+## Second trial
+
+Repeated after the restricted role and the controllers' disk rules, as an ordinary OS user on PostgreSQL 18, with the archive of 6ba4af0 and a build of a `file://` clone.
+Root built both. Everything ran on 10 cores that other work also used, at a load average of 22 to 52.
+
+| Step | Result |
+|---|---|
+| `pgrekey demo` from the archive | PASS, slowest write 1.2 s |
+| `pgrekey demo` from the clone | First **FAIL**, beside a release build and another cluster: 10 writes took over 2 s, at most 2.3 s, with no client error or wrong row. Then PASS, slowest write 1.9 s |
+| Every command block of the runbook | No failure; 40,001 rows after the second move |
+| The README's local cluster | No failure up to `retire`, which asks for a confirmation and changed nothing without input |
+| Three controllers started by hand, with half of the ranges moved: `trust-disk` on a copied directory, then two empty disks and `--force-new-cluster` | The controllers recovered; the move was verified and retired with every row |
+| `systemd-analyze verify`, with the archive's binary as `ExecStart` | No finding. The units were not started |
+
+| Finding | Change |
+|---|---|
+| A controller with an empty disk advised `trust-disk`, which has no effect on it | It advises `--force-new-cluster` on the remaining controller |
+| Nothing said how to pass that flag once under systemd, or that a waiting controller is shown as `unreachable` | Added to the manual |
+| A switchover of a shard without writes timed out after 2 min during a move. The slot is confirmed only after each 256 kB of WAL (`idleAdvanceBytes`), so its `catalog_xmin` stayed behind the standby's, which could not keep it. With under 50 inserts/s, a switchover took 2.4 s | **Not fixed**; the manual describes it. A failover in that state would copy the shard again. A fix must advance the slot while a standby lacks it |

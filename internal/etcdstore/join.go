@@ -119,8 +119,7 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 			m.logger.Warn("cannot join etcd yet", "error", err)
 		case StartLater:
 			if time.Since(startTime) > waitLogDelay && !hasLoggedWait {
-				m.logger.Warn("this etcd member's disk is empty or may be an old copy, so it waits until the other controllers have a quorum or all of them answer; " +
-					"if one is lost and this disk was not restored, run `pgrekey controller trust-disk` here")
+				m.logger.Warn(m.describeWait())
 				hasLoggedWait = true
 			}
 		}
@@ -128,6 +127,16 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// describeWait gives the cause of StartLater and its remedy. TrustDisk has no effect on an empty log.
+func (m *Member) describeWait() string {
+	if m.logEnd.isEmpty() {
+		return "this etcd member has no usable data, so it waits until the other controllers have a quorum or all of them answer without data; " +
+			"if only one controller still has its disk, restart that one once with --force-new-cluster"
+	}
+	return "this etcd member's disk may be an old copy, so it waits until the other controllers have a quorum or all of them answer; " +
+		"if one is lost and this disk was not restored, run `pgrekey controller trust-disk` here"
 }
 
 func (m *Member) fetchOtherStatuses(ctx context.Context, client *http.Client) []*MemberStatus {
