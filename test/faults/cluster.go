@@ -64,6 +64,8 @@ type Cluster struct {
 	stopClassifier                context.CancelFunc
 	dialer                        *rpc.Dialer
 	lastRuleID                    atomic.Int32
+	// partitionCount is the number of calls of DropPackets that have not been healed.
+	partitionCount atomic.Int64
 	// leader and instanceDirectories are what the last successful CheckHealth found.
 	leader              atomic.Pointer[string]
 	instanceDirectories atomic.Pointer[map[Instance]string]

@@ -42,7 +42,15 @@ func (c *Cluster) Partition(link Link) (Heal, error) { return c.DropPackets(link
 
 // DropPackets drops the packets of links on arrival, so that the sender sees no error.
 func (c *Cluster) DropPackets(links ...Link) (Heal, error) {
-	return c.addRules(c.allocateRuleID(), "type filter hook input priority 0", "drop", links)
+	removeRules, err := c.addRules(c.allocateRuleID(), "type filter hook input priority 0", "drop", links)
+	if err != nil {
+		return nil, err
+	}
+	c.partitionCount.Add(1)
+	return sync.OnceValue(func() error {
+		defer c.partitionCount.Add(-1)
+		return removeRules()
+	}), nil
 }
 
 // DelayPackets delays the packets of links.

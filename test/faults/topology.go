@@ -117,7 +117,8 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 func (c *Cluster) CheckHealth(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	if err := checkRetransmissions(); err != nil {
+	// Connections across a partition retransmit for as long as it lasts.
+	if err := checkRetransmissions(); err != nil && c.partitionCount.Load() == 0 {
 		return err
 	}
 	directories, err := c.checkReplicas(ctx)
