@@ -66,4 +66,4 @@ Root built both. Everything ran on 10 cores that other work also used, at a load
 |---|---|
 | A controller with an empty disk advised `trust-disk`, which has no effect on it | It advises `--force-new-cluster` on the remaining controller |
 | Nothing said how to pass that flag once under systemd, or that a waiting controller is shown as `unreachable` | Added to the manual |
-| A switchover of a shard without writes timed out after 2 min during a move. The slot is confirmed only after each 256 kB of WAL (`idleAdvanceBytes`), so its `catalog_xmin` stayed behind the standby's, which could not keep it. With under 50 inserts/s, a switchover took 2.4 s | **Not fixed**; the manual describes it. A failover in that state would copy the shard again. A fix must advance the slot while a standby lacks it |
+| A switchover of a shard without writes timed out after 2 min during a move. The slot is confirmed only after each 256 kB of WAL (`idleAdvanceBytes`), so its `catalog_xmin` stayed behind the standby's, which could not keep it. With under 50 inserts/s, a switchover took 2.4 s | A standby that lacks the slot makes its primary write 32 kB of WAL twice a second. The switchover then took 4.7 s right after the start (`TestSwitchover_OfAShardWithoutWritesDuringAMove`) |

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// maxSlotSyncDuration ends the acceleration for a slot that does not advance, as on an idle shard.
+	// maxSlotSyncDuration ends the acceleration for a slot that does not advance, as while its reader is down.
 	maxSlotSyncDuration = time.Minute
 	slotSyncTimeout     = time.Second
+	// advanceSlotSQL also writes 32 kB of WAL, because the slot of a shard without writes advances only after each 256 kB.
+	advanceSlotSQL = "SELECT pg_log_standby_snapshot(), pg_logical_emit_message(true, 'pgrekey_padding', repeat(' ', 32768))"
 )
 
 // accelerateSlotSync shortens the time in which a failover loses the slot of a move, and with it the shard's copy.
@@ -41,7 +43,7 @@ func (r *replica) accelerateSlotSync(ctx context.Context, group *shardmap.Group,
 		r.server.primaryConn, err = r.manager.Connector.Connect(ctx, state.FormatReplicaAddress(group.GetPrimary()), r.database)
 	}
 	if err == nil {
-		_, err = r.server.primaryConn.Exec(ctx, "SELECT pg_log_standby_snapshot()")
+		_, err = r.server.primaryConn.Exec(ctx, advanceSlotSQL)
 	}
 	if err != nil { // A former primary refuses the call.
 		closeConnection(&r.server.primaryConn)

@@ -48,7 +48,7 @@ func (f *fixture) listPIDs() (pids []int) {
 func (f *fixture) listSlots() (slots []string) {
 	for _, layout := range []string{harness.LayoutCurrent, harness.LayoutTarget} {
 		slots = append(slots, queryColumn[string](f, f.connectPrimaries(layout),
-			"SELECT format('%s %s', current_setting('cluster_name'), slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'pgrekey_move')")...)
+			"SELECT format('%s %s', split_part(current_setting('cluster_name'), '-', 1), slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'pgrekey_move')")...)
 	}
 	return slots
 }
@@ -62,7 +62,7 @@ func TestRestart_OfEverythingInTheMiddleOfAMove(t *testing.T) {
 	f.runScript("start --wait; cutover --percent 50")
 
 	arguments := []string{"cluster", "restart"}
-	synchronizesSlots := queryColumn[bool](f, f.connectPrimaries(harness.LayoutCurrent), "SELECT current_setting('server_version_num')::integer >= 170000")[0]
+	synchronizesSlots := f.synchronizesSlots()
 	if !synchronizesSlots {
 		_, err := f.RunCommand(f.ctx, "cluster", "switchover", "--host", "host0")
 		require.ErrorContains(t, err, "pass --allow-recopy")
@@ -83,4 +83,21 @@ func TestRestart_OfEverythingInTheMiddleOfAMove(t *testing.T) {
 		require.Equal(t, previousSlots, f.listSlots(), "a shard was copied again")
 	}
 	f.requireMatch(harness.LayoutTarget, newShardCount)
+}
+
+func TestSwitchover_OfAShardWithoutWritesDuringAMove(t *testing.T) {
+	f := startFixture(t, oldShardCount, workload.ShapeNarrow)
+	if !f.synchronizesSlots() {
+		t.Skip("a standby cannot have the slot before PostgreSQL 17")
+	}
+	f.runScript("start --wait")
+	previousSlots := f.listSlots()
+	_, err := f.RunCommand(f.ctx, "cluster", "switchover", "--shard", "shard1_000")
+	require.NoError(t, err)
+	f.runScript("verify")
+	require.Equal(t, previousSlots, f.listSlots(), "a shard was copied again")
+}
+
+func (f *fixture) synchronizesSlots() bool {
+	return queryColumn[bool](f, f.connectPrimaries(harness.LayoutCurrent), "SELECT current_setting('server_version_num')::integer >= 170000")[0]
 }
