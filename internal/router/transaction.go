@@ -44,6 +44,13 @@ type command struct {
 	key string
 	// savepoint is nil unless sql is a SAVEPOINT.
 	savepoint *savepoint
+	// resolvesNames is true if sql can be a SET CONSTRAINTS.
+	resolvesNames bool
+}
+
+// dependsOn reports whether the effect of c can change with the setting of other.
+func (c command) dependsOn(other command) bool {
+	return c.resolvesNames && (other.key == "search_path" || other.key == "role")
 }
 
 // savepoint has the state that ROLLBACK TO restores.
@@ -212,7 +219,7 @@ func (s *session) beginTransaction(plan *sqlroute.Plan) error {
 func (s *session) setTransactionModes(plan *sqlroute.Plan) error {
 	tx := &s.transaction
 	if tx.pinned != nil || tx.hasSavepoint() {
-		return s.runTransactionCommand(command{sql: plan.SQL, key: plan.SQL})
+		return s.runTransactionCommand(command{sql: plan.SQL, key: plan.SQL, resolvesNames: true})
 	}
 	if len(tx.opening) == 0 && plan.Kind != sqlroute.KindBegin {
 		tx.opening = append(tx.opening, "BEGIN")
@@ -232,11 +239,13 @@ func (s *session) runTransactionCommand(next command) error {
 	return tx.checkReplayLimit()
 }
 
-// recordCommand appends next, and deletes the command with its key that follows the last savepoint.
+// recordCommand appends next, and deletes the command with its key that follows the last savepoint and the last dependency.
 // So commands grows only with the state that PostgreSQL also keeps: open savepoints and distinct settings.
 func (tx *transaction) recordCommand(next command) {
 	for index := len(tx.commands) - 1; next.savepoint == nil && index >= 0 && tx.commands[index].savepoint == nil; index-- {
-		if tx.commands[index].key == next.key {
+		if earlier := tx.commands[index]; earlier.dependsOn(next) || next.dependsOn(earlier) {
+			break
+		} else if earlier.key == next.key {
 			tx.commands = slices.Delete(tx.commands, index, index+1)
 			break
 		}
