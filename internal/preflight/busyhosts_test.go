@@ -10,11 +10,11 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-func TestPlan_SpareBusyHosts(t *testing.T) {
+func TestPlan_LimitBusyHosts(t *testing.T) {
 	t.Parallel()
 	const diskLimit = 100
-	// Each host has one source of 1 GB, 4 cores and 4 new replicas. listSpared returns the limits that change lowers.
-	listSpared := func(hostCount int, change func(*preflight.Plan, []preflight.HostCapacity)) map[string]int {
+	// Each host has one source of 1 GB, 4 cores and 4 new replicas. listLimited returns the limits that change lowers.
+	listLimited := func(hostCount int, change func(*preflight.Plan, []preflight.HostCapacity)) map[string]int {
 		plan := &preflight.Plan{SourceHosts: map[string]string{}, ReplicaLimits: map[string]float64{}}
 		var groups []*shardmap.Group
 		var capacities []preflight.HostCapacity
@@ -29,25 +29,25 @@ func TestPlan_SpareBusyHosts(t *testing.T) {
 			}
 		}
 		change(plan, capacities)
-		hosts, spared := map[string]preflight.HostCapacity{}, map[string]int{}
+		hosts, limited := map[string]preflight.HostCapacity{}, map[string]int{}
 		for index, capacity := range capacities {
 			hosts[fmt.Sprint(index)] = capacity
 		}
-		for name, limit := range plan.SpareBusyHosts(groups, hosts) {
+		for name, limit := range plan.LimitBusyHosts(groups, hosts) {
 			if limit != diskLimit {
-				spared[name] = int(limit)
+				limited[name] = int(limit)
 			}
 		}
-		return spared
+		return limited
 	}
 	enlargeSource := func(plan *preflight.Plan, _ []preflight.HostCapacity) { plan.Before[3].Bytes = 5e9 }
-	require.Equal(t, map[string]int{"3": 0}, listSpared(10, enlargeSource))
-	require.Empty(t, listSpared(9, enlargeSource), "a small cluster needs every host")
-	require.Empty(t, listSpared(20, func(_ *preflight.Plan, hosts []preflight.HostCapacity) { hosts[3].BusyCoreCount = 1.2 }), "a small difference")
-	require.Equal(t, map[string]int{"1": 0, "2": 1}, listSpared(20, func(_ *preflight.Plan, hosts []preflight.HostCapacity) {
+	require.Equal(t, map[string]int{"3": 0}, listLimited(10, enlargeSource))
+	require.Empty(t, listLimited(9, enlargeSource), "a small cluster needs every host")
+	require.Empty(t, listLimited(20, func(_ *preflight.Plan, hosts []preflight.HostCapacity) { hosts[3].BusyCoreCount = 1.2 }), "a small difference")
+	require.Equal(t, map[string]int{"1": 0, "2": 1}, listLimited(20, func(_ *preflight.Plan, hosts []preflight.HostCapacity) {
 		hosts[1].BusyCoreCount, hosts[2].BusyCoreCount, hosts[3].BusyCoreCount = 3, 1.7, 1.6
 	}), "only the busiest tenth")
-	require.Empty(t, listSpared(20, func(plan *preflight.Plan, hosts []preflight.HostCapacity) {
+	require.Empty(t, listLimited(20, func(plan *preflight.Plan, hosts []preflight.HostCapacity) {
 		enlargeSource(plan, hosts)
 		hosts[4].MachineID = hosts[3].MachineID
 	}), "hosts that share cores")

@@ -44,7 +44,7 @@ func estimateDurations(t *testing.T, shardCount int, totalBytes, largestBytes in
 func TestPlan_EstimateDurations(t *testing.T) {
 	t.Parallel()
 	const hour = 3600
-	// The measured moves of docs/capacity.md.
+	// The measured moves of journal/scale.md.
 	unthrottled := shardmap.Throttle{MinRate: shardmap.UnlimitedRate}
 	require.InEpsilon(t, 162, estimateDurations(t, 16, 28e9, 3.4e9, 12, 4, 1.6, unthrottled).TotalSeconds, 0.3)
 	require.InEpsilon(t, 105, estimateDurations(t, 16, 28e9, 3.4e9, 24, 4, 1.8, unthrottled).TotalSeconds, 0.3)

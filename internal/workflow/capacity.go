@@ -29,11 +29,11 @@ func (w *Workflow) checkCapacity(ctx context.Context, state *shardmap.State, req
 	if err != nil {
 		return RefusedError{err}
 	}
-	// Busy hosts are spared only if the others have the disk space for that.
-	spared := *plan
-	spared.ReplicaLimits = plan.SpareBusyHosts(groups, hosts)
-	if sparedGroups, err := state.PlanLimitedGroups(plan.Target, spared.ReplicaLimits); err == nil && spared.CheckCapacity(sparedGroups, hosts, false) == nil {
-		*plan = spared
+	// Busy hosts are limited only if the others have the disk space for that.
+	limited := *plan
+	limited.ReplicaLimits = plan.LimitBusyHosts(groups, hosts)
+	if limitedGroups, err := state.PlanLimitedGroups(plan.Target, limited.ReplicaLimits); err == nil && limited.CheckCapacity(limitedGroups, hosts, false) == nil {
+		*plan = limited
 		return nil
 	}
 	return plan.CheckCapacity(groups, hosts, request.IgnoresDiskSpace)
