@@ -28,7 +28,7 @@ func CheckRecord(record *Record) []string {
 		// Transfers and pairs lock their rows in random order. Some phases of a move refuse DDL.
 		isExpected := (o.Kind == KindTransfer || o.IsAtomic) && o.Code == codeDeadlock ||
 			o.Kind == KindMigrate && (o.Code == codeNotSupported || o.Code == codeLockTimeout)
-		if !isExpected && !slices.Contains(retryableCodes, o.Code) {
+		if o.IsReplyInvalid || !isExpected && !slices.Contains(retryableCodes, o.Code) {
 			c.addViolation("unexpected error: %+v", *o)
 		}
 	}
@@ -39,6 +39,8 @@ func CheckRecord(record *Record) []string {
 	c.checkPairs()
 	c.checkMigrations()
 	c.checkSwitchovers()
+	c.checkImports()
+	c.checkSequence()
 	return c.violations
 }
 
@@ -130,15 +132,15 @@ func (c *recordChecker) checkRealTimeOrder(id int64, observed []observation) {
 	}
 }
 
-// checkTransfers requires that the stored transfers are the committed ones, with distinct ids, and explain every balance.
+// checkTransfers requires that the stored transfers are the committed ones, and explain every balance.
 func (c *recordChecker) checkTransfers() {
-	storedIDs, isIssued, changes := map[int64]int64{}, map[int64]bool{}, map[[2]int64]int64{}
+	storedIDs, changes := map[int64]int64{}, map[[2]int64]int64{}
 	for _, row := range c.Transfers {
 		id, operationID, account, sourceSlot, targetSlot, amount := row[0], row[1], row[2], row[3], row[4], row[5]
-		if o := c.operationsByID[operationID]; o == nil || o.Outcome == OutcomeFailed || storedIDs[operationID] != 0 || isIssued[id] {
-			c.addViolation("transfer %v is stored twice, has the id of another, or failed: %+v", row, o)
+		if o := c.operationsByID[operationID]; o == nil || o.Outcome == OutcomeFailed || storedIDs[operationID] != 0 {
+			c.addViolation("transfer %v is stored twice, or failed: %+v", row, o)
 		}
-		storedIDs[operationID], isIssued[id] = id, true
+		storedIDs[operationID] = id
 		changes[[2]int64{account, sourceSlot}] -= amount
 		changes[[2]int64{account, targetSlot}] += amount
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// buildCorrectRecord returns sequential operations on counter 0, account 0 and name 9, a pair, a rate and the schema, and the rows that they leave.
+// buildCorrectRecord returns sequential operations on counter 0, account 0 and name 9, a pair, a rate, the schema and an import, and the rows that they leave.
 func buildCorrectRecord() *Record {
 	record := &Record{
 		Operations: []*Operation{
@@ -26,7 +26,10 @@ func buildCorrectRecord() *Record {
 			{Kind: KindReadCounters, Subjects: []int64{firstRateID}, Rows: [][]int64{{firstRateID, 1, 10, 1}}},
 			{Kind: KindMigrate},
 			{Kind: KindReadNothing},
+			{Kind: KindImport, Subjects: []int64{2}, Rows: [][]int64{{2}}},
+			{Kind: KindAllocateID, Rows: [][]int64{{80}}},
 		},
+		Imports:    [][]int64{{78, 14, 0}, {79, 14, 1}},
 		Samples:    slices.Repeat([][]int64{{0, 0}}, sampleCount),
 		ShardCount: 2, Migrations: [][]int64{{12}}, AddedColumns: [][]int64{{12}, {12}},
 		Transfers: [][]int64{{77, 4, 0, 0, 1, 5}},
@@ -81,6 +84,11 @@ func TestCheckRecord_FindsEachViolation(t *testing.T) {
 		"migration is stored": func(r *Record) { r.Operations[11].Outcome = OutcomeFailed },
 		"expected no row":     func(r *Record) { r.Operations[12].Rows = [][]int64{{1}} },
 		"during a switchover": func(r *Record) { r.Switchovers = [][2]time.Duration{{0, 100}} },
+		"1 lines are stored":  func(r *Record) { r.Imports = r.Imports[1:] },
+		"2 lines are stored":  func(r *Record) { r.Imports[1][2] = 0 },
+		"of the import":       func(r *Record) { r.Operations[13].Outcome = OutcomeFailed },
+		"sequence value 77":   func(r *Record) { r.Operations[14].Rows[0][0] = 77 },
+		"IsReplyInvalid:true": func(r *Record) { r.Operations[12].IsReplyInvalid = true },
 		"[1500 1600 0 0]":     func(r *Record) { r.Samples[7] = []int64{1, 0} },
 		"unexpected error: {": func(r *Record) { r.Operations[7].Outcome, r.Operations[7].Code = OutcomeFailed, "23505" },
 	} {

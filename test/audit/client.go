@@ -99,6 +99,7 @@ func (c *client) runOperation(ctx context.Context) {
 	o := &Operation{ID: c.lastID.Add(1), Start: time.Since(c.StartTime)}
 	o.recordError(c.steps[c.random.IntN(len(c.steps))](c, ctx, o))
 	o.End = time.Since(c.StartTime)
+	o.IsReplyInvalid = o.Error != "" && o.Code == "" && !c.conn.IsClosed()
 	c.operations = append(c.operations, o)
 	if o.Kind == KindInsertName || o.Kind == KindDeleteName || o.Kind == KindMoveName {
 		c.trackName(o)

@@ -66,6 +66,7 @@ func (i *injector) chooseFault(ctx context.Context, leader string, logEvent func
 		return nil, nil
 	}}
 	killPrimary := fault{"kill the primary " + primary.String(), func() (faults.Heal, error) { return faults.Kill(c.SelectInstance(primary)) }}
+	controller := chooseElement(i.random, c.ListControllers()...)
 	disk := chooseElement(i.random, c.GetInstanceDisk(primary), c.GetInstanceDisk(standby), c.GetControllerDisk(leader))
 	return chooseElement(i.random,
 		signalProcesses("the primary "+primary.String(), c.SelectInstance(primary)),
@@ -82,6 +83,8 @@ func (i *injector) chooseFault(ctx context.Context, leader string, logEvent func
 		fault{"stop the replication of " + primary.String() + " and kill it", func() (faults.Heal, error) { return i.killUnreplicatedPrimary(primary) }},
 		fault{"wipe " + disk.Name, disk.Wipe},
 		i.chooseSnapshotFault(disk),
+		i.overlapFaults(chooseElement(i.random, signalProcesses(controller, faults.SelectNode(controller)), fault{"wipe " + controller, c.GetControllerDisk(controller).Wipe}),
+			chooseElement(i.random, killPrimary, fault{"kill the leader " + leader, func() (faults.Heal, error) { return faults.Kill(faults.SelectNode(leader)) }})),
 		switchover, switchover,
 		i.overlapFaults(fault{switchover.name, func() (faults.Heal, error) {
 			done := make(chan bool, 1)

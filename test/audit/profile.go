@@ -38,6 +38,8 @@ var profiles = []profile{
 	{clientCount: 1, pause: createRandomPause(10 * time.Second), steps: []step{(*client).addColumn, (*client).readAddedColumn}},
 	// A router batches point reads only while six are in flight for one shard.
 	{clientCount: 20, pause: (*client).waitForNextBurst, isSynchronized: true, steps: []step{(*client).readCounterByPoint}},
+	{clientCount: 1, pause: createRandomPause(time.Second), steps: []step{(*client).importLines}},
+	{clientCount: 1, pause: (*client).pauseRandomly, steps: []step{(*client).allocateID}},
 }
 
 func createRandomPause(maxDuration time.Duration) func(*client) {

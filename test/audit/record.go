@@ -37,6 +37,10 @@ const (
 	KindMoveName Kind = "move-name"
 	// KindMigrate adds the column added_ID to a table, and inserts ID into the table migrations.
 	KindMigrate Kind = "migrate"
+	// KindImport sends lines by COPY FROM.
+	KindImport Kind = "import"
+	// KindAllocateID calls nextval.
+	KindAllocateID Kind = "allocate-id"
 	// KindReadNothing is a query whose correct result has no row.
 	KindReadNothing Kind = "read-nothing"
 )
@@ -60,7 +64,7 @@ type Operation struct {
 	SQL string
 	// Start and End are from one monotonic clock.
 	Start, End time.Duration
-	// Subjects has the counters that the statement selects, the accounts that it sums, or the name.
+	// Subjects has the counters that the statement selects, the accounts that it sums, the name, or the line count of an import.
 	Subjects []int64
 	// Account is the account of a transfer, or of an inserted or moved name.
 	Account int64
@@ -70,7 +74,9 @@ type Operation struct {
 	Outcome Outcome
 	// Code is the SQLSTATE of Error, or empty if the connection failed.
 	Code, Error string `json:",omitempty"`
-	// Rows has the columns of counterColumns, (count, sum) of wallets, the id of a transfer, or the account of a name.
+	// IsReplyInvalid is true if Error has no SQLSTATE although the connection is open, as when a value cannot be decoded.
+	IsReplyInvalid bool `json:",omitempty"`
+	// Rows has the columns of counterColumns, (count, sum) of wallets, a sequence value, the account of a name, or the row count of an import.
 	Rows [][]int64
 }
 
@@ -78,7 +84,7 @@ type Operation struct {
 type Record struct {
 	Operations []*Operation
 	// The tables of the owning primaries after the last operation, with the columns of tableQueries.
-	Counters, Wallets, Transfers, Names, Rates, Samples, Migrations, AddedColumns [][]int64
+	Counters, Wallets, Transfers, Names, Rates, Samples, Migrations, AddedColumns, Imports [][]int64
 	// ShardCount is the number of those primaries. Each has all of Rates and AddedColumns.
 	ShardCount int
 	// Switchovers has the start and end of each successful switchover, during which no fault was active.
@@ -126,7 +132,7 @@ func (r *Record) ReadTables(ctx context.Context, dsn string) error {
 	}
 	defer conn.Close(ctx)
 	r.ShardCount++
-	for index, table := range []*[][]int64{&r.Counters, &r.Wallets, &r.Transfers, &r.Names, &r.Rates, &r.Samples, &r.Migrations, &r.AddedColumns} {
+	for index, table := range []*[][]int64{&r.Counters, &r.Wallets, &r.Transfers, &r.Names, &r.Rates, &r.Samples, &r.Migrations, &r.AddedColumns, &r.Imports} {
 		rows, err := queryRows(ctx, conn, tableQueries[index])
 		if err != nil {
 			return err

@@ -41,6 +41,7 @@ var tableQueries = []string{
 	"SELECT value, operation_id FROM public.samples",
 	"SELECT operation_id FROM public.migrations",
 	"SELECT substr(attname, 7)::bigint FROM pg_attribute JOIN pg_class ON oid = attrelid WHERE relkind = 'r' AND attname ~ '^added_[0-9]+$'",
+	"SELECT id, operation_id, line_index FROM public.imports",
 }
 
 // FormatSchema returns the audit's tables with their initial rows. A counter's body is stored out of line.
@@ -50,6 +51,7 @@ func FormatSchema() string {
 CREATE TABLE public.counters (%[1]s, id bigint PRIMARY KEY, value bigint NOT NULL, operation_id bigint NOT NULL, body text NOT NULL, digest text NOT NULL);
 CREATE TABLE public.wallets (%[1]s, slot bigint, balance bigint NOT NULL, PRIMARY KEY (customer_id, tenant_id, account_id, slot));
 CREATE TABLE public.transfers (%[1]s, id bigserial PRIMARY KEY, operation_id bigint NOT NULL, source_slot bigint NOT NULL, target_slot bigint NOT NULL, amount bigint NOT NULL);
+CREATE TABLE public.imports (%[1]s, id bigint PRIMARY KEY DEFAULT nextval('public.transfers_id_seq'), operation_id bigint NOT NULL, line_index bigint NOT NULL);
 CREATE TABLE public.names (%[1]s, name bigint PRIMARY KEY);
 INSERT INTO public.counters SELECT a %% %[3]d, a %% %[4]d, a, a, 0, 0, body, md5(body) FROM generate_series(0, %[2]d - 1) AS a,
     LATERAL (SELECT string_agg(md5(a || '/' || part), '' ORDER BY part) FROM generate_series(1, 200) AS part) AS generated (body);
