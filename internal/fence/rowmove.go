@@ -37,8 +37,9 @@ const (
 )
 
 // FormatRowMoveRecord returns the statement that records a row move to or from peer.
-func FormatRowMoveRecord(peer string, tag int64) string {
-	return fmt.Sprintf("SELECT pgrekey.record_row_move(%s, %d)", postgres.QuoteLiteral(peer), tag)
+// epoch is that of a map by which the rows were inserted or of a later one, or 0 outside a move.
+func FormatRowMoveRecord(peer string, tag, epoch int64) string {
+	return fmt.Sprintf("SELECT pgrekey.record_row_move(%s, %d, %d)", postgres.QuoteLiteral(peer), tag, epoch)
 }
 
 // FormatRemovalStart returns the statement that precedes the DELETE of the rows that leave a shard.

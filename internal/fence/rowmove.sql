@@ -132,18 +132,20 @@ END $$;
 -- Two shards commit a row move at different moments, and a statement takes their snapshots at different moments.
 -- It would then see the row twice or not at all. So both shards record the same random tag, and the router
 -- repeats a statement for which two of its shards report different XORs of the tags that they share.
-CREATE TABLE pgrekey.row_move (peer text NOT NULL, tag bigint NOT NULL) WITH (vacuum_truncate = false);
+-- A cut during a statement or a row move adds two cases. The row can arrive on the shard that it has left, which is then
+-- its own peer. Or it arrives on a shard that the statement's older map ruled out, which the row move's map epoch reveals.
+CREATE TABLE pgrekey.row_move (peer text NOT NULL, tag bigint NOT NULL, epoch bigint NOT NULL) WITH (vacuum_truncate = false);
 GRANT SELECT ON pgrekey.row_move TO PUBLIC;
 
 -- Merges the rows that no other transaction has locked, which keeps about one for each peer.
-CREATE FUNCTION pgrekey.record_row_move(peer_shard text, added_tag bigint) RETURNS void
+CREATE FUNCTION pgrekey.record_row_move(peer_shard text, added_tag bigint, added_epoch bigint) RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     WITH merged AS (DELETE FROM pgrekey.row_move
-                    WHERE ctid = ANY (ARRAY(SELECT ctid FROM pgrekey.row_move WHERE peer = peer_shard FOR UPDATE SKIP LOCKED)) RETURNING tag)
-    INSERT INTO pgrekey.row_move SELECT peer_shard, coalesce(bit_xor(tag), 0) # added_tag FROM merged
+                    WHERE ctid = ANY (ARRAY(SELECT ctid FROM pgrekey.row_move WHERE peer = peer_shard FOR UPDATE SKIP LOCKED)) RETURNING tag, epoch)
+    INSERT INTO pgrekey.row_move SELECT peer_shard, coalesce(bit_xor(tag), 0) # added_tag, greatest(max(epoch), added_epoch) FROM merged
 $$;
 
--- Returns true. Unless the shard has never had a row move, it sends "PEER TAG PEER TAG ..." of the caller's snapshot with
+-- Returns true. Unless the shard has never had a row move, it sends "PEER TAG@EPOCH ..." of the caller's snapshot with
 -- report_sqlstate. It refuses while a row move is prepared here, whose peer may have passed the row on in a cut.
 -- With a null report_sqlstate it refuses instead of reporting, for a write that commits before the router can read a report.
 CREATE FUNCTION pgrekey.report_row_moves(report_sqlstate text) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
@@ -155,7 +157,8 @@ BEGIN
     IF is_in_doubt OR has_moves AND report_sqlstate IS NULL THEN
         RAISE EXCEPTION 'rows are moving between shards' USING ERRCODE = 'PR002';
     ELSIF has_moves THEN
-        RAISE INFO '%', (SELECT string_agg(peer || ' ' || tag, ' ') FROM (SELECT peer, bit_xor(tag) AS tag FROM pgrekey.row_move GROUP BY peer) AS pair)
+        RAISE INFO '%', (SELECT string_agg(entry, ' ')
+                         FROM (SELECT peer || ' ' || bit_xor(tag) || '@' || max(epoch) AS entry FROM pgrekey.row_move GROUP BY peer) AS entries)
             USING ERRCODE = report_sqlstate;
     END IF;
     RETURN true;

@@ -206,12 +206,17 @@ func (m *rowMove) insertRows(rows []movedRow) (err error) {
 
 // recordTags lets checkRowMoves find a statement that sees only one side of this transaction.
 func (m *rowMove) recordTags() error {
+	var epoch int64
+	if shardMap := m.router.View.GetState().Map; shardMap.Move.IsFencedByRange() {
+		epoch = shardMap.Epoch
+	}
 	records := map[string][]string{}
 	for source := range m.sources {
 		for destination := range m.destinations {
-			if tag := rand.Int64(); source != destination {
-				records[source] = append(records[source], fence.FormatRowMoveRecord(destination, tag))
-				records[destination] = append(records[destination], fence.FormatRowMoveRecord(source, tag))
+			tag := rand.Int64()
+			records[source] = append(records[source], fence.FormatRowMoveRecord(destination, tag, epoch))
+			if source != destination {
+				records[destination] = append(records[destination], fence.FormatRowMoveRecord(source, tag, epoch))
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/fence"
@@ -86,7 +87,8 @@ func (s *session) checkRowMoves(e *execution) error {
 	for shard, snapshots := range reports {
 		for _, tags := range snapshots {
 			for peer, tag := range tags {
-				if slices.ContainsFunc(reports[peer], func(peerTags map[string]string) bool { return peerTags[shard] != tag }) {
+				isPeerRuledOutByOlderMap := reports[peer] == nil && parseTagEpoch(tag) > e.shardMap.Epoch
+				if isPeerRuledOutByOlderMap || slices.ContainsFunc(reports[peer], func(peerTags map[string]string) bool { return peerTags[shard] != tag }) {
 					return errRowMoving
 				}
 			}
@@ -101,4 +103,11 @@ func parseTags(report string) map[string]string {
 		tags[pair[0]] = pair[len(pair)-1]
 	}
 	return tags
+}
+
+// parseTagEpoch returns the map epoch of the latest row move that tag includes.
+func parseTagEpoch(tag string) int64 {
+	_, text, _ := strings.Cut(tag, "@")
+	epoch, _ := strconv.ParseInt(text, 10, 64) // The shard formats it from a bigint.
+	return epoch
 }

@@ -190,7 +190,7 @@ type Route struct {
 	// AssignsKey is true for an UPDATE that sets a key column.
 	AssignsKey bool
 	// CanMissMovingRow is true if a row can move between two Targets, or from a Target to a shard that
-	// a lookup has ruled out. The SQL of a KindRead then contains fence.ReportRowMovesDuring.
+	// a lookup or the map before a cut has ruled out. The SQL of a KindRead then contains fence.ReportRowMovesDuring.
 	CanMissMovingRow bool
 
 	// HintArgument is the text of one more parameter after the fence parameters, or nil.

@@ -50,7 +50,9 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 			}
 			return err
 		}
-		route.AssignsKey, route.CanMissMovingRow = p.query.assignsKey(shardMap), len(route.destinations) > 1 || in.request.hasUsedLookup
+		// A set of ranges is not locked, so one of them can be cut while the statement waits for a row.
+		canWaitThroughCut := p.Kind != KindRead && route.destinations[0].Ranges != nil && !p.query.references[0].isInserted
+		route.AssignsKey, route.CanMissMovingRow = p.query.assignsKey(shardMap), len(route.destinations) > 1 || in.request.hasUsedLookup || canWaitThroughCut
 	}
 	if len(route.destinations) > 1 && p.query.merge != nil {
 		if err = p.query.merge.prepareRoute(route, in); err != nil {
