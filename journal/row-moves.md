@@ -40,6 +40,19 @@ A statement takes its snapshots at different moments, so no commit order helps: 
 
 A statement that was routed by a lookup repeats the lookup if a shard reports tags, because the row may have left for a shard that it did not visit.
 
+## A cut during a row move
+
+The [audit](audit.md) recorded writes that skipped a moving row. The tags assumed that a row goes from one shard of the statement to another.
+A cut between the `DELETE` and the `INSERT` can instead return the row to its source, and a cut during the statement can send it to a shard that the statement never addressed.
+
+| Option | Verdict |
+|---|---|
+| Fail a row move whose map changes between its steps | It covers only the first case, and turns held writes into `40001`. |
+| Repeat a write whose tags differ before and after it | It misses a read or write that reaches the source late, after the cut and the row move. |
+| **A shard is its own peer, and each tag has the map epoch of its latest row move** | Chosen. A statement is repeated if a peer that it ruled out has a later epoch than its route. |
+
+During a move, a write to a set of ranges on one shard now reports the tags too. That is one more function call in the same round trip; its cost was not measured.
+
 ## Wrong guesses
 
 - A foreign key violation hides the fence's refusal, because its trigger fires first. Returning it whenever the rows could not be moved gave `23503` where PostgreSQL succeeds.
