@@ -22,6 +22,7 @@ import (
 
 // maxRemovalCount bounds the rounds of one row move. After a cut or a concurrent write, the UPDATE of
 // the remaining rows can find more that must leave. That step then moves them in a round of its own.
+// A round during which the map has changed may exceed the bound, because a move has a finite number of cuts.
 const maxRemovalCount = 4
 
 // departureError ends an execution that was undone and must be repeated by moveRows.
@@ -31,7 +32,7 @@ func (e *departureError) Error() string { return e.cause.Error() }
 
 // mayNeedRowMove reports whether the failure of the attempt can mean that a row belongs on another shard.
 func (s *session) mayNeedRowMove(e *execution) bool {
-	canMoveRows := !e.isStep || e.removalCount > 0 && e.removalCount < maxRemovalCount
+	canMoveRows := !e.isStep || e.removalCount > 0 && (e.removalCount < maxRemovalCount || e.shardMap.Epoch > e.removalEpoch)
 	return s.route.AssignsKey && canMoveRows && !e.isStreamed && !s.transaction.keepsSnapshot() && slices.ContainsFunc(e.participants, func(p *participant) bool {
 		return p.serverError != nil && (p.serverError.Code == fence.CodeMisplacedRow || p.serverError.Code == codeForeignKeyViolation)
 	})
@@ -63,11 +64,12 @@ func (s *session) moveRows(e *execution, cause error) error {
 	if err := m.confirmDeparture(cause); err != nil {
 		return err
 	}
+	epoch := s.router.View.GetState().Map.Epoch
 	rows, err := m.removeRows()
 	if err != nil {
 		return err
 	}
-	if err := m.runAndRelay(e.deriveStep(stepOptions{removalCount: e.removalCount + 1})); err != nil {
+	if err := m.runAndRelay(e.deriveStep(stepOptions{removalCount: e.removalCount + 1, removalEpoch: epoch})); err != nil {
 		return err
 	}
 	// A row is inserted after those that it refers to.

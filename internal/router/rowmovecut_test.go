@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/router"
@@ -65,4 +66,36 @@ func TestRun_WriteFindsARowThatLeavesForANewOwner(t *testing.T) {
 		require.NoError(t, <-incrementResult, "%d old shards", oldShardCount)
 		require.Equal(t, []int{1}, queryColumn[int](t, conn, readSQL, 1, customerID, tenantIDs[1]))
 	}
+}
+
+// Each cut between the DELETE and the UPDATE of a row move makes one more row leave, so it needs one more round.
+func TestRun_KeyUpdateContinuesThroughManyCuts(t *testing.T) {
+	t.Parallel()
+	const rowCount = 6
+	c := startClusterWithSchema(t, 1, targetShardCount, router.Options{}, "CREATE TABLE parcels (customer_id bigint, tenant_id bigint, next_tenant_id bigint)")
+	conn, tenantIDs := c.connect(), c.listTenants(1+rowCount)
+	oldID, newIDs := tenantIDs[0], tenantIDs[1:]
+	execute(t, conn, "SET lock_timeout = '1min'") // It replaces the router's short timeout against deadlocks.
+	c.startMove()
+	var holders []*pgx.Conn
+	for _, newID := range newIDs {
+		holder := c.connect()
+		execute(t, holder, "INSERT INTO parcels VALUES (1, $1, $2)", oldID, newID)
+		execute(t, holder, "BEGIN")
+		// The lock blocks a DELETE, but not an UPDATE.
+		execute(t, holder, "SELECT FROM parcels WHERE customer_id = 1 AND tenant_id = $1 AND next_tenant_id = $2 FOR KEY SHARE", oldID, newID)
+		holders = append(holders, holder)
+	}
+
+	c.freezeTenant(newIDs[0]).commit()
+	result := executeAsync(t, conn, "UPDATE parcels SET tenant_id = next_tenant_id WHERE customer_id = 1 AND tenant_id = $1", oldID)
+	for index, holder := range holders {
+		c.waitForBackend(c.view.GetState().Map.Current.Shards[0], "pg_blocking_pids(pid) <> '{}'")
+		if index+1 < rowCount {
+			c.freezeTenant(newIDs[index+1]).commit()
+		}
+		execute(t, holder, "COMMIT")
+	}
+	require.NoError(t, <-result)
+	require.ElementsMatch(t, newIDs, queryColumn[int64](t, conn, "SELECT tenant_id FROM parcels"))
 }

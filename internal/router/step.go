@@ -21,6 +21,8 @@ type stepOptions struct {
 	departure   sqlroute.Departure
 	// removalCount is, for the UPDATE of a row move, the number of DELETE steps that have preceded it.
 	removalCount int
+	// removalEpoch is the map epoch before the last of them.
+	removalEpoch int64
 	// computeRoute replaces the plan's routing, unless it is nil.
 	computeRoute func(*shardmap.Map, *sqlroute.Route)
 }
