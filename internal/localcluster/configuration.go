@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/config"
 	"github.com/pgrekey/pgrekey/internal/fileutil"
 	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/process"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	maxRouterCount  = 64
 	routerAddress   = "127.0.0.1"
 	// Free router ports are drawn from below the ephemeral range, so that they are still free after a restart.
-	minRouterPort, routerPortCount = 10000, 6000
+	minRouterPort, routerPortCount = 10000, 22000
 	// firstMonitoringPort leaves room for maxRouterCount routers below config.DefaultFirstPostgresPort.
 	firstMonitoringPort = 7404
 	portAttemptCount    = 100
@@ -162,7 +163,14 @@ func chooseRouters(routerCount, firstPort int) (routers []config.Router, err err
 		for index := range routerCount {
 			routers = append(routers, config.Router{Name: fmt.Sprint("router", index), Address: routerAddress, Port: port + index})
 		}
-		if err = checkRouterPorts(routers); err == nil || firstPort != 0 {
+		if err = checkRouterPorts(routers); firstPort != 0 {
+			break
+		}
+		// The routers listen only seconds later, and another new cluster must not choose their ports meanwhile.
+		for _, router := range routers {
+			err = errors.Join(err, process.ReserveName(router.FormatAddress()))
+		}
+		if err == nil {
 			break
 		}
 	}
