@@ -131,3 +131,132 @@ The workload now throttles only the first backfill and tries one every 10 s. The
 
 Also seen, and not changed: a switchover was often refused while a stream was being copied again, probably because transactions waited for its barrier.
 The warm-up logs an error on the shard for each statement with `FOR UPDATE` or `FOR SHARE`.
+
+## Third audit: the release
+
+A third language model that had written none of the code repeated the audit with new seeds, and then wrote the fixes below. Nobody else has reviewed them.
+From seed 301 on, clients also send `COPY FROM` (each line is stored once, or none is) and `SELECT nextval` (no value is issued twice), and a controller's fault can overlap a killed leader or primary.
+The checker had taken a reply that the client cannot decode for a lost connection; that is now a violation.
+
+| | Promise | What happened | Fix |
+|---|---|---|---|
+| 14 | P2 | An `UPDATE` skipped a row whose key another transaction was changing, in 4 of the 42 runs before the fix. A cut between that row's `DELETE` and `INSERT` returned it to its own shard, which recorded no tag. A test reproduces that; the histories fit it by their times. | The shard is its own peer ([row-moves.md](row-moves.md#a-cut-during-a-row-move)). |
+| 15 | P2 | The same if the row leaves for a shard that gained its range after the statement was routed. Found by reading, and reproduced. | Tags have the map epoch. |
+| 16 | Key updates | A key update of 200 rows overlapped five cuts, used up its four rounds and got `0A000`. | A round during which the map changed is not bounded. |
+| 17 | Errors | A migration got `42501`, `no script is approved`, instead of `40001`, and had no effect. Its router had been partitioned. Probably its administrator's connections stayed on two deposed primaries. | **Open**, and not reproduced. |
+| 18 | No operator | With a fault every 4 s, a command did not finish in 5 minutes, so those histories were not checked. Three were backfills on PostgreSQL 15, where each failover loses the slot; one was a verification on an overloaded machine, which faults and migrations kept restarting. | **None.** guarantees.md now states the assumption about the slot. |
+| 19 | Errors | A write to a reference table got `22P02`, `malformed record literal`, and had no effect. Probably a migration added a column between the write on the first shard and that on the copies. | **Open**, and not reproduced. |
+
+Also seen, and not changed: a new slot waits for transactions that in turn wait for that stream's barrier. That probably explains resynchronizations of up to a minute, and successful operations of up to 17 s.
+
+Not covered: the time limits (P4), power loss, full disks, clock steps, attached shards, privileges, authentication, downstream consumers, rolling restarts, other DDL,
+`controller trust-disk` and `--force-new-cluster`. P3 is checked only through the histories and the closed layout's refusal of a write. A client's timeout of 30 s counts as an unknown outcome.
+
+Each run had an 8-core virtual machine. Consecutive series overlapped there, at load averages of up to 65. Moves count those that began.
+
+| Seed | PostgreSQL | Code | Moves (aborted) | Faults | Operations | Findings |
+|---|---|---|---|---|---|---|
+| 201 | 18 | 56a157f | 2 (1) | 76 | 121,664 | None |
+| 202 | 18 | 56a157f | 3 (1) | 65 | 117,121 | None |
+| 203 | 18 | 56a157f | 3 (1) | 58 | 113,474 | 14 |
+| 204 | 18 | 56a157f | 2 (1) | 110 | 193,455 | 18 |
+| 205 | 18 | 56a157f | 1 (1) | 42 | 69,800 | None |
+| 206 | 15 | 56a157f | 1 (0) | 39 | 72,361 | None |
+| 207 | 15 | 56a157f | 1 (0) | 46 | 95,152 | None |
+| 208 | 18 | 56a157f | 3 (2) | 58 | 124,579 | None |
+| 209 | 18 | 56a157f | 2 (1) | 56 | 98,368 | None |
+| 210 | 18 | 56a157f | 2 (1) | 48 | 101,373 | None |
+| 211 | 18 | 56a157f | 2 (0) | 49 | 85,431 | None |
+| 212 | 18 | 56a157f | 2 (0) | 70 | 125,590 | 14 |
+| 213 | 15 | 56a157f | 2 (0) | 59 | 118,278 | None |
+| 214 | 15 | 56a157f | 3 (2) | 53 | 110,725 | None |
+| 301 | 18 | 56a157f | 2 (1) | 60 | 125,260 | None |
+| 302 | 18 | 56a157f | 1 (0) | 30 | 55,916 | None |
+| 303 | 18 | 56a157f | 1 (0) | 73 | 130,358 | None |
+| 304 | 18 | 56a157f | 1 (1) | 33 | 62,111 | None |
+| 305 | 18 | 56a157f | 1 (0) | 48 | 84,576 | None |
+| 306 | 15 | 56a157f | 2 (0) | 90 | 219,655 | 18 |
+| 307 | 15 | 56a157f | 1 (1) | 32 | 67,629 | None |
+| 308 | 18 | 56a157f | 2 (2) | 63 | 148,271 | None |
+| 309 | 18 | 56a157f | 2 (2) | 44 | 89,442 | None |
+| 310 | 18 | 56a157f | 1 (0) | 34 | 63,599 | None |
+| 311 | 18 | 56a157f | 2 (1) | 34 | 72,781 | None |
+| 312 | 18 | 56a157f | 1 (1) | 37 | 69,358 | None |
+| 313 | 15 | 56a157f | 1 (1) | 68 | 124,699 | None |
+| 314 | 15 | 56a157f | 1 (1) | 38 | 65,567 | None |
+| 401 | 18 | 56a157f | 1 (1) | 29 | 67,831 | None |
+| 402 | 18 | 56a157f | 1 (0) | 18 | 52,246 | None |
+| 403 | 18 | 56a157f | 1 (1) | 23 | 44,066 | None |
+| 404 | 18 | 56a157f | 1 (0) | 45 | 69,735 | None |
+| 405 | 18 | 56a157f | 1 (0) | 51 | 98,903 | 14 |
+| 406 | 15 | 56a157f | 2 (1) | 28 | 59,219 | None |
+| 407 | 15 | 56a157f | 2 (2) | 74 | 159,455 | None |
+| 408 | 18 | 56a157f | 1 (0) | 21 | 53,181 | None |
+| 409 | 18 | 56a157f | 1 (1) | 19 | 50,522 | 14 |
+| 410 | 18 | 56a157f | 1 (0) | 29 | 64,387 | None |
+| 411 | 18 | 56a157f | 1 (1) | 12 | 40,422 | None |
+| 412 | 18 | 56a157f | 1 (0) | 38 | 76,474 | None |
+| 413 | 15 | 56a157f | 1 (0) | 69 | 174,649 | 18 |
+| 414 | 15 | 56a157f | 1 (1) | 24 | 54,674 | None |
+| 501 | 18 | 7052c60 with the fix of 14 and 15 | 1 (1) | 30 | 62,914 | None |
+| 502 | 18 | 7052c60 with the fix of 14 and 15 | 2 (0) | 64 | 126,721 | None |
+| 503 | 18 | 7052c60 with the fix of 14 and 15 | 2 (1) | 51 | 101,873 | None |
+| 504 | 18 | 7052c60 with the fix of 14 and 15 | 1 (1) | 27 | 44,802 | None |
+| 505 | 18 | 7052c60 with the fix of 14 and 15 | 1 (0) | 24 | 47,685 | None |
+| 506 | 15 | 7052c60 with the fix of 14 and 15 | 1 (1) | 30 | 48,071 | None |
+| 507 | 15 | 7052c60 with the fix of 14 and 15 | 1 (0) | 38 | 73,142 | None |
+| 508 | 18 | 7052c60 with the fix of 14 and 15 | 3 (1) | 48 | 104,294 | None |
+| 509 | 18 | 7052c60 with the fix of 14 and 15 | 1 (0) | 33 | 73,418 | None |
+| 510 | 18 | 7052c60 with the fix of 14 and 15 | 2 (0) | 44 | 93,237 | None |
+| 511 | 18 | 7052c60 with the fix of 14 and 15 | 2 (1) | 31 | 70,018 | 16 |
+| 512 | 18 | 7052c60 with the fix of 14 and 15 | 2 (0) | 30 | 65,153 | None |
+| 513 | 15 | 7052c60 with the fix of 14 and 15 | 1 (1) | 26 | 51,181 | None |
+| 514 | 15 | 7052c60 with the fix of 14 and 15 | 1 (0) | 73 | 193,841 | 18 |
+| 601 | 18 | 3b2698f | 2 (2) | 80 | 198,528 | None |
+| 602 | 18 | 3b2698f | 1 (1) | 52 | 85,915 | None |
+| 603 | 18 | 3b2698f | 2 (1) | 55 | 100,823 | None |
+| 604 | 18 | 3b2698f | 1 (1) | 52 | 103,149 | None |
+| 605 | 18 | 3b2698f | 2 (2) | 36 | 79,622 | None |
+| 606 | 15 | 3b2698f | 1 (1) | 71 | 156,653 | 17 |
+| 607 | 15 | 3b2698f | 2 (2) | 41 | 99,546 | None |
+| 608 | 18 | 3b2698f | 2 (2) | 30 | 75,084 | None |
+| 609 | 18 | 3b2698f | 2 (1) | 37 | 94,060 | None |
+| 610 | 18 | 3b2698f | 2 (0) | 44 | 96,166 | None |
+| 611 | 18 | 3b2698f | 2 (0) | 54 | 129,997 | None |
+| 612 | 18 | 3b2698f | 2 (1) | 48 | 104,060 | None |
+| 613 | 15 | 3b2698f | 2 (2) | 59 | 128,796 | None |
+| 614 | 15 | 3b2698f | 2 (1) | 34 | 75,354 | None |
+| 615 | 18 | 3b2698f | 1 (0) | 50 | 102,213 | None |
+| 616 | 18 | 3b2698f | 2 (2) | 41 | 93,469 | None |
+| 617 | 18 | 3b2698f | 3 (0) | 68 | 147,589 | None |
+| 618 | 18 | 3b2698f | 2 (0) | 40 | 83,969 | None |
+| 619 | 18 | 3b2698f | 2 (1) | 57 | 117,921 | None |
+| 620 | 15 | 3b2698f | 1 (1) | 48 | 106,282 | None |
+| 621 | 15 | 3b2698f | 2 (1) | 38 | 90,792 | None |
+| 622 | 18 | 3b2698f | 2 (0) | 35 | 82,197 | None |
+| 623 | 18 | 3b2698f | 2 (0) | 53 | 131,340 | None |
+| 624 | 18 | 3b2698f | 2 (1) | 53 | 109,039 | None |
+| 701 | 18 | 1961365 | 1 (1) | 38 | 75,062 | None |
+| 702 | 18 | 1961365 | 2 (1) | 25 | 61,668 | None |
+| 703 | 18 | 1961365 | 2 (2) | 75 | 136,788 | None |
+| 704 | 18 | 1961365 | 1 (0) | 58 | 100,437 | 19 |
+| 705 | 18 | 1961365 | 2 (1) | 43 | 99,746 | None |
+| 706 | 15 | 1961365 | 1 (0) | 29 | 54,132 | None |
+| 707 | 15 | 1961365 | 1 (0) | 94 |  | Stopped after 6 minutes in a verification, and not checked |
+| 708 | 18 | 1961365 | 2 (1) | 41 | 116,479 | None |
+| 709 | 18 | 1961365 | 2 (0) | 50 | 96,437 | None |
+| 710 | 18 | 1961365 | 1 (0) | 60 | 126,186 | None |
+| 711 | 18 | 1961365 | 1 (0) | 25 | 49,983 | None |
+| 712 | 18 | 1961365 | 2 (1) | 35 | 79,785 | None |
+| 713 | 15 | 1961365 | 2 (1) | 38 | 101,531 | None |
+| 714 | 15 | 1961365 | 2 (1) | 42 | 95,986 | None |
+| 715 | 18 | 1961365 | 1 (0) | 25 | 59,218 | None |
+| 716 | 18 | 1961365 | 2 (0) | 27 | 67,307 | None |
+| 717 | 18 | 1961365 | 2 (1) | 51 | 105,362 | None |
+| 718 | 18 | 1961365 | 2 (2) | 34 | 78,166 | None |
+| 719 | 18 | 1961365 | 1 (0) | 55 | 115,267 | None |
+| 720 | 15 | 1961365 | 2 (1) | 43 | 98,700 | None |
+| 721 | 15 | 1961365 | 1 (0) | 34 | 67,888 | None |
+| 722 | 18 | 1961365 | 1 (1) | 32 | 63,769 | None |
+| 723 | 18 | 1961365 | 1 (0) | 34 | 63,646 | None |
+| 724 | 18 | 1961365 | 3 (2) | 56 | 119,489 | None |
