@@ -242,7 +242,7 @@ Each run had an 8-core virtual machine. Consecutive series overlapped there, at 
 | 704 | 18 | 1961365 | 1 (0) | 58 | 100,437 | 19 |
 | 705 | 18 | 1961365 | 2 (1) | 43 | 99,746 | None |
 | 706 | 15 | 1961365 | 1 (0) | 29 | 54,132 | None |
-| 707 | 15 | 1961365 | 1 (0) | 94 |  | Stopped after 6 minutes in a verification, and not checked |
+| 707 | 15 | 1961365 | 1 (0) | 94 |  | Stopped after 8 minutes in a verification, and not checked |
 | 708 | 18 | 1961365 | 2 (1) | 41 | 116,479 | None |
 | 709 | 18 | 1961365 | 2 (0) | 50 | 96,437 | None |
 | 710 | 18 | 1961365 | 1 (0) | 60 | 126,186 | None |
@@ -260,3 +260,5 @@ Each run had an 8-core virtual machine. Consecutive series overlapped there, at 
 | 722 | 18 | 1961365 | 1 (1) | 32 | 63,769 | None |
 | 723 | 18 | 1961365 | 1 (0) | 34 | 63,646 | None |
 | 724 | 18 | 1961365 | 3 (2) | 56 | 119,489 | None |
+
+The default run (seed 1) was repeated 10 times at 1961365, on 4 or 8 cores. Eight passed in 41 to 125 s. Two on 4 cores were stopped unchecked after 209 s, in a cutover and in a verification.
