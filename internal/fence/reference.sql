@@ -33,6 +33,12 @@ BEGIN
     END IF;
 END $$;
 
+-- The text of a row has its values in this order.
+CREATE FUNCTION pgrekey.list_row_columns(relation regclass) RETURNS text[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
+END $$;
+
 -- Row trigger of the leader. Its arguments are the columns of the primary key. INFO always reaches the client and is not logged.
 CREATE FUNCTION pgrekey.report_reference_change() RETURNS trigger LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
@@ -42,7 +48,8 @@ BEGIN
             USING ERRCODE = 'feature_not_supported', HINT = 'Run SET CONSTRAINTS ALL IMMEDIATE before the statement.';
     END IF;
     PERFORM set_config('pgrekey.reference_change_count', (current_setting('pgrekey.reference_change_count')::bigint + 1)::text, true);
-    RAISE INFO '%', json_build_object('relation', TG_RELID::regclass, 'key_columns', TG_ARGV, 'old_row', OLD::text, 'new_row', NEW::text)
+    RAISE INFO '%', json_build_object('relation', TG_RELID::regclass, 'key_columns', TG_ARGV, 'row_columns', pgrekey.list_row_columns(TG_RELID),
+                                      'old_row', OLD::text, 'new_row', NEW::text)
         USING ERRCODE = 'PR030';
     RETURN NULL;
 END $$;
@@ -76,7 +83,7 @@ DECLARE
     deleted_from regclass;
 BEGIN
     PERFORM pgrekey.begin_reference_write('copy');
-    FOR change IN SELECT * FROM pg_catalog.json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text) LOOP
+    FOR change IN SELECT * FROM pg_catalog.json_to_recordset(changes) AS (relation regclass, key_columns text[], row_columns text[], old_row text, new_row text) LOOP
         root := coalesce(pg_catalog.pg_partition_root(change.relation), change.relation);
         -- An update across partitions is reported as a delete and an insert, but the leader has run ON UPDATE actions for it.
         IF change.old_row IS NULL AND deleted_from <> change.relation AND pg_catalog.pg_partition_root(deleted_from) = root
@@ -87,6 +94,12 @@ BEGIN
         deleted_from := CASE WHEN change.new_row IS NULL THEN change.relation END;
         IF described_relation IS DISTINCT FROM change.relation THEN
             described_relation := change.relation;
+            -- The lock waits for a migration that has committed on the leader. A deposed primary or a closed shard never gets it.
+            EXECUTE format('LOCK TABLE %s IN ROW EXCLUSIVE MODE', root);
+            IF pgrekey.list_row_columns(change.relation) <> change.row_columns THEN
+                RAISE EXCEPTION 'the copies of reference table % have different columns', root
+                    USING ERRCODE = 'serialization_failure', HINT = 'The transaction had no effect. Retry it. If the error persists, make the definitions equal.';
+            END IF;
             SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum), string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE attidentity <> 'a')
             INTO stored_columns, settable_columns
             FROM pg_catalog.pg_attribute WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';

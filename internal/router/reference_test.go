@@ -116,3 +116,16 @@ func TestRun_UncopiableReferenceWritesAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestRun_ReferenceWriteRefusesACopyWithOtherColumns(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, "CREATE TABLE labels (id integer PRIMARY KEY, color text, name text)", "labels")
+	conn, admin := c.connect(), c.admins[c.view.GetState().Map.Current.Shards[1]]
+	execute(t, conn, "INSERT INTO labels VALUES (1, 'red', 'first')")
+	// One more column, and then as many as the leader has, in another order.
+	for _, change := range []string{"ADD COLUMN note text", "DROP COLUMN note, DROP COLUMN color, ADD COLUMN color text"} {
+		execute(t, admin, "ALTER TABLE public.labels "+change)
+		requireCode(t, "40001", tryExecute(t, conn, "INSERT INTO labels (id, color, name) VALUES (2, 'blue', 'second')"))
+		require.Zero(t, c.countOnAllShards("SELECT count(*) FROM public.labels WHERE id = 2"))
+	}
+}
