@@ -143,9 +143,9 @@ The checker had taken a reply that the client cannot decode for a lost connectio
 | 14 | P2 | An `UPDATE` skipped a row whose key another transaction was changing, in 4 of the 42 runs before the fix. A cut between that row's `DELETE` and `INSERT` returned it to its own shard, which recorded no tag. A test reproduces that; the histories fit it by their times. | The shard is its own peer ([row-moves.md](row-moves.md#a-cut-during-a-row-move)). |
 | 15 | P2 | The same if the row leaves for a shard that gained its range after the statement was routed. Found by reading, and reproduced. | Tags have the map epoch. |
 | 16 | Key updates | A key update of 200 rows overlapped five cuts, used up its four rounds and got `0A000`. | A round during which the map changed is not bounded. |
-| 17 | Errors | A migration got `42501`, `no script is approved`, instead of `40001`, and had no effect. Its router had been partitioned. Probably its administrator's connections stayed on two deposed primaries. | **Open**, and not reproduced. |
+| 17 | Errors | A migration got `42501`, `no script is approved`, instead of `40001`, and had no effect. Its router had been partitioned. Probably its administrator's connections stayed on two deposed primaries. | A missing approval aborts the migration with `40001`. The failover itself was not reproduced. |
 | 18 | No operator | With a fault every 4 s, a command did not finish in 5 minutes, so those histories were not checked. Three were backfills on PostgreSQL 15, where each failover loses the slot; one was a verification on an overloaded machine, which faults and migrations kept restarting. | **None.** guarantees.md now states the assumption about the slot. |
-| 19 | Errors | A write to a reference table got `22P02`, `malformed record literal`, and had no effect. Probably a migration added a column between the write on the first shard and that on the copies. | **Open**, and not reproduced. |
+| 19 | Errors | A write to a reference table got `22P02`, `malformed record literal`, and had no effect. Probably a migration added a column between the write on the first shard and that on the copies. | A copy locks the table and compares its column names with the leader's; a difference gives `40001`. Rows are positional text, so equal counts could also have exchanged values. `TestRun_ReferenceWriteRefusesACopyWithOtherColumns` alters a copy directly; how that run's copies came to differ is not known. |
 
 Also seen, and not changed: a new slot waits for transactions that in turn wait for that stream's barrier. That probably explains resynchronizations of up to a minute, and successful operations of up to 17 s.
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
@@ -33,6 +34,12 @@ func ApproveScript(ctx context.Context, conn *pgx.Conn, transactionID uint64, sc
 	_, err := conn.Exec(ctx, `WITH revoked AS (DELETE FROM pgrekey.approved_script)
 		INSERT INTO pgrekey.approved_script VALUES ($1, $2, nextval('pgrekey.script_run') + 1)`, transactionID, script)
 	return err
+}
+
+// IsScriptUnapproved reports whether err is the refusal of RunApprovedScript, as opposed to an error of the script.
+func IsScriptUnapproved(err error) bool {
+	serverError, isFound := errors.AsType[*pgconn.PgError](err)
+	return isFound && serverError.TableName == "approved_script"
 }
 
 // FormatSchemaVersion returns the statement of a script that sets the shard's schema version.

@@ -16,7 +16,7 @@ DECLARE
 BEGIN
     SELECT * INTO approved FROM pgrekey.approved_script WHERE transaction_id = pg_current_xact_id();
     IF (CASE WHEN FOUND THEN nextval('pgrekey.script_run') <> approved.run_number ELSE true END) THEN
-        RAISE EXCEPTION 'no script is approved for this transaction' USING ERRCODE = 'insufficient_privilege';
+        RAISE EXCEPTION 'no script is approved for this transaction' USING ERRCODE = 'insufficient_privilege', TABLE = 'approved_script';
     END IF;
     WHILE NOT pg_try_advisory_xact_lock(1380339267, -4) LOOP
         PERFORM pg_terminate_backend(pid) FROM pg_locks

@@ -71,7 +71,10 @@ func (m *Migration) synchronize(client Client, isFinal bool) error {
 			}
 			statements += fence.RunApprovedScript
 		}
-		if err := conn.PgConn().Exec(ctx, statements).Close(); err != nil || isFinal || len(states) == len(m.states) {
+		// The approval is missing if a failover has left the administrator's connection on another server than the client's.
+		if err := conn.PgConn().Exec(ctx, statements).Close(); fence.IsScriptUnapproved(err) {
+			return ErrAborted
+		} else if err != nil || isFinal || len(states) == len(m.states) {
 			return err
 		}
 		// The next difference must not include the script's own effects.

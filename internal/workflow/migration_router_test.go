@@ -107,6 +107,7 @@ func TestMigration_FailsWithoutEffect(t *testing.T) {
 	f.run("CREATE TABLE drafts (name text)")
 	_, err := f.conns[f.layouts[0][0]].Exec(t.Context(), "SET LOCAL ROLE app;"+fence.RunApprovedScript)
 	require.ErrorContains(t, err, "no script is approved")
+	require.True(t, fence.IsScriptUnapproved(err))
 }
 
 func TestMigration_ReleasesItsLocksWhileItWaits(t *testing.T) {
