@@ -76,7 +76,7 @@ and none grew faster than the data or the number of tenants. Several grew with t
 The map's schema could also have its own etcd key. That would save its compressed bytes in each update, but every read, watch and compare-and-set would have to pair two keys. Not built.
 
 What remains is linear in the tables. The largest part is one restricted operation of 4 to 6 ms for each index and each table with a lookup index: with 3,000 tables, 44 of a new shard's 70 s of statements in `start`.
-Batching them needs the tables' sizes, since a large index should keep its own transaction. With 3,000 tables the closed layout also exceeds its 5 s for the removal of the move's objects, and keeps some until `cleanup`.
+Batching them needs the tables' sizes, since a large index should keep its own transaction. With 3,000 tables the closed layout also exceeded its 5 s for the removal of the move's objects, so that timeout now grows with the tables.
 
 ## The cut of 943 ms
 

@@ -49,7 +49,19 @@ Steady lag was 255 to 307 ms (p50) where the achieved rate left a source under 1
 With 4 new shards and a quarter of the load, which has the same rate for each pair, it was 95 and 108 ms on ten saturated cores.
 One slow sample of 250 ms was enough to select the long interval, just before the burst that follows a stall. A source now keeps the short one for 2 s. That change was not measured by itself.
 
-## Not measured
+## On an idle machine
 
-No run had a load that kept its rate, so none passed the checker's 2 s bound; slow writes were its only violation in the two runs that it checked.
-A last pair with and without the whales, at an eighth of the rates, was saturated before the move by other work (load average 200) and gave no figure.
+The routers' run queues were [a matter of scheduling](scheduling.md). With that fixed, reads took 10 ms instead of 27 to 40 at p99, but the load still reached only about 13,000 writes/s, with 6 to 12 cores idle.
+
+| Tried on the whole load, without a move | Write backlog after 12 s, p50 |
+|---|---|
+| Before; routers raised; with 4 threads | 2.9 to 4.0 s; 3.7 to 4.2 s; 3.2 to 5.1 s |
+| WAL senders and receivers raised too | 3.9, 4.2 s |
+| That and `wal_init_zero`, or `commit_delay = 300` | 3.2, 4.2 s; 3.6, 4.1 s |
+| 112 connections for each router; tmpfs (shared, 1 GB) | 4.3 s; 3.6 s |
+
+About 58 of the hot shard's 84 writing sessions wait for a commit, for 8 ms. Each commit wakes several processes, and every wake-up waits for a core on this kernel even while others are idle.
+Once a write takes about 15 ms, the hottest rows queue too, and freezes time out behind them: one overloaded run rolled back 175 transactions to finish its cutover.
+Committing several clients' writes in one transaction would remove most wake-ups. It is not built, because it changes `now()`, deferred constraints and deadlocks for the application.
+
+The hot shard alone keeps 11,000 writes/s while it has recycled WAL segments. [performance.md](../docs/performance.md#a-hot-shard) has those runs.
