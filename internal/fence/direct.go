@@ -42,10 +42,14 @@ func ReadEpoch(ctx context.Context, conn *pgx.Conn) (epoch int64, hasRanges bool
 // Uninstall drops the schema pgrekey with the triggers that use it. It is idempotent,
 // and like Install it locks one of the application's tables at a time.
 func Uninstall(ctx context.Context, conn *pgx.Conn) error {
-	rows, _ := conn.Query(ctx, `SELECT string_agg(format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass), '; ')
+	rows, _ := conn.Query(ctx, `SELECT tgrelid::regclass::text, string_agg(format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass), '; ')
 		FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
 		WHERE pronamespace = to_regnamespace('pgrekey') AND tgparentid = 0 GROUP BY tgrelid`)
-	scripts, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	scripts, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
+		var tableName, statements string
+		err := row.Scan(&tableName, &statements)
+		return postgres.FormatVacuumExclusion("ONLY "+tableName) + statements, err
+	})
 	if err != nil {
 		return fmt.Errorf("list the triggers of the fence: %w", err)
 	}

@@ -22,7 +22,7 @@ const (
 
 func (i *installer) replaceTriggers(ctx context.Context, table *catalog.Table) error {
 	// The lock also waits for locking reads, which hold no range lock under the previous triggers.
-	lockSQL := "LOCK TABLE ONLY " + table.FormatName() + " IN EXCLUSIVE MODE"
+	lockSQL := postgres.FormatVacuumExclusion("ONLY "+table.FormatName()) + "LOCK TABLE ONLY " + table.FormatName() + " IN EXCLUSIVE MODE"
 	if !table.IsPartitioned {
 		// A row trigger on a partitioned table that has taken the name would evaluate its owner's partition key as the administrator.
 		lockSQL += "; DO " + postgres.QuoteLiteral(fmt.Sprintf(`BEGIN IF (SELECT relkind FROM pg_class WHERE oid = %[1]s::regclass) <> 'r' THEN

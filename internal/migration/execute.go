@@ -41,6 +41,9 @@ func CheckStatement(shardMap *shardmap.Map, statement *sqlroute.DDL) error {
 
 // Execute runs statement on every shard and returns its command tag.
 func (m *Migration) Execute(ctx context.Context, client Client, statement *sqlroute.DDL) (tag string, err error) {
+	if statement.Table != "" && !slices.Contains(m.replayedTables, statement.Table) {
+		m.replayedTables = append(m.replayedTables, statement.Table)
+	}
 	err = m.runStep(ctx, client, func() error {
 		return client.RunOnShards(m.shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
 			result, err := conn.PgConn().ExecParams(ctx, statement.SQL, nil, nil, nil, nil).Close()
@@ -57,7 +60,7 @@ func (m *Migration) Execute(ctx context.Context, client Client, statement *sqlro
 }
 
 // ForgetSteps must precede every other statement of the transaction that writes, locks, or changes a setting or a savepoint.
-func (m *Migration) ForgetSteps() { m.replayable = nil }
+func (m *Migration) ForgetSteps() { m.replayable, m.replayedTables = nil, nil }
 
 // runStep runs step with a short lock timeout. After a timeout it releases the locks of the
 // preceding steps too, and repeats them: the transaction that it waited for may be waiting for those.
@@ -79,6 +82,9 @@ func (m *Migration) runStep(ctx context.Context, client Client, step func() erro
 			return err
 		}
 		prologue, pending = "", steps
+		for _, tableName := range m.replayedTables {
+			prologue += postgres.FormatVacuumExclusion(tableName)
+		}
 		if undoError := m.executeOnAll(client, "ROLLBACK TO "+savepointName); undoError != nil {
 			return undoError
 		}

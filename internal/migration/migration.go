@@ -55,6 +55,8 @@ type Migration struct {
 	states []*state
 	// replayable has the steps since the transaction's savepoint.
 	replayable []func() error
+	// replayedTables names the tables of the map that those steps alter.
+	replayedTables []string
 	// hasWaitedForLock is as in shardmap.Migration.
 	hasWaitedForLock bool
 }

@@ -41,9 +41,23 @@ func RetryLockTimeouts(ctx context.Context, attempt func(setLockTimeout string) 
 			return err
 		}
 		if lockTimeout >= ddlMaxLockTimeout {
-			return fmt.Errorf("a long transaction holds a table lock: %w", err)
+			return fmt.Errorf("a long transaction or a vacuum holds a table lock: %w", err)
 		}
 	}
+}
+
+// FormatVacuumExclusion returns the statement that precedes live DDL on tables, which is the list of a LOCK statement.
+// PostgreSQL cancels an autovacuum only for a session that has waited for deadlock_timeout, which exceeds the DDL's lock timeout.
+// So this statement waits that long for the vacuum's own lock, behind which no read or write queues. It leaves other errors to the DDL.
+func FormatVacuumExclusion(tables string) string {
+	return "DO " + QuoteLiteral(fmt.Sprintf(`DECLARE
+    ddl_lock_timeout text := pg_catalog.current_setting('lock_timeout');
+BEGIN
+    PERFORM pg_catalog.set_config('lock_timeout', (extract(epoch FROM pg_catalog.current_setting('deadlock_timeout')::interval) * 1000 + %d)::integer::text, true);
+    LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE;
+    PERFORM pg_catalog.set_config('lock_timeout', ddl_lock_timeout, true);
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+END`, ddlMaxLockTimeout.Milliseconds(), tables)) + ";"
 }
 
 // IsLockTimeout reports whether err is the server's lock_not_available.

@@ -45,7 +45,8 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 		tableNames[table.Index] = "ONLY " + table.QuotedName
 	}
 	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
-		statement := "CREATE PUBLICATION " + change.PublicationName + " FOR TABLE " + strings.Join(tableNames, ", ")
+		tables := strings.Join(tableNames, ", ")
+		statement := postgres.FormatVacuumExclusion(tables) + "CREATE PUBLICATION " + change.PublicationName + " FOR TABLE " + tables
 		if postgres.GetMajorVersion(conn.PgConn()) >= 18 {
 			// Under REPLICA IDENTITY FULL, updates fail if a generated column is unpublished.
 			statement += " WITH (publish_generated_columns = stored)"
@@ -84,9 +85,13 @@ func setReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.Table
 		if _, err := tx.Exec(ctx, "INSERT INTO pgrekey.original_identity VALUES ($1, $2) ON CONFLICT DO NOTHING", table.QuotedName, status.clause); err != nil {
 			return err
 		}
-		_, err := tx.Exec(ctx, table.FormatIdentityChange(clause))
-		return err
+		return changeIdentity(ctx, tx, table, clause)
 	})
+}
+
+func changeIdentity(ctx context.Context, tx pgx.Tx, table *change.Table, clause string) error {
+	_, err := tx.Exec(ctx, postgres.FormatVacuumExclusion("ONLY "+table.QuotedName)+table.FormatIdentityChange(clause))
+	return err
 }
 
 func dropIdentityIndex(ctx context.Context, conn *pgx.Conn, table *change.Table) error {
@@ -105,8 +110,8 @@ func Remove(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 	if err != nil || !hasOriginalIdentities {
 		return err
 	}
-	if _, err := conn.Exec(ctx, "DROP PUBLICATION IF EXISTS "+change.PublicationName); err != nil {
-		return err
+	if err := dropPublication(ctx, conn); err != nil {
+		return fmt.Errorf("drop the publication: %w", err)
 	}
 	for _, table := range schema.Tables {
 		if err := restoreReplicaIdentity(ctx, conn, table); err != nil {
@@ -114,6 +119,29 @@ func Remove(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 		}
 	}
 	_, err = conn.Exec(ctx, "DROP TABLE pgrekey.original_identity")
+	return err
+}
+
+// dropPublication empties the publication, and drops it when no statement can still refer to it. DROP PUBLICATION
+// locks no table, and an update that has read the ID of its table's publication fails if the publication is then gone.
+func dropPublication(ctx context.Context, conn *pgx.Conn) error {
+	err := postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
+		var tableNames *string
+		err := tx.QueryRow(ctx, `SELECT string_agg('ONLY ' || prrelid::regclass::text, ', ')
+			FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = $1`, change.PublicationName).Scan(&tableNames)
+		if err != nil || tableNames == nil {
+			return err
+		}
+		_, err = tx.Exec(ctx, postgres.FormatVacuumExclusion(*tableNames)+"ALTER PUBLICATION "+change.PublicationName+" DROP TABLE "+*tableNames)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := postgres.WaitForWriters(ctx, conn); err != nil {
+		return err
+	}
+	_, err = conn.Exec(ctx, "DROP PUBLICATION IF EXISTS "+change.PublicationName)
 	return err
 }
 
@@ -126,8 +154,7 @@ func restoreReplicaIdentity(ctx context.Context, conn *pgx.Conn, table *change.T
 		} else if err != nil {
 			return err
 		}
-		_, err = tx.Exec(ctx, table.FormatIdentityChange(clause))
-		return err
+		return changeIdentity(ctx, tx, table, clause)
 	})
 	if err != nil {
 		return err
