@@ -17,3 +17,7 @@ They were not run that way before the change, so this does not show that the ear
 
 Some tests check a duration, and stay as they are: the 2 s bound on a write's wait, the 3 s in which a restarted controller serves the map,
 the 15 s in which standbys get a slot, the router's 1.5 s and 2 s of a drain, and the 700 ms lock timeout of live DDL.
+
+At a load average of 100, `cluster up` twice stalled for over 1.5 s between two statements of one transaction, which the shard then ended. All Go processes of a test run
+share one session, and so the CPU share of one backend ([scheduling.md](scheduling.md)). `make test` now raises that share for the package tests; the fault tests run as before.
+That starvation caused the stall is inferred, not reproduced.
