@@ -48,6 +48,17 @@ The last two columns do not depend on the data: probes, status requests and over
 | Reading from the standbys | On one machine it shares the disk and cores. A slot's snapshot can be imported only on its own server. |
 | Indexes during the copy | They take under a tenth of the move with wide rows. |
 
+## The agents' memory
+
+Unthrottled moves to 64 shards took an agent to 588 MB, although it has at most 96 MB of rows in flight. A heap profile showed two pools that round up.
+gRPC's has no size between 32 kB and 1 MB, and `pool.Buffer` quadruples a full piece. The live heap then exceeded `GOMEMLIMIT`, where the collector runs continuously.
+
+| 2 GB from 16 to 64 shards, one run each on a busy machine | Pieces | gRPC's buffers | Live heap | Resident |
+|---|---|---|---|---|
+| Before | 291 to 320 MB | 138 to 260 MB | 498 to 639 MB | 497 MB |
+| Pieces double from 32 kB, and gRPC has every power of two | 145 to 203 | 81 to 160 | 319 to 416 | 454 |
+| Also a retry buffer of 16 kB instead of 256 kB (not kept: within the noise) | 133 to 191 | 44 to 170 | 301 to 407 | 446 |
+
 ## Fixed costs
 
 An empty move from 4 to 8 shards took 4.5 s. Twice a source learned only at its next poll, a second later, that its destinations were ready. The controller now probes as soon as the indexes exist: 2.3 s.

@@ -9,12 +9,14 @@ import (
 	"github.com/pgrekey/pgrekey/internal/change"
 )
 
+const minPieceCapacity = 32 << 10
+
 // rowSplitter receives the output of COPY, one row per Write, and appends each row to its destination's piece.
 type rowSplitter struct {
 	copy      *tableCopy
 	chunk     chunk
 	values    []change.Value
-	pieces    []pool.Buffer
+	pieces    [][]byte
 	byteCount int64
 }
 
@@ -41,11 +43,18 @@ func (s *rowSplitter) Write(message []byte) (int, error) {
 		return 0, fmt.Errorf("a row in blocks %d to %d has a shard key that belongs to another shard; move it there or delete it", s.chunk.firstBlock, s.chunk.endBlock)
 	}
 	if s.copy.ranges.Contains(location.Range) && s.chunk.isNeeded[location.PeerIndex] {
-		piece := &s.pieces[location.PeerIndex]
-		if piece.Cap() == 0 {
-			piece.Grow(int(s.copy.planner.targetBytes) / len(s.pieces))
-		}
-		_, _ = piece.Write(row) // It cannot fail.
+		s.pieces[location.PeerIndex] = appendPooled(s.pieces[location.PeerIndex], row)
 	}
 	return len(message), nil
+}
+
+// appendPooled is append for a piece that is nil or from pool.Get. It doubles the capacity, which pool.Buffer would quadruple.
+func appendPooled(piece, row []byte) []byte {
+	if length := len(piece) + len(row); length > cap(piece) {
+		grown := pool.Get(max(length, minPieceCapacity))[:len(piece)]
+		copy(grown, piece)
+		pool.Put(piece)
+		piece = grown
+	}
+	return append(piece, row...)
 }

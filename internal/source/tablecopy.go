@@ -140,7 +140,7 @@ func (c *tableCopy) copyChunk(ctx context.Context, conn *pgx.Conn, deliveries *e
 	if err := budget.Acquire(ctx, chunkBytes); err != nil {
 		return err
 	}
-	splitter := &rowSplitter{copy: c, chunk: next, values: make([]change.Value, len(c.table.Columns)), pieces: make([]pool.Buffer, len(next.isNeeded))}
+	splitter := &rowSplitter{copy: c, chunk: next, values: make([]change.Value, len(c.table.Columns)), pieces: make([][]byte, len(next.isNeeded))}
 	_, err := conn.PgConn().CopyTo(ctx, splitter, fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)') TO STDOUT (FORMAT binary)",
 		c.table.FormatColumnList(), c.table.QuotedName, next.firstBlock, next.endBlock))
 	if err != nil {
@@ -169,20 +169,19 @@ func (c *tableCopy) deliverPieces(ctx context.Context, deliveries *errgroup.Grou
 	defer func() { budget.Release(unusedBytes) }()
 	c.schedule.deliveryMutex.Lock()
 	defer c.schedule.deliveryMutex.Unlock()
-	for peerIndex := range splitter.pieces {
-		piece := &splitter.pieces[peerIndex]
+	for peerIndex, piece := range splitter.pieces {
 		if !read.isNeeded[peerIndex] {
 			continue
 		}
-		if err := c.reader.Pacer.WaitForBytes(ctx, piece.Len()); err != nil {
+		if err := c.reader.Pacer.WaitForBytes(ctx, len(piece)); err != nil {
 			return err
 		}
-		share := int64(piece.Len()) * chunkBytes / max(splitter.byteCount, chunkBytes)
+		share := int64(len(piece)) * chunkBytes / max(splitter.byteCount, chunkBytes)
 		unusedBytes -= share
 		deliveries.Go(func() error {
 			defer budget.Release(share)
-			defer piece.Reset() // The request has been encoded when its call returns.
-			return c.loadRows(ctx, peerIndex, read.firstBlock, read.endBlock, piece.Bytes())
+			defer pool.Put(piece) // The request has been encoded when its call returns.
+			return c.loadRows(ctx, peerIndex, read.firstBlock, read.endBlock, piece)
 		})
 	}
 	return nil
