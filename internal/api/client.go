@@ -25,6 +25,8 @@ const (
 	// retryDuration is how long a call keeps trying the controllers, counted from its first failure.
 	retryDuration = 20 * time.Second
 	retryInterval = 100 * time.Millisecond
+	// connectTimeout is the delay that a lost or paused controller adds to a command.
+	connectTimeout = time.Second
 	// attemptTimeout and planTimeout bound one request to one controller.
 	attemptTimeout = 4 * time.Second
 	planTimeout    = 5 * time.Minute
@@ -44,7 +46,7 @@ type Client struct {
 
 // NewClient returns a client of the cluster that configuration names.
 func NewClient(configuration *config.Client) *Client {
-	return &Client{http: rpc.NewHTTPClient(configuration.Credentials), endpoints: configuration.Endpoints, operator: eventlog.GetOperator()}
+	return &Client{http: rpc.NewHTTPClientWithTimeout(configuration.Credentials, connectTimeout), endpoints: configuration.Endpoints, operator: eventlog.GetOperator()}
 }
 
 // GetStatus returns the status of the running or the last move.
