@@ -67,14 +67,41 @@ From the start of a rewind until consistency, a replica votes as empty, and the 
 
 - Those that it acknowledged while it streamed toward consistency. It now streams under a name outside `synchronous_standby_names`, and reconnects when it is consistent.
   An ordinary failover rewinds no voter, so it does not wait for that.
-- Those that it acknowledged before the rewind. It now stores the end of its WAL first, and votes with that position. Its primary had reached it, so a winner below it proves an old disk, and the election waits.
+- Those that it acknowledged before the rewind. The first fix stored the end of its WAL, and voted with that position. Its primary had reached it, so a winner below it proved an old disk, and the election waited.
   The primary's flush position would be simpler to obtain, but can lie within a record that no vote reaches.
 
-The second rule detects the loss and cannot undo it, since `pg_rewind` works in place. Preventing it needs a base backup whenever the other standby lags or is absent.
-That would turn a write outage of seconds into one of hours on a large shard, so it was not built, and `docs/guarantees.md` states the limit.
+That rule detected the loss but could not undo it, since `pg_rewind` works in place. The next section replaces it.
 
 From the kill of a primary and its agent to the next insert took a median of 166 ms before these rules and 168 ms after (64 alternating runs each, one idle shard, shared machine).
 Seeded moves with `kill-host` varied too much to compare: medians of 0.89 and 1.33 s before, 0.96 and 1.32 s after. One wait took 3.26 s, with three clusters on ten shared cores; its cause was not established.
+
+## Never destroying the second copy
+
+A commit on the primary and one standby was lost with the primary's disk if that standby was being rebuilt. A base backup had the same window as a rewind:
+the old data was deleted before the copy was synced, and the copy counted as empty until it had started. After three failed starts it also recorded no position.
+Even when the third replica had everything, one vote with data elected nobody. Tests of all three cases left the shard without a primary until their 2-minute timeout.
+
+| Condition for a rewind | Verdict |
+|---|---|
+| Never; always a base backup | Hours of reduced redundancy after most failovers of a large shard |
+| Rewind a local copy of the data | Copies the whole shard too, unless the file system has reflinks. Not built |
+| `pg_stat_replication` shows another standby beyond the fork | Forgets a standby that caught up and then failed, which is when writes wait for the rebuild. The election would also need a recorded position. Not built |
+| **The stored watermark is beyond the replica's WAL** | Outlives the other standby. Every winner must already reach it, so a flag in the vote replaces the recorded position, and a rewinding replica can count toward the quorum |
+
+The price is that a rewind right after a failover starts up to about 1.3 s later (one probe and one store interval, not measured). Writes do not wait for it, and the replica can vote meanwhile.
+The agent waits for as long as the other standby replays, since catching up is nearly always faster than a base backup. A running backup is not abandoned when the watermark arrives:
+it advances the replica's slot, so the WAL that the rewind needs may be gone.
+
+A base backup with streamed WAL is consistent without the primary. So after `syncfs` and one atomic exchange it needs no marker and no recorded position, and a crash at any step leaves usable data.
+A replica without data keeps the unsynced path, so that provisioning a layout costs no further `syncfs`.
+
+Reading the code for this found three more gaps, which are closed but have no test of their own:
+
+- `pg_basebackup` also copies a standby, so an agent that had not yet heard of an election could copy a former primary that had restarted from an old disk. The source is now checked afterwards.
+- A diverged standby whose agent is dead can connect to a re-elected primary, and report a position of its own timeline. The probe now ignores a standby that has replayed more than it was sent.
+- The old instance was stopped for the whole backup, so a silent primary had too few witnesses. It now runs detached until the exchange.
+
+Not built: an election by a rewinding replica and one other while the primary is absent. The disk ID cannot prove that the marker is recent, because the check of the last WAL segment needs a running server.
 
 ## Measured
 

@@ -23,9 +23,10 @@ const (
 )
 
 // probeQuery returns the fields of failover.Probe. $1 is the number of synchronous standbys.
+// A standby that has replayed more than it was sent may have diverged, so its position must not raise the watermark.
 const probeQuery = `
 SELECT true, (pg_current_wal_flush_lsn() - '0/0')::bigint,
-       coalesce((SELECT (replay_lsn - '0/0')::bigint FROM pg_stat_get_wal_senders() WHERE sync_priority > 0
+       coalesce((SELECT (replay_lsn - '0/0')::bigint FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND replay_lsn <= sent_lsn
                  ORDER BY replay_lsn DESC NULLS LAST OFFSET $1 - 1 LIMIT 1), 0),
        ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint, false
 WHERE NOT pg_is_in_recovery()

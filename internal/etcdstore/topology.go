@@ -126,6 +126,19 @@ func (s *Store) DeleteGroup(ctx context.Context, name string) error {
 // Watermarks has, by group, a WAL position that a quorum of its replicas is known to have reached.
 type Watermarks = map[string]shardmap.WALPosition
 
+// LoadWatermark returns the stored watermark of the group called name, or zero.
+func (s *Store) LoadWatermark(ctx context.Context, name string) (shardmap.WALPosition, error) {
+	response, err := s.get(ctx, watermarksKey)
+	if err != nil || len(response.Kvs) == 0 {
+		return shardmap.WALPosition{}, err
+	}
+	watermarks, err := decodeValue[Watermarks](watermarksKey, response.Kvs[0].Value)
+	if err != nil {
+		return shardmap.WALPosition{}, err
+	}
+	return (*watermarks)[name], nil
+}
+
 // RaiseWatermarks merges observed into the stored watermarks and returns the result.
 // Those of groups that are missing from observed are removed.
 func (s *Store) RaiseWatermarks(ctx context.Context, observed Watermarks) (Watermarks, error) {

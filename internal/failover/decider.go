@@ -178,8 +178,8 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	if position.Compare(d.watermark) < 0 {
 		return Decision{Reason: fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old; start the other replicas", position, d.watermark)}
 	}
-	if reason := explainPossibleLoss(group, position); reason != "" {
-		return Decision{Reason: reason}
+	if !toleratesOldDisk(group) {
+		return Decision{Reason: "a voter may have been restored from an old disk; start the other replicas, with an empty disk if theirs is lost"}
 	}
 	return Decision{Step: nameWinner(group.Term, winner), Reason: fmt.Sprintf("replica %d has the longest WAL, which ends at %s", winner, position)}
 }

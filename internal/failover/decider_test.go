@@ -26,7 +26,7 @@ const tickInterval = 50 * time.Millisecond
 //	suspend DURATION                           time passes without the controller running
 //	crash                                      the primary's agent starts an election
 //	vote I TIMELINE:LSN [caught-up|same-disk]  replica I votes; 0:0 is an empty disk
-//	vote I 0:0 discarded TIMELINE:LSN          replica I votes while it is being rebuilt
+//	vote I 0:0 rewinding                       replica I votes during a rewind
 //	promoted                                   the winner is published
 //	expect TEXT                                the description of the group contains TEXT
 type scenario struct {
@@ -76,11 +76,8 @@ func (s *scenario) execute(line string) {
 	case "crash":
 		require.NoError(s.t, failover.StartElection(s.group.Term, true)(s.group))
 	case "vote":
-		vote := shardmap.Vote{IsCaughtUp: hasWord("caught-up"), HasRecordedDisk: hasWord("same-disk")}
+		vote := shardmap.Vote{IsCaughtUp: hasWord("caught-up"), HasRecordedDisk: hasWord("same-disk"), IsRewinding: hasWord("rewinding")}
 		s.scan(arguments, "%d %d:%d", &index, &vote.Position.Timeline, &vote.Position.LSN)
-		if _, position, isFound := strings.Cut(arguments, "discarded "); isFound {
-			s.scan(position, "%d:%d", &vote.DiscardedPosition.Timeline, &vote.DiscardedPosition.LSN)
-		}
 		require.NoError(s.t, failover.CastVote(s.group.Term, index, vote)(s.group))
 	case "promoted":
 		require.NoError(s.t, failover.PublishWinner(s.group.Term)(s.group))

@@ -14,7 +14,6 @@ package failover
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
@@ -127,7 +126,7 @@ func findLongestWAL(group *shardmap.Group, voters []int) int {
 // A replica that has not caught up since it started may have an old disk, so its vote may
 // omit commits that it acknowledged. With one such disk, these sets still have every commit:
 // a quorum of replicas that have caught up, and all replicas. Any other quorum is
-// returned only after the missing replicas have timed out, and must also pass explainPossibleLoss.
+// returned only after the missing replicas have timed out, and must also pass toleratesOldDisk.
 func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
 	quorum := countQuorum(group)
 	if caughtUp := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp }); len(caughtUp) >= quorum {
@@ -139,35 +138,18 @@ func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
 	}
 	winner := findLongestWAL(group, withData)
 	if countVotes(group) == len(group.Replicas) {
+		// The winner must reach the watermark, so it has every commit that a rewinding replica acknowledged.
+		rewinding := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsRewinding })
 		// The previous primary needs no quorum: its standbys may never have been created.
-		return winner, len(withData) >= quorum || winner == group.PrimaryIndex
+		return winner, len(withData)+len(rewinding) >= quorum || winner == group.PrimaryIndex
 	}
 	return winner, len(withData) >= quorum && haveAbsenteesTimedOut
 }
 
-// hasProvenQuorum reports whether a quorum has voted with disks that cannot be old.
-func hasProvenQuorum(group *shardmap.Group) bool {
-	return len(listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp || vote.HasRecordedDisk })) >= countQuorum(group)
-}
-
-// explainPossibleLoss returns "" if position has every acknowledged commit even if one disk is old, or else the reason for doubt.
-//
-// A replica that is being rebuilt may be the only standby that acknowledged a commit. Its primary
-// had reached the replica's DiscardedPosition, so a lower position means that the primary's disk is old.
-func explainPossibleLoss(group *shardmap.Group, position shardmap.WALPosition) string {
-	if hasProvenQuorum(group) {
-		return ""
-	}
-	if countVotes(group) < len(group.Replicas) {
-		return "a voter may have been restored from an old disk; start the other replicas, with an empty disk if theirs is lost"
-	}
-	for index, vote := range group.Election.Votes {
-		if vote.DiscardedPosition.Compare(position) > 0 {
-			return fmt.Sprintf("the longest WAL ends at %s, but a replica had reached %s before it was rebuilt, so a disk is old; "+
-				"restore that disk, or accept the loss by deleting the shard's directory on host %s", position, vote.DiscardedPosition, group.Replicas[index].Host)
-		}
-	}
-	return ""
+// toleratesOldDisk reports whether all replicas have voted, or a quorum with disks that cannot be old.
+func toleratesOldDisk(group *shardmap.Group) bool {
+	proven := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp || vote.HasRecordedDisk })
+	return len(proven) >= countQuorum(group) || countVotes(group) == len(group.Replicas)
 }
 
 func countVotes(group *shardmap.Group) int {

@@ -3,6 +3,7 @@ package fileutil
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -31,6 +32,14 @@ func RenameDurably(oldPath, newPath string) error {
 	return Sync(filepath.Dir(newPath))
 }
 
+// ExchangeDurably atomically exchanges firstPath and secondPath, which must be in the same directory.
+func ExchangeDurably(firstPath, secondPath string) error {
+	if err := unix.Renameat2(unix.AT_FDCWD, firstPath, unix.AT_FDCWD, secondPath, unix.RENAME_EXCHANGE); err != nil {
+		return &os.LinkError{Op: "renameat2(RENAME_EXCHANGE)", Old: firstPath, New: secondPath, Err: err}
+	}
+	return Sync(filepath.Dir(secondPath))
+}
+
 // Sync flushes the file or directory at path.
 func Sync(path string) error {
 	file, err := os.Open(path)
@@ -48,6 +57,15 @@ func SyncFileSystem(path string) error {
 		return err
 	}
 	return errors.Join(unix.Syncfs(int(file.Fd())), file.Close()) //nolint:gosec // A descriptor is small.
+}
+
+// MeasureFileSystem returns the free space and the size of the file system that contains path.
+func MeasureFileSystem(path string) (freeBytes, diskBytes int64, err error) {
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(path, &fileSystem); err != nil {
+		return 0, 0, fmt.Errorf("read the file system of %q: %w", path, err)
+	}
+	return int64(fileSystem.Bavail) * fileSystem.Bsize, int64(fileSystem.Blocks) * fileSystem.Bsize, nil //nolint:gosec // Both are far below the limit.
 }
 
 // IsPresent returns false only if path is known not to exist.

@@ -2,7 +2,6 @@ package localcluster_test
 
 import (
 	"context"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -169,9 +168,7 @@ func TestFailover_DiskIsWiped(t *testing.T) {
 		if !isPrimaryWiped {
 			wiped = standbys[0]
 		}
-		wiped.takeOffline()
-		require.NoError(t, os.RemoveAll(wiped.instance.Directory))
-		wiped.bringOnline()
+		wiped.restartWithEmptyDisk()
 	}
 	stopWriters()
 	cluster.requireConsistency()

@@ -72,24 +72,37 @@ func TestFailover_FormerPrimaryMissesRemovedWAL(t *testing.T) {
 	require.Zero(t, cluster.countLogLines(primary.Host, "rewinding"))
 }
 
+// The absent standby has every commit of the former primary, so writes need not wait for a base backup.
+func TestFailover_RewindsWhileACaughtUpStandbyIsAbsent(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	rewound, _, standby := cluster.failOverDivergedPrimary()
+	store := cluster.openStore()
+	waitUntil(t, "the watermark is on the new timeline", func() bool {
+		watermark, err := store.LoadWatermark(t.Context(), "shard1_000")
+		return err == nil && watermark.Timeline > 1
+	})
+	standby.takeOffline()
+	rewound.bringOnline()
+	cluster.insertRows(1)
+	require.Zero(t, cluster.countLogLines(rewound.Host, "copying the primary"))
+	standby.bringOnline()
+	cluster.requireConsistency()
+}
+
 // A replica votes without data until its rewind has reached consistency, so it must not be the only standby with a commit.
 func TestFailover_IncompleteCopyAcknowledgesNoCommit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	rewound, standbys := cluster.getReplicas()
-	if cluster.replaceDivergedPrimary(rewound) != standbys[0].DSN {
-		slices.Reverse(standbys)
-	}
-	successor, standby := standbys[0], standbys[1]
-	// The rewind copies this setting, with which a standby streams but never reports consistency.
-	successor.execute("ALTER SYSTEM SET hot_standby = off")
+	rewound, successor, standby := cluster.failOverDivergedPrimary()
+	successor.execute(holdCopiesStatement)
 	rewound.bringOnline()
 	successor.waitUntilTrue("SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn IS NOT NULL")
 	successor.execute("ALTER SYSTEM RESET hot_standby")
 	standby.takeOffline()
 	require.False(t, cluster.tryInsert(2*time.Second), "only the incomplete copy can have acknowledged the insert")
 
-	// Its vote says how much WAL it had before the rewind.
+	// Its vote differs from that of an empty disk.
 	store := cluster.openStore()
 	sendSignal(t, syscall.SIGKILL, successor.PID)
 	waitUntil(t, "the incomplete copy has voted", func() bool {
@@ -103,7 +116,7 @@ func TestFailover_IncompleteCopyAcknowledgesNoCommit(t *testing.T) {
 			return false
 		}
 		require.Zero(t, group.Election.Votes[index].Position)
-		require.Positive(t, group.Election.Votes[index].DiscardedPosition.LSN)
+		require.True(t, group.Election.Votes[index].IsRewinding)
 		return true
 	})
 	standby.bringOnline()

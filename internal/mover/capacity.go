@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/pgrekey/pgrekey/internal/fileutil"
 	"github.com/pgrekey/pgrekey/internal/mover/moverpb"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
 )
@@ -41,7 +42,7 @@ func (s *moverServer) GetCapacity(context.Context, *moverpb.GetCapacityRequest) 
 	if err := unix.Stat(s.mover.DataDirectory, &directory); err != nil {
 		return nil, fmt.Errorf("read directory %q: %w", s.mover.DataDirectory, err)
 	}
-	freeBytes, diskBytes, err := s.mover.measureDisk()
+	freeBytes, diskBytes, err := fileutil.MeasureFileSystem(s.mover.DataDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -2,13 +2,12 @@ package mover
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sys/unix"
 
+	"github.com/pgrekey/pgrekey/internal/fileutil"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 	"github.com/pgrekey/pgrekey/internal/source"
 	"github.com/pgrekey/pgrekey/internal/timeutil"
@@ -20,15 +19,6 @@ const (
 	// maxCriticalSlotBytes is the WAL that a slot may retain on a host at shardmap.DiskCritical.
 	maxCriticalSlotBytes = 128 << 20
 )
-
-// measureDisk returns the free space and the size of the file system of the instances.
-func (m *Mover) measureDisk() (freeBytes, diskBytes int64, err error) {
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(m.DataDirectory, &fileSystem); err != nil {
-		return 0, 0, fmt.Errorf("read the file system of %q: %w", m.DataDirectory, err)
-	}
-	return int64(fileSystem.Bavail) * fileSystem.Bsize, int64(fileSystem.Blocks) * fileSystem.Bsize, nil //nolint:gosec // Both are far below the limit.
-}
 
 // chooseDiskLevel leaves a level only at a quarter above its threshold, so that the level does not oscillate.
 func chooseDiskLevel(previous shardmap.DiskLevel, freeBytes, reserveBytes int64) shardmap.DiskLevel {
@@ -62,7 +52,7 @@ func (m *Mover) watchDisk(ctx context.Context) {
 }
 
 func (m *Mover) reportDiskLevel(ctx context.Context, state *shardmap.State) error {
-	freeBytes, diskBytes, err := m.measureDisk()
+	freeBytes, diskBytes, err := fileutil.MeasureFileSystem(m.DataDirectory)
 	if err != nil {
 		return err
 	}

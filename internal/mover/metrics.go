@@ -3,6 +3,7 @@ package mover
 import (
 	"context"
 
+	"github.com/pgrekey/pgrekey/internal/fileutil"
 	"github.com/pgrekey/pgrekey/internal/monitoring"
 )
 
@@ -13,7 +14,7 @@ var (
 
 // CollectMetrics adds nothing on a host that has no data directory yet.
 func (m *Mover) CollectMetrics(_ context.Context, scrape monitoring.Scrape) {
-	freeBytes, diskBytes, err := m.measureDisk()
+	freeBytes, diskBytes, err := fileutil.MeasureFileSystem(m.DataDirectory)
 	if shardMap := m.Shuffle.View.GetState().Map; err == nil && shardMap != nil {
 		scrape.Add(freeDiskMetric, float64(freeBytes))
 		scrape.Add(diskReserveMetric, float64(shardMap.Throttle.GetDiskReserveBytes(diskBytes)))

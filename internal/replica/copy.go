@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/dustin/go-humanize"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/fileutil"
@@ -18,6 +19,10 @@ import (
 
 // stagingDirectoryName receives a copy, which replaces the data directory only when it is complete.
 const stagingDirectoryName = "staging"
+
+func (r *replica) getStagingPath() string {
+	return filepath.Join(r.instance.Directory, stagingDirectoryName)
+}
 
 // prepareTemplate returns the data directory that new primaries are copied from.
 // It is created anew in each process, because it is never synced to disk.
@@ -74,17 +79,24 @@ func (r *replica) copyTemplate(ctx context.Context) error {
 }
 
 // replaceData replaces the data directory with what fill writes to stagingPath. The instance must not be running.
+// Complete data is replaced atomically and only by a durable copy, and remains at stagingPath.
 func (r *replica) replaceData(ctx context.Context, fill func(stagingPath string) error) error {
 	if err := r.manager.copySlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.manager.copySlots.Release(1)
-	stagingPath := filepath.Join(r.instance.Directory, stagingDirectoryName)
+	stagingPath := r.getStagingPath()
 	if err := errors.Join(r.instance.CreateDirectory(), os.RemoveAll(stagingPath)); err != nil {
 		return err
 	}
 	if err := fill(stagingPath); err != nil {
 		return errors.Join(err, os.RemoveAll(stagingPath))
+	}
+	if r.hasCompleteData() {
+		if err := fileutil.SyncFileSystem(stagingPath); err != nil {
+			return err
+		}
+		return fileutil.ExchangeDurably(stagingPath, r.instance.GetDataPath())
 	}
 	if err := errors.Join(fileutil.Sync(filepath.Dir(r.instance.Directory)), os.RemoveAll(r.instance.GetDataPath())); err != nil {
 		return err
@@ -92,10 +104,14 @@ func (r *replica) replaceData(ctx context.Context, fill func(stagingPath string)
 	return fileutil.RenameDurably(stagingPath, r.instance.GetDataPath())
 }
 
-// replaceWithBaseBackup makes the instance a new copy of the primary. The old data is kept until the copy is complete.
+// replaceWithBaseBackup makes the instance a new copy of the primary.
+// The copy includes the WAL that makes it consistent, so a replica that had complete data can vote after an interruption at any step.
 func (r *replica) replaceWithBaseBackup(ctx context.Context, group *shardmap.Group, primary *pgx.Conn, primaryAddress string) error {
 	r.logger.Info("copying the primary", "primary", primaryAddress)
-	if fileutil.IsPresent(r.instance.Directory) {
+	// After a failed backup, the old data is tried once more, because a full disk can be the cause of both failures.
+	r.failureCount = min(r.failureCount, maxFailureCount-1)
+	// A detached standby keeps running, because the controller needs its answers to detect a silent primary.
+	if r.server.detachedPosition == nil && fileutil.IsPresent(r.instance.Directory) {
 		if err := r.killServer(); err != nil {
 			return err
 		}
@@ -104,19 +120,30 @@ func (r *replica) replaceWithBaseBackup(ctx context.Context, group *shardmap.Gro
 		return err
 	}
 	err := r.replaceData(ctx, func(string) error {
+		if err := r.prepareFreeSpace(ctx, primary); err != nil {
+			return err
+		}
 		command, err := r.instance.CreateCommand(ctx, "pg_basebackup")
 		if err != nil {
 			return err
 		}
 		r.manager.Connector.AddConnection(command.Cmd, primaryAddress, r.database)
-		// The first start syncs every file, before incompleteMarker is removed.
 		// On an idle primary, the WAL sender can sleep with the last segment unsent until a status message wakes it.
 		err = command.Execute("--status-interval=1", "--pgdata", filepath.Join(command.Directory, stagingDirectoryName), "--slot", r.formatOwnName(),
 			"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-sync", "--no-estimate-size", "--no-password")
 		if err != nil {
 			return err
 		}
-		return r.setMarker(incompleteMarker, true)
+		if r.hasCompleteData() {
+			err = r.checkStillPrimary(ctx, group, primaryAddress)
+		} else {
+			// The first start syncs every file, before the marker is removed.
+			err = r.setMarker(unsyncedMarker, true)
+		}
+		if err != nil {
+			return err
+		}
+		return r.killServer()
 	})
 	if err != nil {
 		return err
@@ -124,7 +151,40 @@ func (r *replica) replaceWithBaseBackup(ctx context.Context, group *shardmap.Gro
 	return r.startCopy(ctx, group, primaryAddress)
 }
 
-// startCopy starts the result of a base backup or a rewind. It may need the primary's WAL to become consistent.
+// prepareFreeSpace deletes the data if it is marked incomplete. Beside complete
+// data, it refuses a base backup that would fill the disk, which other shards share.
+func (r *replica) prepareFreeSpace(ctx context.Context, primary *pgx.Conn) error {
+	if r.isMarkedIncomplete() {
+		return os.RemoveAll(r.instance.GetDataPath())
+	}
+	if !r.instance.HasData() {
+		return nil
+	}
+	var backupBytes int64
+	if err := primary.QueryRow(ctx, "SELECT sum(pg_database_size(oid))::bigint FROM pg_database").Scan(&backupBytes); err != nil {
+		return err
+	}
+	freeBytes, _, err := fileutil.MeasureFileSystem(r.instance.Directory)
+	if err == nil && freeBytes < backupBytes {
+		return fmt.Errorf("a base backup needs %s beside the old data in %s, but %s are free; free some space, or replace the host",
+			humanize.SIWithDigits(float64(backupBytes), 1, "B"), r.instance.Directory, humanize.SIWithDigits(float64(freeBytes), 1, "B"))
+	}
+	return err
+}
+
+// checkStillPrimary proves that a finished base backup is of the primary of group. pg_basebackup
+// would also copy a server that has restarted at primaryAddress as a standby, perhaps from an old disk.
+func (r *replica) checkStillPrimary(ctx context.Context, group *shardmap.Group, primaryAddress string) error {
+	conn, err := r.manager.Connector.Connect(ctx, primaryAddress, r.database)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	_, err = readPrimaryLSN(ctx, conn, group.TimelineStart.Timeline)
+	return err
+}
+
+// startCopy starts the result of a base backup or a rewind. The latter may need the primary's WAL to become consistent.
 func (r *replica) startCopy(ctx context.Context, group *shardmap.Group, primaryAddress string) error {
 	r.failureCount = 0
 	if err := errors.Join(r.setMarker(promotedMarker, false), r.startStandby(group, primaryAddress)); err != nil {
@@ -133,7 +193,7 @@ func (r *replica) startCopy(ctx context.Context, group *shardmap.Group, primaryA
 	if err := r.waitForConsistency(ctx, walRemovedMessage); err != nil {
 		return fmt.Errorf("start the copy of the primary: %w", err)
 	}
-	if err := r.setMarker(incompleteMarker, false); err != nil {
+	if err := errors.Join(r.setMarker(unsyncedMarker, false), r.setMarker(rewindingMarker, false)); err != nil {
 		return err
 	}
 	// The standby reconnects under the name that acknowledges commits.

@@ -98,8 +98,8 @@ func (r *replica) takePartInElection(ctx context.Context, group *shardmap.Group)
 	if r.hasCompleteData() {
 		vote.Position, err = r.detachStandby(ctx, group)
 		vote.IsCaughtUp, vote.HasRecordedDisk = r.server.isCaughtUp, r.hasRecordedDisk(group)
-	} else if vote.DiscardedPosition, err = r.readDiscardedPosition(); previousVote == nil {
-		err = errors.Join(err, r.killServer())
+	} else if previousVote == nil {
+		vote.IsRewinding, err = r.hasMarker(rewindingMarker), r.killServer()
 	}
 	if err != nil || !election.AcceptsVote(r.index, vote) {
 		return err

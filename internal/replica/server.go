@@ -22,8 +22,10 @@ import (
 const (
 	// unpublishedMarker means that the data is a copy of the template that no client has used.
 	unpublishedMarker = "unpublished"
-	// incompleteMarker means that a base backup or a rewind has not reached consistency, so the data is unusable.
-	incompleteMarker = "incomplete"
+	// unsyncedMarker means that the data is a base backup that may not be on disk yet, so it is incomplete.
+	unsyncedMarker = "unsynced"
+	// rewindingMarker means that the data has not been consistent since a rewind began, so it is incomplete. It is shardmap.Vote.IsRewinding.
+	rewindingMarker = "rewinding"
 	// promotedMarker means that the data may have the replication slots of a primary.
 	promotedMarker = "promoted"
 )
@@ -62,8 +64,12 @@ func (r *replica) setMarker(name string, isPresent bool) error {
 	}
 }
 
+func (r *replica) isMarkedIncomplete() bool {
+	return r.hasMarker(unsyncedMarker) || r.hasMarker(rewindingMarker)
+}
+
 func (r *replica) hasCompleteData() bool {
-	return r.instance.HasData() && !r.hasMarker(incompleteMarker)
+	return r.instance.HasData() && !r.isMarkedIncomplete()
 }
 
 func (r *replica) hasUsableData() bool {
@@ -102,7 +108,7 @@ func (r *replica) resetServer() { r.server = server{} }
 // writeConfiguration keeps an incomplete copy out of the commit quorum, because it votes without its WAL.
 func (r *replica) writeConfiguration(group *shardmap.Group, primaryAddress string) error {
 	settings := r.buildSettings(group, primaryAddress)
-	if primaryAddress != "" && r.hasMarker(incompleteMarker) {
+	if primaryAddress != "" && r.isMarkedIncomplete() {
 		settings["primary_conninfo"] = r.instance.FormatPrimaryConnection(primaryAddress, r.database, r.formatOwnName()+incompleteNameSuffix)
 	}
 	return r.instance.WriteConfiguration(settings)

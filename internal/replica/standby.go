@@ -91,7 +91,8 @@ func (r *replica) attachStandby(ctx context.Context, group *shardmap.Group) erro
 	}
 	r.server.detachedPosition = nil
 	r.server.attachment = &attachment{term: group.Term, catchUpLSN: catchUpLSN, startTime: time.Now(), progressTime: time.Now()}
-	return nil
+	// The staging directory has the replaced data, or what an interrupted agent left.
+	return os.RemoveAll(r.getStagingPath())
 }
 
 // isAlreadyStreaming reports whether a standby that an earlier agent started streams from the primary.
@@ -123,6 +124,14 @@ func (r *replica) connectToPrimary(ctx context.Context, group *shardmap.Group, p
 	}
 	hasDiverged := commonLSN != position.LSN
 	if hasDiverged {
+		canRewind, err := r.waitForWatermark(ctx, group, primary, position)
+		if err != nil {
+			return err
+		}
+		if !canRewind {
+			r.logger.Warn("the standby has diverged, but no quorum of other replicas is known to have its acknowledged commits", "position", position)
+			return r.replaceWithBaseBackup(ctx, group, primary, primaryAddress)
+		}
 		// Before version 16, pg_rewind reads the primary's timeline from its last checkpoint. A checkpoint also removes WAL.
 		if _, err := primary.Exec(ctx, "CHECKPOINT"); err != nil {
 			return err
@@ -133,9 +142,6 @@ func (r *replica) connectToPrimary(ctx context.Context, group *shardmap.Group, p
 	var hasWAL bool
 	err = primary.QueryRow(ctx, `SELECT segment, (SELECT min(right(name, 16) COLLATE "C") FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$') <= segment
 		FROM right(pg_walfile_name('0/0'::pg_lsn + $1::bigint::numeric + 1), 16) AS segment`, commonLSN).Scan(&firstSegment, &hasWAL)
-	if err == nil && (hasDiverged || !hasWAL) {
-		err = r.recordDiscardedPosition(position)
-	}
 	switch {
 	case err != nil:
 		return err

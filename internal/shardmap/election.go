@@ -43,15 +43,16 @@ type Vote struct {
 	IsCaughtUp bool `json:"is_caught_up,omitempty"`
 	// HasRecordedDisk is true if the replica's disk is the one in Group.DiskIDs, which proves the same.
 	HasRecordedDisk bool `json:"has_recorded_disk,omitempty"`
-	// DiscardedPosition is, if Position is zero, the end of the WAL that the replica had before its last rewind or base backup.
-	DiscardedPosition WALPosition `json:"discarded_position,omitzero"`
+	// IsRewinding is true if Position is zero because of an unfinished rewind. A rewind begins only
+	// when the stored watermark is beyond the replica's WAL, and so beyond every commit that it acknowledged.
+	IsRewinding bool `json:"is_rewinding,omitempty"`
 }
 
 // AcceptsVote reports whether vote is the first of the replica at replicaIndex, or replaces its earlier one.
-// Until there is a winner, a replica votes again if its proper disk has returned, or its incomplete copy was deleted.
+// Until there is a winner, a replica votes again if its proper disk has returned.
 func (e *Election) AcceptsVote(replicaIndex int, vote Vote) bool {
 	previous := e.Votes[replicaIndex]
-	return previous == nil || e.WinnerIndex == nil && cmp.Or(vote.Position.Compare(previous.Position), previous.DiscardedPosition.Compare(vote.DiscardedPosition)) > 0
+	return previous == nil || e.WinnerIndex == nil && vote.Position.Compare(previous.Position) > 0
 }
 
 // HasPrimary reports whether the replica at PrimaryIndex has been created and is not being replaced.
