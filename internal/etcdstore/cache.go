@@ -24,10 +24,11 @@ type stateCache struct {
 	state    *shardmap.State
 	revision int64
 	values   map[string]storedValue
+	// definition is that of state.Map. Its layouts and collections are shared, and must not be modified.
+	definition mapDefinition
 	// writtenValues has this process's own writes, which the watches may not have delivered yet.
 	writtenValues map[string]storedValue
 	views         map[*shardmap.View]bool
-	codec         mapCodec
 }
 
 func newStateCache() *stateCache {
@@ -41,6 +42,12 @@ func (c *stateCache) getState() (*shardmap.State, int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.state, c.revision
+}
+
+func (c *stateCache) getDefinition() mapDefinition {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.definition
 }
 
 // getValue returns the newest known version of key.
@@ -96,6 +103,31 @@ func (c *stateCache) applySnapshot(response *clientv3.GetResponse) error {
 	return c.applyChanges(changes, response.Header.Revision)
 }
 
+// applyModifiedKeys applies a read of the keys of statePrefix that were modified after a revision that the cache has had.
+// Such a read does not name deleted keys, so if there are any, it applies nothing and returns false.
+func (c *stateCache) applyModifiedKeys(response *clientv3.GetResponse) (isComplete bool, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if response.Header.Revision <= c.revision {
+		return true, nil
+	}
+	changes, keyCount := map[string]storedValue{}, len(c.values)
+	for _, pair := range response.Kvs {
+		cached := c.values[string(pair.Key)]
+		if cached.revision == 0 {
+			keyCount++
+		}
+		if cached.revision != pair.ModRevision {
+			changes[string(pair.Key)] = storedValue{encoded: pair.Value, revision: pair.ModRevision}
+		}
+	}
+	// Count includes the unmodified keys. Each existing key is cached or modified, so equal counts mean equal sets.
+	if int64(keyCount) != response.Count {
+		return false, nil
+	}
+	return true, c.applyChanges(changes, response.Header.Revision)
+}
+
 // applyEvents applies the next events of a watch that started no later than just after the cache's revision.
 func (c *stateCache) applyEvents(events []*clientv3.Event) error {
 	c.mutex.Lock()
@@ -114,32 +146,37 @@ func (c *stateCache) applyEvents(events []*clientv3.Event) error {
 	return c.applyChanges(changes, revision)
 }
 
-func (c *stateCache) applyChanges(changes map[string]storedValue, revision int64) error {
+func (c *stateCache) applyChanges(changes map[string]storedValue, revision int64) (err error) {
 	if len(changes) == 0 {
 		c.revision = revision
 		return nil
 	}
-	state := *c.state
+	state, definition := *c.state, c.definition
+	if value, isChanged := changes[definitionKey]; isChanged { // etcd never splits a revision, so changes also has mapKey.
+		if definition, err = decodeDefinition(value); err != nil {
+			return err
+		}
+	}
 	state.Groups, state.Hosts = maps.Clone(state.Groups), maps.Clone(state.Hosts)
 	for key, value := range changes {
-		if err := c.setValue(&state, key, value); err != nil {
+		if err := setValue(&state, definition, key, value); err != nil {
 			return err
 		}
 	}
 	maps.Copy(c.values, changes)
 	maps.DeleteFunc(c.values, func(_ string, value storedValue) bool { return value.revision == 0 })
 	maps.DeleteFunc(c.writtenValues, func(_ string, value storedValue) bool { return value.revision <= revision })
-	c.state, c.revision = &state, revision
+	c.state, c.definition, c.revision = &state, definition, revision
 	for view := range c.views {
 		view.SetState(c.state)
 	}
 	return nil
 }
 
-func (c *stateCache) setValue(state *shardmap.State, key string, value storedValue) (err error) {
+func setValue(state *shardmap.State, definition mapDefinition, key string, value storedValue) (err error) {
 	switch {
 	case key == mapKey:
-		state.Map, err = c.codec.decodeMap(value)
+		state.Map, err = decodeMap(value, definition)
 	case key == settingsKey:
 		state.Settings, err = decodeOptional[shardmap.Settings](key, value)
 	case strings.HasPrefix(key, groupPrefix):

@@ -10,11 +10,12 @@ import (
 
 const (
 	// statePrefix covers the keys of a shardmap.State.
-	statePrefix = "/pgrekey/state/"
-	mapKey      = statePrefix + "map"
-	settingsKey = statePrefix + "settings"
-	groupPrefix = statePrefix + "groups/"
-	hostPrefix  = statePrefix + "hosts/"
+	statePrefix   = "/pgrekey/state/"
+	mapKey        = statePrefix + "map"
+	definitionKey = statePrefix + "map-definition"
+	settingsKey   = statePrefix + "settings"
+	groupPrefix   = statePrefix + "groups/"
+	hostPrefix    = statePrefix + "hosts/"
 	// watermarksKey changes every second, so it is outside the watched prefix.
 	watermarksKey = "/pgrekey/watermarks"
 )

@@ -147,7 +147,7 @@ func (m *Member) startServer(members []config.Controller, mode StartMode) error 
 	}
 	settings.InitialCluster = strings.Join(entries, ",")
 	settings.TickMs, settings.ElectionMs = heartbeatIntervalMilliseconds, electionTimeoutMilliseconds
-	settings.MaxRequestBytes, settings.MaxTxnOps = maxValueSize+1<<20, 2*shardmap.MaxShardCount
+	settings.MaxRequestBytes, settings.MaxTxnOps = maxRequestSize, 2*shardmap.MaxShardCount
 	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
 	settings.QuotaBackendBytes = 8 << 30
 	// The strict check refuses changes for 5 s after any reconnection. A member replaces itself only after a quorum read.

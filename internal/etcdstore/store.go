@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	// maxValueSize limits the map, which grows with the number of tables and ranges.
+	// maxValueSize limits each key of the map, which grows with the number of tables and ranges.
 	maxValueSize = 32 << 20
+	// maxRequestSize admits a transaction that writes both keys of the map.
+	maxRequestSize = 2*maxValueSize + 1<<20
 	// A request that is sent to a paused member, or forwarded to a dead leader, is never
 	// answered. Its timeout starts low and grows, so that a slow member can still answer.
 	minAttemptTimeout = 250 * time.Millisecond
@@ -54,7 +56,7 @@ func Open(node *config.Node, logger *slog.Logger) (*Store, error) {
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{"https://" + controller.FormatEtcdClientAddress()}, TLS: node.Credentials.BuildClientTLSConfig(),
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 5 * time.Second,
-			MaxCallSendMsgSize: 2 * maxValueSize, MaxUnaryRetries: 1, Logger: zap.NewNop(),
+			MaxCallSendMsgSize: maxRequestSize, MaxUnaryRetries: 1, Logger: zap.NewNop(),
 			DialOptions: []grpc.DialOption{grpc.WithConnectParams(rpc.ConnectParams), grpc.WithAuthority(config.ServerName), grpc.WithContextDialer(rpc.DialTCP)},
 		})
 		if err != nil {

@@ -18,6 +18,22 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
+const (
+	mapKey        = "/pgrekey/state/map"
+	definitionKey = "/pgrekey/state/map-definition"
+)
+
+func openClient(t *testing.T, node *config.Node) *clientv3.Client {
+	t.Helper()
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{node.Controllers[0].FormatEtcdClientAddress()}, TLS: node.Credentials.BuildClientTLSConfig(), Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithAuthority(config.ServerName)},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
 func openStore(t *testing.T, node *config.Node) *etcdstore.Store {
 	t.Helper()
 	store, err := etcdstore.Open(node, slog.New(slog.DiscardHandler))
@@ -109,13 +125,7 @@ func TestStore_PutHost_WritesOnlyAChange(t *testing.T) {
 func TestStore_LoadState_RefusesOtherFormatVersion(t *testing.T) {
 	t.Parallel()
 	store, node := etcdstoretest.StartStore(t)
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints: []string{node.Controllers[0].FormatEtcdClientAddress()}, TLS: node.Credentials.BuildClientTLSConfig(), Logger: zap.NewNop(),
-		DialOptions: []grpc.DialOption{grpc.WithAuthority(config.ServerName)},
-	})
-	require.NoError(t, err)
-	defer client.Close()
-	_, err = client.Put(t.Context(), "/pgrekey/state/map", `{"format_version": 99, "value": []}`)
+	_, err := openClient(t, node).Put(t.Context(), mapKey, `{"format_version": 99, "value": []}`)
 	require.NoError(t, err)
 	_, err = store.LoadState(t.Context())
 	require.ErrorContains(t, err, "format version 99")

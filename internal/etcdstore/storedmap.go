@@ -1,140 +1,111 @@
 package etcdstore
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/json"
+	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
-	"maps"
 	"reflect"
-	"slices"
-	"sync/atomic"
 
-	"github.com/pgrekey/pgrekey/internal/catalog"
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// A cut writes the map while writes are paused, and every process decodes each version. So the fields that grow
-// with the number of tables, which no cut changes, are stored compressed, and are encoded and decoded only when they change.
+// A cut writes the map three times, and every process receives and decodes each version. So the map is stored as two keys:
+// a mapHeader, whose size does not grow with the shard count, and a mapDefinition, which is written only when it changes.
+//
+// Invariants:
+//   - A transaction that writes definitionKey also writes mapKey, so a compare-and-set of mapKey covers the whole map.
+//   - A header is combined only with the definition whose ID it has, so no map mixes two versions.
 
-// storedMap is the value of mapKey.
-type storedMap struct {
-	// Map lacks the fields of mapSchema.
+var errDefinitionMismatch = errors.New("etcd key " + definitionKey + " does not have the version that " + mapKey + " refers to")
+
+// mapHeader is the value of mapKey.
+type mapHeader struct {
+	// Map lacks the fields of mapDefinition and of storedRanges.
 	shardmap.Map
-	// Schema is the gzip of the JSON of a mapSchema. It is empty in a map that was never written.
-	Schema []byte `json:"schema"`
+	DefinitionID string `json:"definition_id"`
+	// Ranges is in the order of listMoves.
+	Ranges [2]storedRanges `json:"ranges"`
 }
 
-type mapSchema struct {
-	Tables    []catalog.Table     `json:"tables"`
-	Sequences []shardmap.Sequence `json:"sequences"`
-	// Layouts is for Current, Move.Target and LastMove.Target.
-	Layouts [3]shardmap.LayoutKeys `json:"layouts"`
-	// SequenceGrants is for Move and LastMove.
-	SequenceGrants [2][]shardmap.SequenceGrant `json:"sequence_grants"`
+// UpdateMap applies update to a private copy of the map, whose Epoch is already
+// incremented, and writes the result by compare-and-set. update runs again after
+// a conflict. If it fails on the current map, nothing is written and its error is returned.
+// If ctx ends, the write may or may not have happened.
+//
+// The slices and maps inside a table, a key or a lookup index are shared with other versions. Replace them instead of modifying them.
+func (s *Store) UpdateMap(ctx context.Context, update func(*shardmap.Map) error) (*shardmap.Map, error) {
+	return updateKey(ctx, s, mapKey, func(base storedValue) (*shardmap.Map, encodedValues, error) {
+		shardMap, definition, err := s.loadPrivateMap(ctx, base)
+		if err != nil {
+			return nil, nil, err
+		}
+		shardMap.FormatVersion = shardmap.FormatVersion
+		shardMap.Epoch++
+		if err := update(shardMap); err != nil {
+			return nil, nil, err
+		}
+		values, err := encodeMap(shardMap, definition)
+		return shardMap, values, err
+	})
 }
 
-// swapSchema exchanges the fields of schema with those of shardMap. It modifies no move or layout, but replaces them with copies.
-func swapSchema(shardMap *shardmap.Map, schema *mapSchema) {
-	shardMap.Tables, schema.Tables = schema.Tables, shardMap.Tables
-	shardMap.Sequences, schema.Sequences = schema.Sequences, shardMap.Sequences
-	shardMap.Current = swapLayoutKeys(shardMap.Current, &schema.Layouts[0])
-	for index, field := range []**shardmap.Move{&shardMap.Move, &shardMap.LastMove} {
-		if *field != nil {
-			move := **field
-			move.SequenceGrants, schema.SequenceGrants[index] = schema.SequenceGrants[index], move.SequenceGrants
-			move.Target, *field = swapLayoutKeys(move.Target, &schema.Layouts[1+index]), &move
+// loadPrivateMap returns a modifiable copy of the map whose header is base, and its definition. It reads from etcd
+// only if the cache has another definition, and returns errDefinitionMismatch if etcd has another one too.
+func (s *Store) loadPrivateMap(ctx context.Context, base storedValue) (*shardmap.Map, mapDefinition, error) {
+	header, err := decodeOptional[mapHeader](mapKey, base)
+	if header == nil {
+		return &shardmap.Map{}, mapDefinition{}, err
+	}
+	if s.cache.getDefinition().ID != header.DefinitionID {
+		if _, err := s.LoadState(ctx); err != nil {
+			return nil, mapDefinition{}, err
 		}
 	}
+	definition := s.cache.getDefinition()
+	shardMap, err := header.restoreMap(definition.cloneCollections())
+	return shardMap, definition, err
 }
 
-func swapLayoutKeys(layout *shardmap.Layout, keys *shardmap.LayoutKeys) *shardmap.Layout {
-	if layout == nil {
-		return nil
+// restoreMap completes h.Map and returns it. It shares the layouts and collections of definition.
+func (h *mapHeader) restoreMap(definition mapDefinition) (*shardmap.Map, error) {
+	if h.DefinitionID != definition.ID || definition.ID == "" {
+		return nil, errDefinitionMismatch
 	}
-	swapped := *layout
-	swapped.TableKeys, swapped.Lookups, *keys = keys.TableKeys, keys.Lookups, shardmap.LayoutKeys{TableKeys: layout.TableKeys, Lookups: layout.Lookups}
-	return &swapped
+	swapDefinition(&h.Map, &definition)
+	for index, move := range listMoves(&h.Map) {
+		if move != nil {
+			newRangeOrder(move.Target).restoreRanges(move, h.Ranges[index])
+		}
+	}
+	return &h.Map, nil
 }
 
-// cloneCollections copies the slices and maps of s, but not those inside their elements.
-func (s mapSchema) cloneCollections() mapSchema {
-	s.Tables, s.Sequences = slices.Clone(s.Tables), slices.Clone(s.Sequences)
-	for index, keys := range s.Layouts {
-		s.Layouts[index] = shardmap.LayoutKeys{TableKeys: maps.Clone(keys.TableKeys), Lookups: slices.Clone(keys.Lookups)}
-	}
-	for index, grants := range s.SequenceGrants {
-		s.SequenceGrants[index] = slices.Clone(grants)
-	}
-	return s
-}
-
-// mapCodec remembers the schema that it decoded last. It is safe for concurrent use.
-type mapCodec struct {
-	latest atomic.Pointer[decodedSchema]
-}
-
-type decodedSchema struct {
-	compressed []byte
-	schema     mapSchema
-}
-
-// decodeSchema returns a schema whose collections are shared, and must not be modified.
-func (c *mapCodec) decodeSchema(compressed []byte) (schema mapSchema, err error) {
-	if len(compressed) == 0 {
-		return schema, nil
-	}
-	if latest := c.latest.Load(); latest != nil && bytes.Equal(latest.compressed, compressed) {
-		return latest.schema, nil
-	}
-	reader, err := gzip.NewReader(bytes.NewReader(compressed))
-	if err == nil {
-		err = json.NewDecoder(reader).Decode(&schema)
-	}
-	if err != nil {
-		return schema, fmt.Errorf("decode the schema in etcd key %s: %w", mapKey, err)
-	}
-	c.latest.Store(&decodedSchema{compressed: compressed, schema: schema})
-	return schema, nil
-}
-
-func encodeSchema(schema *mapSchema) ([]byte, error) {
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
-	if err := errors.Join(json.NewEncoder(writer).Encode(schema), writer.Close()); err != nil {
-		return nil, fmt.Errorf("encode the schema in etcd key %s: %w", mapKey, err)
-	}
-	return compressed.Bytes(), nil
-}
-
-// decodeMap returns nil if the key does not exist.
-func (c *mapCodec) decodeMap(value storedValue) (*shardmap.Map, error) {
-	stored, err := decodeOptional[storedMap](mapKey, value)
-	if stored == nil {
+// decodeMap returns nil if mapKey, whose version is value, does not exist.
+func decodeMap(value storedValue, definition mapDefinition) (*shardmap.Map, error) {
+	header, err := decodeOptional[mapHeader](mapKey, value)
+	if header == nil {
 		return nil, err
 	}
-	schema, err := c.decodeSchema(stored.Schema)
-	swapSchema(&stored.Map, &schema)
-	return &stored.Map, err
+	return header.restoreMap(definition)
 }
 
-// applyUpdate passes the complete map to update, writes the result back to stored, and returns it.
-func (c *mapCodec) applyUpdate(stored *storedMap, update func(*shardmap.Map) error) (*shardmap.Map, error) {
-	previous, err := c.decodeSchema(stored.Schema)
-	if err != nil {
-		return nil, err
+// encodeMap returns the header of shardMap, and its definition unless that equals previous.
+func encodeMap(shardMap *shardmap.Map, previous mapDefinition) (values encodedValues, err error) {
+	header, definition := mapHeader{Map: *shardMap}, mapDefinition{ID: previous.ID}
+	swapDefinition(&header.Map, &definition)
+	for index, move := range listMoves(&header.Map) {
+		if move != nil {
+			header.Ranges[index] = newRangeOrder(definition.Moves[index].Target).extractRanges(move)
+		}
 	}
-	shardMap := stored.Map
-	swapSchema(&shardMap, new(previous.cloneCollections()))
-	if err := update(&shardMap); err != nil {
-		return nil, err
+	values = encodedValues{}
+	if previous.ID == "" || !reflect.DeepEqual(definition, previous) { // It does not descend into the slices that both share.
+		definition.ID = rand.Text()
+		if values[definitionKey], err = encodeDefinition(&definition); err != nil {
+			return nil, err
+		}
 	}
-	var next mapSchema
-	stored.Map = shardMap
-	swapSchema(&stored.Map, &next)
-	if !reflect.DeepEqual(next, previous) { // It does not descend into the slices that both share.
-		stored.Schema, err = encodeSchema(&next)
-	}
-	return &shardMap, err
+	header.DefinitionID = definition.ID
+	values[mapKey], err = encodeValue(mapKey, &header)
+	return values, err
 }

@@ -56,3 +56,26 @@ func TestStore_UpdateMap_StoresEachChangeOfTheSchema(t *testing.T) {
 	require.Equal(t, 1, after.Map.LastLayoutID)
 	require.Same(t, &before.Map.Tables[0], &after.Map.Tables[0], "an unchanged schema is not decoded again")
 }
+
+func TestStore_RefusesAHeaderWithAnotherDefinition(t *testing.T) {
+	t.Parallel()
+	store, node := etcdstoretest.StartStore(t)
+	ctx, client := t.Context(), openClient(t, node)
+	addTable := func(m *shardmap.Map) error {
+		m.Tables = append(m.Tables, catalog.Table{})
+		return nil
+	}
+	_, err := store.UpdateMap(ctx, addTable)
+	require.NoError(t, err)
+	firstDefinition, err := client.Get(ctx, definitionKey)
+	require.NoError(t, err)
+	_, err = store.UpdateMap(ctx, addTable)
+	require.NoError(t, err)
+	_, err = client.Put(ctx, definitionKey, string(firstDefinition.Kvs[0].Value))
+	require.NoError(t, err)
+
+	_, err = store.LoadState(ctx)
+	require.ErrorContains(t, err, "does not have the version")
+	_, err = store.UpdateMap(ctx, addTable)
+	require.ErrorContains(t, err, "does not have the version")
+}

@@ -13,16 +13,28 @@ import (
 const watchRestartDelay = 200 * time.Millisecond
 
 // LoadState returns a state that includes every write that completed before the call.
+// etcd sends only the keys that are newer than the cache, unless a cached key was deleted.
 func (s *Store) LoadState(ctx context.Context) (*shardmap.State, error) {
-	response, err := s.get(ctx, statePrefix, clientv3.WithPrefix())
-	if err != nil {
-		return nil, err
-	}
-	if err := s.cache.applySnapshot(response); err != nil {
+	if err := s.refreshCache(ctx); err != nil {
 		return nil, err
 	}
 	state, _ := s.cache.getState()
 	return state, nil
+}
+
+func (s *Store) refreshCache(ctx context.Context) error {
+	_, revision := s.cache.getState()
+	response, err := s.get(ctx, statePrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(revision+1))
+	if err != nil {
+		return err
+	}
+	if isComplete, err := s.cache.applyModifiedKeys(response); isComplete {
+		return err
+	}
+	if response, err = s.get(ctx, statePrefix, clientv3.WithPrefix()); err != nil {
+		return err
+	}
+	return s.cache.applySnapshot(response)
 }
 
 // Watch returns a view that starts at LoadState and is kept current until ctx

@@ -100,5 +100,22 @@ func (l *Layout) ListRanges(interval keyspace.Interval) []int {
 	return ranges
 }
 
+// ListRangesByShard returns every range, in ascending order of its shard and then of its index. Cuts move the ranges in this order.
+func (l *Layout) ListRangesByShard() []int {
+	offsets := make([]int, len(l.Shards)+1)
+	for _, shardIndex := range l.RangeShards {
+		offsets[shardIndex+1]++
+	}
+	for shardIndex := range l.Shards {
+		offsets[shardIndex+1] += offsets[shardIndex]
+	}
+	ranges := make([]int, len(l.RangeShards))
+	for rangeIndex, shardIndex := range l.RangeShards {
+		ranges[offsets[shardIndex]] = rangeIndex
+		offsets[shardIndex]++
+	}
+	return ranges
+}
+
 // ListAllRanges returns every range, in ascending order.
 func (l *Layout) ListAllRanges() []int { return l.ListRanges(keyspace.FullInterval) }
