@@ -73,7 +73,7 @@ and none grew faster than the data or the number of tenants. Several grew with t
 | Preflight finds the constraints of domains by their index | 3,000 tables | 9,032 ms | 137 ms |
 | The sequences' query avoids the wrong index of `pg_depend` | 3,000 tables, no statistics yet | 4,715 ms | 97 ms |
 
-The map's schema could also have its own etcd key. That would save its compressed bytes in each update, but every read, watch and compare-and-set would have to pair two keys. Not built.
+The map's schema could also have its own etcd key. That would save its compressed bytes in each update, but every read, watch and compare-and-set would have to pair two keys. It was built later, for another reason: see [map-storage.md](map-storage.md).
 
 What remains is linear in the tables. The largest part is one restricted operation of 4 to 6 ms for each index and each table with a lookup index: with 3,000 tables, 44 of a new shard's 70 s of statements in `start`.
 Batching them needs the tables' sizes, since a large index should keep its own transaction. With 3,000 tables the closed layout also exceeded its 5 s for the removal of the move's objects, so that timeout now grows with the tables.

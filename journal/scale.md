@@ -77,6 +77,7 @@ so every shard's latency rose. Run 26 showed that the hint bits were the cause, 
 | Median pause 2.6 times that of 16 sources | A batch grew to 46 new shards | At most 16 | 1.8 times (run 23), on other machines; some of that is a slower run at 16 sources |
 | The hot source's host bounds both speed and latency | It got as many new replicas as any other | Up to a tenth of the hosts get fewer, and stay underused after the move | Twice the hosts gain 1.58 instead of 1.4 to 1.5 times; on other machines, and together with the read schedule |
 | Run 33 | The controller prepared 256 shards at once on 2 cores | 8 for each core (run 34), then 32 | Preparing from 57 s to 33 s, and to 19 s on more hosts; no change of leader |
+| etcd sent 60 MB in the cutover to 64 shards and 610 MB in that to 256, and 0.12 and 0.41 MB/s between cuts (runs 33 and 34) | Each cut sent the whole map three times, and each read fetched every key | See [map-storage.md](map-storage.md) | On one machine, from 16 and 184 MB to 0.62 and 2.2 MB; not repeated on many |
 
 ## Left as it is
 
@@ -84,6 +85,5 @@ so every shard's latency rose. Run 26 showed that the hint bits were the cause, 
 - **Doubling the hosts gains 1.58 times.** About 20 s of each move are planning, preparing, verifying and cutting.
 - **A primary near saturation** (runs 20, 29 and 36). In run 36, 613 sessions of the hot primary waited for a table lock just before its stream began, and with 5.7 of 8 cores busy anyway, the backlog lasted 15 s.
   The move causes that, and nothing makes it wait for a quieter moment. The 5.0 s of run 20 did not recur at that load, so their cause is unproven.
-- **The map is sent whole**, three times for each cut. Storing the ranges apart from what a cut changes would make etcd's traffic linear.
 - **The pause at 64 sources** was 1.8 times that at 16 in run 23, and 2.3 to 3.4 times in runs 33, 34 and 37. It stayed near 250 ms, while that at 16 fell. Freeze and close wait for the slowest of 64 shards.
 - A replica group's members are the same three hosts for many shards, so a failover moves all of a lost host's primaries to two hosts.
