@@ -68,14 +68,17 @@ func TestRestart_OfEverythingInTheMiddleOfAMove(t *testing.T) {
 		require.ErrorContains(t, err, "pass --allow-recopy")
 		arguments = append(arguments, "--allow-recopy")
 	}
-	previousPIDs, previousSlots, previousPrimaries := f.listPIDs(), f.listSlots(), f.listPrimaryDSNs(harness.LayoutTarget)
+	listPrimaries := func() []string {
+		return slices.Concat(f.listPrimaryDSNs(harness.LayoutCurrent), f.listPrimaryDSNs(harness.LayoutTarget))
+	}
+	previousPIDs, previousSlots, previousPrimaries := f.listPIDs(), f.listSlots(), listPrimaries()
 	output, err := f.RunCommand(f.ctx, arguments...)
 	require.NoError(t, err)
 	t.Log(string(output))
 	for _, pid := range f.listPIDs() {
 		require.NotContains(t, previousPIDs, pid)
 	}
-	require.Equal(t, previousPrimaries, f.listPrimaryDSNs(harness.LayoutTarget))
+	require.Equal(t, previousPrimaries, listPrimaries())
 
 	f.runScript("verify; cutover")
 	if synchronizesSlots {
