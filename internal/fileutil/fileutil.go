@@ -32,14 +32,6 @@ func RenameDurably(oldPath, newPath string) error {
 	return Sync(filepath.Dir(newPath))
 }
 
-// ExchangeDurably atomically exchanges firstPath and secondPath, which must be in the same directory.
-func ExchangeDurably(firstPath, secondPath string) error {
-	if err := unix.Renameat2(unix.AT_FDCWD, firstPath, unix.AT_FDCWD, secondPath, unix.RENAME_EXCHANGE); err != nil {
-		return &os.LinkError{Op: "renameat2(RENAME_EXCHANGE)", Old: firstPath, New: secondPath, Err: err}
-	}
-	return Sync(filepath.Dir(secondPath))
-}
-
 // Sync flushes the file or directory at path.
 func Sync(path string) error {
 	file, err := os.Open(path)

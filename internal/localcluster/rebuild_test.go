@@ -2,11 +2,15 @@ package localcluster_test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
 )
 
 // A rewind or a base backup copies this setting of the primary, with which the copy streams but never accepts connections.
@@ -83,6 +87,33 @@ func TestFailover_PrimaryDiskIsLostWhileTheSecondCopyIsRebuilt(t *testing.T) {
 			rebuilt.bringOnline()
 			lagging.bringOnline()
 			cluster.requireConsistency()
+		})
+	}
+}
+
+// The agent is interrupted before or after it has renamed the old data, so the base backup first starts without a primary.
+func TestFailover_PrimaryDiskIsLostWhileASyncedCopyIsInstalled(t *testing.T) {
+	t.Parallel()
+	for name, isOldDataRenamed := range map[string]bool{"before the rename": false, "after the rename": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			rebuilt, primary, lagging := cluster.failOverWithLaggingStandby()
+			rebuilt.instance.Installation = postgrestest.FindInstallation(t)
+			command, err := rebuilt.instance.CreateCommand(t.Context(), "pg_basebackup")
+			require.NoError(t, err)
+			connector, err := postgres.NewConnector(cluster.loadNode().Credentials)
+			require.NoError(t, err)
+			connector.AddConnection(command.Cmd, primary.Address, postgres.MaintenanceDatabase)
+			require.NoError(t, command.Execute("--pgdata", filepath.Join(command.Directory, "synced_copy"), "--checkpoint=fast", "--status-interval=1", "--no-sync"))
+			if isOldDataRenamed {
+				require.NoError(t, os.Rename(rebuilt.instance.GetDataPath(), filepath.Join(rebuilt.instance.Directory, "staging")))
+			}
+			primary.restartWithEmptyDisk()
+			rebuilt.bringOnline()
+			lagging.bringOnline()
+			cluster.requireConsistency()
+			require.NoDirExists(t, filepath.Join(rebuilt.instance.Directory, "synced_copy"))
 		})
 	}
 }

@@ -17,11 +17,19 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shardmap"
 )
 
-// stagingDirectoryName receives a copy, which replaces the data directory only when it is complete.
-const stagingDirectoryName = "staging"
+const (
+	// stagingDirectoryName receives a copy, which replaces the data directory only when it is complete.
+	stagingDirectoryName = "staging"
+	// syncedCopyDirectoryName has a complete and durable copy until installSyncedCopy has made it the data directory.
+	syncedCopyDirectoryName = "synced_copy"
+)
 
 func (r *replica) getStagingPath() string {
 	return filepath.Join(r.instance.Directory, stagingDirectoryName)
+}
+
+func (r *replica) getSyncedCopyPath() string {
+	return filepath.Join(r.instance.Directory, syncedCopyDirectoryName)
 }
 
 // prepareTemplate returns the data directory that new primaries are copied from.
@@ -79,7 +87,7 @@ func (r *replica) copyTemplate(ctx context.Context) error {
 }
 
 // replaceData replaces the data directory with what fill writes to stagingPath. The instance must not be running.
-// Complete data is replaced atomically and only by a durable copy, and remains at stagingPath.
+// Complete data is replaced only by a durable copy, and remains at stagingPath.
 func (r *replica) replaceData(ctx context.Context, fill func(stagingPath string) error) error {
 	if err := r.manager.copySlots.Acquire(ctx, 1); err != nil {
 		return err
@@ -96,12 +104,27 @@ func (r *replica) replaceData(ctx context.Context, fill func(stagingPath string)
 		if err := fileutil.SyncFileSystem(stagingPath); err != nil {
 			return err
 		}
-		return fileutil.ExchangeDurably(stagingPath, r.instance.GetDataPath())
+		if err := fileutil.RenameDurably(stagingPath, r.getSyncedCopyPath()); err != nil {
+			return err
+		}
+		return r.installSyncedCopy()
 	}
 	if err := errors.Join(fileutil.Sync(filepath.Dir(r.instance.Directory)), os.RemoveAll(r.instance.GetDataPath())); err != nil {
 		return err
 	}
 	return fileutil.RenameDurably(stagingPath, r.instance.GetDataPath())
+}
+
+// installSyncedCopy makes the synced copy, if there is one, the data directory, and moves the old data to the staging directory.
+// Every reconciliation begins with it, so after an interruption the replica neither starts its old data nor votes as an empty disk.
+func (r *replica) installSyncedCopy() error {
+	if !fileutil.IsPresent(r.getSyncedCopyPath()) {
+		return nil
+	}
+	if err := fileutil.RenameDurably(r.instance.GetDataPath(), r.getStagingPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fileutil.RenameDurably(r.getSyncedCopyPath(), r.instance.GetDataPath())
 }
 
 // replaceWithBaseBackup makes the instance a new copy of the primary.

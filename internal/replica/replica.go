@@ -165,7 +165,7 @@ func (r *replica) waitForChange(ctx context.Context, timeout time.Duration) {
 
 // reconcile takes the next steps that group requires of this replica, and reports whether it is ready.
 func (r *replica) reconcile(ctx context.Context, group *shardmap.Group) (bool, error) {
-	if err := r.discardFailedServer(); err != nil {
+	if err := errors.Join(r.discardFailedServer(), r.installSyncedCopy()); err != nil {
 		return false, err
 	}
 	if r.applyMembership(group); r.isLearner(group) {
