@@ -262,3 +262,24 @@ Each run had an 8-core virtual machine. Consecutive series overlapped there, at 
 | 724 | 18 | 1961365 | 3 (2) | 56 | 119,489 | None |
 
 The default run (seed 1) was repeated 10 times at 1961365, on 4 or 8 cores. Eight passed in 41 to 125 s. Two on 4 cores were stopped unchecked after 209 s, in a cutover and in a verification.
+
+## Second reading of the later changes
+
+A language model that wrote none of them read the product changes from 1dbc2f4 to 88d3630, and three changes of tests. It found no lost write and no wrong answer.
+
+| Change | Finding | Result |
+|---|---|---|
+| Rebuilding a standby (64695ec) | Without `RENAME_EXCHANGE`, a standby would repeat its whole base backup without end. Found by reading; no such file system was tried | Plain renames. `TestFailover_PrimaryDiskIsLostWhileASyncedCopyIsInstalled` |
+| | The recheck of a backup's source and the probe's filter had no test | Each has one, which fails without the check |
+| `listSlots` (a1fd02b) | It stopped naming the instance, and so stopped checking that a rolling restart restores the old layout's primaries | The test compares the primaries of both layouts |
+| The map in two keys (88d3630) | `LoadState` assumes that etcd's history never changes. After `--force-new-cluster` has lost changes, a process that was not restarted no longer repairs its cache by a later read. Found by reading | None: operations.md requires that restart |
+| `scripts/run-with-priority` | It keeps the exit status and changes no assertion. But it only avoids the stall that it was written for: `cluster up` still fails if it gets no CPU for 1.5 s within live DDL | **Open** |
+| Retransmissions (f7e4153) | As strict: only a wait of the harness is skipped, and only while a partition lasts | None |
+
+Eight more combinations of faults were run once each. The shard regained writes and kept every acknowledged row:
+
+- During a rewind, the primary crashes, is absent for 7 s, or returns with an old disk; it restarts while the other standby gets an empty or an old disk; or the cluster restarts.
+- During the base backup of the only second copy, the primary stays absent; or it restarts while the lagging standby gets an empty disk.
+
+`TestRestart_OfEverythingInTheMiddleOfAMove` exceeded the 2 s bound on a write's wait in 5 of 20 runs on 8 cores of a shared machine, with no other violation.
+Those runs took 44 to 112 s instead of about 30 s. The load was recorded only for the last ten: their one failure came as other work raised the load average from 30 to 96.

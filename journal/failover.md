@@ -92,14 +92,15 @@ The price is that a rewind right after a failover starts up to about 1.3 s later
 The agent waits for as long as the other standby replays, since catching up is nearly always faster than a base backup. A running backup is not abandoned when the watermark arrives:
 it advances the replica's slot, so the WAL that the rewind needs may be gone.
 
-A base backup with streamed WAL is consistent without the primary. So after `syncfs` and one atomic exchange it needs no marker and no recorded position, and a crash at any step leaves usable data.
+A base backup with streamed WAL is consistent without the primary. So after `syncfs` and a rename to `synced_copy` it needs no marker and no recorded position, and a crash at any step leaves usable data.
+At first `RENAME_EXCHANGE` installed it, which NFS and ZFS before 2.2 lack. Now two plain renames do, and a restarted agent finishes them.
 A replica without data keeps the unsynced path, so that provisioning a layout costs no further `syncfs`.
 
-Reading the code for this found three more gaps, which are closed but have no test of their own:
+Reading the code for this found three more gaps, which are closed. The last has no test of its own:
 
 - `pg_basebackup` also copies a standby, so an agent that had not yet heard of an election could copy a former primary that had restarted from an old disk. The source is now checked afterwards.
 - A diverged standby whose agent is dead can connect to a re-elected primary, and report a position of its own timeline. The probe now ignores a standby that has replayed more than it was sent.
-- The old instance was stopped for the whole backup, so a silent primary had too few witnesses. It now runs detached until the exchange.
+- The old instance was stopped for the whole backup, so a silent primary had too few witnesses. It now runs detached until the backup is complete.
 
 Not built: an election by a rewinding replica and one other while the primary is absent. The disk ID cannot prove that the marker is recent, because the check of the last WAL segment needs a running server.
 
