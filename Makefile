@@ -27,7 +27,7 @@ postgres:
 test: export TMPDIR := $(shell scripts/find-test-directory)
 test: postgres
 	scripts/run-with-priority go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults -e /test/audit)
-	go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
+	scripts/run-with-priority go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
 	go test -count 1 -timeout 60m $(TEST_FLAGS) ./test/faults
 	go test -count 1 -timeout 30m $(TEST_FLAGS) ./test/audit
 

@@ -19,5 +19,10 @@ Some tests check a duration, and stay as they are: the 2 s bound on a write's wa
 the 15 s in which standbys get a slot, the router's 1.5 s and 2 s of a drain, and the 700 ms lock timeout of live DDL.
 
 At a load average of 100, `cluster up` twice stalled for over 1.5 s between two statements of one transaction, which the shard then ended. All Go processes of a test run
-share one session, and so the CPU share of one backend ([scheduling.md](scheduling.md)). `make test` now raises that share for the package tests; the fault tests run as before.
-That starvation caused the stall is inferred, not reproduced.
+share one session, and so the CPU share of one backend ([scheduling.md](scheduling.md)). `make test` now raises that share for the package and end-to-end tests; `test/faults` and `test/audit` run as before.
+That starvation caused this stall is inferred. It does break the 2 s bound: with four times the usual number of clusters on eight cores, 4 of 16 runs exceeded it
+while their sessions were idle in a transaction, waiting for the load generator. With the raised share, none of 24 did.
+
+Beside a move from 64 to 256 shards on the same machine, the first writes of a test waited 2.5 to 4.7 s in three runs. Those 40 runs did not reproduce that.
+One suspect is the growth of a router's table of file descriptors when it opens its first connections, which took 13 to 72 ms for each doubling in a separate process.
+Every role now grows the table when it starts. The effect on a move's latency was not measured.

@@ -42,6 +42,9 @@ func newRoleCommand(role, description string, run func(context.Context, *config.
 				logger.Info("cannot raise the CPU priority, so latency suffers if PostgreSQL keeps this machine's cores busy", "error", err)
 			}
 		}
+		if err := process.PreallocateDescriptors(); err != nil {
+			logger.Info("cannot preallocate the table of file descriptors", "error", err)
+		}
 		endpoint := monitoring.NewEndpoint(role)
 		// The endpoint outlasts the signal, so that a router reports its drain.
 		monitoringCtx, stopMonitoring := context.WithCancel(context.WithoutCancel(command.Context()))
