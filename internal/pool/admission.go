@@ -3,6 +3,7 @@ package pool
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // Admission decides which request may hold one of a role's connections to a shard.
@@ -28,19 +29,29 @@ type slot struct {
 	mayHoldLocks bool
 }
 
+// slotWaiter is one queued request.
+type slotWaiter struct {
+	granted chan struct{}
+	// startTime is a value of readClock.
+	startTime time.Duration
+}
+
 // waitQueue has the requests for equal slots, oldest first. It is never empty.
 type waitQueue struct {
 	slot    slot
-	waiters []chan struct{}
+	waiters []slotWaiter
 	// turn orders the queues. It is renewed after each grant.
 	turn int64
 }
 
 // admission keeps the invariant that no queued request is admissible.
 type admission struct {
-	limit, lockingLimit int
+	maxLimit int
 
-	mutex                   sync.Mutex
+	mutex sync.Mutex
+	// limit is below maxLimit only as burst.go describes. The counts can exceed a limit that has just been lowered.
+	limit, lockingLimit     int
+	meanUsedCount           float64
 	usedCount, lockingCount int
 	tenantCounts            map[uint64]int
 	queues                  map[slot]*waitQueue
@@ -49,8 +60,10 @@ type admission struct {
 	lastTurn                 int64
 }
 
-func newAdmission(limit int) *admission {
-	return &admission{limit: limit, lockingLimit: limit - max(1, limit/8), tenantCounts: map[uint64]int{}, queues: map[slot]*waitQueue{}}
+func newAdmission(maxLimit int) *admission {
+	a := &admission{maxLimit: maxLimit, tenantCounts: map[uint64]int{}, queues: map[slot]*waitQueue{}}
+	a.resetBurstLimit()
+	return a
 }
 
 // requestSlot returns nil if it took the slot. Otherwise the caller must wait for the channel to close, or call cancelRequest.
@@ -67,7 +80,7 @@ func (a *admission) requestSlot(requested slot) chan struct{} {
 		a.insertQueue(queue)
 	}
 	granted := make(chan struct{})
-	queue.waiters = append(queue.waiters, granted)
+	queue.waiters = append(queue.waiters, slotWaiter{granted, readClock()})
 	return granted
 }
 
@@ -81,7 +94,7 @@ func (a *admission) cancelRequest(requested slot, granted chan struct{}) {
 		a.grantSlots()
 	default:
 		queue := a.queues[requested]
-		if queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter chan struct{}) bool { return waiter == granted }); len(queue.waiters) == 0 {
+		if queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter slotWaiter) bool { return waiter.granted == granted }); len(queue.waiters) == 0 {
 			a.removeQueue(queue)
 		}
 	}
@@ -102,6 +115,11 @@ func (a *admission) countSlots(tenant uint64) (usedCount, tenantCount int) {
 
 // The remaining methods require mutex.
 
+func (a *admission) setLimit(limit int) {
+	a.limit, a.lockingLimit = limit, limit-max(1, limit/8)
+	a.grantSlots()
+}
+
 func (a *admission) countFreeSlots(mayHoldLocks bool) int {
 	if mayHoldLocks {
 		return min(a.limit-a.usedCount, a.lockingLimit-a.lockingCount)
@@ -111,7 +129,7 @@ func (a *admission) countFreeSlots(mayHoldLocks bool) int {
 
 func (a *admission) isAdmissible(requested slot) bool {
 	freeCount := a.countFreeSlots(requested.mayHoldLocks)
-	if freeCount == 0 || requested.tenant == 0 {
+	if freeCount <= 0 || requested.tenant == 0 {
 		return freeCount > 0
 	}
 	heldCount := a.tenantCounts[requested.tenant]
@@ -137,7 +155,7 @@ func (a *admission) grantSlots() {
 			return
 		}
 		a.addUsage(queue.slot, 1)
-		close(queue.waiters[0])
+		close(queue.waiters[0].granted)
 		a.removeQueue(queue)
 		if queue.waiters = queue.waiters[1:]; len(queue.waiters) > 0 {
 			a.insertQueue(queue)
@@ -147,7 +165,7 @@ func (a *admission) grantSlots() {
 
 // findAdmissibleQueue skips only tenants that hold a slot, so its time is bounded by limit.
 func (a *admission) findAdmissibleQueue(mayHoldLocks bool) *waitQueue {
-	if a.countFreeSlots(mayHoldLocks) == 0 {
+	if a.countFreeSlots(mayHoldLocks) <= 0 {
 		return nil
 	}
 	for _, queue := range *a.getTurns(mayHoldLocks) {

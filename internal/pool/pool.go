@@ -82,6 +82,8 @@ func New(ctx context.Context, options Options) *Pool {
 	}
 	go p.watchState(p.closeDeposedServers)
 	go p.watchState((&resizer{pool: p, meanUsedCounts: map[string]float64{}, nextDialTime: readClock() + firstDialDelay}).resizeRolePools)
+	limiter := &burstLimiter{pool: p}
+	go p.watchState(func() { limiter.updateLimits(readClock()) })
 	go p.watchState(p.startDrains)
 	return p
 }

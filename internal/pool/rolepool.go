@@ -79,7 +79,7 @@ func (r *rolePool) takeSlot(ctx context.Context, requested slot) (err error) {
 	case <-time.After(waitTimeout):
 		usedCount, tenantCount := r.admission.countSlots(requested.tenant)
 		err = fmt.Errorf("%w: no connection of role %q to shard %s was available for %s: %d of %d are in use, %d of them by the statement's tenant",
-			ErrExhausted, r.user, r.server.shard, waitTimeout, usedCount, r.admission.limit, tenantCount)
+			ErrExhausted, r.user, r.server.shard, waitTimeout, usedCount, r.admission.maxLimit, tenantCount)
 	}
 	r.admission.cancelRequest(requested, granted)
 	return err

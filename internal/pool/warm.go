@@ -139,7 +139,7 @@ func (r *rolePool) openIdleConnections(minCount int) {
 		return
 	}
 	defer r.isOpening.Store(false)
-	for r.countConnections() < min(minCount, r.admission.limit) && r.server.checkAdmission(Request{}) == nil && r.takeSlot(r.server.ctx, slot{}) == nil {
+	for r.countConnections() < min(minCount, r.admission.maxLimit) && r.server.checkAdmission(Request{}) == nil && r.takeSlot(r.server.ctx, slot{}) == nil {
 		r.server.recordUse(readClock())
 		connection, err := r.openConnection()
 		if err == nil {
