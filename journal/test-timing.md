@@ -26,3 +26,6 @@ while their sessions were idle in a transaction, waiting for the load generator.
 Beside a move from 64 to 256 shards on the same machine, the first writes of a test waited 2.5 to 4.7 s in three runs. Those 40 runs did not reproduce that.
 One suspect is the growth of a router's table of file descriptors when it opens its first connections, which took 13 to 72 ms for each doubling in a separate process.
 Every role now grows the table when it starts. The effect on a move's latency was not measured.
+
+The test of a rolling restart exceeded the 2 s in 7 of 23 runs on a machine that was running other clusters, at load averages of up to 130; that includes those three.
+Its switchovers then took up to 3.7 s instead of 0.3 to 0.5 s. It now runs before the parallel tests, with the same limit and load.

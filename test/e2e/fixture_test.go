@@ -43,13 +43,18 @@ type fixture struct {
 	documents map[int64]document
 }
 
-// startFixture marks t as parallel and returns a seeded cluster without load. If the test
-// fails and $PGREKEY_TEST_KEEP is set, the cluster keeps running.
+// startFixture marks t as parallel and calls createFixture.
 func startFixture(t *testing.T, shardCount int, shape workload.Shape, extraSchemas ...string) *fixture {
 	t.Helper()
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
+	return createFixture(t, shardCount, shape, extraSchemas...)
+}
+
+// createFixture returns a seeded cluster without load. If the test fails and $PGREKEY_TEST_KEEP is set, the cluster keeps running.
+func createFixture(t *testing.T, shardCount int, shape workload.Shape, extraSchemas ...string) *fixture {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(interruptContext, testTimeout)
 
 	options := harness.ClusterOptions{Binary: binaryPath, ShardCount: shardCount, ExtraSchema: documentSchema + strings.Join(extraSchemas, "")}

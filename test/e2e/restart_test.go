@@ -53,8 +53,9 @@ func (f *fixture) listSlots() (slots []string) {
 	return slots
 }
 
+// This test is not parallel: a transfer can wait for two switchovers, which stay within 2 s only while cores are free.
 func TestRestart_OfEverythingInTheMiddleOfAMove(t *testing.T) {
-	f := startFixture(t, oldShardCount, workload.ShapeNarrow, workload.AccountSchema)
+	f := createFixture(t, oldShardCount, workload.ShapeNarrow, workload.AccountSchema)
 	require.NoError(t, workload.SeedAccounts(f.ctx, f.getClusterStatus().Routers[0].DSN))
 	load := testLoad
 	load.DSNs, load.ValidatesConnections, load.TransferRate = f.listFailoverDSNs(), true, 40
