@@ -15,7 +15,7 @@ No move had more than 5 GB or 80 shards, and the deployment benchmark seeded, lo
 
 ## Every run
 
-All runs together took 818 core-hours. The machines are described in [capacity.md](../docs/capacity.md#measurements). "Hosts" have 4 cores unless stated. A run passed the checker unless it says otherwise.
+All runs together took 859 core-hours. The machines are described in [capacity.md](../docs/capacity.md#measurements). "Hosts" have 4 cores unless stated. A run passed the checker unless it says otherwise.
 
 | | Commit | Run | Result |
 |---|---|---|---|
@@ -55,7 +55,7 @@ All runs together took 818 core-hours. The machines are described in [capacity.m
 | 36 | `87d9ebf` | Rising load, 3 GB, 45 hosts | 25, 35 and 72 s at 4, 6 and 8 times the load. **Failed**: at 8 times, 41 writes waited over 2 s. There was no other violation |
 | 37 | `87d9ebf` | `wide`, and 16 to 64 with 1 GB, on 54 hosts | 47 and 12 s; median pauses 242 and 103 ms, which is **2.3 times** |
 
-From run 16 on, the seeding writes no full-page images, so a promoted standby has no hint bits.
+Runs 38 to 55 are under [A busy primary](#a-busy-primary). From run 16 on, the seeding writes no full-page images, so a promoted standby has no hint bits.
 
 ### Run 19
 
@@ -66,6 +66,68 @@ One unpartitioned checker then passed all 3.3 million requests and 60 million ro
 90 s after the first loss, the shard that had failed over committed almost nothing for 33 s. Its new primary's host was sending 225 MB/s, about the link's limit: the backfill at its forced rate,
 two base backups, and WAL for the only standby, with a checkpoint every 7 s, probably from the hint bits that the backfill set. The blocked requests took all of the load generators' connections,
 so every shard's latency rose. Run 26 showed that the hint bits were the cause, and not the base backups; [backfill-pacing.md](backfill-pacing.md#a-window-of-commits) has the fix.
+
+## A busy primary
+
+In run 36, 613 sessions of the hot primary waited for a table lock just before its stream began, and the backlog lasted 15 s.
+These runs repeat that with one source of 0.35 GB on 8 cores, five more hosts, one controller, and 13 routers on two load machines:
+
+```sh
+bin/deployment full --shards 1 --target-shards 4 --gigabytes 0.35 --largest-shard-factor 2 --write-rate 1300 --read-rate 6500 --baseline 0s \
+  --script 'sleep 5s; sleep 8s; start --wait; abort; cleanup --yes; sleep 8s; start --wait; ...'
+```
+
+There are five reads for each write. The same load took 4.5 to 6.3 of the primary's cores at different times, so compare runs by their busy cores before each move.
+The builds with a burst limit are `1edabba` plus that change; the final one is that of `8470c3d`. No run had another violation than slow writes.
+
+| | Build | Writes/s | Moves | Busy cores | Read p99, write p99 (ms) | Slowest read, write (s) | Writes over 2 s |
+|---|---|---|---|---|---|---|---|
+| 38 | `576ed10` | 1,500 | 1 | 6.5 | 759, 1,212 | 2.4, 2.6 | **8** |
+| 39 | `1edabba`; a load machine lost half its time to other tenants, and was then replaced | 1,350 | 2 | 5.9 to 6.1 | 1,076, 4,375 | 2.8, 6.7 | **6,987** |
+| 40 | `1edabba`, `--shard-connections 12` | 1,500 | 2 | 6.1 to 6.3 | 1,450, 190 | 3.7, 0.75 | 0 |
+| 41 | `1edabba` | 1,500 | 2 | 6.6 | 798, 1,717 | 2.8, 5.6 | **508** |
+| 42 | Burst limit A | 1,500 | 2 | 6.3 to 6.9 | 790, 1,379 | 2.1, 3.7 | **37** |
+| 43 | Burst limit B | 1,500 | 2 | 6.7 to 6.8 | 1,034, 3,278 | 2.4, 6.3 | **16,848** |
+| 44 | `1edabba` | 1,300 | 2 | 6.0 to 6.1 | 476, 1,212 | 2.3, 2.7 | **67** |
+| 45 | `576ed10` | 1,300 | 3 | 5.9 to 6.3 | 453, 1,076 | 2.4, 3.3 | **65** |
+| 46 | Burst limit C | 1,300 | 3 | 5.1 to 6.0 | 200, 217 | 1.1, 1.1 | 0 |
+| 47 | `1edabba`, `--shard-connections 18` | 1,300 | 3 | 5.0 to 5.9 | 179, 166 | 0.74, 0.62 | 0 |
+| 48 | Final | 1,300 | 3 | 4.9 to 5.1 | 70, 95 | 0.46, 0.41 | 0 |
+| 49 | `1edabba` | 1,300 | 3 | 4.5 to 6.2 | 58, 378 | 1.1, 1.3 | 0 |
+| 50 | Final | 1,500 | 2 | 5.2 to 5.4 | 29, 83 | 0.28, 0.29 | 0 |
+| 51 | `1edabba` | 1,500 | 2 | 5.4 to 5.7 | 143, 357 | 1.5, 1.5 | 0 |
+| 54 | Final | 1,650 | 2 | 6.8 to 6.9 | 3,344, 453 | 5.1, **2.4** | **Stopped before its check** |
+| 55 | `1edabba` | 1,650 | 2 | 6.8 | 1,176, 4,000 | 3.1, 6.9 | **23,436** |
+
+In runs 42, 43 and 54, the start of the load alone made writes wait over 2 s, while the routers opened 600 connections.
+
+**Autovacuum is not the cause.** Run 38 had no autovacuum during its backlog, and `1edabba`, which cancels one before its DDL, failed like `576ed10` (runs 44 and 45).
+
+**Nor are handshakes, but the number of backends in use is.** The second move of run 41 failed with all 637 backends already open.
+In run 38, one trigger's DDL raised the backends in use from about 15 to 400, and the user CPU from about 40% to between 50 and 70% for seconds. They waited for commits and for `LockManager`, and for table locks only briefly.
+A lower `--shard-connections` alone removed the slow writes (runs 40 and 47). Each DDL statement invalidates the plans of every backend, which would explain that CPU; it was not profiled.
+The DDL's next lock then waits behind slow transactions and times out, which adds more stalls.
+
+| Option | Result |
+|---|---|
+| Bound the rate of handshakes | Not built, since open connections do the same harm |
+| A lower default limit | Works, but a shard with two routers needs all 48 ([hot-shard.md](hot-shard.md)), and with 12 the reads fell behind |
+| A: in the phases with DDL, 12 plus 1.5 times the mean usage, with a sample weight of 0.05. A wait of 0.75 s restores the full limit | The backlog raised the mean, and so the limit, within seconds |
+| B: twice the mean and at least 16, with a weight of 0.01 | Waits of 0.75 s restored the full limit during the backlog. Most slow writes came in an abort that followed `reversing`, which has no limit |
+| C: B, but a read must wait 3 s | Passed. The pools still filled when the abort ended |
+| **Final: C, and for 2 s after the move's end** | Chosen. The 2 s were not measured apart. A to C differ from it in a few lines, and were not committed |
+
+The limit favors writes: near saturation the reads take the backlog (run 54). It also delays a sudden need for more connections during the copy, by up to 1.25 s for writes and 3.5 s for reads.
+Retiring has the limit too, but was not measured, and run 36 itself was not repeated.
+
+## A check of the model
+
+15 GB from 6 to 12 shards on the same six hosts, with the final build, the default throttle and 300 + 1,500 requests per second. The model was not fitted to this run.
+
+| | Result |
+|---|---|
+| 52 | **Refused** by the plan: with a `max_wal_size` of 1 GB, four disks were under 1 GB short |
+| 53 | With 384 MB: **238 s (planned: 171)**. Copying took 211 s, and verification with the cuts 22 s. The hosts used 2.5 cores on average, and the move 158 CPU-s per GB, where the model has 91 |
 
 ## What was fixed
 
@@ -83,7 +145,7 @@ so every shard's latency rose. Run 26 showed that the hint bits were the cause, 
 
 - **The latency limit.** The default margin gives 1.6 to 1.7 times the p99. The rate that would keep 1.25 times misses the 10 minutes, and bare PostgreSQL misses 10 ms anyway.
 - **Doubling the hosts gains 1.58 times.** About 20 s of each move are planning, preparing, verifying and cutting.
-- **A primary near saturation** (runs 20, 29 and 36). In run 36, 613 sessions of the hot primary waited for a table lock just before its stream began, and with 5.7 of 8 cores busy anyway, the backlog lasted 15 s.
-  The move causes that, and nothing makes it wait for a quieter moment. The 5.0 s of run 20 did not recur at that load, so their cause is unproven.
+- **A primary near saturation** (runs 20, 29 and 54). With 85% of its cores busy, the move's own work saturates it, and nothing makes the move wait for a quieter moment.
+  The 5.0 s of run 20 did not recur at that load, so their cause is unproven.
 - **The pause at 64 sources** was 1.8 times that at 16 in run 23, and 2.3 to 3.4 times in runs 33, 34 and 37. It stayed near 250 ms, while that at 16 fell. Freeze and close wait for the slowest of 64 shards.
 - A replica group's members are the same three hosts for many shards, so a failover moves all of a lost host's primaries to two hosts.
