@@ -6,7 +6,7 @@ On 16.14 and 17.10 from conda-forge, the tests of `internal/workflow`, nine fail
 
 ## Mismatches that are fixed
 
-Each test failed before its fix, unless its row says otherwise. Rows 41 and 42 are from the code's author, and rest on their tests.
+Each test failed before its fix, unless its row says otherwise. Rows 41 to 43 are from the code's author, and rest on their tests.
 
 | | Assumption | Evidence against it | Effect | Fix and test |
 |---|---|---|---|---|
@@ -52,6 +52,7 @@ Each test failed before its fix, unless its row says otherwise. Rows 41 and 42 a
 | 40 | A merged `double precision` sum is printed in its shortest exact form | `utils/adt/float.c`, `float8out`: an `extra_float_digits` of 0 or less rounds | More digits than one database prints | The router rounds too, which is no more code than a refusal. `TestRun_MergedSumFollowsExtraFloatDigits`, written with the fix. |
 | 41 | `DROP PUBLICATION` waits for the statements that use it | `utils/cache/relcache.c`, `RelationBuildPublicationDesc`, reads the IDs and then the rows without a lock. Found by a client of an end-to-end test, and reproduced on 15 and 18 | `XX000` for an update during `abort` or `retire` | The tables leave the publication, the current writers end, and then it is dropped. Locking the tables instead would block writes. `TestDropPublication_DoesNotFailAConcurrentUpdate` |
 | 42 | An autovacuum yields to DDL | `storage/lmgr/proc.c`, `ProcSleep`: only after `deadlock_timeout`, which is 1 s, and live DDL gives up after 0.7 s | The beginning and the end of a move waited for the whole vacuum, and blocked the table for a third of that time. A migration failed. | The DDL first takes the vacuum's own lock with a longer timeout. A lower `deadlock_timeout` would need a privilege, and still block traffic behind a vacuum that does not yield. `TestWorkflow_DoesNotWaitForAnAutovacuum` |
+| 43 | A pid from a scan of `/proc` still names that process | Linux reuses a pid at once if its cursor is there, which is frequent with 32,768 pids | **`SIGKILL` to an unrelated process** when an instance is killed. That probably explains a test's server that vanished after it was ready. | The command line is read again under a pidfd. `TestSignalAll_SkipsAProcessThatNoLongerMatches`, written with the fix. |
 
 Rows 2 to 4 are refused instead of copied. Copying them needs the reports to be rows of a table, which every reference write would pay for.
 For row 8, the walsender could return to TCP, which adds TLS to every message.

@@ -122,13 +122,9 @@ func stopInstances(instances []*postgres.Instance) error {
 
 // signalProcesses sends signals to each process whose command line isExpected accepts, and returns their number.
 func signalProcesses(isExpected func(commandLine string) bool, signals ...syscall.Signal) (int, error) {
-	pids, err := process.List(isExpected)
-	for _, pid := range pids {
-		for _, signal := range signals {
-			if err := syscall.Kill(pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
-				return 0, fmt.Errorf("signal process %d: %w; run the command as the user that started the cluster", pid, err)
-			}
-		}
+	pids, err := process.SignalAll(isExpected, signals...)
+	if err != nil {
+		return 0, fmt.Errorf("%w; run the command as the user that started the cluster", err)
 	}
-	return len(pids), err
+	return len(pids), nil
 }

@@ -46,7 +46,7 @@ func TestFailover_PrimaryHostIsSilent(t *testing.T) {
 	cluster.insertRows(3)
 
 	// Without its agent, the old primary continues to run, but it can acknowledge nothing.
-	sendSignal(t, syscall.SIGCONT, primary.listPIDs()...)
+	primary.signalInstance(syscall.SIGCONT)
 	_, err := queryValue[int64](primary.DSN, time.Second, "INSERT INTO items VALUES (-1) RETURNING id")
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	requireValue[string](t, primary.DSN+"&synchronous_commit=local", "SELECT pg_logical_emit_message(true, 'diverge', '')::text")

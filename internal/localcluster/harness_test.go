@@ -179,6 +179,11 @@ func sendSignal(t *testing.T, signal syscall.Signal, pids ...int) {
 	}
 }
 
+func (r testReplica) signalInstance(signal syscall.Signal) {
+	_, err := process.SignalAll(r.instance.BuildProcessFilter(), signal)
+	require.NoError(r.t, err)
+}
+
 func (r testReplica) listPIDs() []int {
 	pids, err := process.List(r.instance.BuildProcessFilter())
 	require.NoError(r.t, err)
@@ -188,7 +193,7 @@ func (r testReplica) listPIDs() []int {
 // signalHost signals the agent and every process of the instance.
 func (r testReplica) signalHost(signal syscall.Signal) {
 	sendSignal(r.t, signal, r.agentPID, r.PID)
-	sendSignal(r.t, signal, r.listPIDs()...)
+	r.signalInstance(signal)
 }
 
 // takeOffline kills the instance, which stays down until bringOnline.

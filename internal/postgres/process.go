@@ -143,18 +143,15 @@ func (i *Instance) Stop(ctx context.Context) error {
 func (i *Instance) Kill() error {
 	creatorPIDs := map[string]bool{i.readPIDFileLine(pidLine): true}
 	for {
-		pids, err := process.List(i.BuildProcessFilter())
+		pids, err := process.SignalAll(i.BuildProcessFilter(), syscall.SIGKILL)
 		if err != nil {
-			return err
+			return fmt.Errorf("kill PostgreSQL in %s: %w", i.Directory, err)
 		}
 		if len(pids) == 0 {
 			break
 		}
 		for _, pid := range pids {
 			creatorPIDs[strconv.Itoa(pid)] = true
-			if err := syscall.Kill(pid, syscall.SIGKILL); err != nil && !errors.Is(err, syscall.ESRCH) {
-				return fmt.Errorf("kill process %d of PostgreSQL in %s: %w", pid, i.Directory, err)
-			}
 		}
 		time.Sleep(pollInterval)
 	}

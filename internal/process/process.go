@@ -3,6 +3,7 @@ package process
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -144,4 +145,29 @@ func List(isExpected func(commandLine string) bool) (pids []int, err error) {
 		}
 	})
 	return pids, err
+}
+
+// SignalAll sends signals to each process that List returns, and returns those.
+func SignalAll(isExpected func(commandLine string) bool, signals ...syscall.Signal) ([]int, error) {
+	pids, err := List(isExpected)
+	for _, pid := range pids {
+		if err := signalIfExpected(pid, isExpected, signals); err != nil && !errors.Is(err, os.ErrProcessDone) {
+			return nil, fmt.Errorf("signal process %d: %w", pid, err)
+		}
+	}
+	return pids, err
+}
+
+// signalIfExpected checks the command line while it holds a handle, because another process may have got pid since a scan.
+func signalIfExpected(pid int, isExpected func(commandLine string) bool, signals []syscall.Signal) error {
+	handle, err := os.FindProcess(pid)
+	if err != nil {
+		return err
+	}
+	if isExpected(ReadCommandLine(pid)) {
+		for _, signal := range signals {
+			err = errors.Join(err, handle.Signal(signal))
+		}
+	}
+	return errors.Join(err, handle.Release())
 }
