@@ -41,7 +41,7 @@ faults: postgres
 	PGREKEY_TEST_FULL_SIZE=1 go test -count 1 -timeout 60m -v -run 'LargeTransactions|LaggingSource|PausedApplier|TestCommit_' ./test/faults ./internal/workflow
 
 audit: postgres
-	go test -count 1 -timeout 0 -v ./test/audit -seed $(AUDIT_SEED) -duration $(AUDIT_DURATION)
+	go test -count 1 -timeout 0 -v ./test/audit -seed $(AUDIT_SEED) -duration $(AUDIT_DURATION) $(AUDIT_FLAGS)
 
 demo: build postgres
 	bin/pgrekey demo

@@ -28,6 +28,8 @@ var (
 	seed     = flag.Uint64("seed", 1, "selects the clients' operations, the commands and the faults")
 	duration = flag.Duration("duration", 0, "time after which no further move begins; one move always runs")
 	binary   = flag.String("binary", "", "the pgrekey to audit; by default the work tree is built")
+	// isExtended is off by default, because one of its faults takes up to 15 s. Use it before a release; see journal/audit.md.
+	isExtended = flag.Bool("extended", false, "adds faults during rewinds and base backups, and migrations of a busy reference table")
 )
 
 const (
@@ -53,7 +55,7 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 	}
 	require.NoError(t, err)
 
-	clients := audit.StartClients(t.Context(), cluster.RouterDSNs, *seed)
+	clients := audit.StartClients(t.Context(), cluster.RouterDSNs, *seed, *isExtended)
 	logEvent := func(text string) { t.Logf("%6.1f s %s", time.Since(clients.StartTime).Seconds(), text) }
 	random, optionRandom := rand.New(rand.NewPCG(*seed, commandStream)), rand.New(rand.NewPCG(*seed, optionStream))
 	recordSwitchover := func(start time.Time) {
@@ -65,6 +67,9 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 	}
 	record.Operations = clients.Stop()
 	t.Log(record.FormatSummary())
+	if *isExtended {
+		logRecoveryCounts(t, cluster)
+	}
 	require.NoError(t, err, "a move did not finish unaided")
 
 	dsns, err := cluster.ListOwnerDSNs(t.Context())
@@ -95,7 +100,7 @@ func runAuditInSandbox(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, faults.RunSandbox(ctx, t.Output(), t.Output(), program, "-test.v", "-test.run", "^"+t.Name()+"$",
-		"-seed", fmt.Sprint(*seed), "-duration", duration.String(), "-binary", *binary))
+		"-seed", fmt.Sprint(*seed), "-duration", duration.String(), "-binary", *binary, fmt.Sprint("-extended=", *isExtended)))
 }
 
 // planCommands returns the `reshard` commands of one move away from the key that starts with firstKeyColumn.

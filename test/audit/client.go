@@ -49,9 +49,13 @@ type client struct {
 }
 
 // StartClients starts the clients of every profile on the routers at dsns. The caller must call Stop.
-func StartClients(ctx context.Context, dsns []string, seed uint64) *Clients {
+// isExtended adds the profiles with isExtendedOnly.
+func StartClients(ctx context.Context, dsns []string, seed uint64, isExtended bool) *Clients {
 	clients := &Clients{StartTime: time.Now()}
 	for _, profile := range profiles {
+		if profile.isExtendedOnly && !isExtended {
+			continue
+		}
 		for range profile.clientCount {
 			random := rand.New(rand.NewPCG(seed, uint64(len(clients.members))))
 			c := &client{Clients: clients, profile: profile, random: random, dsns: dsns, conns: make([]*pgx.Conn, len(dsns))}

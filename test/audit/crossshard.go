@@ -117,9 +117,16 @@ func (c *client) readIndexedName(ctx context.Context, o *Operation) error {
 	return c.sendStatement(ctx, o, "SELECT account_id FROM names WHERE "+c.chooseNameCondition())
 }
 
-// addColumn adds a column whose default is the operation's id.
 func (c *client) addColumn(ctx context.Context, o *Operation) error {
-	table := []string{"counters", "wallets", "pairs", "names", "rates", "samples"}[c.random.IntN(6)]
+	return c.addTableColumn(ctx, o, []string{"counters", "wallets", "pairs", "names", "rates", "samples"}[c.random.IntN(6)])
+}
+
+func (c *client) addReferenceColumn(ctx context.Context, o *Operation) error {
+	return c.addTableColumn(ctx, o, ReferenceTable)
+}
+
+// addTableColumn adds a column to table whose default is the operation's id.
+func (c *client) addTableColumn(ctx context.Context, o *Operation, table string) error {
 	o.Kind, o.SQL = KindMigrate, fmt.Sprintf("ALTER TABLE %s ADD COLUMN added_%[2]d bigint NOT NULL DEFAULT %[2]d", table, o.ID)
 	err := c.runTransaction(ctx, "READ COMMITTED", func() error {
 		if _, err := c.conn.Exec(ctx, o.SQL); err != nil {

@@ -40,6 +40,9 @@ func (i *injector) chooseFault(ctx context.Context, leader string, logEvent func
 		shards = shardMap.Move.Target.Shards
 	}
 	instances := c.ListInstances(chooseElement(i.random, shards...))
+	if *isExtended && i.random.IntN(5) == 0 {
+		return i.chooseRebuildFault(instances, logEvent)
+	}
 	primary, standby, router := instances[0], instances[1+i.random.IntN(2)], chooseElement(i.random, c.ListRouters()...)
 	signalProcesses := func(name string, selector faults.Selector) fault {
 		return chooseElement(i.random,
@@ -95,11 +98,16 @@ func (i *injector) chooseFault(ctx context.Context, leader string, logEvent func
 			fault{"wipe " + standby.String(), c.GetInstanceDisk(standby).Wipe}), killPrimary))
 }
 
-// overlapFaults returns a fault that begins first, and second up to 0.6 s later. It heals second before first.
+// overlapFaults returns a fault that begins first, and second up to 0.6 s later.
 func (i *injector) overlapFaults(first, second fault) fault {
+	return combineFaults(first, func() { time.Sleep(time.Duration(i.random.IntN(600)) * time.Millisecond) }, second)
+}
+
+// combineFaults returns a fault that begins first, and second when wait has returned. It heals second before first.
+func combineFaults(first fault, wait func(), second fault) fault {
 	return fault{first.name + ", then " + second.name, func() (faults.Heal, error) {
 		firstHeal, firstErr := first.inject()
-		time.Sleep(time.Duration(i.random.IntN(600)) * time.Millisecond)
+		wait()
 		secondHeal, secondErr := second.inject()
 		return func() (err error) {
 			for _, heal := range []faults.Heal{secondHeal, firstHeal} {

@@ -21,6 +21,8 @@ type profile struct {
 	pause func(*client)
 	// isSynchronized is true if all clients use the same router in each burstInterval.
 	isSynchronized bool
+	// isExtendedOnly is true if only an extended audit has these clients.
+	isExtendedOnly bool
 }
 
 var profiles = []profile{
@@ -40,6 +42,8 @@ var profiles = []profile{
 	{clientCount: 20, pause: (*client).waitForNextBurst, isSynchronized: true, steps: []step{(*client).readCounterByPoint}},
 	{clientCount: 1, pause: createRandomPause(time.Second), steps: []step{(*client).importLines}},
 	{clientCount: 1, pause: (*client).pauseRandomly, steps: []step{(*client).allocateID}},
+	{clientCount: 1, isExtendedOnly: true, pause: (*client).pauseRandomly, steps: []step{(*client).incrementRate}},
+	{clientCount: 1, isExtendedOnly: true, pause: createRandomPause(30 * time.Second), steps: []step{(*client).addReferenceColumn}},
 }
 
 func createRandomPause(maxDuration time.Duration) func(*client) {

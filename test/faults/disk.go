@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pgrekey/pgrekey/internal/fileutil"
 )
 
 // memoryDiskOptions lets a tmpfs grow to half of the memory.
@@ -77,6 +79,11 @@ func (c *Cluster) GetInstanceDisk(instance Instance) Disk {
 // GetControllerDisk returns the disk of the etcd member of controller.
 func (c *Cluster) GetControllerDisk(controller string) Disk {
 	return Disk{Name: controller, directory: filepath.Join(c.getNodeDirectory(controller), "etcd"), user: SelectNode(controller), manager: SelectNode(controller)}
+}
+
+// HasFile reports whether relativePath exists, relative to the data directory.
+func (d Disk) HasFile(relativePath string) bool {
+	return fileutil.IsPresent(filepath.Join(d.directory, relativePath))
 }
 
 func (d Disk) getSnapshotPath() string { return d.directory + ".snapshot" }
