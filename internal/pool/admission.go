@@ -25,8 +25,12 @@ const (
 
 // slot is the right to hold one connection. Its fields are those of Request.
 type slot struct {
-	tenant       uint64
-	mayHoldLocks bool
+	tenant                        uint64
+	mayHoldLocks, isInTransaction bool
+}
+
+func newSlot(request Request) slot {
+	return slot{tenant: request.Tenant, mayHoldLocks: request.MayHoldLocks, isInTransaction: request.IsInTransaction}
 }
 
 // slotWaiter is one queued request.

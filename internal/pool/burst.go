@@ -76,7 +76,9 @@ func (a *admission) updateLimit(isLimited bool, now time.Duration) {
 		return
 	}
 	for _, queue := range a.queues {
-		if wait := now - queue.waiters[0].startTime; wait > maxBurstWait || queue.slot.mayHoldLocks && wait > maxLockingBurstWait {
+		// A transaction asks for a further shard without mayHoldLocks, while others wait for its locks with a timeout.
+		isLocking := queue.slot.mayHoldLocks || queue.slot.isInTransaction
+		if wait := now - queue.waiters[0].startTime; wait > maxBurstWait || isLocking && wait > maxLockingBurstWait {
 			a.resetBurstLimit()
 			return
 		}

@@ -67,9 +67,10 @@ func TestBurstLimiter_RestoresTheFullLimit(t *testing.T) {
 		phase           shardmap.Phase
 		limitedDuration time.Duration
 	}{
-		"a write waits":      {slot{mayHoldLocks: true}, shardmap.PhaseCopying, 500 * time.Millisecond},
-		"a read waits":       {slot{}, shardmap.PhaseCopying, 3 * time.Second},
-		"the move has ended": {slot{}, shardmap.PhaseAborted, 1500 * time.Millisecond},
+		"a write waits":       {slot{mayHoldLocks: true}, shardmap.PhaseCopying, 500 * time.Millisecond},
+		"a transaction waits": {newSlot(Request{IsInTransaction: true}), shardmap.PhaseCopying, 500 * time.Millisecond},
+		"a read waits":        {slot{}, shardmap.PhaseCopying, 3 * time.Second},
+		"the move has ended":  {slot{}, shardmap.PhaseAborted, 1500 * time.Millisecond},
 	} {
 		f := newBurstFixture(0)
 		f.runPhase(shardmap.PhaseCopying, 0)

@@ -46,7 +46,7 @@ func newRolePool(server *server, user string) *rolePool {
 }
 
 func (r *rolePool) acquire(ctx context.Context, request Request) (*Connection, error) {
-	taken := slot{tenant: request.Tenant, mayHoldLocks: request.MayHoldLocks}
+	taken := newSlot(request)
 	if err := r.takeSlot(ctx, taken); err != nil {
 		return nil, err
 	}
