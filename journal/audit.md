@@ -283,3 +283,89 @@ Eight more combinations of faults were run once each. The shard regained writes 
 
 `TestRestart_OfEverythingInTheMiddleOfAMove` exceeded the 2 s bound on a write's wait in 5 of 20 runs on 8 cores of a shared machine, with no other violation.
 Those runs took 44 to 112 s instead of about 30 s. The load was recorded only for the last ten: their one failure came as other work raised the load average from 30 to 96.
+
+## Fourth audit: the final code
+
+A fourth language model that had written none of the code repeated the audit with new seeds. It then wrote the fix of finding 20, and repeated the audit on that commit (83c9c9b).
+Nobody else has reviewed the fix. **No checked history has a lost write or a wrong answer, but 4 of the 23 runs on 83c9c9b did not finish a command.**
+
+### What the faults reach
+
+The audit began each fault in a healthy cluster, so almost none met a rewind or a base backup. Its new flag `-extended` causes one, and meanwhile kills the rebuilt replica's host,
+or kills, wipes or restores its source. It also adds a writer and migrations of the reference table. The default run is unchanged.
+
+| Changed since 1961365 | Reached on 83c9c9b |
+|---|---|
+| Rebuilding a standby | 171 faults within 0.4 s of a rebuild's start. The extended runs logged 288 rewinds, 42 refused rewinds, and 440 base backups, which include those of new shards |
+| The map in two keys | Every cut and migration; a controller rejoined as a learner 34 times in the extended runs |
+| Dropping the publication | 16 aborts and 16 retirements, with faults enabled |
+| Migrations and reference writes | 445 committed migrations; findings 17 and 19 did not recur |
+
+To check the audit, seed 792 ran a build that rewinds without the watermark's permission, and its only fault was a wiped source during the rebuild of the only second copy.
+It failed at the 14th fault: no disk reached the watermark, and the shard got no primary. So the audit can detect that defect, but one such fault usually misses it; the scenario tests remain the better evidence.
+
+### Findings
+
+| | Promise | What happened | Fix |
+|---|---|---|---|
+| 20 | Errors | Under the burst limit (8470c3d), a transaction's request for a second shard counted as a read. With 16 connections in use there, it waited 2.5 to 3.0 s with its locks, and a transaction behind it got `40001`, `suspected deadlock`. Found by reading; reproduced through a router 3 of 3 times, and never without the limit. | It counts as a write. The same scenario then waited 0.9 to 1.1 s, without an error. `TestBurstLimiter_RestoresTheFullLimit` has the case, and failed before. |
+| 18 | No operator | Again, with a fault every 4 to 6 s. Seeds 907 and 957 are backfills at 400 kB/s on PostgreSQL 15, which logged 26 and 21 lost slots. In 909, on PostgreSQL 18, faults and migrations kept restarting a verification; 917 had both causes. | **None.** A verification keeps no progress. guarantees.md now states that assumption too. |
+
+The burst limit causes no lasting deadlock: a wait restores the full limit within 1.25 s, or 3.5 s for a read, and the pool's timeout is 10 s. Nothing counts whether the audit's clients reached that limit.
+
+Two changes of tests were also read: the end-to-end tests' raised CPU share (be4fc24), and the rolling restart without other clusters (922a97c).
+Their assertions, limits and load are the same. Their conditions are easier, and neither fixes the product: CI no longer shows that a rolling restart exceeds 2 s on an overloaded machine, which P4 excludes.
+
+The third audit's list of what is not covered still applies. Every run in the table that reported had a successful operation of 10 to 18 s; the cause was not examined.
+
+### Runs
+
+Each run had its own 8-core virtual machine and `-duration 3m`. Moves count those that began.
+For seeds 907, 909 and 957, the replies were checked afterwards from the saved record, without a violation; their stored rows were not checked.
+
+| Seed | PostgreSQL | Code | Extended | Moves (aborted) | Faults | Operations | Findings |
+|---|---|---|---|---|---|---|---|
+| 801 | 18 | 922a97c | No | 2 (1) | 142 | 318,737 | None |
+| 802 | 18 | 922a97c | No | 2 (1) | 46 | 96,179 | None |
+| 803 | 18 | 922a97c | Yes | 1 (0) | 37 | 88,813 | None |
+| 804 | 18 | 922a97c | Yes | 2 (1) | 73 | 208,026 | None |
+| 805 | 18 | 922a97c | Yes | 1 (0) | 70 | 167,801 | None |
+| 806 | 18 | 922a97c | Yes | 1 (1) | 116 | 233,546 | None |
+| 807 | 15 | 922a97c | No | 2 (2) | 137 | 270,187 | None |
+| 808 | 15 | 922a97c | Yes | 2 (2) | 49 | 141,655 | None |
+| 810 | 18 | 922a97c | No | 1 (1) | 66 | 123,411 | None |
+| 811 | 18 | 922a97c | Yes | 1 (0) | 45 | 105,653 | None |
+| 816 | 15 | 922a97c | Yes | 1 (0) | 90 | 222,045 | None |
+| 901 | 18 | 83c9c9b | No | 3 (1) | 89 | 200,056 | None |
+| 902 | 18 | 83c9c9b | No | 2 (2) | 64 | 119,775 | None |
+| 903 | 18 | 83c9c9b | Yes | 1 (0) | 61 | 154,753 | None |
+| 904 | 18 | 83c9c9b | Yes | 1 (0) | 68 | 132,850 | None |
+| 905 | 18 | 83c9c9b | Yes | 2 (2) | 37 | 93,664 | None |
+| 906 | 18 | 83c9c9b | Yes | 1 (1) | 54 | 114,655 | None |
+| 907 | 15 | 83c9c9b | No | 1 (0) | 77 | 209,288 | 18 |
+| 908 | 15 | 83c9c9b | Yes | 1 (1) | 43 | 114,335 | None |
+| 909 | 18 | 83c9c9b | Yes | 2 (1) | 111 | 230,283 | 18 |
+| 911 | 18 | 83c9c9b | No | 2 (0) | 44 | 96,470 | None |
+| 912 | 18 | 83c9c9b | Yes | 1 (0) | 53 | 123,919 | None |
+| 913 | 18 | 83c9c9b | Yes | 2 (0) | 59 | 153,569 | None |
+| 914 | 18 | 83c9c9b | Yes | 2 (1) | 41 | 103,859 | None |
+| 915 | 18 | 83c9c9b | Yes | 1 (1) | 54 | 113,832 | None |
+| 916 | 15 | 83c9c9b | No | 1 (1) | 49 | 115,762 | None |
+| 917 | 15 | 83c9c9b | Yes | 1 (0) | 122 | | 18. Stopped after 11 minutes, in a cutover, and not checked |
+| 923 | 18 | 83c9c9b | Yes | 1 (0) | 43 | 103,579 | None |
+| 951 | 18 | 83c9c9b | No | 2 (1) | 54 | 114,829 | None |
+| 952 | 18 | 83c9c9b | No | 3 (2) | 68 | 157,904 | None |
+| 954 | 18 | 83c9c9b | Yes | 2 (1) | 65 | 142,857 | None |
+| 955 | 18 | 83c9c9b | Yes | 1 (0) | 55 | 142,709 | None |
+| 957 | 15 | 83c9c9b | No | 2 (1) | 92 | 236,195 | 18 |
+| 959 | 18 | 83c9c9b | Yes | 1 (0) | 72 | 141,029 | None |
+
+These ran on PostgreSQL 18, on 8 cores of a shared machine at load averages of 30 to 90:
+
+| Seed | Code | Purpose | Result |
+|---|---|---|---|
+| 790 | 7789b0a | A first version of `-extended`, which watched the wrong directory | Stopped after 240 s, and not checked |
+| 790 | 7789b0a | `-extended` | 50,122 operations, no finding |
+| 791 | 7789b0a | Only the fault of seed 792 | The cluster recovered from 19; stopped in the 20th after 300 s, and not checked |
+| 791 | 1961365 | The same | Did not start, because the harness cannot read that commit's map |
+| 1 | 83c9c9b | The default run | 32 faults, 76,424 operations, no finding, in 219 s |
