@@ -1,6 +1,7 @@
 # Packages and tests that start PostgreSQL use several cores each.
 CORE_COUNT := $(shell nproc)
 PACKAGE_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+TEST_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 2 )))
 TEST_FLAGS ?=
 FUZZ_DURATION ?= 10m
 AUDIT_DURATION ?= 10m
@@ -26,7 +27,7 @@ postgres:
 # The end-to-end and fault tests run last and alone, because they check the 2 s bound on a write's wait.
 test: export TMPDIR := $(shell scripts/find-test-directory)
 test: postgres
-	scripts/run-with-priority go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults -e /test/audit)
+	scripts/run-with-priority go test -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults -e /test/audit)
 	scripts/run-with-priority go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
 	go test -count 1 -timeout 60m $(TEST_FLAGS) ./test/faults
 	go test -count 1 -timeout 30m $(TEST_FLAGS) ./test/audit

@@ -128,10 +128,10 @@ func TestWorkflow_PredictsWhenABacklogIsApplied(t *testing.T) {
 	}
 	f.execute(destination, "COMMIT")
 	converging := f.waitForHotSource("the stream converges", func(source workflow.SourceStatus) bool {
-		return source.ConvergeSeconds != nil && *source.ConvergeSeconds > 0
+		// Delivering log without changes also shrinks the backlog, so a prediction can precede the first applied change.
+		return source.ConvergeSeconds != nil && *source.ConvergeSeconds > 0 && source.ApplyRate > 0
 	})
 	require.GreaterOrEqual(t, converging.LagSeconds, 1.0)
-	require.Positive(t, converging.ApplyRate)
 	require.Empty(t, converging.DivergenceReason)
 	f.waitForHotSource("the stream has converged", hasConverged)
 }

@@ -255,23 +255,22 @@ func TestLookup_FindsARowThatMovesBetweenShards(t *testing.T) {
 func TestLookup_FindsARowThatMovesToTheOtherLayout(t *testing.T) {
 	t.Parallel()
 	f := newLookupFixture(t)
-	f.runRequest(shardmap.CommandCutover, 10)
-	move := f.getMap().Move
-	findRange := func(tenantID int64) int { return move.Target.FindRange(computeID(tenantID).First) }
+	target := f.getMap().Move.Target
+	findRange := func(tenantID int64) int { return target.FindRange(computeID(tenantID).First) }
 	movedTenantID, unmovedTenantID := int64(100), int64(100)
-	for !move.Moved.Contains(findRange(movedTenantID)) {
-		movedTenantID++
-	}
-	for move.Moved.Contains(findRange(unmovedTenantID)) || move.Target.RangeShards[findRange(unmovedTenantID)] != move.Target.RangeShards[findRange(movedTenantID)] {
+	movedRange := findRange(movedTenantID)
+	for findRange(unmovedTenantID) == movedRange || target.RangeShards[findRange(unmovedTenantID)] != target.RangeShards[movedRange] {
 		unmovedTenantID++
-		require.Less(t, unmovedTenantID, int64(10000), "all ranges of the shard have moved")
+		require.Less(t, unmovedTenantID, int64(10000), "the shard has only one range")
 	}
 	// The row gets its entry while its range is on the new shard, and keeps it after the rollback.
 	f.runRequest(shardmap.CommandCutover, 100)
 	f.execute(f.client, fmt.Sprintf("INSERT INTO events VALUES (-3, 500, %d, 0)", unmovedTenantID))
 	f.runRequest(shardmap.CommandRollback, 0)
-	f.runRequest(shardmap.CommandCutover, 10)
-	require.Equal(t, move.Moved, f.getMap().Move.Moved)
+	_, err := f.workflow.SubmitRequest(t.Context(), f.getMap().Epoch, shardmap.Request{Command: shardmap.CommandCutover, Span: shardmap.RangeSpan{First: movedRange, Count: 1}})
+	require.NoError(t, err)
+	require.Empty(t, f.waitForRequest())
+	require.Equal(t, []int{movedRange}, f.getMap().Move.Moved.ListRanges())
 	f.requireMovingRowIsFound(500, unmovedTenantID, movedTenantID)
 }
 
