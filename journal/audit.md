@@ -287,7 +287,7 @@ Those runs took 44 to 112 s instead of about 30 s. The load was recorded only fo
 ## Fourth audit: the final code
 
 A fourth language model that had written none of the code repeated the audit with new seeds. It then wrote the fix of finding 20, and repeated the audit on that commit (83c9c9b).
-Nobody else has reviewed the fix. **No checked history has a lost write or a wrong answer, but 4 of the 23 runs on 83c9c9b did not finish a command.**
+Another model read the fix without a finding. **No checked history has a lost write or a wrong answer, but 4 of the 23 runs on 83c9c9b did not finish a command.**
 
 ### What the faults reach
 

@@ -111,3 +111,8 @@ crash 219 to 320 ms (10 runs), of which 70 ms is the scan of `/proc` that confir
 silence 2.59 to 2.81 s (5 runs), of which 1.5 s is detection and 1.05 s the lease.
 
 Restarting 240 instances first failed: each one scanned `/proc` by itself, and elections started seconds late. Concurrent callers now share a scan, and the restart takes 5 s.
+
+## A slower set of faults
+
+The long set's wait after a crash rose from 234 ms at p50 (`5fbef05`) to 536 ms (`83c9c9b`), on another machine. I suspected the rewind's new wait or the burst limit.
+Three moves with only crashes, run back to back, gave 312 ms at both `576ed10` and `83c9c9b`, with maxima of 478 and 562 ms. So the machine is the likelier cause; the long set was not repeated at the older commit.

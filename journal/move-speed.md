@@ -59,6 +59,8 @@ gRPC's has no size between 32 kB and 1 MB, and `pool.Buffer` quadruples a full p
 | Pieces double from 32 kB, and gRPC has every power of two | 145 to 203 | 81 to 160 | 319 to 416 | 454 |
 | Also a retry buffer of 16 kB instead of 256 kB (not kept: within the noise) | 133 to 191 | 44 to 170 | 301 to 407 | 446 |
 
+On idle machines, though not the same one, the agents' CPU-seconds per GB then fell from 31 to 11 with 64 new shards, and from about 12 to 8 with eight. Their peak was 477 MB.
+
 ## Fixed costs
 
 An empty move from 4 to 8 shards took 4.5 s. Twice a source learned only at its next poll, a second later, that its destinations were ready. The controller now probes as soon as the indexes exist: 2.3 s.

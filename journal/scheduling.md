@@ -66,3 +66,19 @@ Without the setting on the standbys, `peer` had a write p99 of 22.6 ms against 2
 
 With all of the above, a margin of 1 ms gave a write p99 of 10.2, 19.5 and 11.1 ms at backfills of 93 to 111 MB/s. 500 µs gave 11.1 ms at 56 MB/s, and 700 µs gave 8.3 ms at 135 MB/s in a quieter minute.
 The default is 700 µs, on that thin evidence. The five round trips of the workload's transactions set the p99: they are 15% of the writes, and their median is 5.3 to 6.6 ms.
+
+## The result
+
+`peer` with 2 GB and default settings, on machine A at `bd9f828` and machine B at `16ba880`. Three later runs on a third machine were worse ([performance.md](../docs/performance.md)).
+The machines and the commits both differ, so that neither shows nor excludes a regression.
+
+| | Machine A | Machine B | Native, A | Native, B |
+|---|---|---|---|---|
+| Rate, MB/s | 33, 64, 55 | 91, 78, 53 | 135, 371, 239 | 406, 317 |
+| Backfill, MB/s | 37, 77, 64 | 114, 109, 64 | | |
+| Write p99 before, ms | 6.2, 7.4, 6.4 | 4.2, 5.4, 6.7 | 2.7, 2.3, 2.8 | 2.0, 2.3 |
+| Write p99 during | 38.5, 10.0, 29.7 | 7.7, 10.8, 11.8 | 12,115, 2,931, 5,671 | 2,506, 3,819 |
+| Read p99 during | 6.8, 4.4, 4.1 | 2.3, 3.5, 4.0 | 8.0, 18.5, 12.6 | 9.4, 15.8 |
+| Write p99 in the worst 10 s | 153, 11.0, 45.9 | 7.7, 12.1, 12.4 | | |
+| Median pause of a range | 26, 26, 25 | 22, 33, 29 | | |
+| Bytes written per logical byte, the load's included | 23, 14, 15 | 15, 13, 16 | 6.7 | 6.7 |

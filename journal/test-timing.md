@@ -29,3 +29,7 @@ Every role now grows the table when it starts. The effect on a move's latency wa
 
 The test of a rolling restart exceeded the 2 s in 7 of 23 runs on a machine that was running other clusters, at load averages of up to 130; that includes those three.
 Its switchovers then took up to 3.7 s instead of 0.3 to 0.5 s. It now runs before the parallel tests, with the same limit and load.
+
+Two workflow tests failed in one run of all packages. One expected two cutovers of 10% to choose the same ranges, but a failed cut changes the order; it now names its range.
+The other expected the first prediction of convergence to follow an applied change; it now waits for a status with both. A package also runs half as many tests at once.
+A second language model found the first as strict as before and the other marginally weaker. It also read `83c9c9b`, without a finding.
