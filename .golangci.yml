@@ -46,78 +46,184 @@ linters:
       allow-unused: true
     depguard:
       rules:
-        # Everything outside the data path and the orchestration, so that the rule also holds for the router's indirect imports.
-        query-path:
-          files:
-            - "**/internal/**"
-            - "!**/bench/**"
-            - "!**/internal/{source,target,shuffle,verify,conflict,mover}/**"
-            - "!**/internal/{workflow,api,controller,agent,bootstrap,localcluster,console,movestatus}/**"
-            - "!$test"
+        # A package gets its rule from its directory. In lax mode the longer match wins, so each list
+        # allows all libraries, and of this module only what it names.
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        model:
+          files: ["**/internal/model/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        pg:
+          files: ["**/internal/pg/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/pg/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        sql:
+          files: ["**/internal/sql/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/copyformat
+            - github.com/pgrekey/pgrekey/internal/sql/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        cluster:
+          files: ["**/internal/cluster/**", "!$test", "!**/etcdstoretest/**"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/cluster/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        shard:
+          files: ["**/internal/shard/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/
+            - github.com/pgrekey/pgrekey/internal/shard/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        schema:
+          files: ["**/internal/schema/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/
+            - github.com/pgrekey/pgrekey/internal/cluster/
+            - github.com/pgrekey/pgrekey/internal/shard/
+            - github.com/pgrekey/pgrekey/internal/sql/
+            - github.com/pgrekey/pgrekey/internal/schema/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        datapath:
+          files: ["**/internal/datapath/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/
+            - github.com/pgrekey/pgrekey/internal/cluster/
+            - github.com/pgrekey/pgrekey/internal/shard/
+            - github.com/pgrekey/pgrekey/internal/datapath/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        querypath:
+          files: ["**/internal/querypath/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/
+            - github.com/pgrekey/pgrekey/internal/cluster/
+            - github.com/pgrekey/pgrekey/internal/shard/
+            - github.com/pgrekey/pgrekey/internal/sql/
+            - github.com/pgrekey/pgrekey/internal/schema/migration
+            - github.com/pgrekey/pgrekey/internal/querypath/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        host:
+          files: ["**/internal/host/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/
+            - github.com/pgrekey/pgrekey/internal/cluster/
+            - github.com/pgrekey/pgrekey/internal/shard/
+            - github.com/pgrekey/pgrekey/internal/datapath/
+            - github.com/pgrekey/pgrekey/internal/host/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        control:
+          files: ["**/internal/control/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/
+            - github.com/pgrekey/pgrekey/internal/cluster/
+            - github.com/pgrekey/pgrekey/internal/shard/
+            - github.com/pgrekey/pgrekey/internal/sql/
+            - github.com/pgrekey/pgrekey/internal/schema/
+            - github.com/pgrekey/pgrekey/internal/datapath/
+            - github.com/pgrekey/pgrekey/internal/control/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        cli:
+          files: ["**/internal/cli/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/
+            - github.com/pgrekey/pgrekey/internal/cluster/
+            - github.com/pgrekey/pgrekey/internal/shard/
+            - github.com/pgrekey/pgrekey/internal/host/
+            - github.com/pgrekey/pgrekey/internal/control/
+            - github.com/pgrekey/pgrekey/internal/cli/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        demo:
+          files: ["**/internal/demo/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/base/
+            - github.com/pgrekey/pgrekey/internal/model/
+            - github.com/pgrekey/pgrekey/internal/pg/
+            - github.com/pgrekey/pgrekey/internal/cluster/
+            - github.com/pgrekey/pgrekey/internal/demo/
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: see Packages in docs/architecture.md }]
+        checker:
+          files: ["**/internal/demo/{checker,history}/**"]
+          list-mode: lax
+          allow:
+            - github.com/pgrekey/pgrekey/internal/demo/checker
+            - github.com/pgrekey/pgrekey/internal/demo/history
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: the checker shares no code with the product }]
+        audit:
+          files: ["**/test/audit/**", "!$test"]
+          deny: [{ pkg: github.com/pgrekey/pgrekey/, desc: the audit's client and checker share no code with the project }]
+        audit-tests:
+          files: ["**/test/audit/**"]
           deny:
-            - { pkg: github.com/pgrekey/pgrekey/internal/source, desc: the router is independent of the data path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/target, desc: the router is independent of the data path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/shuffle, desc: the router is independent of the data path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/verify, desc: the router is independent of the data path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/conflict, desc: the router is independent of the data path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/mover, desc: the router is independent of the data path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/workflow, desc: the router runs while all controllers are down }
-            - { pkg: github.com/pgrekey/pgrekey/internal/api, desc: the router runs while all controllers are down }
-            - { pkg: github.com/pgrekey/pgrekey/internal/controller, desc: the router runs while all controllers are down }
-            - { pkg: github.com/pgrekey/pgrekey/internal/agent, desc: the router runs while all controllers are down }
-            - { pkg: github.com/pgrekey/pgrekey/internal/bootstrap, desc: the router runs while all controllers are down }
-        data-path:
-          files: ["**/internal/{source,target,shuffle,change,verify,conflict,mover}/**", "!$test"]
+            - { pkg: github.com/pgrekey/pgrekey/internal/demo/checker, desc: the audit has its own client and checker }
+            - { pkg: github.com/pgrekey/pgrekey/internal/demo/history, desc: the audit has its own client and checker }
+            - { pkg: github.com/pgrekey/pgrekey/internal/demo/workload, desc: the audit has its own client and checker }
+        reader:
+          files: ["**/internal/datapath/{reader,backfill,bulkread}/**", "!$test"]
           deny:
-            - { pkg: github.com/pgrekey/pgrekey/internal/router, desc: the data path is independent of the query path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/sqlroute, desc: the data path is independent of the query path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/pool, desc: the data path is independent of the query path }
-            - { pkg: github.com/pgrekey/pgrekey/internal/workflow, desc: no row passes through a controller }
-            - { pkg: github.com/pgrekey/pgrekey/internal/controller, desc: no row passes through a controller }
-        decisions:
-          files: ["**/internal/{keyspace,shardmap,cutover,failover,placement,throttle,wal,change,sqlroute,copyformat,oidmap,scram}/**", "!$test"]
+            - { pkg: github.com/pgrekey/pgrekey/internal/datapath/applier, desc: the sending and the receiving side meet only in shuffle }
+        applier:
+          files: ["**/internal/datapath/applier/**", "!$test"]
           deny:
-            - { pkg: os, desc: this package does no I/O }
-            - { pkg: net/http, desc: this package does no I/O }
-            - { pkg: google.golang.org/grpc, desc: this package does no I/O }
-            - { pkg: github.com/jackc/pgx/v5/pgconn, desc: this package does no I/O }
-            - { pkg: github.com/pgrekey/pgrekey/internal/etcdstore, desc: this package does no I/O }
-            - { pkg: github.com/pgrekey/pgrekey/internal/rpc, desc: this package does no I/O }
-            - { pkg: github.com/pgrekey/pgrekey/internal/pool, desc: this package does no I/O }
-        source:
-          files: ["**/internal/source/**", "!$test"]
+            - { pkg: github.com/pgrekey/pgrekey/internal/datapath/reader, desc: the sending and the receiving side meet only in shuffle }
+            - { pkg: github.com/pgrekey/pgrekey/internal/datapath/backfill, desc: the sending and the receiving side meet only in shuffle }
+        router-credentials:
+          files: ["**/internal/querypath/**", "!$test"]
           deny:
-            - { pkg: github.com/pgrekey/pgrekey/internal/target, desc: source and target share only change and shuffle }
-        target:
-          files: ["**/internal/target/**", "!$test"]
-          deny:
-            - { pkg: github.com/pgrekey/pgrekey/internal/source, desc: source and target share only change and shuffle }
+            - { pkg: github.com/pgrekey/pgrekey/internal/shard/shardconn, desc: a router may lack the administrator; use adminquery }
         etcd:
-          files: ["$all", "!**/internal/etcdstore/**"]
+          files: ["$all", "!**/internal/cluster/etcdstore/**"]
           deny:
             - { pkg: go.etcd.io, desc: only etcdstore imports etcd }
         parser:
-          files: ["$all", "!**/internal/sqlroute/**"]
+          files: ["$all", "!**/internal/sql/sqlroute/**"]
           deny:
             - { pkg: github.com/pganalyze/pg_query_go, desc: only sqlroute imports the SQL parser }
         metrics:
-          files: ["$all", "!**/internal/monitoring/**", "!$test"]
+          files: ["$all", "!**/internal/base/monitoring/**", "!$test"]
           deny:
             - { pkg: github.com/prometheus/client_golang, desc: only monitoring imports the Prometheus client }
-        callers:
+        command-line:
           files: ["**/internal/**", "!**/bench/**", "!$test"]
           deny:
             - { pkg: github.com/spf13, desc: only cmd and bench parse command lines }
-            - { pkg: github.com/pgrekey/pgrekey/test, desc: the product does not depend on its tests }
-            - { pkg: github.com/pgrekey/pgrekey/bench, desc: the product does not depend on its benchmarks }
-        local-cluster:
-          files: ["**/internal/**", "!**/internal/localcluster/**", "!$test"]
-          deny:
-            - { pkg: github.com/pgrekey/pgrekey/internal/localcluster, desc: "only cmd, test and bench import localcluster" }
-        checker:
-          files: ["**/test/checker/**", "**/test/history/**"]
-          deny:
-            - { pkg: github.com/pgrekey/pgrekey/internal, desc: the checker shares no code with the product }
 
   exclusions:
     generated: lax

@@ -25,7 +25,7 @@ Stamping a term on each disk would order the votes but not help `pg_rewind`. So 
 They must stay, because a standby fetches every history file in between.
 
 A vote is the replay position after all local WAL is replayed. The receive position is available sooner, but it can end within a record and is reset by a restart.
-The cost is that a voter with a replay backlog delays the election.
+The cost is that a voter with a replay backlog delays the election; [replay-backlog.md](replay-backlog.md) removes it.
 
 An idle standby that is behind its receive position either has an incomplete record or has not yet read the rest. The first version decided by 250 ms without progress.
 That was a clock in a safety rule: a startup process that was not scheduled for so long produced a vote without acknowledged commits.
@@ -116,3 +116,8 @@ Restarting 240 instances first failed: each one scanned `/proc` by itself, and e
 
 The long set's wait after a crash rose from 234 ms at p50 (`5fbef05`) to 536 ms (`83c9c9b`), on another machine. I suspected the rewind's new wait or the burst limit.
 Three moves with only crashes, run back to back, gave 312 ms at both `576ed10` and `83c9c9b`, with maxima of 478 and 562 ms. So the machine is the likelier cause; the long set was not repeated at the older commit.
+
+## A host that falls silent after it reports a crash
+
+An election skipped its 5 s wait for the last vote only if the controller had started it. In one test run a restarted agent passed a partition, started the election and was then cut off, so writes waited 5.4 s.
+The wait now ends after 1.5 s of the primary's silence, whoever started the election. The conditions on the voters' disks are the same as after 5 s.

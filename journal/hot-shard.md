@@ -64,4 +64,4 @@ About 58 of the hot shard's 84 writing sessions wait for a commit, for 8 ms. Eac
 Once a write takes about 15 ms, the hottest rows queue too, and freezes time out behind them: one overloaded run rolled back 175 transactions to finish its cutover.
 Committing several clients' writes in one transaction would remove most wake-ups. It is not built, because it changes `now()`, deferred constraints and deadlocks for the application.
 
-The hot shard alone keeps 11,000 writes/s while it has recycled WAL segments. [performance.md](../docs/performance.md#a-hot-shard) has those runs.
+The hot shard alone keeps 11,000 writes/s while it has recycled WAL segments. [measurements-0.1.0.md](measurements-0.1.0.md) has those runs.

@@ -39,7 +39,7 @@ Each transaction's weight is divided by the number of ids that it wrote, so that
 ## On PostgreSQL
 
 A throwaway test started 16 (then 4) servers, seeded 2 GB of the `text` shape with `test/workload`, sent 900 single-row updates per second with the generator's key distribution
-straight to the shards, and planned three times at each point. It scored each layout against a million fresh draws of that distribution. The results are in `docs/preflight.md`:
+straight to the shards, and planned three times at each point. It scored each layout against a million fresh draws of that distribution. The results are in [measurements-0.1.0.md](measurements-0.1.0.md#placement):
 1.15 to 1.19 after 45 s of traffic, 1.22 to 1.45 after 5 s, and about 2 without. 4 to 16 after 5 s gave 1.07 to 1.21.
 
 ## Second design: the physical log
@@ -80,7 +80,7 @@ more for rows that share a page), and the prediction is the expected maximum of 
 | 2,000 | 1.262 | 1.259 |
 | 30,000 | 1.067 | 1.086, which includes the noise of the unseen writes |
 
-`docs/preflight.md` has the real moves.
+[measurements-0.1.0.md](measurements-0.1.0.md#placement) has the real moves.
 
 ## Shrinking the counts
 

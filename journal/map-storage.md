@@ -25,7 +25,7 @@ Any other order is still stored exactly, in more bytes. `TestStore_UpdateMap_Tra
 
 ## Results
 
-The method is in [capacity.md](../docs/capacity.md#measurements). Each cell has three runs in order; all passed the checker. Other work shared the machine, but not the 8 cores.
+The method is in [measurements-0.1.0.md](measurements-0.1.0.md). Each cell has three runs in order; all passed the checker. Other work shared the machine, but not the 8 cores.
 "Before" is `576ed10`. "After" is `88d3630`, whose first run preceded its rebase. One earlier pair of runs was discarded because the sampler found no sockets; its smaller run had a median pause of 112 ms.
 
 | | 16 to 64, before | After | 64 to 256, before | After |

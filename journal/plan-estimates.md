@@ -14,3 +14,13 @@ which overstates a bloated source. The inbox is bounded by the WAL that the sour
 | **The same, and 1.6 times as long a copy under feedback** | `64c063e` | Fitted to run 32, and to run 25, whose rate would have given 1.5 times its estimate. The only later `full` run lost a machine: 286, about 408 s (run 35) |
 
 The 50 MB/s per target is still an assumption. Near a shard's saturation the model is a lower bound: the moves of runs 20, 29 and 36 took up to four times its estimate, which is why the plan also shows the time at the floor.
+
+## After the rewrite of the data path
+
+That model predicted 176 s for a move of 68 s on separate machines, because it charged the reads to the busy primaries. On [one machine](one-machine.md) it predicted 23 for 41 to 49 s, and 30 for 82 s with 320 shards.
+The new one reads standbys, and has costs for rows, for a disk that is shared with a primary, and for primaries that share a machine. Its 28 MB/s for a new shard is the limit of one network's links.
+
+| Shared disk | Predicted, measured seconds of runs that it was not fitted to |
+|---|---|
+| 210 MB/s of tables, indexes and digests | Narrow rows 27, 17 (**59% too high**); the application's shape 36, 47; `jsonb` to 64 shards 29, 39 |
+| **170 MB/s of `COPY` data**, which is what the throttle paces | Narrow rows 14, 13.3; the application's shape 28, 21.7; compressible text 27, 14.3 (**89% too high**, probably because it ignores compression) |

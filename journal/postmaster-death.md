@@ -15,7 +15,7 @@ Another backend can return that row under a valid lease, and the failover can lo
 | **`stat` of `/proc/PID/exe`** | Exact for the same reason. 4.2 and 4.9 µs. Chosen. |
 
 The times are per call, from two runs of 100,000 calls in one statement on PostgreSQL 18, on a shared machine; an empty function took 0.2 µs.
-A read makes the call inside its assertion, after its snapshot. A write can see later commits, so there it follows the statement.
+A read makes the call inside its assertion, after its snapshot. A write can see later commits, so there it follows the statement; most autocommit writes [now omit it](fence-cost.md).
 The pipe is no longer held, so a shard whose postmaster dies under a paused agent now fails over instead of running on its orphans.
 
 The call needs `pg_read_server_files`. Hosted services do not grant that, and without it no SQL can tell in less than 1 ms that the postmaster is gone.

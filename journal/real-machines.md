@@ -9,7 +9,7 @@ The local fault harness shares one kernel, one clock and a tmpfs. It cannot lose
 `bench/deployment` injects nothing, so it works with any way of causing faults. It finds outages from its probes and classifies them by the elections in its own view.
 Joining them with the injector's timestamps was the alternative, but those come from another clock, and the clocks are stepped.
 
-Every run had 10 virtual machines, as in [faults.md](../docs/faults.md#separate-machines). The deployment worked as documented at the first attempt.
+Every run had 10 virtual machines, as in [measurements-0.1.0.md](measurements-0.1.0.md). The deployment worked as documented at the first attempt.
 
 ## Runs
 

@@ -30,6 +30,7 @@ The values travel as text, because the router computes the new keys from them.
 
 ## Seeing the row once
 
+These tags now cover every transaction; see [atomic-visibility.md](atomic-visibility.md).
 A statement takes its snapshots at different moments, so no commit order helps: it can read the source before the delete and the destination after the insert.
 
 | Option | Verdict |

@@ -15,7 +15,7 @@ No move had more than 5 GB or 80 shards, and the deployment benchmark seeded, lo
 
 ## Every run
 
-All runs together took 859 core-hours. The machines are described in [capacity.md](../docs/capacity.md#measurements). "Hosts" have 4 cores unless stated. A run passed the checker unless it says otherwise.
+All runs together took 859 core-hours. The machines are described in [measurements-0.1.0.md](measurements-0.1.0.md). "Hosts" have 4 cores unless stated. A run passed the checker unless it says otherwise.
 
 | | Commit | Run | Result |
 |---|---|---|---|

@@ -69,7 +69,7 @@ The default is 700 µs, on that thin evidence. The five round trips of the workl
 
 ## The result
 
-`peer` with 2 GB and default settings, on machine A at `bd9f828` and machine B at `16ba880`. Three later runs on a third machine were worse ([performance.md](../docs/performance.md)).
+`peer` with 2 GB and default settings, on machine A at `bd9f828` and machine B at `16ba880`. Three later runs on a third machine were worse ([measurements-0.1.0.md](measurements-0.1.0.md)).
 The machines and the commits both differ, so that neither shows nor excludes a regression.
 
 | | Machine A | Machine B | Native, A | Native, B |

@@ -39,6 +39,7 @@ while it has locks on another, so a timeout on only those waits breaks all cycle
 Atomic visibility needs either readers that lock all their shards until each has its snapshot, or readers that compare the sets of commits that they see and retry.
 With thousands of cross-shard commits per second, a fan-out to 256 shards would always overlap one, and locks would let a paused router stop all commits. Neither was built.
 A key update is different: seeing one row twice or not at all breaks P2. Those are rare, so they get the comparison; see [row-moves.md](row-moves.md).
+That was a wrong choice between two options which work together: see [atomic-visibility.md](atomic-visibility.md).
 
 ## Reference tables
 

@@ -34,7 +34,7 @@ With 500 + 2,000 requests per second and the first version of the warm-up, the c
 
 | Idea | Finding |
 |---|---|
-| One handshake at a time while a pool's connections circulate (commit f46a52c) | It cut the connections at a router's start from 191 to 63, but the pool then grew during the move: 718 slow writes before the cutover and 299 in it, against 516 and 118 without the limit. That is one pair of runs; four more against the earlier code point the same way before the cutover, but also differ in the warm-up. |
+| One handshake at a time while a pool's connections circulate (commit f46a52c) | It cut the connections at a router's start from 191 to 63, but the pool then grew during the move: 718 slow writes before the cutover and 299 in it, against 516 and 118 without the limit. That is one pair of runs; four more against the earlier code point the same way before the cutover, but also differ in the warm-up. It later returned for pools with 8 or more busy connections: see [separate-machines.md](separate-machines.md#latency). |
 | Opening every connection at the start of the copy | It added to the worst burst of the move. The pool now waits 1 s and opens one for each shard at a time. Not measured alone. |
 | Planning while `reversing` | The identity indexes of the new shards then invalidated the plans. |
 | Planning every sampled statement, on the serving shards too | Most forms belonged to fan-outs, which are 0.3% of the requests, and the work competed with verification. |

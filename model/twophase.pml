@@ -1,5 +1,5 @@
 /*
- * Two-phase commit of internal/twophase: one router, a coordinator, two other participants and their resolvers.
+ * Two-phase commit of internal/shard/twophase: one router, a coordinator, two other participants and their resolvers.
  *
  * The router may stop for good at any step. The coordinator may lose its open transaction, and
  * a commit that its standbys lack, at any time. Each BUG_* flag removes one rule.

@@ -6,14 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/agent"
+	"github.com/pgrekey/pgrekey/internal/base/memory"
+	"github.com/pgrekey/pgrekey/internal/host/agent"
 )
 
-// agentGCPercent is the default GOGC under agentMemoryLimit. It spaces the collections of a small heap through which every copied byte passes.
+// agentGCPercent is the default GOGC. It spaces the collections of a small heap through which every copied byte passes.
 const agentGCPercent = 400
 
-// agentMemoryLimit is the default GOMEMLIMIT. Without one, the heap grows to twice the buffered rows.
-const agentMemoryLimit = 400 << 20
+// minAgentMemoryLimit is the lowest default GOMEMLIMIT. Without one, the heap grows to twice the buffered rows.
+const minAgentMemoryLimit = 400 << 20
 
 func newAgentCommand() *cobra.Command {
 	command := newRoleCommand("agent", "Run the agent of a host: its PostgreSQL instances and their part of a move", agent.Run)
@@ -21,7 +22,7 @@ func newAgentCommand() *cobra.Command {
 		if os.Getenv("GOMEMLIMIT") != "" {
 			return
 		}
-		debug.SetMemoryLimit(agentMemoryLimit)
+		go memory.MaintainSoftLimit(command.Context(), minAgentMemoryLimit)
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(agentGCPercent)
 		}

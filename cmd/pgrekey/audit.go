@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/eventlog"
-	"github.com/pgrekey/pgrekey/internal/movestatus"
+	"github.com/pgrekey/pgrekey/internal/cli/movestatus"
+	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
 )
 
 func newAuditCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/bootstrap"
-	"github.com/pgrekey/pgrekey/internal/example"
+	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/demo/example"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -17,7 +17,7 @@ func newClusterCommand() *cobra.Command {
 	command.AddCommand(
 		newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand(), newClusterSuperviseCommand(),
 		newClusterCredentialsCommand(), newClusterInitCommand(), newClusterAttachCommand(), newClusterDetachCommand(),
-		newClusterSwitchoverCommand(), newClusterRestartCommand(), newClusterReplaceHostCommand(),
+		newClusterSwitchoverCommand(), newClusterRestartCommand(), newClusterReplaceHostCommand(), newClusterRestoreCommand(),
 	)
 	return command
 }
@@ -41,6 +41,8 @@ func addBootstrapFlags(command *cobra.Command) func() (*bootstrap.Request, error
 	flags.StringArrayVar(&request.ReferenceTables, "reference-table", nil, "table that every shard has a copy of (repeatable)")
 	key := flags.String("key", "", "comma-separated columns of the shard key")
 	readTableKeys := addTableKeyFlag(command)
+	addHostsFlag(command, &request.Hosts)
+	addAssumptionFlags(command, &request.Assumed)
 	schemaPath := flags.String("schema", "", "SQL file that creates the tables (default: the example schema)")
 	return func() (_ *bootstrap.Request, err error) {
 		if flags.Changed("key") {

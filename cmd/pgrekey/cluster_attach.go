@@ -6,33 +6,40 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/attach"
-	"github.com/pgrekey/pgrekey/internal/bootstrap"
-	"github.com/pgrekey/pgrekey/internal/catalog"
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/keyspace"
-	"github.com/pgrekey/pgrekey/internal/localcluster"
-	"github.com/pgrekey/pgrekey/internal/placement"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/cli/localcluster"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/control/attach"
+	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+	"github.com/pgrekey/pgrekey/internal/model/placement"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 )
 
 // attachmentFile is the value of `cluster attach --file`.
 type attachmentFile struct {
 	attach.Servers         `yaml:",inline"`
 	placement.ExistingRule `yaml:",inline"`
+	preflight.Assumptions  `yaml:",inline"`
 	Key                    string   `yaml:"key"`
 	TableKeys              []string `yaml:"table_keys"`
 	ReferenceTables        []string `yaml:"reference_tables"`
 }
 
 func newClusterAttachCommand() *cobra.Command {
-	command := &cobra.Command{Use: "attach", Short: "Adopt running PostgreSQL servers as the shards of a new local or deployed cluster", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "attach", Short: "Adopt running PostgreSQL servers as the shards of a new local or deployed cluster", Args: cobra.NoArgs,
+	}
 	cluster, buildRequest, flags := addClientFlags(command), addAttachFlags(command), command.Flags()
-	options := &localcluster.Options{IsFlagSet: func(name string) bool { return name != "key" && name != "reference-table" && flags.Changed(name) }}
+	options := &localcluster.Options{
+		IsFlagSet: func(name string) bool { return name != "key" && name != "reference-table" && flags.Changed(name) },
+	}
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "number of PostgreSQL instances of each managed shard of a later move")
 	flags.IntVar(&options.RouterCount, "routers", 2, "number of routers of a local cluster")
 	flags.IntVar(&options.FirstRouterPort, "port", 0, "port of the first router of a local cluster (default: free ports)")
@@ -48,7 +55,7 @@ func newClusterAttachCommand() *cobra.Command {
 		}
 		options.Attach = func(ctx context.Context, session *bootstrap.Session) error {
 			return session.RunAudited(ctx, "cluster attach", func() error {
-				warnings, err := session.Attach(ctx, request)
+				warnings, err := session.AttachShards(ctx, request)
 				for _, warning := range warnings {
 					command.PrintErrln("warning:", warning)
 				}
@@ -59,7 +66,7 @@ func newClusterAttachCommand() *cobra.Command {
 			err = cluster.runInSession(command.Context(), options.Attach)
 		} else if options.Executable, err = os.Executable(); err == nil {
 			options.DataDirectory = cluster.dataDirectory
-			err = localcluster.Up(command.Context(), options)
+			err = localcluster.StartCluster(command.Context(), options)
 		}
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "%d shards are attached. `pgrekey cluster status` lists the routers.\n", options.ShardCount)
@@ -78,6 +85,8 @@ func addAttachFlags(command *cobra.Command) func() (*bootstrap.AttachRequest, er
 	function := flags.String("function", "", "existing key function: partition_hash, modulo, crc32, murmur3, murmur3_signed or range")
 	readTableKeys := addTableKeyFlag(command)
 	referenceTables := flags.StringArray("reference-table", nil, "table that every shard has a copy of (repeatable)")
+	var assumed preflight.Assumptions
+	addAssumptionFlags(command, &assumed)
 	return func() (_ *bootstrap.AttachRequest, err error) {
 		var file attachmentFile
 		if *path != "" {
@@ -87,6 +96,8 @@ func addAttachFlags(command *cobra.Command) func() (*bootstrap.AttachRequest, er
 		}
 		file.Function = cmp.Or(keyspace.FunctionName(*function), file.Function)
 		request := &bootstrap.AttachRequest{Rule: file.ExistingRule, ReferenceTables: append(file.ReferenceTables, *referenceTables...)}
+		request.Assumed.Unique = slices.Concat(file.Unique, assumed.Unique)
+		request.Assumed.Colocated = slices.Concat(file.Colocated, assumed.Colocated)
 		if request.Servers, err = addServers(file.Servers); err != nil {
 			return nil, err
 		}
@@ -106,7 +117,8 @@ func addAttachFlags(command *cobra.Command) func() (*bootstrap.AttachRequest, er
 // addServerFlags adds the flags that describe existing servers, and returns a function that adds their values to those of a file.
 func addServerFlags(command *cobra.Command, dsnFlag string) func(attach.Servers) (*shardmap.ServerSet, error) {
 	flags := command.Flags()
-	dsns := flags.StringArray(dsnFlag, nil, "DSN of one existing shard, with all its hosts; the password comes from PGPASSWORD or ~/.pgpass (repeatable)")
+	dsns := flags.StringArray(dsnFlag, nil,
+		"DSN of one existing shard, with all its hosts; the password comes from PGPASSWORD or ~/.pgpass (repeatable)")
 	roles := flags.StringArray("role", nil, "NAME=VARIABLE: an application role, and the environment variable with its password (repeatable)")
 	isWaived := flags.Bool("allow-asynchronous-failover", false, "accept existing shards whose failover can lose acknowledged writes")
 	return func(servers attach.Servers) (*shardmap.ServerSet, error) {
@@ -121,7 +133,7 @@ func addServerFlags(command *cobra.Command, dsnFlag string) func(attach.Servers)
 			servers.Roles = append(servers.Roles, attach.Role{Name: name, PasswordVariable: variable})
 		}
 		servers.AllowAsynchronousFailover = servers.AllowAsynchronousFailover || *isWaived
-		return servers.Resolve()
+		return servers.ResolveServerSet()
 	}
 }
 

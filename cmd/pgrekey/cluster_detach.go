@@ -7,13 +7,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
 )
 
 func newClusterDetachCommand() *cobra.Command {
-	command := &cobra.Command{Use: "detach", Short: "Remove pgrekey's objects from the attached shards and forget them; their data stays", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "detach", Short: "Remove pgrekey's objects from the attached shards and forget them; their data stays", Args: cobra.NoArgs,
+	}
 	cluster := addClientFlags(command)
-	includesAll := command.Flags().Bool("all", false, "also detach current shards that a move has filled; no router serves them afterwards, and they cannot be attached again")
+	includesAll := command.Flags().Bool("all", false,
+		"also detach current shards that a move has filled; no router serves them afterwards, and they cannot be attached again")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runInSession(command.Context(), func(ctx context.Context, session *bootstrap.Session) error {
 			commandLine := "cluster detach"
@@ -21,7 +24,7 @@ func newClusterDetachCommand() *cobra.Command {
 				commandLine += " --all"
 			}
 			return session.RunAudited(ctx, commandLine, func() error {
-				shards, err := session.Detach(ctx, *includesAll)
+				shards, err := session.DetachServers(ctx, *includesAll)
 				if err == nil {
 					_, err = fmt.Fprintf(command.OutOrStdout(), "Detached %d shards: %s\n", len(shards), strings.Join(shards, " "))
 				}

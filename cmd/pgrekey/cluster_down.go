@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/localcluster"
+	"github.com/pgrekey/pgrekey/internal/cli/localcluster"
 )
 
 func newClusterDownCommand() *cobra.Command {
@@ -14,7 +14,7 @@ func newClusterDownCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return localcluster.Down(path)
+		return localcluster.StopCluster(path)
 	}
 	return command
 }

@@ -7,11 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
 )
 
 func newClusterInitCommand() *cobra.Command {
-	command := &cobra.Command{Use: "init", Short: "Create the shards of a deployed cluster whose controllers and agents are running", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "init", Short: "Create the shards of a deployed cluster whose controllers and agents are running", Args: cobra.NoArgs,
+	}
 	loadNode, buildRequest := addConfigFlag(command), addBootstrapFlags(command)
 	timeout := command.Flags().Duration("timeout", 5*time.Minute, "time after which the command fails")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -33,7 +35,7 @@ func newClusterInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := session.RunAudited(ctx, "cluster init", func() error { return session.Initialize(ctx, request) }); err != nil {
+		if err := session.RunAudited(ctx, "cluster init", func() error { return session.InitializeCluster(ctx, request) }); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), "The cluster is initialized.")

@@ -9,17 +9,18 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/pgrekey/pgrekey/internal/bootstrap"
-	"github.com/pgrekey/pgrekey/internal/localcluster"
-	"github.com/pgrekey/pgrekey/internal/maintenance"
-	"github.com/pgrekey/pgrekey/internal/rpc"
+	"github.com/pgrekey/pgrekey/internal/cli/localcluster"
+	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
+	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/control/maintenance"
 )
 
 // addMaintenanceFlags adds the flags of a command that can switch primaries, and makes run its action.
 func addMaintenanceFlags(command *cobra.Command, run func(context.Context, *maintenance.Operator, *clientFlags) error) *clientFlags {
 	cluster, operator, flags := addClientFlags(command), &maintenance.Operator{}, command.Flags()
 	flags.BoolVar(&operator.IsForced, "force", false, "roll back the transactions that block a switchover three times")
-	flags.BoolVar(&operator.AllowsRecopy, "allow-recopy", false, "during a move, switch even if the new primary lacks the slot, so that the shard is copied again")
+	flags.BoolVar(&operator.AllowsRecopy, "allow-recopy", false,
+		"during a move, switch even if the new primary lacks the slot, so that the shard is copied again")
 	flags.DurationVar(&operator.ReadyTimeout, "timeout", 2*time.Minute, "longest wait for the replicas and slots of a shard to be ready")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if operator.ReadyTimeout <= 0 {
@@ -94,9 +95,12 @@ func newClusterRestartCommand() *cobra.Command {
 }
 
 func newClusterReplaceHostCommand() *cobra.Command {
-	command := &cobra.Command{Use: "replace-host", Short: "Rebuild the replicas of a host elsewhere, and remove it from the cluster", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "replace-host", Short: "Rebuild the replicas of a host elsewhere, and remove it from the cluster", Args: cobra.NoArgs,
+	}
 	host := command.Flags().String("host", "", "host to remove, which may be down")
-	successorHost := command.Flags().String("to", "", "host that gets all its replicas (default: the least loaded ones in suitable failure domains)")
+	successorHost := command.Flags().String("to", "",
+		"host that gets all its replicas (default: the least loaded ones in suitable failure domains)")
 	_ = command.MarkFlagRequired("host") // The flag exists.
 	cluster := addMaintenanceFlags(command, func(ctx context.Context, operator *maintenance.Operator, _ *clientFlags) error {
 		return operator.ReplaceHost(ctx, *host, *successorHost)

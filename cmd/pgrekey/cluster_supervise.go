@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/localcluster"
+	"github.com/pgrekey/pgrekey/internal/cli/localcluster"
 )
 
 // newClusterSuperviseCommand returns the command that `cluster up` starts in the background.
@@ -22,7 +22,7 @@ func newClusterSuperviseCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return localcluster.Supervise(command.Context(), path, executable, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		return localcluster.SuperviseProcesses(command.Context(), path, executable, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 	}
 	return command
 }

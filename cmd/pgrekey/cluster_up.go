@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/localcluster"
+	"github.com/pgrekey/pgrekey/internal/cli/localcluster"
 )
 
 func newClusterUpCommand() *cobra.Command {
@@ -16,6 +16,8 @@ func newClusterUpCommand() *cobra.Command {
 	flags := command.Flags()
 	options := &localcluster.Options{IsFlagSet: flags.Changed}
 	flags.IntVar(&options.RouterCount, "routers", 2, "number of routers")
+	flags.IntVar(&options.HostCount, "host-count", 0,
+		"number of hosts, which are named host0, host1, ... (default: 3, or one for each replica)")
 	flags.IntVar(&options.FirstRouterPort, "port", 0, "port of the first router; the others follow it (default: free ports)")
 	settings := flags.StringArray("postgres-setting", nil, "name=value for postgresql.conf of every instance (repeatable)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -33,10 +35,11 @@ func newClusterUpCommand() *cobra.Command {
 		if options.Executable, err = os.Executable(); err != nil {
 			return err
 		}
-		if err := localcluster.Up(command.Context(), options); err != nil {
+		if err := localcluster.StartCluster(command.Context(), options); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "The cluster is ready. For its connection strings, run:\n  pgrekey cluster status --data-dir %s --json\n", options.DataDirectory)
+		_, err = fmt.Fprintf(command.OutOrStdout(),
+			"The cluster is ready. For its connection strings, run:\n  pgrekey cluster status --data-dir %s --json\n", options.DataDirectory)
 		return err
 	}
 	return command

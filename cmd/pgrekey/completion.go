@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
 )
 
 func completeFlags(command *cobra.Command, complete cobra.CompletionFunc, flagNames ...string) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/console"
-	"github.com/pgrekey/pgrekey/internal/rpc"
+	"github.com/pgrekey/pgrekey/internal/cli/console"
+	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
 )
 
 func newConsoleCommand() *cobra.Command {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/controller"
-	"github.com/pgrekey/pgrekey/internal/etcdstore"
-	"github.com/pgrekey/pgrekey/internal/monitoring"
+	"github.com/pgrekey/pgrekey/internal/base/monitoring"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/control/controller"
 )
 
 func newControllerCommand() *cobra.Command {
@@ -20,13 +20,17 @@ func newControllerCommand() *cobra.Command {
 			node.CanForceNewCluster = canForceNewCluster
 			return controller.Run(ctx, node, logger, endpoint)
 		})
-	command.Flags().BoolVar(&canForceNewCluster, "force-new-cluster", false, "continue from this controller's data once all the others are running without any")
+	command.Flags().BoolVar(&canForceNewCluster, "force-new-cluster", false,
+		"continue from this controller's data once all the others are running without any")
 	command.AddCommand(newTrustDiskCommand(command))
 	return command
 }
 
 func newTrustDiskCommand(parent *cobra.Command) *cobra.Command {
-	command := &cobra.Command{Use: "trust-disk", Short: "Let this machine's controller, which waits for an absent one, vote with a disk that was not restored from a copy", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "trust-disk", Short: "Let this machine's controller, which waits for an absent one, " +
+			"vote with a disk that was not restored from a copy", Args: cobra.NoArgs,
+	}
 	loadNode, nameFlag := addConfigFlag(command), parent.Flags().Lookup("name")
 	command.Flags().AddFlag(nameFlag)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -37,7 +41,8 @@ func newTrustDiskCommand(parent *cobra.Command) *cobra.Command {
 		if err := etcdstore.TrustDisk(node); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "If %s is running and waits for another controller, it now starts from its disk.\n", node.Name)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "If %s is running and waits for another controller, it now starts from its disk.\n",
+			node.Name)
 		return err
 	}
 	return command

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/test/experiment"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 )
 
 // The demo's size and load on a machine with at least demoCoreCount cores. A smaller machine gets a proportional share.
@@ -54,17 +54,19 @@ func runDemo(command *cobra.Command, _ []string) error {
 	}
 	scale := min(float64(runtime.GOMAXPROCS(0))/demoCoreCount, 1)
 	oldShardCount, newShardCount := chooseDemoShardCounts(runtime.GOMAXPROCS(0))
+	steps, err := experiment.ParseScript("move", newShardCount)
+	if err != nil {
+		return err
+	}
 	output := command.OutOrStdout()
-	result, err := experiment.Run(ctx, experiment.Config{
-		Cluster:          harness.ClusterOptions{Binary: binary, ShardCount: oldShardCount},
-		TargetShardCount: newShardCount,
-		Shape:            workload.ShapeText,
-		ByteCount:        int64(demoBytes * scale),
-		Load: workload.Config{
-			WriteRate: demoWriteRate * scale, ReadRate: demoReadRate * scale,
-			OldKeyShare: workload.DefaultPartialKeyShare, NewKeyShare: workload.DefaultPartialKeyShare, NoKeyShare: workload.DefaultPartialKeyShare,
-		},
-		Script:           "move",
+	load := experiment.Load{WriteRate: demoWriteRate, ReadRate: demoReadRate, PartialKeyShare: workload.DefaultPartialKeyShare}
+	result, err := experiment.RunLocally(ctx, experiment.LocalOptions{
+		Cluster: tempcluster.ClusterOptions{Binary: binary},
+		Dataset: workload.DatasetOptions{Shape: workload.ShapeText, ByteCount: int64(demoBytes * scale), ShardCount: oldShardCount},
+	}, experiment.Config{
+		Passes: []experiment.Pass{{
+			Name: fmt.Sprintf("%d to %d shards", oldShardCount, newShardCount), Loads: []experiment.Load{load.ScaleRates(scale)}, Steps: steps,
+		}},
 		BaselineDuration: 5 * time.Second,
 		FinalDuration:    3 * time.Second,
 		Progress:         output,
@@ -73,5 +75,5 @@ func runDemo(command *cobra.Command, _ []string) error {
 		return err
 	}
 	fmt.Fprintln(output)
-	return cmp.Or(result.WriteSummary(output), result.GetViolationError())
+	return cmp.Or(result.Moves[0].WriteSummary(output), result.GetViolationError())
 }

@@ -8,21 +8,25 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
 )
 
 const maxListedShardCount = 4
 
 func newExplainCommand() *cobra.Command {
 	var request workflow.ExplainRequest
-	command := &cobra.Command{Use: "explain SQL", Short: "Show the shards that a statement runs on in each layout, without running it", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "explain SQL", Short: "Show the shards that a statement runs on in each layout, without running it", Args: cobra.ExactArgs(1),
+	}
 	cluster, readTableKeys, flags := addClientFlags(command), addTableKeyFlag(command), command.Flags()
 	key := flags.String("key", "", "comma-separated columns of a candidate shard key (default: that of the running move, if any)")
 	isJSON := flags.Bool("json", false, "print the result as JSON")
 	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the candidate layout (default: as now)")
 	addLookupFlags(command, &request.Lookups)
-	flags.StringArrayVar(&request.Parameters, "parameter", nil, "value of $1, then of $2 and so on (default: NULL, which routes like any one value)")
-	flags.StringVar(&request.IsolationLevel, "isolation", "", "explain the statement in a transaction of this level, such as 'repeatable read'")
+	flags.StringArrayVar(&request.Parameters, "parameter", nil,
+		"value of $1, then of $2 and so on (default: NULL, which routes like any one value)")
+	flags.StringVar(&request.IsolationLevel,
+		"isolation", "", "explain the statement in a transaction of this level, such as 'repeatable read'")
 	flags.StringVar(&request.SearchPath, "search-path", "public", "search_path of the session")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		request.SQL, request.IsolationLevel = arguments[0], strings.ToLower(request.IsolationLevel)
@@ -76,6 +80,8 @@ func formatRoute(route workflow.ExplainedRoute) string {
 		return "refused, unless a lookup finds the rows on one shard: " + route.Refusal
 	case route.Refusal != "":
 		return "refused: " + route.Refusal
+	case route.UsesGather:
+		return fmt.Sprintf("the rows of up to %d shards, gathered on one", shardCount)
 	case shardCount == 1:
 		return "1 shard: " + names
 	case route.UsesLookup:

@@ -12,11 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/api"
-	"github.com/pgrekey/pgrekey/internal/bootstrap"
-	"github.com/pgrekey/pgrekey/internal/catalog"
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/fileutil"
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/control/api"
+	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 )
 
 // sessionTimeout limits the wait for a majority of the controllers.
@@ -106,13 +107,17 @@ func addConfigFlag(command *cobra.Command) func(name string) (*config.Node, erro
 		if *path == "" {
 			return nil, errors.New("pass the cluster's configuration file as --config")
 		}
+		if command.Name() == routerRole {
+			return config.LoadRouterNode(*path, name)
+		}
 		return config.LoadNode(*path, name)
 	}
 }
 
 // addTableKeyFlag adds --table-key, and returns a function that parses its values after those of a file.
 func addTableKeyFlag(command *cobra.Command) func(fileTexts ...string) ([]catalog.TableKey, error) {
-	texts := command.Flags().StringArray("table-key", nil, "TABLE=COLUMNS for a table that names the key's columns differently, or TABLE= for one that stays on one shard (repeatable)")
+	texts := command.Flags().StringArray("table-key", nil,
+		"TABLE=COLUMNS for a table that names the key's columns differently, or TABLE= for one that stays on one shard (repeatable)")
 	return func(fileTexts ...string) ([]catalog.TableKey, error) {
 		keys, err := catalog.ParseTableKeys(append(fileTexts, *texts...))
 		if err != nil {
@@ -120,6 +125,14 @@ func addTableKeyFlag(command *cobra.Command) func(fileTexts ...string) ([]catalo
 		}
 		return keys, nil
 	}
+}
+
+// addAssumptionFlags adds the flags with which the first layout accepts what its shards cannot enforce.
+func addAssumptionFlags(command *cobra.Command, assumed *preflight.Assumptions) {
+	command.Flags().StringArrayVar(&assumed.Unique, "assume-unique", nil,
+		"a unique constraint without the shard key that the application enforces, or all")
+	command.Flags().StringArrayVar(&assumed.Colocated, "assume-colocated", nil,
+		"a foreign key, trigger or other code whose rows always have equal values of the shard key, or all")
 }
 
 func parseKeyFlag(text string) ([]string, error) {

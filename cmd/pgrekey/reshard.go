@@ -10,7 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/api"
+	"github.com/pgrekey/pgrekey/internal/base/refusal"
+	"github.com/pgrekey/pgrekey/internal/control/api"
 )
 
 // reshardInvocation is what every reshard subcommand works with.
@@ -35,10 +36,14 @@ func newReshardCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = run(command.Context(), &reshardInvocation{
+			invocation := &reshardInvocation{
 				client: client, isJSON: *isJSON,
 				stdin: command.InOrStdin(), stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(),
-			})
+			}
+			err = run(command.Context(), invocation)
+			if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
+				return invocation.reportRefusal(refused)
+			}
 			if err != nil && command.Context().Err() != nil {
 				return fmt.Errorf("interrupted; work that the cluster has accepted continues, and `%s` attaches to it again", command.CommandPath())
 			}
@@ -47,7 +52,8 @@ func newReshardCommand() *cobra.Command {
 	}
 	for _, create := range []func(reshardFactory) *cobra.Command{
 		newPlanCommand, newStartCommand, newRunCommand, newReshardStatusCommand, newPauseCommand, newResumeCommand, newThrottleCommand,
-		newVerifyCommand, newCutoverCommand, newRollbackCommand, newAbortCommand, newRetireCommand, newResyncCommand, newConflictsCommand, newCleanupCommand,
+		newVerifyCommand, newCutoverCommand, newRollbackCommand, newAbortCommand, newRetireCommand, newResyncCommand,
+		newConflictsCommand, newCleanupCommand,
 	} {
 		group.AddCommand(create(newCommand))
 	}
@@ -55,6 +61,18 @@ func newReshardCommand() *cobra.Command {
 }
 
 func (r *reshardInvocation) printJSON(value any) error { return printJSON(r.stdout, value) }
+
+// maxProblemsPerCause keeps the refusal of a large schema readable.
+const maxProblemsPerCause = 10
+
+// reportRefusal returns an error with a summary of refused. With --json it first prints every problem.
+func (r *reshardInvocation) reportRefusal(refused *refusal.Error) error {
+	summary := errors.New(refused.FormatText(maxProblemsPerCause))
+	if !r.isJSON {
+		return summary
+	}
+	return errors.Join(summary, r.printJSON(map[string][]refusal.Cause{"refusals": refused.GroupByCause()}))
+}
 
 // confirmAction returns an error unless the operator answers question with yes.
 func (r *reshardInvocation) confirmAction(ctx context.Context, question string) error {

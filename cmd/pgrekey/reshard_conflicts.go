@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/conflict"
+	"github.com/pgrekey/pgrekey/internal/datapath/conflict"
 )
 
 func newConflictsCommand(newCommand reshardFactory) *cobra.Command {
@@ -27,9 +27,11 @@ func listConflicts(ctx context.Context, r *reshardInvocation) error {
 		return err
 	}
 	for _, pair := range conflicts {
-		fmt.Fprintf(r.stdout, "constraint %q of table %s, on %s\n  %s\n  %s\n", pair.Constraint, pair.Table, pair.Shard, formatRow(&pair.Rows[0]), formatRow(&pair.Rows[1]))
+		fmt.Fprintf(r.stdout, "constraint %q of table %s, on %s\n  %s\n  %s\n",
+			pair.Constraint, pair.Table, pair.Shard, formatRow(&pair.Rows[0]), formatRow(&pair.Rows[1]))
 	}
-	_, err = fmt.Fprintln(r.stdout, "Change one row of each pair through the router, or run `pgrekey reshard conflicts resolve --delete-row ID`.")
+	_, err = fmt.Fprintln(r.stdout,
+		"Change one row of each pair through the router, or run `pgrekey reshard conflicts resolve --delete-row ID`.")
 	return err
 }
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/cutover"
-	"github.com/pgrekey/pgrekey/internal/preflight"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/model/cutover"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 )
 
 // maxPrintedNeighborCount bounds the values in the text form of a workflow.TenantLocation.
@@ -46,8 +46,10 @@ func (r *reshardInvocation) cutOverPercent(ctx context.Context, percent int) err
 	if err != nil {
 		return err
 	}
-	if percent >= 0 && status.Phase == shardmap.PhaseStreaming && status.MovedRangeCount > cutover.CountRangesAtPercent(status.RangeCount, percent) {
-		fmt.Fprintf(r.stderr, "%d of %d ranges have already moved, which is more than --percent %d. A cutover moves no range back; `pgrekey reshard rollback` does.\n",
+	if percent >= 0 && status.Phase == shardmap.PhaseStreaming &&
+		status.MovedRangeCount > cutover.CountRangesAtPercent(status.RangeCount, percent) {
+		fmt.Fprintf(r.stderr,
+			"%d of %d ranges have already moved, which is more than --percent %d. A cutover moves no range back; `pgrekey reshard rollback` does.\n",
 			status.MovedRangeCount, status.RangeCount, percent)
 	}
 	return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Percent: percent})
@@ -64,7 +66,8 @@ func (r *reshardInvocation) cutOverTenant(ctx context.Context, value string, isD
 		_, err := fmt.Fprint(r.stdout, formatTenantLocation(location))
 		return err
 	case location.IsSearched && !location.IsSampled && !location.HasRows:
-		return fmt.Errorf("no row has %s = %s, so nothing was moved; check the value, or use --percent", location.Column, preflight.QuoteLabel(value))
+		return fmt.Errorf("no row has %s = %s, so nothing was moved; check the value, or use --percent",
+			location.Column, preflight.QuoteLabel(value))
 	}
 	fmt.Fprint(r.stderr, formatTenantLocation(location))
 	return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Span: location.Span})
@@ -73,7 +76,8 @@ func (r *reshardInvocation) cutOverTenant(ctx context.Context, value string, isD
 func formatTenantLocation(location *workflow.TenantLocation) string {
 	ranges := fmt.Sprintf("range %d, on %s", location.Span.First, location.Shards[0])
 	if location.Span.Count > 1 {
-		ranges = fmt.Sprintf("ranges %d to %d, on %s", location.Span.First, location.Span.First+location.Span.Count-1, strings.Join(location.Shards, ", "))
+		ranges = fmt.Sprintf("ranges %d to %d, on %s", location.Span.First, location.Span.First+location.Span.Count-1,
+			strings.Join(location.Shards, ", "))
 	}
 	text := fmt.Sprintf("%s = %s is in %s.\n", location.Column, preflight.QuoteLabel(location.Value), ranges)
 	if !location.IsSearched {

@@ -13,11 +13,11 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
-	"github.com/pgrekey/pgrekey/internal/api"
-	"github.com/pgrekey/pgrekey/internal/cutover"
-	"github.com/pgrekey/pgrekey/internal/movestatus"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/cli/movestatus"
+	"github.com/pgrekey/pgrekey/internal/control/api"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/model/cutover"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const (
@@ -52,8 +52,12 @@ func describeActivity(status *workflow.Status) activity {
 		return activity{name: string(status.Phase)}
 	case request == nil || request.IsDone:
 		return activity{name: "resynchronizing"}
+	case status.AssumptionCheck.CheckedCount < status.AssumptionCheck.ConstraintCount && request.Command != shardmap.CommandAbort:
+		return activity{name: "checking the assumptions"}
 	case request.Command == shardmap.CommandCutover && status.IsVerified:
-		return activity{"cutting over", movedCount, max(movedCount, int64(cutover.CountRangesAtPercent(status.RangeCount, request.Percent))), formatRanges}
+		return activity{
+			"cutting over", movedCount, max(movedCount, int64(cutover.CountRangesAtPercent(status.RangeCount, request.Percent))), formatRanges,
+		}
 	case request.Command == shardmap.CommandRollback, request.Command == shardmap.CommandAbort && movedCount > 0:
 		return activity{"rolling back", rangeCount - movedCount, rangeCount, formatRanges}
 	}

@@ -1,47 +1,58 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 // newRequestCommand returns a subcommand that submits request, as its flags leave it, and waits for the result.
 func newRequestCommand(newCommand reshardFactory, description string, request *shardmap.Request) *cobra.Command {
-	return newCommand(string(request.Command), description, func(ctx context.Context, r *reshardInvocation) error { return r.runRequest(ctx, *request) })
+	return newCommand(string(request.Command), description, func(ctx context.Context, r *reshardInvocation) error {
+		return r.runRequest(ctx, *request)
+	})
 }
 
 func newVerifyCommand(newCommand reshardFactory) *cobra.Command {
-	return newRequestCommand(newCommand, "Compare row counts and checksums of both layouts, online", &shardmap.Request{Command: shardmap.CommandVerify})
+	return newRequestCommand(newCommand, "Compare row counts and checksums of both layouts, online",
+		&shardmap.Request{Command: shardmap.CommandVerify})
 }
 
 func newRollbackCommand(newCommand reshardFactory) *cobra.Command {
-	return newRequestCommand(newCommand, "Move all traffic back to the old layout and keep the streams", &shardmap.Request{Command: shardmap.CommandRollback})
+	return newRequestCommand(newCommand, "Move all traffic back to the old layout and keep the streams",
+		&shardmap.Request{Command: shardmap.CommandRollback})
 }
 
 func newAbortCommand(newCommand reshardFactory) *cobra.Command {
 	request := &shardmap.Request{Command: shardmap.CommandAbort}
 	command := newRequestCommand(newCommand, "Roll back, verify, and remove the move from the old shards", request)
-	command.Flags().BoolVar(&request.SkipVerification, "skip-verification", false, "finish although the layouts differ or cannot be compared")
+	command.Flags().BoolVar(&request.SkipVerification, "skip-verification", false,
+		"finish without comparing the layouts; ranges that are known to differ are copied back first")
 	return command
 }
 
 func newRetireCommand(newCommand reshardFactory) *cobra.Command {
 	var isConfirmed bool
-	command := newCommand("retire", "Verify, stop the streams and close the old shards for good", func(ctx context.Context, r *reshardInvocation) error {
-		if !isConfirmed {
-			if err := r.confirmAction(ctx, "After retirement the move cannot be rolled back. Retire the old layout?"); err != nil {
-				return err
+	request := &shardmap.Request{Command: shardmap.CommandRetire}
+	command := newCommand("retire", "Verify, stop the streams and close the old shards for good",
+		func(ctx context.Context, r *reshardInvocation) error {
+			if !isConfirmed {
+				if err := r.confirmAction(ctx, "After retirement the move cannot be rolled back. Retire the old layout?"); err != nil {
+					return err
+				}
 			}
-		}
-		return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandRetire})
-	})
+			return r.runRequest(ctx, *request)
+		})
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	command.Flags().BoolVar(&request.SkipVerification, "skip-verification", false,
+		"rely on each range's last verification, because an old shard is lost; refused if that found a difference")
 	return command
 }
 
@@ -50,7 +61,9 @@ func (r *reshardInvocation) runRequest(ctx context.Context, request shardmap.Req
 	if err != nil {
 		return err
 	}
+	var duplicateRowCount int64
 	err = r.watchStatus(ctx, func(status *workflow.Status) (bool, error) {
+		duplicateRowCount = status.DuplicateRowCount
 		switch newest := status.Request; {
 		case newest == nil || newest.ID != accepted.ID:
 			return true, fmt.Errorf("another command replaced this %s; see `pgrekey reshard status`", request.Command)
@@ -63,5 +76,14 @@ func (r *reshardInvocation) runRequest(ctx context.Context, request shardmap.Req
 	if err != nil {
 		return err
 	}
-	return r.printStatus(ctx)
+	return cmp.Or(r.printStatus(ctx), checkDuplicateRows(duplicateRowCount))
+}
+
+// checkDuplicateRows makes an abort that no longer serves rowCount acknowledged rows fail, so that no script continues unaware.
+func checkDuplicateRows(rowCount int64) error {
+	if rowCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("the move is aborted, but %s of the serving shards, and rows that refer to them are still served; %s",
+		fence.DescribeDuplicates(rowCount), fence.DuplicateRemedy)
 }

@@ -7,15 +7,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/catalog"
-	"github.com/pgrekey/pgrekey/internal/lookup"
-	"github.com/pgrekey/pgrekey/internal/preflight"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 )
 
 // newPlanningCommand returns a subcommand that has the flags which describe a move.
-func newPlanningCommand(newCommand reshardFactory, name, description string, run func(context.Context, *reshardInvocation, preflight.Request) error) *cobra.Command {
+func newPlanningCommand(newCommand reshardFactory, name, description string,
+	run func(context.Context, *reshardInvocation, preflight.Request) error,
+) *cobra.Command {
 	var request preflight.Request
 	var key, planPath string
 	var readTargets func() (*shardmap.ServerSet, error)
@@ -48,23 +50,29 @@ func newPlanningCommand(newCommand reshardFactory, name, description string, run
 	flags := command.Flags()
 	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the new layout")
 	flags.StringVar(&key, "key", "", "comma-separated columns of the new shard key")
-	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil, "a unique constraint without the new key that the application enforces, or all")
-	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil, "a foreign key, trigger or other code whose rows always have equal values of the new key, or all")
+	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil,
+		"a unique constraint without the new key that the application enforces, or all")
+	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil,
+		"a foreign key, trigger or other code whose rows always have equal values of the new key, or all")
+	addHostsFlag(command, &request.Hosts)
 	addLookupFlags(command, &request.Lookups)
-	flags.BoolVar(&request.AllowsBrokenTraffic, "allow-broken-traffic", false, "accept a move during or after which the routers refuse statements that they run now")
+	flags.BoolVar(&request.AllowsBrokenTraffic, "allow-broken-traffic", false,
+		"accept a move during or after which the routers refuse statements that they run now")
 	flags.BoolVar(&request.IgnoresDiskSpace, "ignore-disk-space", false, "accept a move whose estimated size exceeds the free space")
 	flags.StringVar(&planPath, "plan", "", "a file from 'plan --out', which replaces the flags that describe the move")
 	command.MarkFlagsOneRequired("shards", "targets", "target", "plan")
 	command.MarkFlagsOneRequired("key", "plan")
-	for _, name := range []string{"shards", "key", "table-key", "assume-unique", "assume-colocated", "lookup", "no-default-lookups"} {
+	for _, name := range []string{"shards", "key", "hosts", "table-key", "assume-unique", "assume-colocated", "lookup", "no-default-lookups"} {
 		command.MarkFlagsMutuallyExclusive(name, "plan")
 	}
 	return command
 }
 
-func addLookupFlags(command *cobra.Command, request *lookup.Request) {
-	command.Flags().StringArrayVar(&request.Columns, "lookup", nil, "[TABLE.]COLUMN that gets a lookup index, so that statements by it do not run on every shard")
-	command.Flags().BoolVar(&request.OmitsDefaults, "no-default-lookups", false, "build no lookup index on the current key, and keep none of the current layout")
+func addLookupFlags(command *cobra.Command, request *lookupindex.Request) {
+	command.Flags().StringArrayVar(&request.Columns, "lookup", nil,
+		"[TABLE.]COLUMN that gets a lookup index, so that statements by it do not run on every shard")
+	command.Flags().BoolVar(&request.OmitsDefaults, "no-default-lookups", false,
+		"build no lookup index on the current key, and keep none of the current layout")
 }
 
 func newPlanCommand(newCommand reshardFactory) *cobra.Command {

@@ -13,18 +13,20 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/pgrekey/pgrekey/internal/api"
-	"github.com/pgrekey/pgrekey/internal/movestatus"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/timeutil"
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/cli/movestatus"
+	"github.com/pgrekey/pgrekey/internal/control/api"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const (
 	terminalWatchInterval = time.Second
-	clearScreen           = "\x1b[H\x1b[2J"
+	// staleFrameDelay is the wait for a status after which the previous frame is marked as outdated.
+	staleFrameDelay = 5 * time.Second
+	clearScreen     = "\x1b[H\x1b[2J"
 	// watchSummaryLineCount is the part of a terminal's height that the table of the streams leaves free.
-	watchSummaryLineCount = 18
+	watchSummaryLineCount = 22
 	minWatchStreamCount   = 3
 )
 
@@ -49,7 +51,11 @@ func (r *reshardInvocation) printStatus(ctx context.Context) error {
 	if r.isJSON {
 		return r.printJSON(status)
 	}
-	return movestatus.Print(r.stdout, status, movestatus.Options{MaxStreamCount: r.limitStreamCount(movestatus.DefaultStreamCount)})
+	return movestatus.PrintStatus(r.stdout, status, r.buildPrintOptions(ctx))
+}
+
+func (r *reshardInvocation) buildPrintOptions(ctx context.Context) movestatus.Options {
+	return movestatus.Options{MaxStreamCount: r.limitStreamCount(movestatus.DefaultStreamCount), Cluster: getHealthOrNil(ctx, r.client)}
 }
 
 func (r *reshardInvocation) limitStreamCount(maxCount int) int {
@@ -75,12 +81,14 @@ func (r *reshardInvocation) repeatStatus(ctx context.Context) error {
 	}
 	reporter := &progressReporter{output: io.Discard}
 	for ctx.Err() == nil {
+		warning := time.AfterFunc(staleFrameDelay, func() { fmt.Fprintln(r.stderr, "the status is not current: no controller answers") })
 		status, err := r.client.GetStatus(ctx)
+		warning.Stop()
 		if errors.Is(err, api.ErrUnavailable) {
 			fmt.Fprintf(r.stderr, "still waiting: %s\n", err)
 			continue
 		} else if err == nil {
-			err = r.printFrame(status, reporter)
+			err = r.printFrame(ctx, status, reporter)
 		}
 		if ctx.Err() == nil && (err != nil || status.HasEnded()) {
 			return err
@@ -91,12 +99,12 @@ func (r *reshardInvocation) repeatStatus(ctx context.Context) error {
 }
 
 // printFrame replaces the screen of a terminal, and appends plain text to any other output.
-func (r *reshardInvocation) printFrame(status *workflow.Status, reporter *progressReporter) error {
+func (r *reshardInvocation) printFrame(ctx context.Context, status *workflow.Status, reporter *progressReporter) error {
 	if r.isJSON {
 		return json.NewEncoder(r.stdout).Encode(status)
 	}
 	var frame strings.Builder
-	options, height := movestatus.Options{MaxStreamCount: r.limitStreamCount(movestatus.DefaultStreamCount)}, getTerminalHeight(r.stdout)
+	options, height := r.buildPrintOptions(ctx), getTerminalHeight(r.stdout)
 	if height > 0 {
 		frame.WriteString(clearScreen)
 		options.MaxStreamCount = r.limitStreamCount(max(height-watchSummaryLineCount, minWatchStreamCount))
@@ -109,7 +117,7 @@ func (r *reshardInvocation) printFrame(status *workflow.Status, reporter *progre
 		reporter.first = activity{}
 	}
 	fmt.Fprintf(&frame, "--- %s\n", time.Now().Format(time.DateTime))
-	if err := movestatus.Print(&frame, status, options); err != nil {
+	if err := movestatus.PrintStatus(&frame, status, options); err != nil {
 		return err
 	}
 	_, err := io.WriteString(r.stdout, frame.String())

@@ -7,44 +7,38 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/movestatus"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/cli/movestatus"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const unlimitedRateText = "unlimited"
 
 func newThrottleCommand(newCommand reshardFactory) *cobra.Command {
 	var change workflow.ThrottleChange
-	command := newCommand("throttle", "Show or change the limits of the backfill, also while it runs", func(ctx context.Context, r *reshardInvocation) error {
-		limits, err := r.client.SetThrottle(ctx, change)
-		if err != nil {
-			return err
-		}
-		return r.printThrottle(limits)
-	})
+	command := newCommand("throttle", "Show or change the limits of the backfill, also while it runs",
+		func(ctx context.Context, r *reshardInvocation) error {
+			limits, err := r.client.SetThrottle(ctx, change)
+			if err != nil {
+				return err
+			}
+			return r.printThrottle(limits)
+		})
 	flags, limits := command.Flags(), &change.Limits
-	flags.Func("min-rate", "`RATE` that each host copies however slow commits are, such as 20MB/s; 'unlimited' turns the feedback off", createRateParser(&limits.MinRate))
+	flags.Func("min-rate", "`RATE` that each host copies however slow commits are, such as 20MB/s; 'unlimited' turns the feedback off",
+		createRateParser(&limits.MinRate))
 	flags.Func("max-rate", "`RATE` that no host exceeds, or 'unlimited'", createRateParser(&limits.MaxRate))
 	flags.Func("latency-margin", "`DURATION` that the move may add to a commit, such as 2ms", createDurationParser(&limits.LatencyMargin))
-	flags.Func("max-snapshot-age", "`DURATION` after which the backfill takes a new snapshot, so that vacuum can proceed", createDurationParser(&limits.MaxSnapshotAge))
+	flags.Func("max-snapshot-age", "`DURATION` after which the scan of a chunk is repeated in halves, so that vacuum can proceed",
+		createDurationParser(&limits.MaxSnapshotAge))
 	flags.Func("disk-reserve", "`SIZE` of the free space that the move leaves on each host, such as 50GB", func(text string) (err error) {
 		limits.DiskReserveBytes, err = parseByteCount(text)
 		return err
 	})
 	flags.BoolVar(&change.IsReset, "reset", false, "restore the defaults of all other limits")
 	return command
-}
-
-func parseByteCount(text string) (int64, error) {
-	byteCount, err := humanize.ParseBytes(text)
-	if err != nil || byteCount == 0 || byteCount > 1<<60 {
-		return 0, errors.New("expected a positive size such as 20MB")
-	}
-	return int64(byteCount), nil
 }
 
 func createRateParser(rate *int64) func(string) error {

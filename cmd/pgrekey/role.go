@@ -11,21 +11,23 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/monitoring"
-	"github.com/pgrekey/pgrekey/internal/process"
-	"github.com/pgrekey/pgrekey/internal/rpc"
+	"github.com/pgrekey/pgrekey/internal/base/monitoring"
+	"github.com/pgrekey/pgrekey/internal/base/process"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
 )
 
 // newRoleCommand returns the command of a long-running role. A signal ends it with status 0.
-func newRoleCommand(role, description string, run func(context.Context, *config.Node, *slog.Logger, *monitoring.Endpoint) error) *cobra.Command {
+func newRoleCommand(role, description string, run func(context.Context, *config.Node, *slog.Logger, *monitoring.Endpoint) error,
+) *cobra.Command {
 	command := &cobra.Command{Use: role, Short: description, Args: cobra.NoArgs}
 	loadNode, flags := addConfigFlag(command), command.Flags()
 	hostname, _ := os.Hostname() // Without it, --name has no default.
 	name := flags.String("name", cmp.Or(os.Getenv("PGREKEY_NAME"), hostname), "name of this node in the configuration file (PGREKEY_NAME)")
 	logLevel := flags.String("log-level", cmp.Or(os.Getenv("PGREKEY_LOG_LEVEL"), "info"), "debug, info, warn or error (PGREKEY_LOG_LEVEL)")
 	logFormat := flags.String("log-format", cmp.Or(os.Getenv("PGREKEY_LOG_FORMAT"), "text"), "text or json (PGREKEY_LOG_FORMAT)")
-	monitoringAddress := flags.String("monitoring-listen", "", "host:port of /metrics, /healthz and /readyz (default: its entry in monitoring_addresses, else none)")
+	monitoringAddress := flags.String("monitoring-listen", "",
+		"host:port of /metrics, /healthz and /readyz (default: its entry in monitoring_addresses, else none)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		logger, err := createLogger(command.ErrOrStderr(), *logLevel, *logFormat)
 		if err != nil {
@@ -37,13 +39,10 @@ func newRoleCommand(role, description string, run func(context.Context, *config.
 		}
 		logger = logger.With("node", node.Name)
 		// No client waits for an agent, whose copying would take the cores from the shards.
-		if role != "agent" && process.IsSessionLeader() {
+		if node.IsSingleMachine && role != "agent" && process.IsSessionLeader() {
 			if _, err := process.RaiseSessionPriority(); err != nil {
 				logger.Info("cannot raise the CPU priority, so latency suffers if PostgreSQL keeps this machine's cores busy", "error", err)
 			}
-		}
-		if err := process.PreallocateDescriptors(); err != nil {
-			logger.Info("cannot preallocate the table of file descriptors", "error", err)
 		}
 		endpoint := monitoring.NewEndpoint(role)
 		// The endpoint outlasts the signal, so that a router reports its drain.

@@ -1,15 +1,20 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func newRootCommand() *cobra.Command {
 	root := newCommandGroup("pgrekey", "Change the shard key and the shard count of a live PostgreSQL cluster")
 	root.SilenceUsage, root.SilenceErrors = true, true
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		if unknown, isUnknown := errors.AsType[*pflag.NotExistError](err); isUnknown && unknown.GetSpecifiedShortnames() != "" {
+			err = fmt.Errorf("unknown shorthand flag: -%s", unknown.GetSpecifiedName()) // The rest can be a password, as in -pSECRET.
+		}
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
 	root.AddCommand(
@@ -24,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newVersionCommand(),
 	)
+	useDecimalFlags(root)
 	return root
 }
 

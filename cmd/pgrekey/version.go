@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/fence"
-	"github.com/pgrekey/pgrekey/internal/localcluster"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/cli/localcluster"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 // releaseVersion is set by `make release`. Other builds have the version that Go derives from the repository.
@@ -21,8 +21,10 @@ func newVersionCommand() *cobra.Command {
 		Use: "version", Short: "Print the version, and those of the stored formats", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			version, commit := readBuildVersion()
-			_, err := fmt.Fprintf(command.OutOrStdout(), "pgrekey %s\ncommit: %s\nbuilt with: %s %s/%s\nformats: etcd %d, database schema %d, local data directory %d\n",
-				version, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH, shardmap.FormatVersion, fence.FormatVersion, localcluster.FormatVersion)
+			_, err := fmt.Fprintf(command.OutOrStdout(),
+				"pgrekey %s\ncommit: %s\nbuilt with: %s %s/%s\nformats: etcd %d, database schema %d, local data directory %d\n",
+				version, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH, shardmap.FormatVersion, fence.FormatVersion,
+				localcluster.FormatVersion)
 			return err
 		},
 	}

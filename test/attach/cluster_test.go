@@ -12,25 +12,27 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 )
 
 const commandTimeout = 3 * time.Minute
 
 // cluster is a local cluster that begins without shards.
 type cluster struct {
-	*harness.Testbed
+	*tempcluster.Testbed
 	t *testing.T
 }
 
 // createCluster marks t as parallel and returns a cluster that has not started.
 func createCluster(t *testing.T) *cluster {
+	shorttest.SkipServerTest(t)
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
-	local, err := harness.CreateCluster(harness.ClusterOptions{Binary: binaryPath})
+	local, err := tempcluster.CreateCluster(tempcluster.ClusterOptions{Binary: binaryPath})
 	require.NoError(t, err)
-	c := &cluster{Testbed: &harness.Testbed{Cluster: local}, t: t}
+	c := &cluster{Testbed: &tempcluster.Testbed{Cluster: local}, t: t}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Log(c.FormatLogTails())
@@ -83,16 +85,16 @@ func (c *cluster) requireRefusal(commandLine string, expectedTexts ...string) {
 	require.NotContains(c.t, err.Error(), "-secret")
 }
 
-func (c *cluster) getStatus() *harness.ClusterStatus {
+func (c *cluster) getStatus() *tempcluster.ClusterStatus {
 	c.t.Helper()
 	status, err := c.GetClusterStatus(c.t.Context())
 	require.NoError(c.t, err)
 	return status
 }
 
-func (c *cluster) connectRouter() *pgx.Conn { return connect(c.t, c.getStatus().Routers[0].DSN) }
+func (c *cluster) connectRouter() *pgx.Conn { return openConnection(c.t, c.getStatus().Routers[0].DSN) }
 
-func (c *cluster) waitForMoveStatus(condition func(*harness.MoveStatus) bool) {
+func (c *cluster) waitForMoveStatus(condition func(*tempcluster.MoveStatus) bool) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()

@@ -13,10 +13,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/bootstrap"
-	"github.com/pgrekey/pgrekey/internal/fence"
-	"github.com/pgrekey/pgrekey/internal/postgres"
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 const (
@@ -41,7 +42,7 @@ func startEventShards(t *testing.T) []*shard {
 	shards := startShards(t, findOldInstallation(t), attachedDatabase, 2, 1)
 	for index, s := range shards {
 		s.createSchema(fmt.Sprintf(eventSchema, index+1))
-		s.execute(grantSQL)
+		s.executeSQL(grantSQL)
 	}
 	return shards
 }
@@ -49,7 +50,7 @@ func startEventShards(t *testing.T) []*shard {
 func startEmptyShards(t *testing.T, database string) []*shard {
 	shards := startShards(t, findNewInstallation(t), database, 2, 1)
 	for _, s := range shards {
-		s.execute(grantSQL)
+		s.executeSQL(grantSQL)
 	}
 	return shards
 }
@@ -69,7 +70,8 @@ func startWriter(t *testing.T, conn *pgx.Conn) (stop func() []string) {
 			}
 			note := fmt.Sprint("note", index)
 			if _, err = conn.Exec(t.Context(), insertEvent, index, index%101, note); err == nil {
-				_, err = conn.Exec(t.Context(), "UPDATE events SET note = note || '+' WHERE customer_id = $1 AND tenant_id = $2 AND note = $3", index, index%101, note)
+				_, err = conn.Exec(t.Context(), "UPDATE events SET note = note || '+' WHERE customer_id = $1 AND tenant_id = $2 AND note = $3",
+					index, index%101, note)
 			}
 			writes = append(writes, "events INSERT "+note, "events UPDATE "+note+"+")
 		}
@@ -101,30 +103,37 @@ func TestMove_DownstreamConsumerSeesEachWriteOnce(t *testing.T) {
 	sources, targets := startEventShards(t), startEmptyShards(t, attachedDatabase)
 	shards := slices.Concat(sources, targets)
 	for _, s := range shards {
-		s.execute("SELECT pg_create_logical_replication_slot('downstream', 'test_decoding')")
+		s.executeSQL("SELECT pg_create_logical_replication_slot('downstream', 'test_decoding')")
 	}
 	c.runCommands("cluster attach --file " + c.writeFile(sources, eventRule+waiver))
 	stopWriter := startWriter(t, c.connectRouter())
-	c.runCommands("reshard run --key tenant_id --targets "+c.writeFile(targets, waiver), "reshard rollback", "reshard cutover", "reshard retire --yes")
+	c.runCommands("reshard run --key tenant_id --targets "+c.writeFile(targets, waiver),
+		"reshard rollback", "reshard cutover", "reshard retire --yes")
 	writes := stopWriter()
 	slices.Sort(writes)
 	require.Equal(t, writes, decodeChanges(t, shards, true))
 	require.Greater(t, len(decodeChanges(t, shards, false)), len(writes)+300)
 
+	// No key function describes the new layout, so only the shards can tell a new cluster.
+	c.deleteNodes("*")
+	c.runCommands("cluster attach --file " + c.writeFile([]*shard{targets[1], targets[0], sources[1], sources[0]}, waiver))
 	c.requireRefusal("reshard abort", "the last move was retired")
+	statusText, statusErr := c.RunCommand(t.Context(), "reshard", "status")
+	require.NoError(t, statusErr)
+	require.Regexp(t, "next +`pgrekey cluster detach`", statusText)
 
 	// No shard loses its decisions while another has a prepared transaction. This one stays in doubt, because it has no coordinator.
 	preparedName := "'pgrekey:" + strings.Repeat("0", 32) + ":missing:shard1_001:'"
-	sources[1].execute("BEGIN; PREPARE TRANSACTION " + preparedName)
+	sources[1].executeSQL("BEGIN; PREPARE TRANSACTION " + preparedName)
 	c.requireRefusal("cluster detach", "is in doubt", "run the command again")
 	require.Contains(t, sources[0].dumpSchema(), "pgrekey")
-	sources[1].execute("ROLLBACK PREPARED " + preparedName)
+	sources[1].executeSQL("ROLLBACK PREPARED " + preparedName)
 
 	// The runbook's last step removes the old shards while the routers keep serving the new ones.
 	router := c.connectRouter()
 	c.runCommands("cluster detach")
 	c.requireRefusal("cluster detach", "no retired shard is attached", "--all")
-	execute(t, router, insertEvent, 1, 1, "after the detachment")
+	executeSQL(t, router, insertEvent, 1, 1, "after the detachment")
 	require.Equal(t, []int{301 + len(writes)/2}, queryColumn[int](t, c.connectRouter(), "SELECT count(*) FROM events"))
 	require.NotContains(t, sources[0].dumpSchema(), "pgrekey")
 	c.runCommands("cluster detach --all")
@@ -136,22 +145,24 @@ func TestMove_DirectClientsAndSequences(t *testing.T) {
 	sources := startEventShards(t)
 	// One shard has neither TLS nor SCRAM.
 	require.NoError(t, sources[1].instances[0].WriteDataFile("pg_hba.conf", "host all all all md5\n"))
-	sources[1].execute("SET password_encryption = md5; ALTER ROLE web PASSWORD 'web-secret'", "ALTER SYSTEM SET ssl = off", "SELECT pg_reload_conf()")
+	sources[1].executeSQL("SET password_encryption = md5; ALTER ROLE web PASSWORD 'web-secret'", "ALTER SYSTEM SET ssl = off",
+		"SELECT pg_reload_conf()")
 	attach := "cluster attach --replicas 1 --file " + c.writeFile(sources, eventRule+waiver)
 	c.runCommands(attach, attach)
 	direct, router := sources[0].connectDirectly(), c.connectRouter()
-	execute(t, direct, insertEvent, 3, 1, "before the move")
+	executeSQL(t, direct, insertEvent, 3, 1, "before the move")
 	_, err := direct.Exec(t.Context(), insertEvent, 1, 1, "misplaced")
 	require.Equal(t, fence.CodeMisplacedRow, postgres.GetSQLState(err))
 
 	c.runCommands("reshard start --wait --shards 2 --key tenant_id", "reshard verify")
 	c.requireRefusal("cluster detach", "a move is running")
-	execute(t, direct, insertEvent, 3, 2, "during the move")
+	executeSQL(t, direct, insertEvent, 3, 2, "during the move")
 	cutover := make(chan error, 1)
 	go func() { cutover <- c.tryCommand("reshard cutover") }()
-	c.waitForMoveStatus(func(status *harness.MoveStatus) bool {
+	c.waitForMoveStatus(func(status *tempcluster.MoveStatus) bool {
 		require.Zero(t, status.MovedRangeCount)
-		return strings.Contains(status.BlockedReason, "role web with application_name 'legacy' from 127.") && strings.Contains(status.BlockedReason, "1 transactions")
+		return strings.Contains(status.BlockedReason, "role web with application_name 'legacy' from 127.") &&
+			strings.Contains(status.BlockedReason, "1 transactions")
 	})
 	require.NoError(t, <-cutover)
 	_, err = direct.Exec(t.Context(), insertEvent, 3, 3, "after the cut")
@@ -160,11 +171,11 @@ func TestMove_DirectClientsAndSequences(t *testing.T) {
 		queryColumn[string](t, router, "SELECT note FROM events WHERE customer_id = 3 AND note <> 'seed' ORDER BY tenant_id"))
 
 	for tenantID := range 20 {
-		execute(t, router, insertEvent, tenantID, tenantID, "on a managed shard")
+		executeSQL(t, router, insertEvent, tenantID, tenantID, "on a managed shard")
 	}
 	highestID := queryColumn[int](t, router, "SELECT max(id) FROM events")[0]
 	c.runCommands("reshard abort")
-	execute(t, direct, insertEvent, 3, 4, "after the abort")
+	executeSQL(t, direct, insertEvent, 3, 4, "after the abort")
 	c.runCommands("cluster detach", "cluster detach")
 	for index, source := range sources {
 		id := queryColumn[int](t, source.connectDirectly(), "SELECT nextval('events_id_seq')")[0]
@@ -185,26 +196,30 @@ func TestMove_FromManagedToAttachedShards(t *testing.T) {
 	run := "reshard run --key tenant_id,account_id --allow-asynchronous-failover --targets " + c.writeFile(targets, "")
 	c.requireRefusal(run, `role "web" cannot log in`, `role "app" cannot log in`)
 	for _, dsn := range c.getStatus().Shards {
-		execute(t, connect(t, dsn.GetPrimary().DSN), "CREATE ROLE web LOGIN PASSWORD 'web-secret'")
+		executeSQL(t, openConnection(t, dsn.GetPrimary().DSN), "CREATE ROLE web LOGIN PASSWORD 'web-secret'")
 	}
 	for _, target := range targets {
-		target.execute("CREATE ROLE app LOGIN PASSWORD " + postgres.QuoteLiteral(router.Config().Password))
+		target.executeSQL("CREATE ROLE app LOGIN PASSWORD " + sqltext.QuoteLiteral(router.Config().Password))
 	}
 	c.requireRefusal(run, `the schema cannot be created`, "grant the administrator the roles that own")
 	for _, target := range targets {
-		target.execute("GRANT app TO mover; GRANT CREATE ON SCHEMA public TO app")
+		target.executeSQL("GRANT app TO mover; GRANT CREATE ON SCHEMA public TO app")
 	}
-	execute(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (1, 2, 3)")
+	executeSQL(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (1, 2, 3)")
 	c.runCommands(run)
-	execute(t, router, "ALTER TABLE invoices ADD rank integer DEFAULT 1; CREATE TABLE reminders (id bigserial PRIMARY KEY, customer_id bigint, tenant_id bigint, account_id bigint)")
-	execute(t, router, "INSERT INTO reminders (customer_id, tenant_id, account_id) VALUES (1, 2, 3)")
-	c.runCommands("reshard retire --yes")
-	execute(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (7, 8, 9)")
-	targets[0].execute("ALTER ROLE mover PASSWORD 'next-secret'")
+	executeSQL(t, router, "ALTER TABLE invoices ADD rank integer DEFAULT 1; CREATE TABLE reminders (id bigserial PRIMARY KEY, "+
+		"customer_id bigint, tenant_id bigint, account_id bigint)")
+	executeSQL(t, router, "INSERT INTO reminders (customer_id, tenant_id, account_id) VALUES (1, 2, 3)")
+	c.deleteNodes("nodes/controller*")
+	c.requireRefusal("cluster up", "are missing: shard2_000 (attached at ", "pgrekey cluster attach")
+	c.runCommands("cluster attach --file "+c.writeFile(targets, waiver), "reshard retire --yes")
+	router = c.connectRouter()
+	executeSQL(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (7, 8, 9)")
+	targets[0].executeSQL("ALTER ROLE mover PASSWORD 'next-secret'")
 	c.runCommands("cluster attach --file " + c.writeYAML(fmt.Sprintf("%sroles: [{name: app, password: %s}]\nshards: ['%s', '%s']",
 		waiver, router.Config().Password, strings.Replace(targets[0].formatDSN(), "mover-", "next-", 1), targets[1].formatDSN())))
 	router = c.connectRouter()
-	execute(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (4, 5, 6)")
+	executeSQL(t, router, "INSERT INTO invoices (customer_id, tenant_id, account_id) VALUES (4, 5, 6)")
 	require.Equal(t, []int{2, 5, 8}, queryColumn[int](t, router, "SELECT tenant_id FROM invoices ORDER BY tenant_id"))
 }
 
@@ -223,28 +238,50 @@ func TestAttach_RefusesWithTheRemedy(t *testing.T) {
 	// A detached cluster keeps running, which spares the other cases its start.
 	c.runCommands(formatAttach(sources, eventRule+waiver), "cluster detach")
 	c.requireRefusal("reshard plan --shards 2 --key tenant_id", "detached")
-	c.requireRefusal(formatAttach([]*shard{sources[1], sources[0]}, eventRule+waiver), `100 rows of table "public"."events" belong on other shards`, "check the key column")
-	c.requireRefusal(formatAttach(sources, strings.Replace(eventRule, "[kinds]", "[]", 1)+waiver), `table "public"."kinds" has no key column`, "reference table")
+	c.requireRefusal(formatAttach([]*shard{sources[1], sources[0]}, eventRule+waiver),
+		`100 rows of table "public"."events" belong on other shards`, "check the key column")
+	c.requireRefusal(formatAttach(sources, strings.Replace(eventRule, "[kinds]", "[]", 1)+waiver), `table "public"."kinds" has no key column`,
+		"reference table")
 	c.requireRefusal(formatAttach([]*shard{sources[0], sources[0]}, eventRule+waiver), "give each shard its own server")
-	c.requireRefusal(formatAttach(sources[1:], strings.Replace(eventRule, "buckets: [0, 1, 0]\n", "", 1)+waiver), "all 100 keys are also in one bucket of 3", "list every shard")
+	c.requireRefusal(formatAttach(sources[1:], strings.Replace(eventRule, "buckets: [0, 1, 0]\n", "", 1)+waiver),
+		"all 100 keys are also in one bucket of 3", "list every shard")
 	for _, test := range []struct{ breakSQL, repairSQL, expected string }{
 		{"ALTER ROLE mover NOREPLICATION", "ALTER ROLE mover REPLICATION", "run ALTER ROLE mover REPLICATION"},
 		{"REVOKE owner FROM mover", "GRANT owner TO mover", "run GRANT owner TO mover"},
-		{"REVOKE EXECUTE ON FUNCTION pg_replication_origin_drop FROM mover", grantSQL, "GRANT EXECUTE ON FUNCTION pg_replication_origin_drop TO mover"},
+		{"REVOKE EXECUTE ON FUNCTION pg_replication_origin_drop FROM mover", grantSQL,
+			"GRANT EXECUTE ON FUNCTION pg_replication_origin_drop TO mover"},
 		{"REVOKE EXECUTE ON FUNCTION pg_replication_origin_oid FROM mover", grantSQL, "cannot use replication origins in database "},
 		{"ALTER ROLE web PASSWORD 'other'", "ALTER ROLE web PASSWORD 'web-secret'", `role "web" cannot log in`},
 		{"CREATE INDEX extra ON events (note)", "DROP INDEX extra", "make the schema the same on every shard"},
+		{"SELECT setval('events_id_seq', 1001)", "SELECT setval('events_id_seq', 200)", "can issue the same values as on another shard"},
 		{"CREATE PUBLICATION everything FOR ALL TABLES", "DROP PUBLICATION everything", "is FOR ALL TABLES"},
-		{"ALTER SYSTEM SET synchronous_standby_names = '*'", "ALTER SYSTEM RESET synchronous_standby_names", "would count the stream of a move as a standby"},
+		{"ALTER SYSTEM SET synchronous_standby_names = '*'", "ALTER SYSTEM RESET synchronous_standby_names",
+			"would count the stream of a move as a standby"},
 	} {
-		sources[1].execute(test.breakSQL, "SELECT pg_reload_conf()")
+		sources[1].executeSQL(test.breakSQL, "SELECT pg_reload_conf()")
 		c.requireRefusal(formatAttach(sources, eventRule+waiver), test.expected)
-		sources[1].execute(test.repairSQL, "SELECT pg_reload_conf()")
+		sources[1].executeSQL(test.repairSQL, "SELECT pg_reload_conf()")
+	}
+	// The duplicate is on the second page of its shard.
+	sources[0].executeSQL("INSERT INTO events SELECT -n, 3, 0, 'import' FROM generate_series(1, 30000) AS n")
+	sources[1].executeSQL("INSERT INTO events VALUES (-7, 1, 0, 'import')")
+	for _, source := range sources {
+		source.executeSQL("CREATE UNIQUE INDEX by_note ON events (note, id)",
+			"CREATE UNIQUE INDEX by_tenant ON events (tenant_id) WHERE note = 'first'")
+	}
+	c.requireRefusal(formatAttach(sources, eventRule+waiver), `"by_tenant" of table "public"."events" lacks (customer_id)`)
+	c.requireRefusal(formatAttach(sources, eventRule+waiver+"assume_unique: [by_tenant]"),
+		`value (-7) of unique constraint "events_pkey"`, `value (import,-7) of unique constraint "by_note"`)
+	for _, source := range sources {
+		source.executeSQL("DROP INDEX by_note, by_tenant", "DELETE FROM events WHERE note = 'import'")
 	}
 	require.Equal(t, originalSchema, sources[0].dumpSchema())
 
 	// A deployed cluster is named by its configuration file, and flags can replace the attachment file.
-	arguments := []string{"cluster", "attach", "--config", c.DataDirectory + "/cluster.yaml", "--file", c.writeYAML(eventRule), "--role", "web=WEB_PASSWORD", "--allow-asynchronous-failover"}
+	arguments := []string{
+		"cluster", "attach", "--config", c.DataDirectory + "/cluster.yaml", "--file", c.writeYAML(eventRule), "--role",
+		"web=WEB_PASSWORD", "--allow-asynchronous-failover",
+	}
 	for _, source := range sources {
 		arguments = append(arguments, "--shard", strings.Replace(source.formatDSN(), ":mover-secret", "", 1))
 	}
@@ -253,7 +290,7 @@ func TestAttach_RefusesWithTheRemedy(t *testing.T) {
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	c.requireRefusal("reshard plan --key tenant_id --targets "+c.writeFile(sources, waiver), "the server is also that of")
-	sources[0].execute("UPDATE pg_database SET datctype = 'C' WHERE datname = current_database()")
+	sources[0].executeSQL("UPDATE pg_database SET datctype = 'C' WHERE datname = current_database()")
 	c.requireRefusal("reshard plan --shards 2 --key tenant_id --assume-unique all", "upper('éiß') = 'éIß'", "LC_CTYPE C.UTF-8")
 	c.requireRefusal(formatAttach(sources, "key: customer_id\nfunction: crc32\nreference_tables: [kinds]\n"+waiver), "already initialized")
 	require.Equal(t, []int{300}, queryColumn[int](t, c.connectRouter(), "SELECT count(*) FROM events"))

@@ -13,10 +13,12 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/postgres"
-	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/base/auth"
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 	// roleSQL gives each server its own salts. The database belongs to a role that cannot log in.
 	roleSQL = `CREATE ROLE owner; ALTER DATABASE %s OWNER TO owner;
 		CREATE ROLE web LOGIN PASSWORD 'web-secret'; CREATE ROLE mover LOGIN PASSWORD 'mover-secret'`
-	// grantSQL is the script in docs/attach.md.
+	// grantSQL is the script in docs/attach.md, for a server without custom settings.
 	grantSQL = `ALTER ROLE mover REPLICATION;
 		GRANT owner, pg_read_all_stats, pg_signal_backend TO mover;
 		GRANT SET ON PARAMETER session_replication_role TO mover;
@@ -47,13 +49,17 @@ type shard struct {
 
 // findOldInstallation returns PostgreSQL 15 if it is installed, else the default.
 func findOldInstallation(t *testing.T) *postgres.Installation {
-	if installation, err := postgres.OpenInstallation("/usr/lib/postgresql/15/bin"); err == nil {
+	shorttest.SkipServerTest(t)
+	installation, err := postgres.OpenInstallation("/usr/lib/postgresql/15/bin")
+	if err == nil {
 		return installation
 	}
+	postgrestest.SkipOldestVersion(t, err)
 	return findNewInstallation(t)
 }
 
 func findNewInstallation(t *testing.T) *postgres.Installation {
+	shorttest.SkipServerTest(t)
 	installation, err := postgres.FindInstallation()
 	require.NoError(t, err)
 	return installation
@@ -61,7 +67,7 @@ func findNewInstallation(t *testing.T) *postgres.Installation {
 
 // startShards starts shards with the roles of roleSQL, each of serverCount servers with quorum commits.
 func startShards(t *testing.T, installation *postgres.Installation, database string, shardCount, serverCount int) []*shard {
-	credentials, err := config.GenerateCredentials()
+	credentials, err := auth.GenerateCredentials()
 	require.NoError(t, err)
 	credentials.AdministratorUser, credentials.ApplicationUser = "postgres", "unused"
 	directory := postgrestest.CreateTempDirectory(t)
@@ -77,7 +83,7 @@ func startShards(t *testing.T, installation *postgres.Installation, database str
 			s.instances = append(s.instances, instance)
 		}
 		s.start()
-		s.execute(fmt.Sprintf(roleSQL, database))
+		s.executeSQL(fmt.Sprintf(roleSQL, database))
 		shards[shardIndex] = s
 	}
 	return shards
@@ -92,7 +98,7 @@ func (s *shard) start() {
 		require.NoError(s.t, standby.WriteDataFile(postgres.StandbySignalName, ""))
 	}
 	for index, instance := range s.instances {
-		settings := instance.Installation.BuildDefaultSettings(32 << 20)
+		settings := postgrestest.BuildSettings(instance.Installation)
 		settings["fsync"], settings["primary_conninfo"] = "off", s.formatPrimaryConnection(index)
 		if len(s.instances) > 1 {
 			settings["synchronous_standby_names"] = "ANY 1 (server0, server1, server2)"
@@ -105,7 +111,8 @@ func (s *shard) start() {
 }
 
 func (s *shard) formatPrimaryConnection(standbyIndex int) string {
-	return s.instances[standbyIndex].FormatPrimaryConnection(s.instances[s.primaryIndex].Address, s.database, fmt.Sprint("server", standbyIndex))
+	return s.instances[standbyIndex].FormatPrimaryConnection(s.instances[s.primaryIndex].Address, s.database,
+		fmt.Sprint("server", standbyIndex))
 }
 
 // formatDSN returns the DSN of the administrator that pgrekey gets, with every server.
@@ -129,7 +136,7 @@ func listSuperuserDSNs(shards []*shard) (dsns []string) {
 	return dsns
 }
 
-func connect(t *testing.T, dsn string) *pgx.Conn {
+func openConnection(t *testing.T, dsn string) *pgx.Conn {
 	t.Helper()
 	conn, err := pgx.Connect(t.Context(), dsn)
 	require.NoError(t, err)
@@ -139,10 +146,11 @@ func connect(t *testing.T, dsn string) *pgx.Conn {
 
 // connectDirectly logs in to the primary as the application.
 func (s *shard) connectDirectly() *pgx.Conn {
-	return connect(s.t, fmt.Sprintf("postgres://web:web-secret@%s/%s?application_name=legacy", s.instances[s.primaryIndex].Address, s.database))
+	return openConnection(s.t, fmt.Sprintf("postgres://web:web-secret@%s/%s?application_name=legacy",
+		s.instances[s.primaryIndex].Address, s.database))
 }
 
-func execute(t *testing.T, conn *pgx.Conn, sql string, arguments ...any) {
+func executeSQL(t *testing.T, conn *pgx.Conn, sql string, arguments ...any) {
 	t.Helper()
 	_, err := conn.Exec(t.Context(), sql, arguments...)
 	require.NoError(t, err, sql)
@@ -157,28 +165,30 @@ func queryColumn[Value any](t *testing.T, conn *pgx.Conn, sql string, arguments 
 }
 
 func (s *shard) connectAsSuperuser() *pgx.Conn {
-	return connect(s.t, s.formatSuperuserDSN(s.primaryIndex))
+	return openConnection(s.t, s.formatSuperuserDSN(s.primaryIndex))
 }
 
-// execute runs each of scripts on the primary as the superuser.
-func (s *shard) execute(scripts ...string) {
+// executeSQL runs each of scripts on the primary as the superuser.
+func (s *shard) executeSQL(scripts ...string) {
 	s.t.Helper()
 	conn := s.connectAsSuperuser()
 	defer conn.Close(s.t.Context())
 	for _, script := range scripts {
-		execute(s.t, conn, script)
+		executeSQL(s.t, conn, script)
 	}
 }
 
 // createSchema creates the objects of schemaSQL for their owner, and gives them to the application.
 func (s *shard) createSchema(schemaSQL string) {
 	s.t.Helper()
-	s.execute("SET ROLE owner", schemaSQL, "GRANT ALL ON ALL TABLES IN SCHEMA public TO web; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO web")
+	s.executeSQL("SET ROLE owner", schemaSQL,
+		"GRANT ALL ON ALL TABLES IN SCHEMA public TO web; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO web")
 }
 
 func (s *shard) dumpSchema() string {
 	s.t.Helper()
-	output, err := exec.Command(findNewInstallation(s.t).GetProgramPath("pg_dump"), "--schema-only", s.formatSuperuserDSN(s.primaryIndex)).CombinedOutput()
+	output, err := exec.Command(findNewInstallation(s.t).GetProgramPath("pg_dump"),
+		"--schema-only", s.formatSuperuserDSN(s.primaryIndex)).CombinedOutput()
 	require.NoError(s.t, err, "%s", output)
 	return restrictKeyPattern.ReplaceAllString(string(output), "")
 }
@@ -201,15 +211,15 @@ func (s *shard) failOver() {
 		if slices.Contains(s.deadIndexes, index) {
 			continue
 		}
-		standbys[index] = connect(s.t, s.formatSuperuserDSN(index))
+		standbys[index] = openConnection(s.t, s.formatSuperuserDSN(index))
 		if lsn := queryColumn[int64](s.t, standbys[index], "SELECT (pg_last_wal_receive_lsn() - '0/0')::bigint")[0]; lsn > highestLSN {
 			highestLSN, s.primaryIndex = lsn, index
 		}
 	}
-	execute(s.t, standbys[s.primaryIndex], "SELECT pg_promote()")
+	executeSQL(s.t, standbys[s.primaryIndex], "SELECT pg_promote()")
 	delete(standbys, s.primaryIndex)
 	for index, conn := range standbys {
-		execute(s.t, conn, "ALTER SYSTEM SET primary_conninfo = "+postgres.QuoteLiteral(s.formatPrimaryConnection(index)))
-		execute(s.t, conn, "SELECT pg_reload_conf()")
+		executeSQL(s.t, conn, "ALTER SYSTEM SET primary_conninfo = "+sqltext.QuoteLiteral(s.formatPrimaryConnection(index)))
+		executeSQL(s.t, conn, "SELECT pg_reload_conf()")
 	}
 }

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +21,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/audit"
 	"github.com/pgrekey/pgrekey/test/faults"
 	"github.com/pgrekey/pgrekey/test/harness"
@@ -46,7 +50,8 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 		return
 	}
 	cluster, err := faults.StartCluster(t.Context(), faults.ClusterOptions{
-		Binary: *binary, ExtraSchema: audit.FormatSchema(), ExtraArguments: []string{"--reference-table", audit.ReferenceTable}, DatasetBytes: 2e6,
+		Binary: *binary, ExtraSchema: audit.FormatSchema(), DatasetBytes: 2e6,
+		ExtraArguments: []string{"--reference-table", audit.ReferenceTable, "--assume-unique", "all", "--assume-colocated", "all"},
 	})
 	record := &audit.Record{}
 	if cluster != nil {
@@ -56,6 +61,8 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 	require.NoError(t, err)
 
 	clients := audit.StartClients(t.Context(), cluster.RouterDSNs, *seed, *isExtended)
+	prober := cluster.StartProber(t.Context()).AddOtherKinds(t.Context())
+	var events []faults.Event
 	logEvent := func(text string) { t.Logf("%6.1f s %s", time.Since(clients.StartTime).Seconds(), text) }
 	random, optionRandom := rand.New(rand.NewPCG(*seed, commandStream)), rand.New(rand.NewPCG(*seed, optionStream))
 	recordSwitchover := func(start time.Time) {
@@ -63,17 +70,23 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 	}
 	for moveCount := 0; err == nil && (moveCount == 0 || time.Since(clients.StartTime) < *duration); moveCount++ {
 		commands := addOptions(optionRandom, planCommands(random, cluster.View.GetState().Map.Current.KeyColumns[0]))
-		err = runMove(t.Context(), &injector{cluster: cluster, random: rand.New(rand.NewPCG(random.Uint64(), 0)), recordSwitchover: recordSwitchover}, commands, logEvent)
+		i := &injector{cluster: cluster, random: rand.New(rand.NewPCG(random.Uint64(), 0)), recordSwitchover: recordSwitchover}
+		err = runMove(t.Context(), i, commands, logEvent)
+		events = append(events, i.events...)
 	}
 	record.Operations = clients.Stop()
 	t.Log(record.FormatSummary())
+	logSlowestOperations(t, record)
 	if *isExtended {
 		logRecoveryCounts(t, cluster)
 	}
 	require.NoError(t, err, "a move did not finish unaided")
+	probes := prober.Stop()
+	assert.Empty(t, strings.Join(faults.CheckTimeLimits(events, probes), "\n"), "writes waited too long")
 
 	dsns, err := cluster.ListOwnerDSNs(t.Context())
 	require.NoError(t, err)
+	require.NoError(t, faults.CheckProbes(t.Context(), probes, dsns))
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		preparedNames, err := faults.QueryColumn[string](t.Context(), dsns, "SELECT gid FROM pg_prepared_xacts")
 		require.NoError(collect, err)
@@ -88,6 +101,7 @@ func TestAudit_KeepsPromisesDuringFaults(t *testing.T) {
 }
 
 func runAuditInSandbox(t *testing.T) {
+	shorttest.SkipServerTest(t)
 	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := faults.CheckSandboxSupport(ctx); err != nil {
@@ -109,9 +123,12 @@ func planCommands(random *rand.Rand, firstKeyColumn string) []string {
 	if firstKeyColumn == key {
 		key = "tenant_id,account_id"
 	}
-	commands := []string{fmt.Sprintf("start --wait --allow-broken-traffic --assume-unique all --assume-colocated all --shards %d --key %s", 2+random.IntN(2), key)}
+	commands := []string{
+		fmt.Sprintf("start --wait --allow-broken-traffic --assume-unique all --assume-colocated all --shards %d --key %s", 2+random.IntN(2), key),
+	}
 	for range 3 {
-		commands = append(commands, fmt.Sprintf("cutover --percent %d", 20+random.IntN(81)), chooseElement(random, "verify", "rollback", "rollback", "resync"))
+		commands = append(commands, fmt.Sprintf("cutover --percent %d", 20+random.IntN(81)),
+			chooseElement(random, "verify", "rollback", "rollback", "resync"))
 	}
 	return append(commands, chooseElement(random, []string{"cutover --percent 70", "abort"}, []string{"cutover", "retire --yes"})...)
 }
@@ -119,11 +136,8 @@ func planCommands(random *rand.Rand, firstKeyColumn string) []string {
 // addOptions chooses the lookup indexes of a move, and whether its backfill is slow enough to replace its snapshots.
 func addOptions(random *rand.Rand, commands []string) []string {
 	commands[0] += chooseElement(random, "", " --lookup names.name", " --lookup counters.id --lookup pairs.id")
-	if random.IntN(2) == 0 {
-		return commands
-	}
-	// Each fault restarts a verification, and at this rate one takes longer than the time between two faults.
-	return append([]string{"throttle --max-snapshot-age 1s --min-rate 400KB --max-rate 400KB", commands[0], "throttle --reset"}, commands[1:]...)
+	throttle := chooseElement(random, "throttle --reset", "throttle --max-snapshot-age 1s --min-rate 400KB --max-rate 400KB")
+	return append([]string{throttle}, commands...)
 }
 
 // runMove runs a move with faults, and then deletes the closed layout without faults.
@@ -157,7 +171,7 @@ func runCommands(ctx context.Context, cluster *faults.Cluster, logEvent func(str
 
 // checkEndedMove requires that the closed layout refuses writes, and that no logical slot retains WAL on the serving one.
 func checkEndedMove(ctx context.Context, cluster *faults.Cluster) error {
-	closedDSNs, closedErr := cluster.ListPrimaryDSNs(ctx, harness.LayoutRetired)
+	closedDSNs, closedErr := cluster.ListPrimaryDSNs(ctx, tempcluster.LayoutRetired)
 	servingDSNs, servingErr := cluster.ListOwnerDSNs(ctx)
 	if err := errors.Join(closedErr, servingErr); err != nil {
 		return err
@@ -177,6 +191,16 @@ func checkEndedMove(ctx context.Context, cluster *faults.Cluster) error {
 		return fmt.Errorf("the serving shards keep the slots %v after the move", slots)
 	}
 	return err
+}
+
+// logSlowestOperations asserts no limit, because these clients also wait for each other's locks.
+func logSlowestOperations(t *testing.T, record *audit.Record) {
+	operations := slices.SortedFunc(slices.Values(record.Operations), func(a, b *audit.Operation) int {
+		return cmp.Compare(b.End-b.Start, a.End-a.Start)
+	})
+	for _, o := range operations[:min(len(operations), 10)] {
+		t.Logf("from %.1f s to %.1f s: %s %s %s: %.100s", o.Start.Seconds(), o.End.Seconds(), o.Kind, o.Outcome, o.Code, o.SQL)
+	}
 }
 
 // saveEvidence keeps the record and the nodes' logs if t has failed.

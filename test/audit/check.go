@@ -109,7 +109,6 @@ func (c *recordChecker) checkWriters(id int64, observed []observation) {
 
 // checkRealTimeOrder requires that no operation ends before the start of one that precedes it in
 // the counter's order: by value, each increment before the reads of its value. That is linearizability.
-// The copies of a reference table commit one after another, so there a read is not ordered before other operations.
 func (c *recordChecker) checkRealTimeOrder(id int64, observed []observation) {
 	computeRank := func(o observation) int64 {
 		if o.Kind == KindIncrement {
@@ -122,7 +121,7 @@ func (c *recordChecker) checkRealTimeOrder(id int64, observed []observation) {
 	})
 	latest := observed[0]
 	for _, o := range observed {
-		if o.End < latest.Start && (id < firstRateID || o.Kind == KindIncrement) {
+		if o.End < latest.Start {
 			c.addViolation("stale value of counter %d: %+v began after the end of %+v", id, *latest.Operation, *o.Operation)
 			return
 		}
@@ -220,5 +219,6 @@ func (r *Record) FormatSummary() string {
 			longest = max(longest, o.End-o.Start)
 		}
 	}
-	return fmt.Sprintf("%d operations %v; successful: %v; the longest of them took %s", len(r.Operations), counts, successCounts, longest.Round(time.Millisecond))
+	return fmt.Sprintf("%d operations %v; successful: %v; the longest of them took %s",
+		len(r.Operations), counts, successCounts, longest.Round(time.Millisecond))
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// buildCorrectRecord returns sequential operations on counter 0, account 0 and name 9, a pair, a rate, the schema and an import, and the rows that they leave.
+// buildCorrectRecord returns sequential operations on counter 0, account 0 and name 9, a pair, a rate,
+// the schema and an import, and the rows that they leave.
 func buildCorrectRecord() *Record {
 	record := &Record{
 		Operations: []*Operation{
@@ -21,7 +22,10 @@ func buildCorrectRecord() *Record {
 			{Kind: KindInsertName, Subjects: []int64{9}, Account: 4, Rows: [][]int64{{4}}},
 			{Kind: KindDeleteName, Subjects: []int64{9}, Rows: [][]int64{{4}}},
 			{Kind: KindReadName, Subjects: []int64{9}},
-			{Kind: KindIncrement, IsAtomic: true, Subjects: []int64{firstPairID, firstPairID + 1}, Rows: [][]int64{{firstPairID, 1, 9, 1}, {firstPairID + 1, 1, 9, 1}}},
+			{
+				Kind: KindIncrement, IsAtomic: true, Subjects: []int64{firstPairID, firstPairID + 1},
+				Rows: [][]int64{{firstPairID, 1, 9, 1}, {firstPairID + 1, 1, 9, 1}},
+			},
 			{Kind: KindIncrement, Subjects: []int64{firstRateID}, Rows: [][]int64{{firstRateID, 1, 10, 1}}},
 			{Kind: KindReadCounters, Subjects: []int64{firstRateID}, Rows: [][]int64{{firstRateID, 1, 10, 1}}},
 			{Kind: KindMigrate},

@@ -148,7 +148,8 @@ func (c *client) incrementCounter(ctx context.Context, o *Operation) error {
 	if o.Kind = KindIncrement; isMobile(o.Subjects[0]) && c.random.IntN(3) > 0 {
 		keyChange = fmt.Sprintf(", %s = %d", []string{"customer_id", "account_id"}[c.random.IntN(2)], c.random.IntN(customerCount))
 	}
-	return c.sendStatement(ctx, o, "UPDATE counters SET value = value + 1, operation_id = $1"+keyChange+" WHERE "+condition+" RETURNING "+counterColumns, o.ID)
+	return c.sendStatement(ctx, o, "UPDATE counters SET value = value + 1, operation_id = $1"+keyChange+" WHERE "+
+		condition+" RETURNING "+counterColumns, o.ID)
 }
 
 // incrementLockedCounter computes the value in the client, so only the row lock prevents a lost update.
@@ -156,11 +157,13 @@ func (c *client) incrementLockedCounter(ctx context.Context, o *Operation) error
 	o.Kind = KindIncrement
 	condition := c.chooseCounter(o)
 	return c.runTransaction(ctx, "READ COMMITTED", func() error {
-		if err := c.sendStatement(ctx, o, "SELECT "+counterColumns+" FROM counters WHERE "+condition+" FOR UPDATE"); err != nil || len(o.Rows) != 1 {
+		if err := c.sendStatement(ctx, o, "SELECT "+counterColumns+" FROM counters WHERE "+condition+" FOR UPDATE"); err != nil ||
+			len(o.Rows) != 1 {
 			return err
 		}
 		c.pauseRandomly()
-		return c.sendStatement(ctx, o, "UPDATE counters SET value = $1, operation_id = $2 WHERE "+condition+" RETURNING "+counterColumns, o.Rows[0][1]+1, o.ID)
+		return c.sendStatement(ctx, o, "UPDATE counters SET value = $1, operation_id = $2 WHERE "+condition+" RETURNING "+counterColumns,
+			o.Rows[0][1]+1, o.ID)
 	})
 }
 
@@ -207,12 +210,14 @@ func (c *client) transferAmount(ctx context.Context, o *Operation) error {
 		}
 		for index, change := range []int64{-amount, amount} {
 			c.pauseRandomly()
-			if _, err := c.conn.Exec(ctx, "UPDATE wallets SET balance = $1 WHERE slot = $2 AND "+condition, balances[slots[index]][0]+change, slots[index]); err != nil {
+			if _, err := c.conn.Exec(ctx, "UPDATE wallets SET balance = $1 WHERE slot = $2 AND "+condition,
+				balances[slots[index]][0]+change, slots[index]); err != nil {
 				return err
 			}
 		}
 		return c.sendStatement(ctx, o, `INSERT INTO transfers (customer_id, tenant_id, account_id, operation_id, source_slot, target_slot, amount)
-			VALUES ($1, $2, $3, $4, $5, $6, $7) RETURNING id`, o.Account%customerCount, o.Account%tenantCount, o.Account, o.ID, slots[0], slots[1], amount)
+			VALUES ($1, $2, $3, $4, $5, $6, $7) RETURNING id`, o.Account%customerCount, o.Account%tenantCount, o.Account,
+			o.ID, slots[0], slots[1], amount)
 	})
 }
 
@@ -231,7 +236,8 @@ func (c *client) sumWalletsInSnapshot(ctx context.Context, o *Operation) error {
 	return c.runTransaction(ctx, "REPEATABLE READ READ ONLY", func() error {
 		total := []int64{0, 0}
 		for slot := range walletCount {
-			if err := c.sendStatement(ctx, o, "SELECT balance FROM wallets WHERE slot = $1 AND "+formatKeyCondition(o.Subjects[0], 0), slot); err != nil {
+			if err := c.sendStatement(ctx, o, "SELECT balance FROM wallets WHERE slot = $1 AND "+formatKeyCondition(o.Subjects[0], 0),
+				slot); err != nil {
 				return err
 			}
 			for _, row := range o.Rows {

@@ -23,7 +23,8 @@ func (c *client) sendPairStatement(ctx context.Context, o *Operation, sql string
 
 func (c *client) incrementPair(ctx context.Context, o *Operation) error {
 	o.Kind, o.IsAtomic = KindIncrement, true
-	return c.sendPairStatement(ctx, o, "UPDATE pairs SET value = value + 1, operation_id = $1 WHERE "+c.choosePair(o)+" RETURNING "+counterColumns, o.ID)
+	return c.sendPairStatement(ctx, o,
+		"UPDATE pairs SET value = value + 1, operation_id = $1 WHERE "+c.choosePair(o)+" RETURNING "+counterColumns, o.ID)
 }
 
 // incrementPairInTransaction also gives the odd counter, and by cascade its child, a new tenant_id half of the time.
@@ -61,7 +62,8 @@ func (c *client) readPairs(ctx context.Context, o *Operation) error {
 
 func (c *client) incrementRate(ctx context.Context, o *Operation) error {
 	o.Kind, o.Subjects = KindIncrement, []int64{firstRateID + c.random.Int64N(rateCount)}
-	return c.sendStatement(ctx, o, `UPDATE rates SET value = value + 1, operation_id = $1 WHERE id = $2 RETURNING `+counterColumns, o.ID, o.Subjects[0])
+	return c.sendStatement(ctx, o, `UPDATE rates SET value = value + 1, operation_id = $1 WHERE id = $2 RETURNING `+counterColumns,
+		o.ID, o.Subjects[0])
 }
 
 // readRate reads the copy on the shard that owns a random account.
@@ -74,7 +76,9 @@ func (c *client) readRate(ctx context.Context, o *Operation) error {
 // incrementSamples updates every row of samples in one statement, which may also change a key of some of them.
 func (c *client) incrementSamples(ctx context.Context, o *Operation) error {
 	o.Kind, o.Subjects = KindIncrement, []int64{bulkID}
-	keyChange := []string{"", "", ", customer_id = (customer_id + (id % 8 = 0)::integer) % 17", ", tenant_id = (tenant_id + (id % 8 = 0)::integer) % 50"}[c.random.IntN(4)]
+	keyChange := []string{
+		"", "", ", customer_id = (customer_id + (id % 8 = 0)::integer) % 17", ", tenant_id = (tenant_id + (id % 8 = 0)::integer) % 50",
+	}[c.random.IntN(4)]
 	err := c.sendStatement(ctx, o, "UPDATE samples SET value = value + 1, operation_id = $1"+keyChange+" RETURNING value, operation_id", o.ID)
 	o.Rows = mergeSamples(o.Rows)
 	return err
@@ -89,14 +93,16 @@ func (c *client) writeIndexedName(ctx context.Context, o *Operation) error {
 	switch {
 	case !c.isNamePresent:
 		o.Kind = KindInsertName
-		return c.sendStatement(ctx, o, "INSERT INTO names (customer_id, tenant_id, account_id, name) VALUES ($1, $2, $3, $4) RETURNING account_id",
+		return c.sendStatement(ctx, o,
+			"INSERT INTO names (customer_id, tenant_id, account_id, name) VALUES ($1, $2, $3, $4) RETURNING account_id",
 			o.Account, o.Account, o.Account, c.name)
 	case c.random.IntN(3) == 0:
 		o.Kind = KindDeleteName
 		return c.sendStatement(ctx, o, "DELETE FROM names WHERE "+c.chooseNameCondition()+" RETURNING account_id")
 	}
 	o.Kind = KindMoveName
-	return c.sendStatement(ctx, o, "UPDATE names SET customer_id = $1, tenant_id = $2, account_id = $3 WHERE "+c.chooseNameCondition()+" RETURNING account_id",
+	return c.sendStatement(ctx, o, "UPDATE names SET customer_id = $1, tenant_id = $2, account_id = $3 WHERE "+
+		c.chooseNameCondition()+" RETURNING account_id",
 		o.Account, o.Account, o.Account)
 }
 
@@ -157,6 +163,7 @@ func (c *client) readCounterByPoint(ctx context.Context, o *Operation) error {
 	accounts := listAccounts(func(account int64) bool { return account%customerCount == customer && !isMobile(account) })
 	id := accounts[c.random.IntN(len(accounts))]
 	o.Kind, o.Subjects = KindReadCounters, []int64{id}
-	return c.sendStatement(ctx, o, "SELECT id, value, operation_id, 1 FROM counters WHERE id = $1 AND customer_id = $2 AND tenant_id = $3 AND account_id = $4",
+	return c.sendStatement(ctx, o,
+		"SELECT id, value, operation_id, 1 FROM counters WHERE id = $1 AND customer_id = $2 AND tenant_id = $3 AND account_id = $4",
 		id, customer, id%tenantCount, id)
 }

@@ -17,10 +17,11 @@ func (c *recordChecker) mergeCopies(table string, rows [][]int64) [][]int64 {
 	return distinctRows
 }
 
-// checkPairs requires that both counters of a pair have the same value and writer, under locks and in the stored rows.
+// checkPairs requires that both counters of a pair have the same value and writer, in every statement and in the stored rows.
 func (c *recordChecker) checkPairs() {
 	for _, o := range c.Operations {
-		if o.IsAtomic && o.Outcome == OutcomeSucceeded && len(o.Rows) == 2 && !slices.Equal(o.Rows[0][1:], o.Rows[1][1:]) {
+		isPair := len(o.Subjects) == 2 && o.Subjects[0] >= firstPairID && o.Subjects[0] < firstPairID+2*pairCount
+		if isPair && o.Outcome == OutcomeSucceeded && len(o.Rows) == 2 && !slices.Equal(o.Rows[0][1:], o.Rows[1][1:]) {
 			c.addViolation("partial transaction: %+v", *o)
 		}
 	}

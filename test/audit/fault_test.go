@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/timeutil"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/test/faults"
 )
 
@@ -20,6 +20,9 @@ type injector struct {
 	snapshot *faults.Disk
 	// recordSwitchover is called when a switchover that began at start has succeeded without a fault.
 	recordSwitchover func(start time.Time)
+	// limits has the class, the target and the failed shards of each single fault, by name. The others have no time limit.
+	limits map[string]faults.Event
+	events []faults.Event
 }
 
 // fault is a name and the function that begins the fault.
@@ -30,6 +33,12 @@ type fault struct {
 
 func chooseElement[Element any](random *rand.Rand, elements ...Element) Element {
 	return elements[random.IntN(len(elements))]
+}
+
+// limitFault records the time limit of f, and returns f.
+func (i *injector) limitFault(f fault, class faults.Class, target string, failedShards ...string) fault {
+	i.limits[f.name] = faults.Event{Class: class, Target: target, FailedShards: failedShards}
+	return f
 }
 
 // chooseFault prefers the primaries of the shards that are in use.
@@ -71,29 +80,46 @@ func (i *injector) chooseFault(ctx context.Context, leader string, logEvent func
 	killPrimary := fault{"kill the primary " + primary.String(), func() (faults.Heal, error) { return faults.Kill(c.SelectInstance(primary)) }}
 	controller := chooseElement(i.random, c.ListControllers()...)
 	disk := chooseElement(i.random, c.GetInstanceDisk(primary), c.GetInstanceDisk(standby), c.GetControllerDisk(leader))
+	i.limits = map[string]faults.Event{}
+	limitFailover := func(f fault) fault {
+		if strings.HasPrefix(f.name, "kill") {
+			return i.limitFault(f, faults.ClassPrimaryCrash, "", primary.Shard)
+		}
+		return i.limitFault(f, faults.ClassPrimarySilence, "", primary.Shard)
+	}
+	limitProcess := func(f fault, failedRouter string) fault { return i.limitFault(f, faults.ClassProcess, failedRouter) }
 	return chooseElement(i.random,
-		signalProcesses("the primary "+primary.String(), c.SelectInstance(primary)),
-		signalProcesses("the postmaster of "+primary.String(), c.SelectPostmaster(primary)),
-		signalProcesses("the standby "+standby.String(), c.SelectInstance(standby)),
-		signalProcesses("the agent "+primary.Host, faults.SelectNode(primary.Host)),
-		signalProcesses("all of "+primary.Host, c.SelectHost(primary.Host)),
-		signalProcesses("the leader "+leader, faults.SelectNode(leader)),
-		signalProcesses(router, faults.SelectNode(router)),
-		isolateNodes(primary.Host, router), isolateNodes(primary.Host, router, leader), isolateNodes(leader),
-		fault{"keep the map from " + router, func() (faults.Heal, error) {
+		limitFailover(signalProcesses("the primary "+primary.String(), c.SelectInstance(primary))),
+		limitFailover(signalProcesses("the postmaster of "+primary.String(), c.SelectPostmaster(primary))),
+		limitProcess(signalProcesses("the standby "+standby.String(), c.SelectInstance(standby)), ""),
+		limitProcess(signalProcesses("the agent "+primary.Host, faults.SelectNode(primary.Host)), ""),
+		i.limitFault(signalProcesses("all of "+primary.Host, c.SelectHost(primary.Host)),
+			faults.ClassPrimarySilence, "", c.ListPrimaryShards(primary.Host)...),
+		limitProcess(signalProcesses("the leader "+leader, faults.SelectNode(leader)), ""),
+		limitProcess(signalProcesses(router, faults.SelectNode(router)), router),
+		isolateNodes(primary.Host, router), isolateNodes(primary.Host, router, leader), limitProcess(isolateNodes(leader), ""),
+		limitProcess(fault{"keep the map from " + router, func() (faults.Heal, error) {
 			return c.Partition(faults.Link{From: []string{router}, To: c.ListControllers()})
-		}},
-		fault{"stop the replication of " + primary.String() + " and kill it", func() (faults.Heal, error) { return i.killUnreplicatedPrimary(primary) }},
+		}}, router),
+		fault{
+			"stop the replication of " + primary.String() + " and kill it", func() (faults.Heal, error) {
+				return i.killUnreplicatedPrimary(primary)
+			},
+		},
 		fault{"wipe " + disk.Name, disk.Wipe},
 		i.chooseSnapshotFault(disk),
-		i.overlapFaults(chooseElement(i.random, signalProcesses(controller, faults.SelectNode(controller)), fault{"wipe " + controller, c.GetControllerDisk(controller).Wipe}),
-			chooseElement(i.random, killPrimary, fault{"kill the leader " + leader, func() (faults.Heal, error) { return faults.Kill(faults.SelectNode(leader)) }})),
+		i.overlapFaults(chooseElement(i.random, signalProcesses(controller, faults.SelectNode(controller)),
+			fault{"wipe " + controller, c.GetControllerDisk(controller).Wipe}),
+			chooseElement(i.random, killPrimary, fault{
+				"kill the leader " + leader, func() (faults.Heal, error) { return faults.Kill(faults.SelectNode(leader)) },
+			})),
 		switchover, switchover,
 		i.overlapFaults(fault{switchover.name, func() (faults.Heal, error) {
 			done := make(chan bool, 1)
 			go func() { done <- switchPrimary() }()
 			return func() error { <-done; return nil }, nil
-		}}, chooseElement(i.random, killPrimary, signalProcesses("all of "+standby.Host, c.SelectHost(standby.Host)), signalProcesses(leader, faults.SelectNode(leader)))),
+		}}, chooseElement(i.random, killPrimary, signalProcesses("all of "+standby.Host, c.SelectHost(standby.Host)),
+			signalProcesses(leader, faults.SelectNode(leader)))),
 		i.overlapFaults(chooseElement(i.random, signalProcesses("the standby "+standby.String(), c.SelectInstance(standby)),
 			fault{"wipe " + standby.String(), c.GetInstanceDisk(standby).Wipe}), killPrimary))
 }
@@ -152,6 +178,9 @@ func (i *injector) injectFaults(ctx context.Context, stop <-chan struct{}, logEv
 		if err != nil {
 			return err
 		}
+		if count := len(i.events); count > 0 && i.events[count-1].EndTime == 0 {
+			i.events[count-1].EndTime = faults.GetTime()
+		}
 		select {
 		case <-stop:
 			return nil
@@ -163,6 +192,9 @@ func (i *injector) injectFaults(ctx context.Context, stop <-chan struct{}, logEv
 		}
 		next := i.chooseFault(ctx, leader, logEvent)
 		logEvent("fault: " + next.name)
+		event := i.limits[next.name]
+		event.Kind, event.StartTime = next.name, faults.GetTime()
+		i.events = append(i.events, event)
 		heal, err := next.inject()
 		if err != nil && !errors.Is(err, faults.ErrNoTarget) {
 			return fmt.Errorf("%s: %w", next.name, err)

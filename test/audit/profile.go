@@ -31,13 +31,20 @@ var profiles = []profile{
 		(*client).listCounters, (*client).transferAmount, (*client).transferAmount, (*client).sumWallets, (*client).sumWalletsInSnapshot,
 		(*client).writeName, (*client).writeName, (*client).readName,
 	}},
-	{clientCount: 3, pause: (*client).pauseRandomly, steps: []step{(*client).incrementPair, (*client).incrementPairInTransaction, (*client).readLockedPair}},
+	{
+		clientCount: 3, pause: (*client).pauseRandomly, steps: []step{
+			(*client).incrementPair, (*client).incrementPairInTransaction, (*client).readLockedPair,
+		},
+	},
 	{clientCount: 2, pause: (*client).pauseRandomly, steps: []step{(*client).readPairs, (*client).readRate}},
-	{clientCount: 2, pause: (*client).pauseRandomly, steps: []step{(*client).writeIndexedName, (*client).readIndexedName, (*client).readIndexedName}},
+	{
+		clientCount: 2, pause: (*client).pauseRandomly, steps: []step{
+			(*client).writeIndexedName, (*client).readIndexedName, (*client).readIndexedName,
+		},
+	},
 	{clientCount: 2, pause: createRandomPause(time.Second), steps: []step{(*client).incrementRate}},
 	{clientCount: 1, pause: createRandomPause(3 * time.Second), steps: []step{(*client).incrementSamples}},
-	// Each migration restarts the streams and any verification.
-	{clientCount: 1, pause: createRandomPause(10 * time.Second), steps: []step{(*client).addColumn, (*client).readAddedColumn}},
+	{clientCount: 1, pause: createRandomPause(4 * time.Second), steps: []step{(*client).addColumn, (*client).readAddedColumn}},
 	// A router batches point reads only while six are in flight for one shard.
 	{clientCount: 20, pause: (*client).waitForNextBurst, isSynchronized: true, steps: []step{(*client).readCounterByPoint}},
 	{clientCount: 1, pause: createRandomPause(time.Second), steps: []step{(*client).importLines}},

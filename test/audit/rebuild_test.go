@@ -33,7 +33,9 @@ func (i *injector) chooseRebuildFault(instances []faults.Instance, logEvent func
 		}}, primary, successor
 		secondFaults = []fault{wipeSuccessor, {"restore the snapshot of " + successor.String(), c.GetInstanceDisk(successor).RestoreSnapshot}}
 		if i.random.IntN(2) == 0 { // The watermark cannot advance, so the former primary needs a base backup beside its data.
-			steps = []fault{{"keep the successor's WAL from " + lagging.Host, func() (faults.Heal, error) { return i.stopReplication(successor, lagging) }}}
+			steps = []fault{
+				{"keep the successor's WAL from " + lagging.Host, func() (faults.Heal, error) { return i.stopReplication(successor, lagging) }},
+			}
 		}
 	}
 	second := chooseElement(i.random, append(secondFaults,

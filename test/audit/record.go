@@ -132,7 +132,9 @@ func (r *Record) ReadTables(ctx context.Context, dsn string) error {
 	}
 	defer conn.Close(ctx)
 	r.ShardCount++
-	for index, table := range []*[][]int64{&r.Counters, &r.Wallets, &r.Transfers, &r.Names, &r.Rates, &r.Samples, &r.Migrations, &r.AddedColumns, &r.Imports} {
+	for index, table := range []*[][]int64{
+		&r.Counters, &r.Wallets, &r.Transfers, &r.Names, &r.Rates, &r.Samples, &r.Migrations, &r.AddedColumns, &r.Imports,
+	} {
 		rows, err := queryRows(ctx, conn, tableQueries[index])
 		if err != nil {
 			return err

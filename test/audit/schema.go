@@ -33,7 +33,8 @@ const counterColumns = "id, value, operation_id, (md5(body) = digest)::integer"
 
 // tableQueries is in the order of the tables of Record.
 var tableQueries = []string{
-	"SELECT " + counterColumns + " FROM public.counters UNION ALL SELECT " + counterColumns + " FROM public.pairs NATURAL JOIN public.pair_children",
+	"SELECT " + counterColumns + " FROM public.counters UNION ALL SELECT " + counterColumns +
+		" FROM public.pairs NATURAL JOIN public.pair_children",
 	"SELECT account_id, slot, balance FROM public.wallets",
 	"SELECT id, operation_id, account_id, source_slot, target_slot, amount FROM public.transfers",
 	"SELECT name, account_id FROM public.names",

@@ -15,6 +15,8 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
 )
 
 const (
@@ -38,6 +40,7 @@ type Page struct {
 // OpenPage loads url in $PGREKEY_TEST_BROWSER, or in the chromium on PATH. Without either it skips the test.
 func OpenPage(t *testing.T, url string) *Page {
 	t.Helper()
+	shorttest.SkipServerTest(t)
 	configured := os.Getenv("PGREKEY_TEST_BROWSER")
 	path, err := exec.LookPath(cmp.Or(configured, "chromium"))
 	if err != nil && configured == "" {
@@ -90,17 +93,34 @@ func (p *Page) GetText(id string) string {
 // WaitForText waits until GetText contains expected.
 func (p *Page) WaitForText(id, expected string) {
 	p.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !strings.Contains(p.GetText(id), expected) && time.Now().Before(deadline); {
+	text := p.GetText(id)
+	for deadline := time.Now().Add(waitTimeout); !strings.Contains(text, expected) && time.Now().Before(deadline); text = p.GetText(id) {
 		time.Sleep(pollInterval)
 	}
-	require.Contains(p.t, p.GetText(id), expected, p.ListMessages())
+	require.Contains(p.t, text, expected, p.ListMessages())
 }
 
 // MoveMouse points at the first canvas in the element with id. x and y are shares of its size.
 func (p *Page) MoveMouse(id string, x, y float64) {
 	p.t.Helper()
-	box := Evaluate[struct{ X, Y, Width, Height float64 }](p, fmt.Sprintf("document.querySelector('#%s canvas').getBoundingClientRect().toJSON()", id))
-	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, box.X+x*box.Width, box.Y+y*box.Height)))
+	box := Evaluate[struct{ X, Y, Width, Height float64 }](p,
+		fmt.Sprintf("document.querySelector('#%s canvas').getBoundingClientRect().toJSON()", id))
+	require.NoError(p.t,
+		chromedp.Do(p.ctx, chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, box.X+x*box.Width, box.Y+y*box.Height)))
+}
+
+// SetWidth resizes the window to width CSS pixels.
+func (p *Page) SetWidth(width int64) {
+	p.t.Helper()
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.EmulateViewport(width, height)))
+}
+
+// WaitUntil waits until the JavaScript expression condition is true.
+func (p *Page) WaitUntil(condition string) {
+	p.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !Evaluate[bool](p, condition); time.Sleep(pollInterval) {
+		require.True(p.t, time.Now().Before(deadline), "timed out waiting until %s: %v", condition, p.ListMessages())
+	}
 }
 
 // MeasureColorShare returns the share of the pixels of the first canvas in the element with id that have color, as 0xRRGGBB.

@@ -12,37 +12,34 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/rpc"
-	"github.com/pgrekey/pgrekey/test/checker"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
+	"github.com/pgrekey/pgrekey/internal/demo/checker"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 	"github.com/pgrekey/pgrekey/test/deployment/worker"
-	"github.com/pgrekey/pgrekey/test/workload"
 )
 
-// The kinds of machine.
-const (
-	machineHost       = "host"
-	machineController = "controller"
-	machineLoad       = "load"
-)
+// clientIndexStride is the number of generators that one worker may start between two resets.
+const clientIndexStride = 4096
 
 // machines is the workers of a run.
 type machines struct {
 	client *http.Client
-	// kinds has the kind of each machine by its worker's address. A machine with several kinds has the last of the list above.
-	kinds         map[string]string
+	// names has the name of each machine by its worker's address: that of a host, or else of a controller, or else its address.
+	names         map[string]string
 	loadAddresses []string
 	// seedAddresses has the worker for each host name.
 	seedAddresses map[string]string
 	// clockOffsets has bounds that include every measurement of each load machine's clock.
-	clockOffsets   map[string]worker.ClockOffset
-	generatorCount int64
+	clockOffsets map[string]worker.ClockOffset
 }
 
 // connectMachines uses the workers at workerPort of every machine or, if loadMachines is empty, starts one in this process.
 func connectMachines(ctx context.Context, node *config.Node, loadMachines []string, workerPort int) (*machines, error) {
 	m := &machines{
-		client: rpc.NewHTTPClient(node.Credentials), kinds: map[string]string{}, seedAddresses: map[string]string{}, clockOffsets: map[string]worker.ClockOffset{},
+		client: rpc.NewHTTPClient(node.Credentials), names: map[string]string{}, seedAddresses: map[string]string{},
+		clockOffsets: map[string]worker.ClockOffset{},
 	}
 	formatAddress := func(machine string) string { return net.JoinHostPort(machine, strconv.Itoa(workerPort)) }
 	if len(loadMachines) == 0 {
@@ -53,24 +50,25 @@ func connectMachines(ctx context.Context, node *config.Node, loadMachines []stri
 		go func() { _ = worker.Serve(ctx, node, listener) }() // Its clients report a failure.
 		loadMachines, formatAddress = []string{""}, func(string) string { return listener.Addr().String() }
 	}
-	for _, host := range node.Hosts {
-		m.kinds[formatAddress(host.Address)], m.seedAddresses[host.Name] = machineHost, formatAddress(host.Address)
-	}
-	for _, controller := range node.Controllers {
-		m.kinds[formatAddress(controller.Address)] = machineController
-	}
 	for _, machine := range loadMachines {
 		address := formatAddress(machine)
 		if slices.Contains(m.loadAddresses, address) {
 			return nil, fmt.Errorf("the load machine %s is listed twice", machine)
 		}
-		m.kinds[address], m.loadAddresses = machineLoad, append(m.loadAddresses, address)
+		m.names[address], m.loadAddresses = machine, append(m.loadAddresses, address)
+	}
+	for _, controller := range node.Controllers {
+		m.names[formatAddress(controller.Address)] = controller.Name
+	}
+	for _, host := range node.Hosts {
+		m.names[formatAddress(host.Address)], m.seedAddresses[host.Name] = host.Name, formatAddress(host.Address)
 	}
 	return m, nil
 }
 
 // callWorkers calls method on each address in requests, in parallel, and returns the responses by address.
-func callWorkers[Request, Response any](ctx context.Context, m *machines, method worker.Method[Request, Response], requests map[string]Request) (map[string]Response, error) {
+func callWorkers[Request, Response any](ctx context.Context, m *machines, method worker.Method[Request, Response], requests map[string]Request,
+) (map[string]Response, error) {
 	responses := map[string]Response{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -87,13 +85,31 @@ func callWorkers[Request, Response any](ctx context.Context, m *machines, method
 	return responses, err
 }
 
-func (m *machines) resetWorkers(ctx context.Context, dataset workload.DatasetOptions) error {
-	requests := map[string]workload.DatasetOptions{}
-	for address := range m.kinds {
-		requests[address] = dataset
+// resetWorkers omits the workers at keptAddresses.
+func (m *machines) resetWorkers(ctx context.Context, dataset workload.DatasetOptions, keptAddresses []string) error {
+	requests := map[string]worker.ResetRequest{}
+	for address := range m.names {
+		if !slices.Contains(keptAddresses, address) {
+			loadIndex := max(slices.Index(m.loadAddresses, address), 0)
+			requests[address] = worker.ResetRequest{Dataset: dataset, FirstClientIndex: int64(loadIndex) * clientIndexStride}
+		}
 	}
 	_, err := callWorkers(ctx, m, worker.Reset, requests)
 	return errors.Join(err, m.measureClocks(ctx))
+}
+
+// resumeWorkers keeps the history of an earlier run. The drift between several clocks since that run would be unknown.
+func (m *machines) resumeWorkers(ctx context.Context, dataset workload.DatasetOptions) error {
+	if len(m.loadAddresses) > 1 {
+		return fmt.Errorf("there are %d load machines, but only one can continue a history", len(m.loadAddresses))
+	}
+	seeded, err := worker.GetDataset.Call(ctx, m.client, m.loadAddresses[0], false)
+	if err != nil {
+		return err
+	} else if seeded != dataset {
+		return fmt.Errorf("its dataset is %+v; expected %+v", seeded, dataset)
+	}
+	return errors.Join(m.setLoad(ctx, nil), m.resetWorkers(ctx, dataset, m.loadAddresses))
 }
 
 // seedShards seeds the primary at each of dsns from the host with the same index in hostNames.
@@ -111,14 +127,12 @@ func (m *machines) seedShards(ctx context.Context, dsns, hostNames []string) err
 }
 
 // setLoad deals loads out to the load machines in turn, and replaces their generators.
-func (m *machines) setLoad(ctx context.Context, loads []worker.Load) error {
-	requests := map[string][]worker.Load{}
+func (m *machines) setLoad(ctx context.Context, loads []experiment.Load) error {
+	requests := map[string][]experiment.Load{}
 	for _, address := range m.loadAddresses {
 		requests[address] = nil
 	}
 	for index, load := range loads {
-		load.ClientIndex = m.generatorCount
-		m.generatorCount++
 		address := m.loadAddresses[index%len(m.loadAddresses)]
 		requests[address] = append(requests[address], load)
 	}

@@ -8,10 +8,10 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/pgrekey/pgrekey/test/checker"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/history"
 )
 
 // minOutageDuration is the shortest wait of a probe that counts as an outage without an election.
@@ -50,20 +50,18 @@ type Latencies struct {
 
 // Result is the result of Run.
 type Result struct {
-	Timeline
-	Moves []*Move `json:"moves"`
+	experiment.Result
 	// ClockUncertainty bounds the difference between the clocks of the load machines.
-	ClockUncertainty time.Duration   `json:"clock_uncertainty_ns"`
-	Outages          []Outage        `json:"outages"`
-	WithoutMove      Latencies       `json:"-"`
-	DuringMove       Latencies       `json:"-"`
-	Report           *checker.Report `json:"checker"`
+	ClockUncertainty time.Duration `json:"clock_uncertainty_ns"`
+	Outages          []Outage      `json:"outages"`
+	WithoutMove      Latencies     `json:"-"`
+	DuringMove       Latencies     `json:"-"`
 }
 
 // MeasureProbes returns the outages and latencies of probes, which it sorts.
-func MeasureProbes(probes []faults.Probe, timeline Timeline) *Result {
+func MeasureProbes(probes []faults.Probe, timeline experiment.Timeline) *Result {
 	slices.SortFunc(probes, func(a, b faults.Probe) int { return cmp.Compare(a.StartTime, b.StartTime) })
-	result := &Result{Timeline: timeline}
+	result := &Result{Result: experiment.Result{Timeline: timeline}}
 	result.findOutages(probes)
 	failovers := slices.DeleteFunc(slices.Clone(result.Outages), func(outage Outage) bool { return outage.Cause == CauseOther })
 	for _, probe := range probes {
@@ -77,7 +75,7 @@ func MeasureProbes(probes []faults.Probe, timeline Timeline) *Result {
 			}
 		}
 		latencies := &result.DuringMove
-		if timeline.FindPhase(probe.StartTime) == PhaseNone {
+		if timeline.FindPhase(probe.StartTime) == experiment.PhaseNone {
 			latencies = &result.WithoutMove
 		}
 		switch latency := time.Duration(probe.EndTime - probe.StartTime); {
@@ -108,8 +106,8 @@ func (r *Result) findOutages(probes []faults.Probe) {
 	}
 }
 
-func (t *Timeline) findCause(outage *Outage) Cause {
-	for _, election := range t.Elections {
+func (r *Result) findCause(outage *Outage) Cause {
+	for _, election := range r.Elections {
 		if outage.containsTime(election.Time) && election.Shard == outage.Shard {
 			if election.IsCrash {
 				return CauseCrash
@@ -122,7 +120,7 @@ func (t *Timeline) findCause(outage *Outage) Cause {
 
 func (r *Result) listDurations(cause Cause, isDuringMove bool) (durations []time.Duration) {
 	for _, outage := range r.Outages {
-		if outage.Cause == cause && (outage.Phase != PhaseNone) == isDuringMove {
+		if outage.Cause == cause && (outage.Phase != experiment.PhaseNone) == isDuringMove {
 			durations = append(durations, outage.Duration)
 		}
 	}
@@ -139,8 +137,10 @@ func (r *Result) WriteOutages(output io.Writer) error {
 			prefix, latencies = "During a move: ", r.DuringMove
 		}
 		faults.WriteDistribution(table, prefix+"outage after a primary's crash", r.listDurations(CauseCrash, isDuringMove), faults.CrashLimit)
-		faults.WriteDistribution(table, prefix+"outage after a primary's silence", r.listDurations(CauseSilence, isDuringMove), faults.SilenceLimit)
-		faults.WriteDistribution(table, fmt.Sprintf("%sother outages from %s", prefix, minOutageDuration), r.listDurations(CauseOther, isDuringMove), harness.WriteWaitLimit)
+		faults.WriteDistribution(table, prefix+"outage after a primary's silence", r.listDurations(CauseSilence, isDuringMove),
+			faults.SilenceLimit)
+		faults.WriteDistribution(table, fmt.Sprintf("%sother outages from %s", prefix, minOutageDuration),
+			r.listDurations(CauseOther, isDuringMove), tempcluster.WriteWaitLimit)
 		faults.WriteDistribution(table, prefix+"each on other shards in a failover", latencies.DuringFailover, faults.OtherLatencyLimit)
 		faults.WriteDistribution(table, prefix+"each while no shard fails over", latencies.Otherwise, faults.OtherLatencyLimit)
 	}

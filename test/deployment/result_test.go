@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
 	"github.com/pgrekey/pgrekey/test/deployment"
 	"github.com/pgrekey/pgrekey/test/faults"
 )
@@ -18,9 +19,9 @@ func newProbe(shard string, startMS, endMS int64) faults.Probe {
 
 func TestMeasureProbes(t *testing.T) {
 	t.Parallel()
-	timeline := deployment.Timeline{
-		Phases: []deployment.PhaseChange{{Time: 5000 * millisecond, Phase: "cutover"}},
-		Elections: []deployment.Election{
+	timeline := experiment.Timeline{
+		Phases: []experiment.PhaseChange{{Time: 5000 * millisecond, Phase: "cutover"}},
+		Elections: []experiment.Election{
 			{Time: 1050 * millisecond, Shard: "a", IsCrash: true},
 			{Time: 7500 * millisecond, Shard: "b"},
 		},
@@ -32,10 +33,14 @@ func TestMeasureProbes(t *testing.T) {
 	}, timeline)
 
 	require.Equal(t, []deployment.Outage{
-		{Shard: "a", Cause: deployment.CauseCrash, Phase: deployment.PhaseNone, StartTime: 1000 * millisecond, Duration: 200 * time.Millisecond},
+		{Shard: "a", Cause: deployment.CauseCrash, Phase: experiment.PhaseNone, StartTime: 1000 * millisecond, Duration: 200 * time.Millisecond},
 		{Shard: "b", Cause: deployment.CauseSilence, Phase: "cutover", StartTime: 6010 * millisecond, Duration: 2790 * time.Millisecond},
 		{Shard: "", Cause: deployment.CauseOther, Phase: "cutover", StartTime: 9200 * millisecond, Duration: 500 * time.Millisecond},
 	}, result.Outages)
-	require.Equal(t, deployment.Latencies{DuringFailover: []time.Duration{2 * time.Millisecond}, Otherwise: []time.Duration{time.Millisecond}}, result.WithoutMove)
-	require.Equal(t, deployment.Latencies{DuringFailover: []time.Duration{3 * time.Millisecond}, Otherwise: []time.Duration{4 * time.Millisecond}}, result.DuringMove)
+	require.Equal(t, deployment.Latencies{
+		DuringFailover: []time.Duration{2 * time.Millisecond}, Otherwise: []time.Duration{time.Millisecond},
+	}, result.WithoutMove)
+	require.Equal(t, deployment.Latencies{
+		DuringFailover: []time.Duration{3 * time.Millisecond}, Otherwise: []time.Duration{4 * time.Millisecond},
+	}, result.DuringMove)
 }

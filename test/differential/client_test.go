@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/pgrekey/pgrekey/internal/oidmap"
+	"github.com/pgrekey/pgrekey/internal/querypath/oidmap"
 )
 
 const maxPreparedCount = 2000
@@ -34,16 +34,20 @@ func newClient(conn *pgconn.PgConn) *client {
 	return &client{PgConn: conn, preparedNames: map[string]string{}}
 }
 
-// execute returns the server's error twice: as its SQLSTATE in the answer, and as err.
-func (c *client) execute(ctx context.Context, s *statement) (answer, error) {
-	result := c.readResult(ctx, s)
+// executeSQL returns the server's error twice: as its SQLSTATE in the answer, and as err.
+func (c *client) executeSQL(ctx context.Context, s *statement) (answer, error) {
+	return c.buildAnswer(c.readResult(ctx, s), s)
+}
+
+func (c *client) buildAnswer(result *pgconn.Result, s *statement) (answer, error) {
 	observed := answer{TransactionStatus: string(c.TxStatus())}
 	if serverError, isFound := errors.AsType[*pgconn.PgError](result.Err); isFound {
 		observed.SQLState = serverError.Code
 		return observed, result.Err
 	}
 	for _, field := range result.FieldDescriptions {
-		observed.Columns = append(observed.Columns, fmt.Sprint(field.Name, " ", min(field.DataTypeOID, oidmap.FirstUserOID), " ", field.TypeModifier, " ", field.Format))
+		observed.Columns = append(observed.Columns,
+			fmt.Sprint(field.Name, " ", min(field.DataTypeOID, oidmap.FirstUserOID), " ", field.TypeModifier, " ", field.Format))
 	}
 	for _, row := range result.Rows {
 		var text strings.Builder

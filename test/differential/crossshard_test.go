@@ -29,7 +29,8 @@ func (g *generator) generateCrossShardWrite() string {
 		for _, keyIndex := range selectOne(g.Rand, []int{0, 1, 2}, []int{0}, []int{1, 2}) {
 			assignments += fmt.Sprintf(", %s = %s", keyNames[keyIndex], g.formatValue(g.owners[g.ownerIndex][keyIndex], g.keyTypes[keyIndex]))
 		}
-		return fmt.Sprintf("UPDATE %s a SET %s WHERE id > 0 AND id %% 67 = %s%s", target.name, assignments, g.formatInteger(g.IntN(67)), returning)
+		return fmt.Sprintf("UPDATE %s a SET %s WHERE id > 0 AND id %% 67 = %s%s",
+			target.name, assignments, g.formatInteger(g.IntN(67)), returning)
 	}
 	// No sharded row refers to CHF or NOK, so that no delete depends on a follower row. Many refer to EUR.
 	code := g.selectText("CHF", "NOK")

@@ -18,8 +18,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
-	"github.com/pgrekey/pgrekey/test/experiment"
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 	"github.com/pgrekey/pgrekey/test/harness"
 )
 
@@ -45,20 +47,20 @@ type step struct {
 }
 
 var abortSteps = []step{
-	{"sleep 0s", harness.PhaseNone, harness.LayoutCurrent},
-	{startCommand + "; pause", "copying", harness.LayoutCurrent},
-	{"resume;" + startCommand + " --wait", harness.PhaseStreaming, harness.LayoutCurrent},
-	{"cutover --percent 40", harness.PhaseStreaming, ""},
-	{"cutover", harness.PhaseStreaming, harness.LayoutTarget},
-	{"rollback; cutover --percent 70", harness.PhaseStreaming, ""},
-	{"abort", harness.PhaseAborted, harness.LayoutCurrent},
+	{"sleep 0s", tempcluster.PhaseNone, tempcluster.LayoutCurrent},
+	{startCommand + "; pause", "copying", tempcluster.LayoutCurrent},
+	{"resume;" + startCommand + " --wait", tempcluster.PhaseStreaming, tempcluster.LayoutCurrent},
+	{"cutover --percent 40", tempcluster.PhaseStreaming, ""},
+	{"cutover", tempcluster.PhaseStreaming, tempcluster.LayoutTarget},
+	{"rollback; cutover --percent 70", tempcluster.PhaseStreaming, ""},
+	{"abort", tempcluster.PhaseAborted, tempcluster.LayoutCurrent},
 }
 
 // retireSteps follow for every second seed. In the second move, both layouts have lookup indexes.
 var retireSteps = []step{
-	{"cleanup --yes;" + startCommand + " --wait; cutover; retire --yes", harness.PhaseRetired, harness.LayoutCurrent},
-	{"cleanup --yes;" + startCommand + " --wait --key account_id; cutover --percent 60", harness.PhaseStreaming, ""},
-	{"abort", harness.PhaseAborted, harness.LayoutCurrent},
+	{"cleanup --yes;" + startCommand + " --wait; cutover; retire --yes", tempcluster.PhaseRetired, tempcluster.LayoutCurrent},
+	{"cleanup --yes;" + startCommand + " --wait --key account_id; cutover --percent 60", tempcluster.PhaseStreaming, ""},
+	{"abort", tempcluster.PhaseAborted, tempcluster.LayoutCurrent},
 }
 
 // refusalPattern matches a row of the table of refusals in docs/sql.md.
@@ -66,9 +68,11 @@ var refusalPattern = regexp.MustCompile("(?m)^\\| `(\\w{5})` \\| `([^`]+)` \\|")
 
 type comparison struct {
 	t                 *testing.T
-	cluster           *harness.Cluster
+	cluster           *tempcluster.Cluster
 	generator         *generator
 	reference, router *client
+	referenceConfig   *pgconn.Config
+	routerDSN         string
 	// documentedRefusals has the matches of refusalPattern.
 	documentedRefusals [][]string
 	recentStatements   []string
@@ -78,11 +82,13 @@ type comparison struct {
 }
 
 func TestRouter_MatchesPostgreSQLThroughAMove(t *testing.T) {
+	shorttest.SkipServerTest(t)
+	t.Parallel()
 	binary, err := harness.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	for seed := *firstSeed; seed < *firstSeed+*schemaCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c, steps := startComparison(t, binary, seed), abortSteps
+			c, steps := startComparison(t, binary, newGenerator(seed), []string{"--assume-unique", "all"}), abortSteps
 			if seed%2 == 0 {
 				steps = slices.Concat(steps, retireSteps)
 			}
@@ -98,14 +104,22 @@ func TestRouter_MatchesPostgreSQLThroughAMove(t *testing.T) {
 	}
 }
 
-func startComparison(t *testing.T, binary string, seed uint64) *comparison {
+func newGenerator(seed uint64) *generator {
 	random := rand.New(rand.NewPCG(seed, 0))
-	c := &comparison{t: t, generator: &generator{Rand: random, schema: generateSchema(random)}, outcomeCounts: map[string]int{}}
+	return &generator{Rand: random, schema: generateSchema(random)}
+}
+
+// startComparison creates g.sql on the reference and on a cluster. It passes clusterArguments to `cluster up`.
+func startComparison(t *testing.T, binary string, g *generator, clusterArguments []string) *comparison {
+	c := &comparison{t: t, generator: g, outcomeCounts: map[string]int{}}
 	contract, err := os.ReadFile("../../docs/sql.md")
 	require.NoError(t, err)
 	c.documentedRefusals = refusalPattern.FindAllStringSubmatch(string(contract), -1)
 
-	c.cluster, err = harness.CreateCluster(harness.ClusterOptions{Binary: binary, ShardCount: oldShardCount, ReplicaCount: 1, RouterCount: 1, Schema: c.generator.sql})
+	c.cluster, err = tempcluster.CreateCluster(tempcluster.ClusterOptions{
+		Binary: binary, ShardCount: oldShardCount, ReplicaCount: 1, RouterCount: 1, Schema: c.generator.sql,
+		ExtraArguments: clusterArguments,
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -116,20 +130,26 @@ func startComparison(t *testing.T, binary string, seed uint64) *comparison {
 	require.NoError(t, c.cluster.Start(t.Context()))
 	status, err := c.cluster.GetClusterStatus(t.Context())
 	require.NoError(t, err)
-	c.router = c.connect(status.Routers[0].DSN)
+	c.routerDSN = status.Routers[0].DSN
+	c.router = c.openConnection(c.routerDSN)
 
 	server := postgrestest.StartServer(t)
 	config := server.Connector.BuildConfig(server.Address, postgrestest.Database)
 	config.RuntimeParams = map[string]string{}
-	conn, err := pgconn.ConnectConfig(t.Context(), &config.Config)
-	require.NoError(t, err)
-	require.NoError(t, conn.Exec(t.Context(), c.generator.sql).Close())
-	c.reference = newClient(conn)
+	c.referenceConfig = &config.Config
+	c.reference = c.connectConfig(c.referenceConfig)
+	require.NoError(t, c.reference.Exec(t.Context(), c.generator.sql).Close())
 	return c
 }
 
-func (c *comparison) connect(dsn string) *client {
-	conn, err := pgconn.Connect(c.t.Context(), dsn)
+func (c *comparison) openConnection(dsn string) *client {
+	config, err := pgconn.ParseConfig(dsn)
+	require.NoError(c.t, err)
+	return c.connectConfig(config)
+}
+
+func (c *comparison) connectConfig(config *pgconn.Config) *client {
+	conn, err := pgconn.ConnectConfig(c.t.Context(), config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = conn.Close(context.Background()) })
 	return newClient(conn)
@@ -144,19 +164,27 @@ func (c *comparison) runScript(current step) error {
 		}
 	}
 	if err == nil {
-		_, err = c.cluster.WaitForMoveStatus(c.t.Context(), func(status *harness.MoveStatus) bool { return status.Phase == current.expectedPhase })
+		_, err = c.cluster.WaitForMoveStatus(c.t.Context(), func(status *tempcluster.MoveStatus) bool {
+			return status.Phase == current.expectedPhase
+		})
 	}
 	return err
 }
 
 func (c *comparison) runStep(current step, minStatementCount int) {
+	c.compareStatement(&statement{sql: "RESET ALL"})
+	c.compareStatement(c.generator.generateStatement(c.generator.generateHeldCursor))
 	result := make(chan error, 1)
 	go func() { result <- c.runScript(current) }()
 	for len(result) == 0 {
 		c.compareUnit()
 	}
 	require.NoError(c.t, <-result, current.script)
+	for _, s := range c.generator.generateFetches() {
+		c.compareStatement(s)
+	}
 	c.compareMigrations(current.expectedPhase)
+	c.compareSchemaDumps()
 	for lastCount := c.totalCount + minStatementCount; c.totalCount < lastCount; {
 		c.compareUnit()
 	}
@@ -164,7 +192,8 @@ func (c *comparison) runStep(current step, minStatementCount int) {
 	for _, compared := range c.generator.tables {
 		read := &statement{sql: "SELECT * FROM " + compared.name, mustBeRouted: true}
 		if expected := c.compareStatement(read); current.ownerLayout != "" {
-			require.Equal(c.t, expected.Rows, c.readShards(current.ownerLayout, read), "the stored rows of %s after %s", compared.name, current.script)
+			require.Equal(c.t, expected.Rows, c.readShards(current.ownerLayout, read), "the stored rows of %s after %s",
+				compared.name, current.script)
 		}
 	}
 	c.compareReferenceCopies(current)
@@ -176,8 +205,8 @@ func (c *comparison) readShards(layout string, read *statement) (rows []string) 
 	dsns, err := c.cluster.ListPrimaryDSNs(c.t.Context(), layout)
 	require.NoError(c.t, err)
 	for _, dsn := range dsns {
-		shard := c.connect(dsn)
-		stored, err := shard.execute(c.t.Context(), read)
+		shard := c.openConnection(dsn)
+		stored, err := shard.executeSQL(c.t.Context(), read)
 		require.NoError(c.t, errors.Join(err, shard.Close(c.t.Context())))
 		rows = append(rows, stored.Rows...)
 	}
@@ -203,26 +232,30 @@ func (c *comparison) findRefusal(err error) string {
 	return ""
 }
 
+// buildRefusalSubstitute returns a statement that has the effect of a refusal of s on the transaction.
+func buildRefusalSubstitute(s *statement) *statement {
+	if s.sql == "COMMIT" {
+		return &statement{sql: "ROLLBACK"}
+	}
+	return &statement{sql: "SELECT 1 / 0"}
+}
+
 // compareStatement returns the router's answer. A refused statement has only the effect of an error on the reference.
 func (c *comparison) compareStatement(s *statement) answer {
 	ctx, isAlone := c.t.Context(), c.router.TxStatus() == 'I'
-	actual, routerErr := c.router.execute(ctx, s)
+	actual, routerErr := c.router.executeSQL(ctx, s)
 	c.totalCount++
 	c.recentStatements = append(c.recentStatements[max(0, len(c.recentStatements)-recentStatementCount):],
 		fmt.Sprintf("mode %d: %.900s %.40q %.200q: %v", s.mode, s.sql, s.values, s.copyInput, routerErr))
 	if refusal := c.findRefusal(routerErr); refusal != "" && (!s.mustBeRouted || !isAlone) {
 		c.outcomeCounts[refusal]++
-		substitute := "SELECT 1 / 0"
-		if s.sql == "COMMIT" {
-			substitute = "ROLLBACK"
-		}
-		expected, _ := c.reference.execute(ctx, &statement{sql: substitute})
+		expected, _ := c.reference.executeSQL(ctx, buildRefusalSubstitute(s))
 		require.Equal(c.t, expected.TransactionStatus, actual.TransactionStatus, strings.Join(c.recentStatements, "\n"))
 		return actual
 	}
 	plain := *s
 	plain.sql = cmp.Or(s.referenceSQL, s.sql)
-	expected, referenceErr := c.reference.execute(ctx, &plain)
+	expected, referenceErr := c.reference.executeSQL(ctx, &plain)
 	if outcome := "equal error " + expected.SQLState; referenceErr == nil {
 		c.outcomeCounts["equal result"]++
 	} else {

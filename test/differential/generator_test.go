@@ -94,7 +94,8 @@ func (g *generator) formatBothKeys(alias string) string {
 // generateCondition restricts some of the key columns of alias, which is empty or ends with a period.
 func (g *generator) generateCondition(alias string) string {
 	conjuncts := []string{g.selectText("true", "true", alias+"id % 3 <> 0", alias+"total < 50", alias+"currency = 'USD'")}
-	for _, keyIndex := range selectOne(g.Rand, []int{0, 1, 2}, []int{0, 1, 2}, []int{0, 1, 2}, []int{0}, []int{1, 2}, []int{1}, []int{0, 2}, nil) {
+	for _, keyIndex := range selectOne(g.Rand, []int{0, 1, 2}, []int{0, 1, 2}, []int{0, 1, 2}, []int{0}, []int{1, 2},
+		[]int{1}, []int{0, 2}, nil) {
 		name, typeName := alias+keyNames[keyIndex], g.keyTypes[keyIndex]
 		own, other := g.owners[g.ownerIndex][keyIndex], selectOne(g.Rand, g.owners...)[keyIndex]
 		switch g.IntN(16) {
@@ -152,7 +153,8 @@ func (g *generator) generateLimit() string {
 
 func (g *generator) generateRead() string {
 	first, second := selectOne(g.Rand, g.tables...), selectOne(g.Rand, g.tables...)
-	name := g.selectText(selectOne(g.Rand, first.columns...).name, selectOne(g.Rand, first.columns...).name, "total", g.selectText(keyNames...))
+	name := g.selectText(selectOne(g.Rand, first.columns...).name, selectOne(g.Rand, first.columns...).name,
+		"total", g.selectText(keyNames...))
 	source := g.selectText(first.name, first.name, "positive_rows")
 	switch g.IntN(13) {
 	case 0:
@@ -160,13 +162,16 @@ func (g *generator) generateRead() string {
 		return fmt.Sprintf("SELECT * FROM %s WHERE %s%s", source, g.generateCondition(""), g.selectText("", "", " ORDER BY id"))
 	case 1:
 		g.current.mustBeRouted = true
-		return fmt.Sprintf("SELECT id, total, rank() OVER (ORDER BY total) FROM %s WHERE %s%s", source, g.formatBothKeys(""), g.selectText("", " UNION SELECT 0, 0, 0"))
+		return fmt.Sprintf("SELECT id, total, rank() OVER (ORDER BY total) FROM %s WHERE %s%s",
+			source, g.formatBothKeys(""), g.selectText("", " UNION SELECT 0, 0, 0"))
 	case 2, 3:
 		g.current.isOrdered = true
-		return fmt.Sprintf("SELECT id, %s FROM %s WHERE %s ORDER BY %s, id%s", name, first.name, g.generateCondition(""), g.generateSortKey(g.selectText(name, "2")), g.generateLimit())
+		return fmt.Sprintf("SELECT id, %s FROM %s WHERE %s ORDER BY %s, id%s",
+			name, first.name, g.generateCondition(""), g.generateSortKey(g.selectText(name, "2")), g.generateLimit())
 	case 4:
 		g.current.mustBeRouted = true
-		return fmt.Sprintf("SELECT count(*), sum(total), avg(total), min(total), max(id), count(total) FILTER (WHERE id > 0), coalesce(sum(get_rate(currency)), 0) FROM %s WHERE %s",
+		return fmt.Sprintf("SELECT count(*), sum(total), avg(total), min(total), max(id), count(total) FILTER (WHERE id > 0), "+
+			"coalesce(sum(get_rate(currency)), 0) FROM %s WHERE %s",
 			source, g.generateCondition(""))
 	case 5:
 		g.current.isOrdered = true
@@ -174,10 +179,12 @@ func (g *generator) generateRead() string {
 			g.selectText("sum(total)", "avg(total)", "max(currency)", "count(DISTINCT total)"), first.name, g.generateCondition(""),
 			g.selectText("", "", "", " HAVING count(*) > 1"), g.selectText("", "count(*) DESC, "), g.generateLimit())
 	case 6:
-		return fmt.Sprintf("SELECT %s FROM %s WHERE %s", g.selectText("DISTINCT "+name, "DISTINCT currency, "+name, "min("+name+"), max("+name+")"), first.name, g.generateCondition(""))
+		return fmt.Sprintf("SELECT %s FROM %s WHERE %s",
+			g.selectText("DISTINCT "+name, "DISTINCT currency, "+name, "min("+name+"), max("+name+")"), first.name, g.generateCondition(""))
 	case 7, 8:
 		return fmt.Sprintf("SELECT %s FROM %s a %s JOIN %s b ON %s WHERE %s", g.selectText("a.id, b.id, b.total", "count(*), sum(b.total)"),
-			source, g.selectText("INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"), second.name, g.generateJoinCondition(), g.generateOuterCondition())
+			source, g.selectText("INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"), second.name, g.generateJoinCondition(),
+			g.generateOuterCondition())
 	case 9:
 		return fmt.Sprintf("SELECT id, (SELECT sum(total) FROM %s b WHERE %s) FROM %s a WHERE %s AND %sEXISTS (SELECT FROM %s b WHERE %s)",
 			second.name, g.generateJoinCondition(), first.name, g.generateCondition(""), g.selectText("", "NOT "), source, g.generateJoinCondition())
@@ -188,13 +195,17 @@ func (g *generator) generateRead() string {
 		return fmt.Sprintf("SELECT id FROM %s WHERE %s FOR %s", source, g.generateCondition(""), g.selectText("UPDATE", "SHARE"))
 	}
 	g.current.mode, g.current.isOrdered, g.current.mustBeRouted = modeSimple, true, true
-	return fmt.Sprintf("COPY (SELECT * FROM %s WHERE %s ORDER BY id) TO STDOUT %s", source, g.generateCondition(""), g.selectText("", "CSV HEADER", "BINARY"))
+	return fmt.Sprintf("COPY (SELECT * FROM %s WHERE %s ORDER BY id) TO STDOUT %s",
+		source, g.generateCondition(""), g.selectText("", "CSV HEADER", "BINARY"))
 }
 
 // generateRow returns the names, the types and the values of a new row of the usual owner.
 func (g *generator) generateRow(into table, id int) (names, typeNames, values []string) {
-	names, typeNames = slices.Concat(keyNames, []string{"id", "total", "currency"}), slices.Concat(g.keyTypes, []string{"bigint", "bigint", "text"})
-	values = slices.Concat(g.owners[g.ownerIndex], []string{strconv.Itoa(id), strconv.Itoa(g.IntN(100) - 20), g.selectText("EUR", "USD", "USD", "JPY", nullText)})
+	names, typeNames =
+		slices.Concat(keyNames, []string{"id", "total", "currency"}), slices.Concat(g.keyTypes, []string{"bigint", "bigint", "text"})
+	values = slices.Concat(g.owners[g.ownerIndex], []string{
+		strconv.Itoa(id), strconv.Itoa(g.IntN(100) - 20), g.selectText("EUR", "USD", "USD", "JPY", nullText),
+	})
 	for _, added := range into.columns {
 		names, typeNames, values = append(names, added.name), append(typeNames, added.typeName), append(values, g.generateValue(added))
 	}
@@ -250,7 +261,8 @@ func (g *generator) generateWrite() string {
 			return g.generateInsert(target, g.generateID())
 		}
 		return g.generateInsert(target, -1-g.ownerIndex) +
-			g.selectText("", " ON CONFLICT DO NOTHING", " ON CONFLICT ("+target.uniqueColumns+") DO UPDATE SET total = a.total + excluded.total") + returning
+			g.selectText("", " ON CONFLICT DO NOTHING", " ON CONFLICT ("+target.uniqueColumns+") DO UPDATE SET total = a.total + excluded.total") +
+			returning
 	case 4:
 		return g.generateCopyIn(target)
 	case 5:
@@ -261,15 +273,18 @@ func (g *generator) generateWrite() string {
 			target.name, changed.name, g.formatValue(g.generateValue(changed), changed.typeName), g.generateCondition(""), returning)
 	case 8:
 		g.current.mustBeRouted = true
-		return fmt.Sprintf("%s WHERE id = %s%s", g.selectText("UPDATE "+target.name+" a SET total = total - 1", "DELETE FROM "+target.name+" a"), g.formatInteger(g.lastID-g.IntN(30)), returning)
+		return fmt.Sprintf("%s WHERE id = %s%s", g.selectText("UPDATE "+target.name+" a SET total = total - 1", "DELETE FROM "+target.name+" a"),
+			g.formatInteger(g.lastID-g.IntN(30)), returning)
 	case 9, 10:
 		keyIndex := g.IntN(len(keyNames))
 		return fmt.Sprintf("UPDATE %s a SET %s = %s WHERE id > 0 AND %s%s", target.name, keyNames[keyIndex],
 			g.formatValue(selectOne(g.Rand, g.owners...)[keyIndex], g.keyTypes[keyIndex]), g.formatBothKeys(""), returning)
 	case 11:
-		return fmt.Sprintf("UPDATE %s a SET total = (SELECT count(*) FROM %s b WHERE %s) WHERE %s%s", target.name, other.name, g.generateJoinCondition(), g.generateCondition(""), returning)
+		return fmt.Sprintf("UPDATE %s a SET total = (SELECT count(*) FROM %s b WHERE %s) WHERE %s%s",
+			target.name, other.name, g.generateJoinCondition(), g.generateCondition(""), returning)
 	case 12:
-		return fmt.Sprintf("DELETE FROM %s a USING %s b WHERE %s AND %s AND b.total %% 5 = 0%s", target.name, other.name, g.generateJoinCondition(), g.generateCondition("a."), returning)
+		return fmt.Sprintf("DELETE FROM %s a USING %s b WHERE %s AND %s AND b.total %% 5 = 0%s",
+			target.name, other.name, g.generateJoinCondition(), g.generateCondition("a."), returning)
 	}
 	// Also removes the rows whose changed key no owner has.
 	return fmt.Sprintf("DELETE FROM %s a WHERE id = %s%s", target.name, g.formatInteger(1+g.IntN(g.lastID+1)), returning)
@@ -290,18 +305,29 @@ func (g *generator) generateInitialInsert() *statement {
 func (g *generator) generateUnit() []*statement {
 	g.ownerIndex = g.IntN(ownerCount)
 	generateAny := func() *statement {
-		return g.generateStatement(selectOne(g.Rand, g.generateRead, g.generateWrite, g.generateRead, g.generateWrite, g.generateCrossShardWrite))
+		return g.generateStatement(selectOne(g.Rand, g.generateRead, g.generateWrite, g.generateRead, g.generateWrite, g.generateCrossShardWrite,
+			g.generateRelationalStatement, g.generateEvaluatedWrite))
 	}
 	zone := g.selectText("UTC", "Asia/Tokyo", "America/St_Johns")
 	switch choice := g.IntN(40); {
 	case choice == 0:
-		return []*statement{{sql: g.selectText("SET TIME ZONE '"+zone+"'", "SELECT set_config('TimeZone', '"+zone+"', false)", "SET DateStyle = German", "RESET ALL")}}
+		return []*statement{
+			{
+				sql: g.selectText("SET TIME ZONE '"+zone+"'", "SELECT set_config('TimeZone', '"+zone+"', false)",
+					"SET DateStyle = German", "RESET ALL"),
+			},
+		}
 	case choice > 35:
 		return g.generateHintedUnit()
 	case choice > 6:
 		return []*statement{generateAny()}
 	}
-	unit := []*statement{{sql: g.selectText("BEGIN", "BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN ISOLATION LEVEL SERIALIZABLE", "BEGIN READ ONLY")}}
+	unit := []*statement{
+		{
+			sql: g.selectText("BEGIN", "BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN ISOLATION LEVEL SERIALIZABLE",
+				"BEGIN READ ONLY"),
+		},
+	}
 	for range 1 + g.IntN(6) {
 		switch added := generateAny(); g.IntN(8) {
 		case 0:

@@ -9,7 +9,8 @@ import (
 func (g *generator) generateHint() (hint, condition string) {
 	var equalities []string
 	for _, keyIndex := range selectOne(g.Rand, []int{0, 1, 2}, []int{0, 1, 2}, []int{0}, []int{1, 2}, []int{2}) {
-		value := selectOne(g.Rand, g.owners[g.ownerIndex], g.owners[g.ownerIndex], g.owners[g.ownerIndex], selectOne(g.Rand, g.owners...))[keyIndex]
+		value := selectOne(g.Rand, g.owners[g.ownerIndex], g.owners[g.ownerIndex], g.owners[g.ownerIndex],
+			selectOne(g.Rand, g.owners...))[keyIndex]
 		if value == nullText {
 			value = formatKeyValue(g.keyTypes[keyIndex], 0)
 		}
@@ -35,7 +36,8 @@ func (g *generator) generateHintedStatement(condition string) *statement {
 			"SELECT a.id, b.id FROM %[1]s a LEFT JOIN %[2]s b ON a.id %% 4 = b.id %% 4 WHERE "+where,
 			"SELECT id FROM %[1]s a WHERE NOT EXISTS (SELECT FROM %[2]s b WHERE b.total > a.total) AND "+where,
 			"UPDATE "+first+" a SET total = (total + 17) %% 97 WHERE %[3]s AND "+where+" RETURNING id",
-			"UPDATE "+first+" a SET account_id = "+quoteText(formatKeyValue(g.keyTypes[2], g.IntN(5)))+" WHERE %[3]s AND id > 0 AND id %% 5 = 0 AND "+where+" RETURNING id",
+			"UPDATE "+first+" a SET account_id = "+quoteText(formatKeyValue(g.keyTypes[2], g.IntN(5)))+
+				" WHERE %[3]s AND id > 0 AND id %% 5 = 0 AND "+where+" RETURNING id",
 			"DELETE FROM "+first+" a WHERE %[3]s AND id %% 7 = 0 AND "+where)
 	})
 	formatSource := func(name string) string { return "(SELECT * FROM " + name + " WHERE " + condition + ")" }

@@ -6,18 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 )
 
 // compareMigrations runs DDL in the phase that a step has left. The later statements use its columns and tables.
 func (c *comparison) compareMigrations(phase string) {
 	g := c.generator
 	if phase == "copying" {
-		_, err := c.router.execute(c.t.Context(), &statement{sql: "CREATE INDEX ON currencies (rate)"})
+		_, err := c.router.executeSQL(c.t.Context(), &statement{sql: "ALTER TABLE currencies DROP rate"})
 		require.NotEmpty(c.t, c.findRefusal(err), err)
 		return
 	}
-	isMoving, altered := phase == harness.PhaseStreaming, &g.tables[g.IntN(len(g.tables))]
+	isMoving, altered := phase == tempcluster.PhaseStreaming, &g.tables[g.IntN(len(g.tables))]
 	read := &statement{sql: "SELECT * FROM " + altered.name + " WHERE id < 5", mode: modePrepared, mustBeRouted: true}
 	c.compareStatement(read)
 
@@ -33,7 +33,8 @@ func (c *comparison) compareMigrations(phase string) {
 	c.compareDDL("BEGIN", alter+" ADD undone integer DEFAULT 1", "SELECT sum(undone) FROM "+altered.name, "ROLLBACK",
 		"BEGIN", alter+" ADD "+definition, "SAVEPOINT s", alter+" ADD "+definition, "ROLLBACK TO s", alter+" ALTER "+added.name+" DROP DEFAULT",
 		"CREATE INDEX ON "+altered.name+" (total, id)", "SELECT count("+added.name+") FROM "+altered.name, "COMMIT",
-		alter+" ADD UNIQUE (missing)", "CREATE INDEX CONCURRENTLY ON "+altered.name+" (currency)", "COMMENT ON TABLE "+altered.name+" IS 'altered'")
+		alter+" ADD UNIQUE (missing)", "CREATE INDEX CONCURRENTLY ON "+altered.name+" (currency)",
+		"COMMENT ON TABLE "+altered.name+" IS 'altered'")
 	altered.columns = append(altered.columns, added)
 	if !isMoving {
 		renamed := &altered.columns[0]
@@ -42,7 +43,7 @@ func (c *comparison) compareMigrations(phase string) {
 		renamed.name = "re" + renamed.name
 	}
 	c.compareDDL(fmt.Sprintf("ALTER TABLE currencies ADD %s integer DEFAULT 1", added.name))
-	_, err := c.router.execute(c.t.Context(), &statement{sql: "ALTER TABLE currencies ADD created timestamptz DEFAULT now()"})
+	_, err := c.router.executeSQL(c.t.Context(), &statement{sql: "ALTER TABLE currencies ADD created timestamptz DEFAULT now()"})
 	require.ErrorContains(c.t, err, `the rows of reference table "public"."currencies" differ`)
 	if g.IntN(2) == 0 {
 		c.compareTableCreation()

@@ -106,7 +106,8 @@ func generateSchema(random *rand.Rand) *schema {
 	for index := range tableCount {
 		s.addTable(random, fmt.Sprintf(selectOne(random, "table_%d", `"Table %d"`), index), hasNullKeys)
 	}
-	s.sql += fmt.Sprintf(`CREATE VIEW positive_rows AS SELECT id, total, currency, customer_id, tenant_id, account_id FROM %s WHERE total > 0;`, s.tables[0].name)
+	s.sql += fmt.Sprintf(
+		`CREATE VIEW positive_rows AS SELECT id, total, currency, customer_id, tenant_id, account_id FROM %s WHERE total > 0;`, s.tables[0].name)
 	return s
 }
 
@@ -114,7 +115,8 @@ func (s *schema) addTable(random *rand.Rand, name string, hasNullKeys bool) {
 	added := table{name: name, uniqueColumns: "id"}
 	definitions := []string{"id bigint NOT NULL", "total bigint CHECK (total <> 13)", "currency text DEFAULT 'EUR' REFERENCES currencies"}
 	for index, keyName := range keyNames {
-		definitions = append(definitions, keyName+" "+s.keyTypes[index])
+		defaultSQL := strings.ReplaceAll("'"+strings.ReplaceAll(s.owners[0][index], "'", "''")+"'", "'NULL'", nullText)
+		definitions = append(definitions, keyName+" "+s.keyTypes[index]+" DEFAULT "+defaultSQL)
 	}
 	for _, index := range random.Perm(len(valueColumns))[:3+random.IntN(4)] {
 		added.columns = append(added.columns, valueColumns[index])

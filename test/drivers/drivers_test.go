@@ -13,9 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pgrekey/pgrekey/internal/postgres"
-	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
-	"github.com/pgrekey/pgrekey/test/experiment"
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 	"github.com/pgrekey/pgrekey/test/harness"
 )
 
@@ -52,10 +54,12 @@ var drivers = []struct {
 	// start returns nil if the driver is not installed.
 	start func(e *environment, accountID int) runRound
 }{
-	{"pgx", startPgx}, {"GORM", startGORM}, {"psql", startPsql}, {"psycopg", startPsycopg}, {"node-postgres", startNodePostgres}, {"JDBC", startJDBC},
+	{"pgx", startPgx}, {"GORM", startGORM}, {"psql", startPsql}, {"psycopg", startPsycopg}, {"node-postgres",
+		startNodePostgres}, {"JDBC", startJDBC},
 }
 
 func TestDrivers_KeepOneConnectionThroughAMove(t *testing.T) {
+	shorttest.SkipServerTest(t)
 	binary, err := harness.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	postgrestest.RunOnEachVersion(t, func(t *testing.T) {
@@ -109,14 +113,22 @@ func repeatRounds(name string, run runRound, roundCount *int, isStepDone *atomic
 	return nil
 }
 
-func startCluster(t *testing.T, binary string) (*harness.Cluster, *environment) {
+func startCluster(t *testing.T, binary string) (*tempcluster.Cluster, *environment) {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	t.Cleanup(cancel)
 	installation := postgrestest.FindInstallation(t)
-	cluster, err := harness.CreateCluster(harness.ClusterOptions{
+	cluster, dsn := startTempCluster(ctx, t, tempcluster.ClusterOptions{
 		Binary: binary, ShardCount: oldShardCount, ReplicaCount: 1, RouterCount: 1, Schema: schemaSQL,
 		Environment: []string{postgres.BinDirectoryVariable + "=" + installation.BinDirectory},
 	})
+	e := &environment{t: t, ctx: ctx, dsn: dsn, installation: installation}
+	require.Contains(t, e.openConnection().PgConn().ParameterStatus("server_version"), fmt.Sprint(installation.MajorVersion, "."))
+	return cluster, e
+}
+
+// startTempCluster starts a cluster that is destroyed when the test ends, and returns the DSN of its first router.
+func startTempCluster(ctx context.Context, t *testing.T, options tempcluster.ClusterOptions) (*tempcluster.Cluster, string) {
+	cluster, err := tempcluster.CreateCluster(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -127,7 +139,5 @@ func startCluster(t *testing.T, binary string) (*harness.Cluster, *environment) 
 	require.NoError(t, cluster.Start(ctx))
 	status, err := cluster.GetClusterStatus(ctx)
 	require.NoError(t, err)
-	e := &environment{t: t, ctx: ctx, dsn: status.Routers[0].DSN + "?sslmode=require", installation: installation}
-	require.Contains(t, e.connect().PgConn().ParameterStatus("server_version"), fmt.Sprint(installation.MajorVersion, "."))
-	return cluster, e
+	return cluster, status.Routers[0].DSN + "?sslmode=require"
 }

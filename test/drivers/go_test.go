@@ -18,7 +18,7 @@ import (
 	"gorm.io/gorm"
 	"gorm.io/gorm/logger"
 
-	"github.com/pgrekey/pgrekey/internal/postgres"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 const (
@@ -36,7 +36,7 @@ func (e *environment) buildConfig() *pgx.ConnConfig {
 	return config
 }
 
-func (e *environment) connect() *pgx.Conn {
+func (e *environment) openConnection() *pgx.Conn {
 	conn, err := pgx.ConnectConfig(e.ctx, e.buildConfig())
 	require.NoError(e.t, err)
 	e.t.Cleanup(func() { _ = conn.Close(context.Background()) })
@@ -62,7 +62,7 @@ type rating struct {
 
 // startPgx sends and receives user-defined types in binary format, with the OIDs that it has loaded before the move.
 func startPgx(e *environment, accountID int) runRound {
-	conn := e.connect()
+	conn := e.openConnection()
 	types, err := conn.LoadTypes(e.ctx, []string{"app.mood", "app._mood", "app.rating"})
 	require.NoError(e.t, err)
 	conn.TypeMap().RegisterTypes(types)
@@ -78,7 +78,8 @@ func startPgx(e *environment, accountID int) runRound {
 		rows, _ := conn.Query(e.ctx, "SELECT rating, created::text FROM notes WHERE account_id = $1 AND moods = $2", accountID, stored.Moods)
 		tag, err := pgx.ForEachRow(rows, []any{&read, &created}, func() error { return nil })
 		canceled := e.cancelSleep(func(ctx context.Context) error { return conn.PgConn().Exec(ctx, sleepSQL).Close() })
-		return fmt.Sprintf("%d|%s|%s|%s|%s", tag.RowsAffected(), strings.Join(read.Moods, ","), created, postgres.GetSQLState(duplicateErr), canceled), err
+		return fmt.Sprintf("%d|%s|%s|%s|%s", tag.RowsAffected(), strings.Join(read.Moods, ","), created,
+			postgres.GetSQLState(duplicateErr), canceled), err
 	}
 }
 
@@ -118,13 +119,14 @@ func startGORM(e *environment, accountID int) runRound {
 			return fmt.Sprint(len(columns), " columns"), err
 		}
 		canceled := e.cancelSleep(func(ctx context.Context) error { return db.WithContext(ctx).Exec(sleepSQL).Error })
-		return fmt.Sprintf("%d|%s|%s|%s|%s", rowCount, strings.Trim(last.Moods, "{}"), last.Created, postgres.GetSQLState(duplicateErr), canceled), nil
+		return fmt.Sprintf("%d|%s|%s|%s|%s", rowCount, strings.Trim(last.Moods, "{}"), last.Created,
+			postgres.GetSQLState(duplicateErr), canceled), nil
 	}
 }
 
 // startKeyTypeCheck prepares one statement with each type of parameter for the keys. Each must find every row.
 func startKeyTypeCheck(e *environment, accountID int) runRound {
-	conn := e.connect()
+	conn := e.openConnection()
 	encodeText := func(key int64) []byte { return fmt.Append(nil, key) }
 	encodeInt8 := func(key int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(key)) }
 	variants := []struct {
@@ -138,20 +140,23 @@ func startKeyTypeCheck(e *environment, accountID int) runRound {
 		{pgtype.TextOID, pgtype.TextFormatCode, encodeText},
 		{0, pgtype.TextFormatCode, func(key int64) []byte { return fmt.Appendf(nil, " %+04d ", key) }},
 	}
-	// The window function is refused unless the statement is routed to one shard.
-	sql := fmt.Sprintf("SELECT customer_id, count(*) OVER () FROM notes WHERE customer_id = $1::bigint AND tenant_id = $1::bigint AND account_id = %d", accountID)
+	// The system column is refused unless the statement is routed to one shard.
+	sql := fmt.Sprintf("SELECT customer_id, ctid FROM notes WHERE customer_id = $1::bigint AND tenant_id = $1::bigint AND account_id = %d",
+		accountID)
 	for index, variant := range variants {
 		_, err := conn.PgConn().Prepare(e.ctx, fmt.Sprint("find_", index), sql, []uint32{variant.typeOID})
 		require.NoError(e.t, err)
 	}
 	getKey := func(round int) int64 { return int64(round * (1 - round%2*2)) }
 	return func(round int) (string, error) {
-		if _, err := conn.Exec(e.ctx, "INSERT INTO notes (customer_id, tenant_id, account_id) VALUES ($1, $1, $2)", getKey(round), accountID); err != nil {
+		if _, err := conn.Exec(e.ctx, "INSERT INTO notes (customer_id, tenant_id, account_id) VALUES ($1, $1, $2)",
+			getKey(round), accountID); err != nil {
 			return "", err
 		}
 		for _, key := range []int64{getKey(round), getKey(1 + round/2), getKey(1)} {
 			for index, variant := range variants {
-				result := conn.PgConn().ExecPrepared(e.ctx, fmt.Sprint("find_", index), [][]byte{variant.encode(key)}, []int16{variant.format}, nil).Read()
+				result := conn.PgConn().ExecPrepared(e.ctx, fmt.Sprint("find_", index), [][]byte{variant.encode(key)},
+					[]int16{variant.format}, nil).Read()
 				if len(result.Rows) != 1 || string(result.Rows[0][0]) != fmt.Sprint(key) {
 					return fmt.Sprintf("rows %q for key %d and variant %d", result.Rows, key, index), result.Err
 				}

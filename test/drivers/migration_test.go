@@ -17,9 +17,11 @@ import (
 	"gorm.io/gorm"
 	"gorm.io/gorm/logger"
 
-	"github.com/pgrekey/pgrekey/test/experiment"
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
 )
 
 // rankedOwnerCount is a number of owners that has rows on every shard and in each half of the ranges.
@@ -77,12 +79,14 @@ func migrateWithGORM(e *environment) bool {
 }
 
 func TestMigrationTools_AddAColumnDuringAMove(t *testing.T) {
+	shorttest.SkipServerTest(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	t.Cleanup(cancel)
 	binary, err := harness.BuildBinary(ctx, t.TempDir())
 	require.NoError(t, err)
-	testbed, err := harness.CreateTestbed(harness.ClusterOptions{Binary: binary, ShardCount: oldShardCount, ReplicaCount: 1}, workload.ShapeText, 5e6)
+	testbed, err := tempcluster.CreateTestbed(tempcluster.ClusterOptions{Binary: binary, ShardCount: oldShardCount, ReplicaCount: 1},
+		workload.ShapeText, 5e6)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -105,7 +109,9 @@ func TestMigrationTools_AddAColumnDuringAMove(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	require.NoError(t, testbed.StartLoad(ctx, workload.Config{WriteRate: 150, ReadRate: 300, OldKeyShare: 0.04, NewKeyShare: 0.04, NoKeyShare: 0.04}))
+	require.NoError(t, testbed.StartLoad(ctx, workload.Config{
+		WriteRate: 150, ReadRate: 300, OldKeyShare: 0.04, NewKeyShare: 0.04, NoKeyShare: 0.04,
+	}))
 	runScript("start --wait")
 
 	expected := acknowledgedValues{}
@@ -132,15 +138,18 @@ func connectTo(e *environment, dsn string) *pgx.Conn {
 
 // writeNewObjects sets the new column in one invoice of each of several owners, and inserts a reminder for each.
 func writeNewObjects(e *environment, client *pgx.Conn, toolName string, expected acknowledgedValues) {
-	rows, _ := client.Query(e.ctx, fmt.Sprintf("SELECT id, customer_id, tenant_id, account_id FROM invoices WHERE %s_rank = 7 ORDER BY md5(id::text) LIMIT %d", toolName, rankedOwnerCount))
+	rows, _ := client.Query(e.ctx, fmt.Sprintf("SELECT id, customer_id, tenant_id, "+
+		"account_id FROM invoices WHERE %s_rank = 7 ORDER BY md5(id::text) LIMIT %d", toolName, rankedOwnerCount))
 	invoices, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) ([]any, error) { return row.Values() })
 	require.NoError(e.t, err)
 	require.Len(e.t, invoices, rankedOwnerCount)
 	ranks, customers := map[int64]int64{}, map[int64]int64{}
 	for index, keys := range invoices {
 		var reminderID int64
-		require.NoError(e.t, client.QueryRow(e.ctx, "INSERT INTO "+toolName+"_reminders (customer_id, tenant_id, account_id) VALUES ($1, $2, $3) RETURNING id", keys[1:]...).Scan(&reminderID))
-		_, err := client.Exec(e.ctx, fmt.Sprintf("UPDATE invoices SET %s_rank = %d WHERE id = $1 AND customer_id = $2 AND tenant_id = $3 AND account_id = $4", toolName, 100+index), keys...)
+		require.NoError(e.t, client.QueryRow(e.ctx, "INSERT INTO "+toolName+
+			"_reminders (customer_id, tenant_id, account_id) VALUES ($1, $2, $3) RETURNING id", keys[1:]...).Scan(&reminderID))
+		_, err := client.Exec(e.ctx, fmt.Sprintf("UPDATE invoices SET %s_rank = %d WHERE id = $1 AND customer_id = $2 AND "+
+			"tenant_id = $3 AND account_id = $4", toolName, 100+index), keys...)
 		require.NoError(e.t, err)
 		require.NotContains(e.t, customers, reminderID, "two shards issued the same id")
 		ranks[keys[0].(int64)], customers[reminderID] = int64(100+index), keys[1].(int64)
@@ -149,8 +158,9 @@ func writeNewObjects(e *environment, client *pgx.Conn, toolName string, expected
 	expected["SELECT id, customer_id FROM public."+toolName+"_reminders WHERE id = ANY ($1)"] = customers
 }
 
-// requireOwnersMatch stops the load. It requires that no request failed or waited over 2 s, and that the owning layout has every acknowledged value.
-func requireOwnersMatch(e *environment, testbed *harness.Testbed, expected acknowledgedValues) {
+// requireOwnersMatch stops the load.
+// It requires that no request failed or waited over 2 s, and that the owning layout has every acknowledged value.
+func requireOwnersMatch(e *environment, testbed *tempcluster.Testbed, expected acknowledgedValues) {
 	dsns, err := testbed.ListOwnerDSNs(e.ctx)
 	require.NoError(e.t, err)
 	report, err := testbed.CheckHistory(e.ctx, dsns)

@@ -116,7 +116,8 @@ func startPsql(e *environment, accountID int) runRound {
 				return description.String(), io.ErrUnexpectedEOF
 			}
 		}
-		if !strings.Contains(description.String(), "moods|mood[]") || !strings.Contains(description.String(), `"notes_pkey" PRIMARY KEY`) || !psql.lines.Scan() {
+		if !strings.Contains(description.String(), "moods|mood[]") || !strings.Contains(description.String(), `"notes_pkey" PRIMARY KEY`) ||
+			!psql.lines.Scan() {
 			return description.String(), err
 		}
 		return strings.NewReplacer("report|", "", "{", "", "}", "").Replace(line) + "|" + psql.lines.Text() + "|" + canceled, err
@@ -132,7 +133,7 @@ func (e *environment) cancelPsql(arguments []string) string {
 	require.NoError(e.t, command.Start())
 	// A session reads the catalogs of one shard, so each attempt needs a new one.
 	require.Eventually(e.t, func() (isRunning bool) {
-		conn := e.connect()
+		conn := e.openConnection()
 		defer conn.Close(e.ctx)
 		return conn.QueryRow(e.ctx, "SELECT true FROM pg_stat_activity WHERE query = $1 AND state = 'active'", sql).Scan(&isRunning) == nil
 	}, time.Minute, roundInterval)

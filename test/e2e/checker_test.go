@@ -11,14 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/etcdstore"
-	"github.com/pgrekey/pgrekey/internal/postgres"
-	"github.com/pgrekey/pgrekey/internal/router"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/test/checker"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/history"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/demo/checker"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/querypath/router"
 )
 
 // The tests in this file break the product from outside, and require that the checker notices.
@@ -78,10 +78,12 @@ func (f *fixture) runLoadThrough(dsn string) (succeededCount, failedCount int) {
 	f.StopLoad()
 	firstIndex := len(f.History)
 	require.NoError(f.t, f.StartLoad(f.ctx, load))
-	f.sleep(3 * soakDuration)
+	f.waitForDuration(3 * soakDuration)
 	f.StopLoad()
 	operations := slices.Clone(f.History[firstIndex:])
-	failedCount = len(slices.DeleteFunc(operations, func(operation history.Operation) bool { return operation.Outcome == history.OutcomeSucceeded }))
+	failedCount = len(slices.DeleteFunc(operations, func(operation history.Operation) bool {
+		return operation.Outcome == history.OutcomeSucceeded
+	}))
 	return len(operations) - failedCount, failedCount
 }
 
@@ -89,7 +91,7 @@ func TestChecker_FailsWhenTheFenceIsDisabled(t *testing.T) {
 	f := startLoadedFixture(t)
 	staleDSN := f.startStaleRouter()
 	f.runScript("run; sleep 1s")
-	targetDSNs := f.listPrimaryDSNs(harness.LayoutTarget)
+	targetDSNs := f.listPrimaryDSNs(tempcluster.LayoutTarget)
 
 	succeededCount, failedCount := f.runLoadThrough(staleDSN)
 	require.Zero(t, succeededCount)
@@ -97,20 +99,21 @@ func TestChecker_FailsWhenTheFenceIsDisabled(t *testing.T) {
 	report := f.checkData(targetDSNs)
 	require.True(t, report.HasPassed(), report.String())
 
-	f.corruptShards(f.connectPrimaries(harness.LayoutCurrent), disableFenceSQL)
+	f.corruptShards(f.connectPrimaries(tempcluster.LayoutCurrent), disableFenceSQL)
 	succeededCount, _ = f.runLoadThrough(staleDSN)
 	require.Positive(t, succeededCount)
 	f.runLoadThrough(f.getClusterStatus().Routers[0].DSN) // Misses the writes that the old shards acknowledged.
 	report = f.checkData(targetDSNs)
-	require.Subset(t, report.ListViolationKinds(), []checker.ViolationKind{checker.NotLinearizable, checker.LostRow, checker.StaleRow}, report.String())
+	require.Subset(t, report.ListViolationKinds(), []checker.ViolationKind{checker.NotLinearizable, checker.LostRow, checker.StaleRow},
+		report.String())
 }
 
 func TestChecker_FailsWhenAChangeIsDropped(t *testing.T) {
 	f := startLoadedFixture(t)
 	f.runScript("start --wait; verify; sleep 1s")
-	f.waitUntilFollowersMatch(harness.LayoutTarget)
+	f.waitUntilFollowersMatch(tempcluster.LayoutTarget)
 
-	target := f.connectPrimaries(harness.LayoutTarget)[:1]
+	target := f.connectPrimaries(tempcluster.LayoutTarget)[:1]
 	const undoInsert = `DELETE FROM public.invoices WHERE id = (SELECT max(id) FROM public.invoices WHERE id > 0 AND version = 1)`
 	const undoUpdate = `UPDATE public.invoices SET version = 1, total = -id, status = 'draft'
 		WHERE id = (SELECT max(id) FROM public.invoices WHERE id < 0 AND version = 2 AND status = 'sent')`
@@ -118,6 +121,6 @@ func TestChecker_FailsWhenAChangeIsDropped(t *testing.T) {
 	require.EqualValues(t, 1, f.corruptShards(target, undoUpdate))
 	f.runScript("cutover")
 
-	report := f.checkData(f.listPrimaryDSNs(harness.LayoutTarget))
+	report := f.checkData(f.listPrimaryDSNs(tempcluster.LayoutTarget))
 	require.Equal(t, []checker.ViolationKind{checker.LostRow, checker.StaleRow}, report.ListViolationKinds(), report.String())
 }

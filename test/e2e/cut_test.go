@@ -10,9 +10,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/process"
+	"github.com/pgrekey/pgrekey/internal/base/process"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
 )
 
 // requireRetryableError requires an error after which the client knows that nothing was committed.
@@ -29,14 +30,14 @@ func TestCut_OpenTransactionCommitsOnTheNewShardOrFails(t *testing.T) {
 		t.Run(openDuration.String(), func(t *testing.T) {
 			f := startLoadedFixture(t)
 			f.runScript("start --wait; verify")
-			conn, primaries := f.connectRouter(0), f.connectPrimaries(harness.LayoutCurrent)
+			conn, primaries := f.connectRouter(0), f.connectPrimaries(tempcluster.LayoutCurrent)
 			transaction, err := conn.Begin(f.ctx)
 			require.NoError(t, err)
 			id := f.insertDocument(conn, 1, "open during the cut")
 
 			cutover := f.startScript("cutover")
 			f.waitUntilFreezeBlocks(primaries)
-			f.sleep(openDuration)
+			f.waitForDuration(openDuration)
 			if err := transaction.Commit(f.ctx); err != nil {
 				requireRetryableError(t, err)
 				delete(f.documents, id)
@@ -52,10 +53,11 @@ func TestCut_SlowAutocommitStatementCommitsOnTheNewShardOrFails(t *testing.T) {
 	conn := f.connectRouter(0)
 	id := f.insertDocument(conn, 1, "updated during the cut")
 	f.runScript("start --wait; verify")
-	primaries := f.connectPrimaries(harness.LayoutCurrent)
+	primaries := f.connectPrimaries(tempcluster.LayoutCurrent)
 	result := make(chan error, 1)
 	go func() {
-		_, err := conn.Exec(f.ctx, "UPDATE documents SET total = total + 1 + length(pg_sleep(6)::text)"+documentCondition, f.documents[id].listKeyArguments()...)
+		_, err := conn.Exec(f.ctx, "UPDATE documents SET total = total + 1 + length(pg_sleep(6)::text)"+documentCondition,
+			f.documents[id].listKeyArguments()...)
 		result <- err
 	}()
 	f.waitUntil("the statement runs", func() bool {
@@ -85,7 +87,7 @@ func (f *fixture) stallStream(primary *pgx.Conn) (resume func()) {
 		resume, err = harness.PauseProcess(pids[0])
 		require.NoError(f.t, err)
 		f.t.Cleanup(resume)
-		f.sleep(20 * time.Millisecond)
+		f.waitForDuration(20 * time.Millisecond)
 		if len(queryColumn[int](f, primaries, "SELECT pid FROM pg_stat_activity WHERE pid = $1 AND wait_event_type = 'Client'", pids[0])) == 1 {
 			return true
 		}
@@ -96,10 +98,10 @@ func (f *fixture) stallStream(primary *pgx.Conn) (resume func()) {
 }
 
 // restartAgent kills the agent that runs the primary of shard, and waits for its replacement.
-func (f *fixture) restartAgent(shard harness.Shard) {
+func (f *fixture) restartAgent(shard tempcluster.Shard) {
 	f.t.Helper()
 	agentPID := process.ReadParentPID(shard.GetPrimary().PID)
-	agentIndex := slices.IndexFunc(f.getClusterStatus().Agents, func(agent harness.Node) bool { return agent.PID == agentPID })
+	agentIndex := slices.IndexFunc(f.getClusterStatus().Agents, func(agent tempcluster.Node) bool { return agent.PID == agentPID })
 	require.GreaterOrEqual(f.t, agentIndex, 0, "the parent %d of the primary of %s is not an agent", agentPID, shard.Name)
 	require.NoError(f.t, harness.KillProcess(agentPID))
 	f.waitUntil("the agent has restarted", func() bool {
@@ -111,8 +113,8 @@ func (f *fixture) restartAgent(shard harness.Shard) {
 func TestCut_WaitsForAStalledSourceWithoutFreezing(t *testing.T) {
 	f := startLoadedFixture(t)
 	f.runScript("start --wait; verify")
-	stalledShard := f.getClusterStatus().ListShards(harness.LayoutCurrent)[1]
-	primaries := f.connectPrimaries(harness.LayoutCurrent)
+	stalledShard := f.getClusterStatus().ListShards(tempcluster.LayoutCurrent)[1]
+	primaries := f.connectPrimaries(tempcluster.LayoutCurrent)
 	const fenceQuery = "SELECT concat_ws(' ', range_index, mode, version) FROM pgrekey.range_state ORDER BY range_index"
 	fences := queryColumn[string](f, primaries, fenceQuery)
 
@@ -120,8 +122,10 @@ func TestCut_WaitsForAStalledSourceWithoutFreezing(t *testing.T) {
 	f.insertDocument(f.connectRouter(0), f.Dataset.FindCustomer(1, 1), "written behind the stalled stream")
 	f.restartAgent(stalledShard)
 	cutover := f.startScript("cutover")
-	f.waitUntil("the status names "+stalledShard.Name, func() bool { return strings.Contains(f.getMoveStatus().BlockedReason, stalledShard.Name) })
-	f.sleep(3 * soakDuration)
+	f.waitUntil("the status names "+stalledShard.Name, func() bool {
+		return strings.Contains(f.getMoveStatus().BlockedReason, stalledShard.Name)
+	})
+	f.waitForDuration(3 * soakDuration)
 	require.Empty(t, cutover, "cutover returned while a source was stalled")
 	require.Zero(t, f.getMoveStatus().MovedRangeCount)
 	require.Equal(t, fences, queryColumn[string](f, primaries, fenceQuery))
@@ -134,8 +138,8 @@ func TestCut_WaitsForAStalledSourceWithoutFreezing(t *testing.T) {
 func TestCut_ProceedsWithAnIdleSourceAndReleasesItsWAL(t *testing.T) {
 	const maxRetainedBytes = 16 << 20
 	f := startFixture(t, oldShardCount, workload.ShapeText)
-	idlePrimary := f.connectPrimaries(harness.LayoutCurrent)[1]
-	f.execute(idlePrimary, "CREATE DATABASE unrelated")
+	idlePrimary := f.connectPrimaries(tempcluster.LayoutCurrent)[1]
+	f.executeSQL(idlePrimary, "CREATE DATABASE unrelated")
 	unrelatedConfig := idlePrimary.Config()
 	unrelatedConfig.Database = "unrelated"
 	unrelated, err := pgx.ConnectConfig(f.ctx, unrelatedConfig)
@@ -144,17 +148,19 @@ func TestCut_ProceedsWithAnIdleSourceAndReleasesItsWAL(t *testing.T) {
 
 	f.runScript("start --wait; verify")
 	f.insertDocument(f.connectRouter(0), f.Dataset.FindCustomer(0, 1), "written to the other source")
-	f.execute(unrelated, "CREATE TABLE public.events AS SELECT repeat('x', 1000) FROM generate_series(1, 64000)")
+	f.executeSQL(unrelated, "CREATE TABLE public.events AS SELECT repeat('x', 1000) FROM generate_series(1, 64000)")
 	f.waitUntil("the slot has released the WAL of the unrelated table", func() bool {
 		// A slot's restart_lsn advances to a record of the running transactions, which a checkpoint writes.
-		f.execute(idlePrimary, "CHECKPOINT")
+		f.executeSQL(idlePrimary, "CHECKPOINT")
 		retainedBytes := queryColumn[int64](f, []*pgx.Conn{idlePrimary},
 			"SELECT (pg_current_wal_lsn() - restart_lsn)::bigint FROM pg_replication_slots WHERE slot_type = 'logical'")
 		return slices.Max(retainedBytes) < maxRetainedBytes
 	})
 	f.waitUntil("the status reports the released WAL", func() bool {
 		sources := f.getMoveStatus().Sources
-		return len(sources) > 0 && !slices.ContainsFunc(sources, func(source harness.SourceStatus) bool { return source.RetainedWALBytes >= maxRetainedBytes })
+		return len(sources) > 0 && !slices.ContainsFunc(sources, func(source tempcluster.SourceStatus) bool {
+			return source.RetainedWALBytes >= maxRetainedBytes
+		})
 	})
 	f.requireMatchAfterCutoverAndAbort()
 }
@@ -173,18 +179,18 @@ func TestCut_ChangesDoNotEchoBetweenTheLayouts(t *testing.T) {
 		f.incrementDocument(conn, movedIDs[0])
 	}
 
-	primaries := slices.Concat(f.connectPrimaries(harness.LayoutCurrent), f.connectPrimaries(harness.LayoutTarget))
+	primaries := slices.Concat(f.connectPrimaries(tempcluster.LayoutCurrent), f.connectPrimaries(tempcluster.LayoutTarget))
 	const tupleQuery = "SELECT concat_ws(' ', id, xmin, ctid) FROM public.documents WHERE total = $1 ORDER BY id"
 	var tuples []string
 	f.waitUntil("both layouts have both totals", func() bool {
 		tuples = queryColumn[string](f, primaries, tupleQuery, incrementCount)
 		return len(tuples) == 4
 	})
-	f.sleep(2 * soakDuration)
+	f.waitForDuration(2 * soakDuration)
 	require.Equal(t, tuples, queryColumn[string](f, primaries, tupleQuery, incrementCount), "a row was rewritten without a client's write")
 
 	f.runScript("abort")
-	f.requireMatch(harness.LayoutCurrent, oldShardCount)
+	f.requireMatch(tempcluster.LayoutCurrent, oldShardCount)
 	f.runScript("start --wait; verify")
 	f.requireMatchAfterCutoverAndAbort()
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 )
 
 // documentSchema has the table that scenarios write by hand. No index covers its shard keys.
@@ -111,10 +111,11 @@ func (f *fixture) readDocuments(layout string) (documents []document) {
 // the new one serves. The server's start time identifies the shard that answers.
 func (f *fixture) partitionByOwner(conn *pgx.Conn, ids []int64) (unmovedIDs, movedIDs []int64) {
 	f.t.Helper()
-	targetStartTimes := queryColumn[time.Time](f, f.connectPrimaries(harness.LayoutTarget), "SELECT pg_postmaster_start_time()")
+	targetStartTimes := queryColumn[time.Time](f, f.connectPrimaries(tempcluster.LayoutTarget), "SELECT pg_postmaster_start_time()")
 	for _, id := range ids {
 		var startTime time.Time
-		err := conn.QueryRow(f.ctx, "SELECT pg_postmaster_start_time() FROM documents"+documentCondition, f.documents[id].listKeyArguments()...).Scan(&startTime)
+		err := conn.QueryRow(f.ctx, "SELECT pg_postmaster_start_time() FROM documents"+documentCondition,
+			f.documents[id].listKeyArguments()...).Scan(&startTime)
 		require.NoError(f.t, err)
 		if slices.ContainsFunc(targetStartTimes, startTime.Equal) {
 			movedIDs = append(movedIDs, id)

@@ -16,8 +16,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/postgres"
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // insertInSteps sends Parse, Describe, Flush, then Bind, Execute, Flush, then Sync, and calls the functions in between.
@@ -65,13 +65,13 @@ func (f *fixture) requireFailedPipelineLeavesNothing(conn *pgx.Conn, id int64) {
 func TestDrivers_ExtendedProtocolPausesAcrossACut(t *testing.T) {
 	f := startLoadedFixture(t)
 	f.runScript("start --wait; verify")
-	conn, otherConn, primaries := f.connectRouter(0), f.connectRouter(1), f.connectPrimaries(harness.LayoutCurrent)
+	conn, otherConn, primaries := f.connectRouter(0), f.connectRouter(1), f.connectPrimaries(tempcluster.LayoutCurrent)
 
 	var cutover <-chan error
 	id := f.insertInSteps(conn, 1, func() {}, func() {
 		cutover = f.startScript("cutover")
 		f.waitUntilFreezeBlocks(primaries)
-		f.sleep(200 * time.Millisecond)
+		f.waitForDuration(200 * time.Millisecond)
 	})
 	f.requireTotal(otherConn, selectTotalSQL, id)
 	f.requireFailedPipelineLeavesNothing(conn, id)
@@ -97,7 +97,8 @@ func (f *fixture) startPgbench(queryMode string, id int64) (stop func()) {
 	const condition = " WHERE id = :id AND customer_id = :owner AND tenant_id = :owner AND account_id = :owner;\n"
 	command := f.createClientCommand("pgbench", "--no-vacuum", "--client=2", "--rate=50", "--time=3600", "--file=-", "--protocol="+queryMode,
 		"--define=id="+formatInteger(id), "--define=owner="+formatInteger(f.documents[id].CustomerID))
-	command.Stdin = strings.NewReader("BEGIN;\nUPDATE documents SET total = total + 1" + condition + "END;\nSELECT total FROM documents" + condition)
+	command.Stdin = strings.NewReader("BEGIN;\nUPDATE documents SET total = total + 1" + condition +
+		"END;\nSELECT total FROM documents" + condition)
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
 	require.NoError(f.t, command.Start())
@@ -150,5 +151,5 @@ func TestDrivers_PsqlAndPgbenchStayConnectedThroughAMove(t *testing.T) {
 	for _, stop := range stopFunctions {
 		stop()
 	}
-	f.requireMatch(harness.LayoutCurrent, newShardCount)
+	f.requireMatch(tempcluster.LayoutCurrent, newShardCount)
 }

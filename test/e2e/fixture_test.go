@@ -12,11 +12,12 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/timeutil"
-	"github.com/pgrekey/pgrekey/test/checker"
-	"github.com/pgrekey/pgrekey/test/experiment"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/demo/checker"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 )
 
 const (
@@ -36,7 +37,7 @@ var testLoad = workload.Config{WriteRate: 150, ReadRate: 300, OldKeyShare: 0.04,
 
 // fixture is one cluster. The load generator uses the example schema, and scenarios use the table documents.
 type fixture struct {
-	*harness.Testbed
+	*tempcluster.Testbed
 	t   *testing.T
 	ctx context.Context
 	// documents is the test's own record of its acknowledged writes, by id.
@@ -55,11 +56,14 @@ func startFixture(t *testing.T, shardCount int, shape workload.Shape, extraSchem
 // createFixture returns a seeded cluster without load. If the test fails and $PGREKEY_TEST_KEEP is set, the cluster keeps running.
 func createFixture(t *testing.T, shardCount int, shape workload.Shape, extraSchemas ...string) *fixture {
 	t.Helper()
+	shorttest.SkipServerTest(t)
 	ctx, cancel := context.WithTimeout(interruptContext, testTimeout)
 
-	options := harness.ClusterOptions{Binary: binaryPath, ShardCount: shardCount, ExtraSchema: documentSchema + strings.Join(extraSchemas, "")}
+	options := tempcluster.ClusterOptions{
+		Binary: binaryPath, ShardCount: shardCount, ExtraSchema: documentSchema + strings.Join(extraSchemas, ""),
+	}
 	byteCount := min(datasetBytes, 20_000*shape.GetRowBytes())
-	testbed, err := harness.CreateTestbed(options, shape, byteCount)
+	testbed, err := tempcluster.CreateTestbed(options, shape, byteCount)
 	t.Cleanup(cancel)
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -89,10 +93,10 @@ func startLoadedFixture(t *testing.T) *fixture {
 func (f *fixture) startLoad() {
 	f.t.Helper()
 	require.NoError(f.t, f.StartLoad(f.ctx, testLoad))
-	f.sleep(soakDuration)
+	f.waitForDuration(soakDuration)
 }
 
-func (f *fixture) sleep(duration time.Duration) {
+func (f *fixture) waitForDuration(duration time.Duration) {
 	f.t.Helper()
 	require.NoError(f.t, timeutil.Sleep(f.ctx, duration))
 }
@@ -125,14 +129,14 @@ func (f *fixture) startScript(script string) <-chan error {
 	return result
 }
 
-func (f *fixture) getMoveStatus() *harness.MoveStatus {
+func (f *fixture) getMoveStatus() *tempcluster.MoveStatus {
 	f.t.Helper()
 	status, err := f.GetMoveStatus(f.ctx)
 	require.NoError(f.t, err)
 	return status
 }
 
-func (f *fixture) getClusterStatus() *harness.ClusterStatus {
+func (f *fixture) getClusterStatus() *tempcluster.ClusterStatus {
 	f.t.Helper()
 	status, err := f.GetClusterStatus(f.ctx)
 	require.NoError(f.t, err)
@@ -142,7 +146,7 @@ func (f *fixture) getClusterStatus() *harness.ClusterStatus {
 // waitUntil polls condition on the test's goroutine.
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); f.sleep(pollInterval) {
+	for deadline := time.Now().Add(waitTimeout); !condition(); f.waitForDuration(pollInterval) {
 		if time.Now().After(deadline) {
 			f.t.Fatalf("timed out after %s waiting until %s; the move's status is %+v", waitTimeout, description, f.getMoveStatus())
 		}
@@ -151,7 +155,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 
 func (f *fixture) waitUntilStreaming() {
 	f.t.Helper()
-	f.waitUntil("the move is streaming", func() bool { return f.getMoveStatus().Phase == harness.PhaseStreaming })
+	f.waitUntil("the move is streaming", func() bool { return f.getMoveStatus().Phase == tempcluster.PhaseStreaming })
 }
 
 func (f *fixture) listPrimaryDSNs(layout string) []string {
@@ -161,7 +165,7 @@ func (f *fixture) listPrimaryDSNs(layout string) []string {
 	return dsns
 }
 
-func (f *fixture) connect(dsn string) *pgx.Conn {
+func (f *fixture) openConnection(dsn string) *pgx.Conn {
 	f.t.Helper()
 	conn, err := pgx.Connect(f.ctx, dsn)
 	require.NoError(f.t, err)
@@ -171,19 +175,19 @@ func (f *fixture) connect(dsn string) *pgx.Conn {
 
 func (f *fixture) connectRouter(routerIndex int) *pgx.Conn {
 	f.t.Helper()
-	return f.connect(f.getClusterStatus().Routers[routerIndex].DSN)
+	return f.openConnection(f.getClusterStatus().Routers[routerIndex].DSN)
 }
 
 func (f *fixture) connectPrimaries(layout string) (conns []*pgx.Conn) {
 	f.t.Helper()
 	for _, dsn := range f.listPrimaryDSNs(layout) {
-		conns = append(conns, f.connect(dsn))
+		conns = append(conns, f.openConnection(dsn))
 	}
 	return conns
 }
 
-// execute runs sql and returns the number of rows that it affected.
-func (f *fixture) execute(conn *pgx.Conn, sql string, arguments ...any) int64 {
+// executeSQL runs sql and returns the number of rows that it affected.
+func (f *fixture) executeSQL(conn *pgx.Conn, sql string, arguments ...any) int64 {
 	f.t.Helper()
 	tag, err := conn.Exec(f.ctx, sql, arguments...)
 	require.NoError(f.t, err, sql)
@@ -194,8 +198,8 @@ func (f *fixture) execute(conn *pgx.Conn, sql string, arguments ...any) int64 {
 func (f *fixture) corruptShards(primaries []*pgx.Conn, sql string, arguments ...any) (rowCount int64) {
 	f.t.Helper()
 	for _, conn := range primaries {
-		f.execute(conn, "SET session_replication_role = replica")
-		rowCount += f.execute(conn, sql, arguments...)
+		f.executeSQL(conn, "SET session_replication_role = replica")
+		rowCount += f.executeSQL(conn, sql, arguments...)
 	}
 	return rowCount
 }
@@ -216,7 +220,7 @@ func queryColumn[Value any](f *fixture, conns []*pgx.Conn, sql string, arguments
 // clients' records, that every reply was linearizable, and that no request failed and no write waited over 2 s.
 func (f *fixture) requireMatch(layout string, shardCount int) {
 	f.t.Helper()
-	f.sleep(soakDuration)
+	f.waitForDuration(soakDuration)
 	dsns, err := f.ListOwnerDSNs(f.ctx)
 	require.NoError(f.t, err)
 	require.Equal(f.t, f.listPrimaryDSNs(layout), dsns)
@@ -232,18 +236,20 @@ func (f *fixture) requireMatch(layout string, shardCount int) {
 func (f *fixture) requireMatchAfterCutoverAndAbort() {
 	f.t.Helper()
 	f.runScript("cutover")
-	f.requireMatch(harness.LayoutTarget, newShardCount)
+	f.requireMatch(tempcluster.LayoutTarget, newShardCount)
 	f.startLoad()
 	f.runScript("abort")
-	require.Equal(f.t, harness.PhaseAborted, f.getMoveStatus().Phase)
-	f.requireMatch(harness.LayoutCurrent, oldShardCount)
+	require.Equal(f.t, tempcluster.PhaseAborted, f.getMoveStatus().Phase)
+	f.requireMatch(tempcluster.LayoutCurrent, oldShardCount)
 }
 
 // checkData stops the load and checks the replies and the rows at dsns, but not the errors and waits.
 func (f *fixture) checkData(dsns []string) *checker.Report {
 	f.t.Helper()
 	f.StopLoad()
-	report, err := checker.Check(f.ctx, checker.Options{History: f.History, Seed: f.Dataset, Storage: checker.Shards(dsns), AllowErrors: true})
+	report, err := checker.CheckHistory(f.ctx, checker.Options{
+		History: f.History, Seed: f.Dataset, Storage: checker.Shards(dsns), AllowErrors: true,
+	})
 	require.NoError(f.t, err)
 	return report
 }

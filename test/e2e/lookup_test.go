@@ -9,8 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
 )
 
 // Each insert needs a new entry, so every crash meets entries that are being stored.
@@ -41,7 +42,7 @@ func TestLookup_FindsEveryRowAfterFailoversOfIndexShards(t *testing.T) {
 		expectedCount := committedCount.Load() + 50
 		f.waitUntil("the writers commit", func() bool { return committedCount.Load() >= expectedCount })
 	}
-	for _, shard := range f.getClusterStatus().ListShards(harness.LayoutTarget) {
+	for _, shard := range f.getClusterStatus().ListShards(tempcluster.LayoutTarget) {
 		waitForCommits()
 		require.NoError(t, harness.KillProcess(shard.GetPrimary().PID))
 	}
@@ -51,7 +52,7 @@ func TestLookup_FindsEveryRowAfterFailoversOfIndexShards(t *testing.T) {
 
 	// This includes the rows whose commit had an unknown outcome.
 	reader := f.connectRouter(0)
-	for _, customerID := range queryColumn[int64](f, f.connectPrimaries(harness.LayoutTarget), "SELECT customer_id FROM public.orders") {
-		require.EqualValues(t, 1, f.execute(reader, "SELECT FROM orders WHERE customer_id = $1", customerID), "customer %d", customerID)
+	for _, customerID := range queryColumn[int64](f, f.connectPrimaries(tempcluster.LayoutTarget), "SELECT customer_id FROM public.orders") {
+		require.EqualValues(t, 1, f.executeSQL(reader, "SELECT FROM orders WHERE customer_id = $1", customerID), "customer %d", customerID)
 	}
 }

@@ -18,10 +18,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/eventlog"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/browser"
-	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 // markupOperator is an operator's name that must stay text in a header, a terminal and a page.
@@ -149,7 +149,9 @@ func TestMonitoring_FollowsAMove(t *testing.T) {
 	f.getOutput("reshard", "start", "--shards", strconv.Itoa(newShardCount), "--key", "tenant_id,account_id")
 	watch, watchOutput := f.startCommand("reshard", "status", "--watch")
 	for _, pattern := range []string{"backfill +[1-9].*B/s, limited by `throttle --max-rate`", `ETA +\d.* until the rows are copied`} {
-		f.waitUntil("the status matches "+pattern, func() bool { return regexp.MustCompile(pattern).MatchString(f.getOutput("reshard", "status")) })
+		f.waitUntil("the status matches "+pattern, func() bool {
+			return regexp.MustCompile(pattern).MatchString(f.getOutput("reshard", "status"))
+		})
 	}
 	f.getOutput("reshard", "pause")
 	require.Regexp(t, "(?s)limited by the pause.*ETA +unknown.*next +.*`pgrekey reshard resume`", f.getOutput("reshard", "status"))
@@ -163,14 +165,16 @@ func TestMonitoring_FollowsAMove(t *testing.T) {
 	metrics, status := f.scrapeCluster(), f.getMoveStatus()
 	requireDeployedMetrics(t, metrics)
 	for prefix, expected := range map[string]float64{
-		"pgrekey_controller_leader ": 1, `pgrekey_move_phase{phase="streaming"}`: 1, "pgrekey_move_moved_ranges ": float64(status.MovedRangeCount),
-		"pgrekey_shard_has_primary{": oldShardCount + newShardCount, `pgrekey_router_errors_total{sqlstate="0A000"}`: 1, "pgrekey_move_verification_mismatch ": 0,
+		"pgrekey_controller_leader ": 1, `pgrekey_move_phase{phase="streaming"}`: 1,
+		"pgrekey_move_moved_ranges ": float64(status.MovedRangeCount),
+		"pgrekey_shard_has_primary{": oldShardCount + newShardCount, `pgrekey_router_errors_total{sqlstate="0A000"}`: 1,
+		"pgrekey_move_verification_mismatch ": 0,
 	} {
 		require.Equal(t, expected, sumSeries(metrics, prefix), prefix)
 	}
 	require.GreaterOrEqual(t, sumSeries(metrics, `pgrekey_router_request_duration_seconds_count{kind="write"}`), float64(spreadDocumentCount))
 
-	f.corruptShards(f.connectPrimaries(harness.LayoutCurrent), "UPDATE documents SET total = 2")
+	f.corruptShards(f.connectPrimaries(tempcluster.LayoutCurrent), "UPDATE documents SET total = 2")
 	require.Error(t, f.createCommand("reshard", "verify").Run())
 	f.waitUntil("the mismatch is a metric", func() bool { return sumSeries(f.scrapeCluster(), "pgrekey_move_verification_mismatch ") == 1 })
 
@@ -180,7 +184,7 @@ func TestMonitoring_FollowsAMove(t *testing.T) {
 
 	// A draining router is alive, but not ready.
 	f.StopLoad()
-	f.execute(router, "BEGIN")
+	f.executeSQL(router, "BEGIN")
 	require.NoError(t, syscall.Kill(f.getClusterStatus().Routers[0].PID, syscall.SIGTERM))
 	f.waitForHTTPStatus("http://"+addresses["router0"]+"/readyz", http.StatusServiceUnavailable)
 	f.waitForHTTPStatus("http://"+addresses["router0"]+"/healthz", http.StatusOK)
@@ -193,7 +197,8 @@ func TestMonitoring_FollowsAMove(t *testing.T) {
 	require.Regexp(t, `(?s)phase +(provisioning|preparing|copying).*phase +aborted`, string(frames))
 	require.NotContains(t, string(frames)+f.getOutput("audit"), "\x1b")
 	require.Subset(t, f.listAuditResults(), []string{
-		"reshard throttle --max-rate=300000: succeeded", "reshard start --shards 3 --key tenant_id,account_id: succeeded", "reshard pause: succeeded",
+		"reshard throttle --max-rate=300000: succeeded", "reshard start --shards 3 --key tenant_id,account_id: succeeded",
+		"reshard pause: succeeded",
 		"reshard cutover --percent 50: succeeded", "reshard retire: failed", "reshard verify: failed",
 	})
 }
@@ -201,20 +206,22 @@ func TestMonitoring_FollowsAMove(t *testing.T) {
 // checkJSONLog starts one more router.
 func (f *fixture) checkJSONLog() {
 	f.t.Helper()
-	_, output := f.startCommand("router", "--config", filepath.Join(f.DataDirectory, config.ClusterFileName), "--name", "extra", "--listen", "127.0.0.1:0", "--log-format", "json")
+	_, output := f.startCommand("router", "--config", filepath.Join(f.DataDirectory, config.ClusterFileName),
+		"--name", "extra", "--listen", "127.0.0.1:0", "--log-format", "json")
 	var record struct{ Level, Msg, Node string }
 	require.NoError(f.t, json.NewDecoder(output).Decode(&record))
 	require.Equal(f.t, "INFO, router is ready, extra", strings.Join([]string{record.Level, record.Msg, record.Node}, ", "))
 }
 
-func checkConsole(t *testing.T, url string, status *harness.MoveStatus) {
+func checkConsole(t *testing.T, url string, status *tempcluster.MoveStatus) {
 	t.Helper()
 	page := browser.OpenPage(t, url)
 	for _, expected := range [][2]string{
 		{"move", "2 shards on (customer_id) to 3 shards on (tenant_id, account_id)"},
 		{"ranges", "new layout: " + strconv.Itoa(status.MovedRangeCount)},
 		{"flow", " MB"}, {"load", "3 new shards"}, {"latency", "write pause of a cut"}, {"streams", "shard2_002\treverse\tstreaming"},
-		{"verifications", "row counts and checksums match"}, {"verifications", "the layouts differ"}, {"blocked", "The last verify failed"}, {"actions", "<b>Zoë</b>"},
+		{"verifications", "row counts and checksums match"}, {"verifications", "the layouts differ"}, {"blocked",
+			"The last verify failed"}, {"actions", "<b>Zoë</b>"},
 	} {
 		page.WaitForText(expected[0], expected[1])
 	}

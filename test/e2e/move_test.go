@@ -5,32 +5,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 )
 
 func TestMove_RunRetireAndMoveAgain(t *testing.T) {
 	f := startLoadedFixture(t)
 	f.runScript("plan")
-	require.Equal(t, harness.PhaseNone, f.getMoveStatus().Phase)
+	require.Equal(t, tempcluster.PhaseNone, f.getMoveStatus().Phase)
 	f.runScript("run")
 	status := f.getMoveStatus()
 	require.True(t, status.IsVerified)
 	require.Greater(t, status.CopiedBytes, int64(datasetBytes*0.9))
-	require.Less(t, status.MaxWritePauseMS, float64(harness.WriteWaitLimit.Milliseconds()))
-	f.requireMatch(harness.LayoutTarget, newShardCount)
+	require.Less(t, status.MaxWritePauseMS, float64(tempcluster.WriteWaitLimit.Milliseconds()))
+	f.requireMatch(tempcluster.LayoutTarget, newShardCount)
 
 	f.startLoad()
 	f.runScript("retire --yes")
-	require.Equal(t, harness.PhaseRetired, f.getMoveStatus().Phase)
-	require.Len(t, f.getClusterStatus().ListShards(harness.LayoutRetired), oldShardCount)
+	require.Equal(t, tempcluster.PhaseRetired, f.getMoveStatus().Phase)
+	require.Len(t, f.getClusterStatus().ListShards(tempcluster.LayoutRetired), oldShardCount)
 	f.runScript("cleanup --yes")
-	require.Empty(t, f.getClusterStatus().ListShards(harness.LayoutRetired))
-	f.requireMatch(harness.LayoutCurrent, newShardCount)
+	require.Empty(t, f.getClusterStatus().ListShards(tempcluster.LayoutRetired))
+	f.requireMatch(tempcluster.LayoutCurrent, newShardCount)
 
 	f.startLoad()
 	f.runScript("run --shards 2 --key " + workload.OldKey + "; sleep 1s; retire --yes")
-	f.requireMatch(harness.LayoutCurrent, 2)
+	f.requireMatch(tempcluster.LayoutCurrent, 2)
 }
 
 func TestMove_Abort(t *testing.T) {
@@ -50,9 +50,9 @@ func TestMove_Abort(t *testing.T) {
 			status := f.getMoveStatus()
 			require.InDelta(t, status.RangeCount*test.movedPercent/100, status.MovedRangeCount, 1)
 			f.runScript("abort")
-			require.Equal(t, harness.PhaseAborted, f.getMoveStatus().Phase)
-			f.requireMatch(harness.LayoutCurrent, oldShardCount)
-			require.Empty(t, queryColumn[string](f, f.connectPrimaries(harness.LayoutCurrent),
+			require.Equal(t, tempcluster.PhaseAborted, f.getMoveStatus().Phase)
+			f.requireMatch(tempcluster.LayoutCurrent, oldShardCount)
+			require.Empty(t, queryColumn[string](f, f.connectPrimaries(tempcluster.LayoutCurrent),
 				"SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical' UNION ALL SELECT pubname FROM pg_publication"))
 		})
 	}
@@ -62,8 +62,8 @@ func TestMove_RollbackThenSecondCutover(t *testing.T) {
 	f := startFixture(t, oldShardCount, workload.ShapeJSONB)
 	f.startLoad()
 	f.runScript("run; sleep 1s; rollback")
-	require.Equal(t, harness.PhaseStreaming, f.getMoveStatus().Phase)
-	f.requireMatch(harness.LayoutCurrent, oldShardCount)
+	require.Equal(t, tempcluster.PhaseStreaming, f.getMoveStatus().Phase)
+	f.requireMatch(tempcluster.LayoutCurrent, oldShardCount)
 	f.startLoad()
 	f.requireMatchAfterCutoverAndAbort()
 }
@@ -83,7 +83,7 @@ func TestMove_FromOneShard(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "which is more than --percent 10")
 	f.runScript("cutover; sleep 1s; retire --yes")
-	f.requireMatch(harness.LayoutCurrent, newShardCount)
+	f.requireMatch(tempcluster.LayoutCurrent, newShardCount)
 }
 
 func TestMove_ContinuesAfterClusterRestart(t *testing.T) {
@@ -113,7 +113,7 @@ func TestMove_PauseStopsTheCopyAndTheCutsButNotTheTail(t *testing.T) {
 	f := startLoadedFixture(t)
 	f.runScript("start; pause")
 	f.waitUntil("the move has reached the copy", func() bool { return f.getMoveStatus().Phase == "copying" })
-	f.sleep(3 * soakDuration)
+	f.waitForDuration(3 * soakDuration)
 	status := f.getMoveStatus()
 	require.Equal(t, "copying", status.Phase)
 	require.Less(t, status.CopiedBytes, int64(datasetBytes/2))
@@ -122,8 +122,8 @@ func TestMove_PauseStopsTheCopyAndTheCutsButNotTheTail(t *testing.T) {
 
 	f.runScript("verify; pause")
 	pausedCutover := f.startScript("cutover")
-	f.sleep(2 * soakDuration)
-	f.waitUntilFollowersMatch(harness.LayoutTarget)
+	f.waitForDuration(2 * soakDuration)
+	f.waitUntilFollowersMatch(tempcluster.LayoutTarget)
 	require.Zero(t, f.getMoveStatus().MovedRangeCount)
 	f.startLoad()
 	f.runScript("resume")

@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 )
 
 func TestSchemas_NoTableOrFunctionBelongsToASuperuser(t *testing.T) {
@@ -23,6 +23,6 @@ func TestSchemas_NoTableOrFunctionBelongsToASuperuser(t *testing.T) {
 	conns := []*pgx.Conn{f.connectRouter(0)}
 	require.Equal(t, []string{"pgrekey_owner"}, queryColumn[string](f, conns, "SELECT get_definer()"))
 	require.Equal(t, []int64{5}, queryColumn[int64](f, conns, "SELECT count(*) FROM secrets"))
-	f.execute(conns[0], "INSERT INTO secrets VALUES (1, 1)")
-	require.Len(t, queryColumn[int32](f, f.connectPrimaries(harness.LayoutTarget), "SELECT tenant_id FROM public.secrets"), 21)
+	f.executeSQL(conns[0], "INSERT INTO secrets VALUES (1, 1)")
+	require.Len(t, queryColumn[int32](f, f.connectPrimaries(tempcluster.LayoutTarget), "SELECT tenant_id FROM public.secrets"), 21)
 }

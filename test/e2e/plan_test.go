@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 )
 
 func TestPlan_SavedPlanAndTenantCanary(t *testing.T) {
@@ -34,5 +34,5 @@ func TestPlan_SavedPlanAndTenantCanary(t *testing.T) {
 
 	_, err = runReshard("run", "--plan", path)
 	require.NoError(t, err)
-	f.requireMatch(harness.LayoutTarget, newShardCount)
+	f.requireMatch(tempcluster.LayoutTarget, newShardCount)
 }

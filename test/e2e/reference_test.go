@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/timeutil"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 )
 
 // Two clients write a reference table without a pause, so every phase and both verifications meet a running write.
@@ -41,8 +41,9 @@ func TestMove_ReferenceWritesInEveryPhase(t *testing.T) {
 		require.NoError(t, finished.err)
 		expectedRowCount += finished.writeCount
 	}
-	primaries := f.connectPrimaries(harness.LayoutCurrent)
-	require.Equal(t, []int{expectedRowCount, expectedRowCount, expectedRowCount}, queryColumn[int](f, primaries, "SELECT count(*) FROM public.currencies"))
+	primaries := f.connectPrimaries(tempcluster.LayoutCurrent)
+	require.Equal(t, []int{expectedRowCount, expectedRowCount, expectedRowCount},
+		queryColumn[int](f, primaries, "SELECT count(*) FROM public.currencies"))
 	digests := queryColumn[string](f, primaries, "SELECT md5(string_agg(currencies::text, ',' ORDER BY code)) FROM public.currencies")
 	require.Equal(t, []string{digests[0], digests[0], digests[0]}, digests)
 }

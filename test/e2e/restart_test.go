@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 )
 
 // listFailoverDSNs returns one DSN for each router, which has the other routers as fallbacks.
@@ -46,9 +46,10 @@ func (f *fixture) listPIDs() (pids []int) {
 
 // listSlots names the shard and the generation of each stream.
 func (f *fixture) listSlots() (slots []string) {
-	for _, layout := range []string{harness.LayoutCurrent, harness.LayoutTarget} {
+	for _, layout := range []string{tempcluster.LayoutCurrent, tempcluster.LayoutTarget} {
 		slots = append(slots, queryColumn[string](f, f.connectPrimaries(layout),
-			"SELECT format('%s %s', split_part(current_setting('cluster_name'), '-', 1), slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'pgrekey_move')")...)
+			"SELECT format('%s %s', split_part(current_setting('cluster_name'), '-', 1), "+
+				"slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'pgrekey_move')")...)
 	}
 	return slots
 }
@@ -62,18 +63,11 @@ func TestRestart_OfEverythingInTheMiddleOfAMove(t *testing.T) {
 	require.NoError(t, f.StartLoad(f.ctx, load))
 	f.runScript("start --wait; cutover --percent 50")
 
-	arguments := []string{"cluster", "restart"}
-	synchronizesSlots := f.synchronizesSlots()
-	if !synchronizesSlots {
-		_, err := f.RunCommand(f.ctx, "cluster", "switchover", "--host", "host0")
-		require.ErrorContains(t, err, "pass --allow-recopy")
-		arguments = append(arguments, "--allow-recopy")
-	}
 	listPrimaries := func() []string {
-		return slices.Concat(f.listPrimaryDSNs(harness.LayoutCurrent), f.listPrimaryDSNs(harness.LayoutTarget))
+		return slices.Concat(f.listPrimaryDSNs(tempcluster.LayoutCurrent), f.listPrimaryDSNs(tempcluster.LayoutTarget))
 	}
 	previousPIDs, previousSlots, previousPrimaries := f.listPIDs(), f.listSlots(), listPrimaries()
-	output, err := f.RunCommand(f.ctx, arguments...)
+	output, err := f.RunCommand(f.ctx, "cluster", "restart")
 	require.NoError(t, err)
 	t.Log(string(output))
 	for _, pid := range f.listPIDs() {
@@ -82,26 +76,17 @@ func TestRestart_OfEverythingInTheMiddleOfAMove(t *testing.T) {
 	require.Equal(t, previousPrimaries, listPrimaries())
 
 	f.runScript("verify; cutover")
-	if synchronizesSlots {
-		require.Len(t, previousSlots, oldShardCount+newShardCount)
-		require.Equal(t, previousSlots, f.listSlots(), "a shard was copied again")
-	}
-	f.requireMatch(harness.LayoutTarget, newShardCount)
+	require.Len(t, previousSlots, oldShardCount+newShardCount)
+	require.Equal(t, previousSlots, f.listSlots(), "a shard was copied again")
+	f.requireMatch(tempcluster.LayoutTarget, newShardCount)
 }
 
 func TestSwitchover_OfAShardWithoutWritesDuringAMove(t *testing.T) {
 	f := startFixture(t, oldShardCount, workload.ShapeNarrow)
-	if !f.synchronizesSlots() {
-		t.Skip("a standby cannot have the slot before PostgreSQL 17")
-	}
 	f.runScript("start --wait")
 	previousSlots := f.listSlots()
 	_, err := f.RunCommand(f.ctx, "cluster", "switchover", "--shard", "shard1_000")
 	require.NoError(t, err)
 	f.runScript("verify")
 	require.Equal(t, previousSlots, f.listSlots(), "a shard was copied again")
-}
-
-func (f *fixture) synchronizesSlots() bool {
-	return queryColumn[bool](f, f.connectPrimaries(harness.LayoutCurrent), "SELECT current_setting('server_version_num')::integer >= 170000")[0]
 }

@@ -7,8 +7,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
 )
 
 // sendRequest writes sql for the document id to the socket of conn. receiveTotal waits for the reply.
@@ -43,7 +44,7 @@ func TestRouter_PausedThroughAMoveNeitherServesNorAppliesOnItsOldMap(t *testing.
 	// The paused router has pooled connections, cached plans and a client connection for each request.
 	pausedConns := map[int64]*pgx.Conn{}
 	for _, id := range ids {
-		pausedConns[id] = f.connect(routers[1].DSN)
+		pausedConns[id] = f.openConnection(routers[1].DSN)
 		f.incrementDocument(pausedConns[id], id)
 		f.requireTotal(pausedConns[id], selectTotalSQL, id)
 	}
@@ -57,7 +58,7 @@ func TestRouter_PausedThroughAMoveNeitherServesNorAppliesOnItsOldMap(t *testing.
 		replies[id] = f.sendRequest(pausedConns[id], incrementDocumentSQL, id)
 	}
 	f.runScript("run; retire --yes")
-	retiredDocuments := f.readDocuments(harness.LayoutRetired)
+	retiredDocuments := f.readDocuments(tempcluster.LayoutRetired)
 	for _, id := range ids {
 		f.incrementDocument(liveConn, id)
 	}
@@ -72,7 +73,7 @@ func TestRouter_PausedThroughAMoveNeitherServesNorAppliesOnItsOldMap(t *testing.
 	for id, receiveTotal := range replies {
 		require.Equal(t, formatInteger(f.documents[id].Total), receiveTotal(), "%+v", f.documents[id])
 	}
-	require.Equal(t, retiredDocuments, f.readDocuments(harness.LayoutRetired))
+	require.Equal(t, retiredDocuments, f.readDocuments(tempcluster.LayoutRetired))
 	f.startLoad()
-	f.requireMatch(harness.LayoutCurrent, newShardCount)
+	f.requireMatch(tempcluster.LayoutCurrent, newShardCount)
 }

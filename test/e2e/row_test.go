@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 )
 
 // generateLargeBody returns 100 kB that PostgreSQL stores out of line.
@@ -23,7 +23,7 @@ func (f *fixture) changeNewKey(conn *pgx.Conn, id, tenantID, accountID int64) {
 	f.t.Helper()
 	row := f.documents[id]
 	sql := "UPDATE documents SET tenant_id = $5, account_id = $6" + documentCondition
-	require.EqualValues(f.t, 1, f.execute(conn, sql, append(row.listKeyArguments(), tenantID, accountID)...))
+	require.EqualValues(f.t, 1, f.executeSQL(conn, sql, append(row.listKeyArguments(), tenantID, accountID)...))
 	row.TenantID, row.AccountID = tenantID, accountID
 	f.documents[id] = row
 }
@@ -39,9 +39,9 @@ func TestRows_UnchangedToastedValuesSurviveUpdates(t *testing.T) {
 	updateTotals := func() {
 		for index, id := range ids {
 			f.incrementDocument(conn, id)
-			f.execute(conn, "BEGIN")
+			f.executeSQL(conn, "BEGIN")
 			f.incrementDocument(conn, f.insertDocument(conn, int64(index), generateLargeBody()))
-			f.execute(conn, "COMMIT")
+			f.executeSQL(conn, "COMMIT")
 		}
 	}
 	// An ordinary tenant is on one shard, so only a change of tenant_id reaches another target.
@@ -56,13 +56,13 @@ func TestRows_UnchangedToastedValuesSurviveUpdates(t *testing.T) {
 	// While the move is paused the changes go to the inbox, and afterwards to the tables.
 	f.runScript("start; pause")
 	f.waitUntil("the move has reached the copy", func() bool { return f.getMoveStatus().Phase == "copying" })
-	f.sleep(soakDuration)
+	f.waitForDuration(soakDuration)
 	updateTotals()
 	changeKeys()
 	f.runScript("resume")
 	f.waitUntilStreaming()
 	f.runScript("verify")
-	firstTarget := f.connectPrimaries(harness.LayoutTarget)[:1]
+	firstTarget := f.connectPrimaries(tempcluster.LayoutTarget)[:1]
 	const idQuery = "SELECT id FROM public.documents WHERE id = ANY ($1) ORDER BY id"
 	idsBefore := queryColumn[int64](f, firstTarget, idQuery, ids)
 	updateTotals()
@@ -88,7 +88,7 @@ func TestRows_SequencesNeverIssueAValueTwice(t *testing.T) {
 		f.runScript(script)
 		f.insertDocuments(conn)
 	}
-	f.requireMatch(harness.LayoutCurrent, newShardCount)
+	f.requireMatch(tempcluster.LayoutCurrent, newShardCount)
 }
 
 func TestVerify_NamesEachCorruptedFollowerRow(t *testing.T) {
@@ -101,7 +101,7 @@ func TestVerify_NamesEachCorruptedFollowerRow(t *testing.T) {
 	const insertRow = "INSERT INTO public.documents (id, customer_id, tenant_id, account_id, total, body) VALUES ($1, 5, 5, 5, 525, 'abc')"
 	const deleteRow = "DELETE FROM public.documents WHERE id = $1"
 	const negateTotal = "UPDATE public.documents SET total = -total WHERE id = $1"
-	f.execute(conn, insertRow, id)
+	f.executeSQL(conn, insertRow, id)
 	f.recordInsert(row)
 	f.runScript("start --wait; verify")
 
@@ -124,15 +124,15 @@ func TestVerify_NamesEachCorruptedFollowerRow(t *testing.T) {
 				require.ErrorContains(t, f.tryScript(script), formatInteger(corruption.id), "%s after %s", script, corruption.sql)
 			}
 			status := f.getMoveStatus()
-			require.Equal(t, harness.PhaseStreaming, status.Phase)
+			require.Equal(t, tempcluster.PhaseStreaming, status.Phase)
 			require.Equal(t, movedRangeCount, status.MovedRangeCount)
 			require.False(t, status.IsVerified)
 			require.EqualValues(t, 1, f.corruptShards(follower, corruption.repair, corruption.id))
 			f.runScript("verify")
 		}
 	}
-	requireRefusals(harness.LayoutTarget, "verify", "cutover")
+	requireRefusals(tempcluster.LayoutTarget, "verify", "cutover")
 	f.runScript("cutover")
-	requireRefusals(harness.LayoutCurrent, "retire --yes")
+	requireRefusals(tempcluster.LayoutCurrent, "retire --yes")
 	f.requireMatchAfterCutoverAndAbort()
 }

@@ -10,16 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pgrekey/pgrekey/internal/postgres"
-	"github.com/pgrekey/pgrekey/internal/timeutil"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
-// One invoice with a line keeps getting new tenants, so it meets cuts, its own follower row, verifications and lookups that lack its new range.
+// One invoice with a line keeps getting new tenants, so it meets cuts, its own follower row,
+// verifications and lookups that lack its new range.
 func TestMove_KeyUpdatesAreSeenOnce(t *testing.T) {
 	f := startFixture(t, oldShardCount, workload.ShapeNarrow)
-	f.execute(f.connectRouter(0), `INSERT INTO invoices (id, customer_id, tenant_id, account_id) VALUES (-900000, -1, 0, 1);
+	f.executeSQL(f.connectRouter(0), `INSERT INTO invoices (id, customer_id, tenant_id, account_id) VALUES (-900000, -1, 0, 1);
 		INSERT INTO invoice_lines (invoice_id, customer_id, tenant_id, account_id) VALUES (-900000, -1, 0, 1)`)
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
@@ -49,6 +50,6 @@ func TestMove_KeyUpdatesAreSeenOnce(t *testing.T) {
 	cancel()
 	require.NoError(t, clients.Wait())
 	t.Logf("successful executions: %v", successCounts)
-	require.Equal(t, [][]int{successCounts[:2]}, queryColumn[[]int](f, f.connectPrimaries(harness.LayoutCurrent),
+	require.Equal(t, [][]int{successCounts[:2]}, queryColumn[[]int](f, f.connectPrimaries(tempcluster.LayoutCurrent),
 		"SELECT ARRAY[tenant_id, total] FROM public.invoices JOIN public.invoice_lines USING (customer_id, tenant_id) WHERE customer_id = -1"))
 }

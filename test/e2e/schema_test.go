@@ -17,8 +17,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/postgres/postgrestest"
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 )
 
 // adAnalyticsVariable names the file db/structure.sql of github.com/citusdata/citus-example-ad-analytics.
@@ -27,11 +28,12 @@ const adAnalyticsVariable = "PGREKEY_TEST_AD_ANALYTICS_SCHEMA"
 // startSchemaFixture is startFixture for a schema file with its rows, and no dataset. arguments has the key of `cluster up`.
 func startSchemaFixture(t *testing.T, schema, arguments string) *fixture {
 	t.Helper()
+	shorttest.SkipServerTest(t)
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	ctx, cancel := context.WithTimeout(interruptContext, testTimeout)
 	t.Cleanup(cancel)
-	cluster, err := harness.CreateCluster(harness.ClusterOptions{Binary: binaryPath})
+	cluster, err := tempcluster.CreateCluster(tempcluster.ClusterOptions{Binary: binaryPath})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -41,7 +43,7 @@ func startSchemaFixture(t *testing.T, schema, arguments string) *fixture {
 	})
 	schemaPath := filepath.Join(t.TempDir(), "schema.sql")
 	require.NoError(t, os.WriteFile(schemaPath, []byte(schema), 0o600))
-	f := &fixture{Testbed: &harness.Testbed{Cluster: cluster}, t: t, ctx: ctx}
+	f := &fixture{Testbed: &tempcluster.Testbed{Cluster: cluster}, t: t, ctx: ctx}
 	f.runCommand(fmt.Sprintf("cluster up --shards %d --schema %s %s", oldShardCount, schemaPath, arguments))
 	return f
 }
@@ -61,10 +63,10 @@ func (f *fixture) runUnderPgbench(script string, commands ...string) int64 {
 	pgbench.Stdin, pgbench.Stdout, pgbench.Stderr = strings.NewReader(script), &output, &output
 	require.NoError(f.t, pgbench.Start())
 	for _, command := range commands {
-		f.sleep(soakDuration)
+		f.waitForDuration(soakDuration)
 		f.runCommand(command)
 	}
-	f.sleep(soakDuration)
+	f.waitForDuration(soakDuration)
 	require.NoError(f.t, pgbench.Process.Signal(syscall.SIGALRM))
 	require.NoError(f.t, pgbench.Wait(), &output)
 	require.Contains(f.t, output.String(), "number of failed transactions: 0 ")
@@ -82,12 +84,14 @@ func (f *fixture) rekeyUnderLoad(arguments, script string, countQueries ...strin
 	start := fmt.Sprintf("reshard start --wait --shards %d %s", newShardCount, arguments)
 	repetitionCount := f.runUnderPgbench(script, start, "reshard cutover --percent 50", "reshard cutover")
 	f.runCommand("reshard verify")
-	oldShards, newShards := f.connectPrimaries(harness.LayoutCurrent), f.connectPrimaries(harness.LayoutTarget)
+	oldShards, newShards := f.connectPrimaries(tempcluster.LayoutCurrent), f.connectPrimaries(tempcluster.LayoutTarget)
 	rowCount := 0
-	for _, table := range queryColumn[string](f, newShards[:1], "SELECT format('%I.%I', schemaname, tablename) FROM pg_tables WHERE schemaname = 'public'") {
+	for _, table := range queryColumn[string](f, newShards[:1],
+		"SELECT format('%I.%I', schemaname, tablename) FROM pg_tables WHERE schemaname = 'public'") {
 		query := "SELECT t::text FROM " + table + " AS t"
 		oldRows, newRows := queryColumn[string](f, oldShards, query), queryColumn[string](f, newShards, query)
-		require.True(f.t, slices.Equal(slices.Sorted(slices.Values(oldRows)), slices.Sorted(slices.Values(newRows))), "the layouts differ in table %s", table)
+		require.True(f.t, slices.Equal(slices.Sorted(slices.Values(oldRows)), slices.Sorted(slices.Values(newRows))),
+			"the layouts differ in table %s", table)
 		rowCount += len(newRows)
 	}
 	repetitionCount += f.runUnderPgbench(script, "reshard retire --yes")
@@ -116,7 +120,8 @@ func TestSchemas_PgbenchIsRekeyedUnderLoad(t *testing.T) {
 	t.Parallel()
 	server := postgrestest.StartServer(t)
 	runProgram := func(program string, arguments ...string) string {
-		command := server.Installation.CreateClientCommand(t.Context(), server.Connector, server.Address, postgrestest.Database, program, arguments...)
+		command := server.Installation.CreateClientCommand(t.Context(), server.Connector, server.Address,
+			postgrestest.Database, program, arguments...)
 		command.Env = append(command.Env, "PGOPTIONS=")
 		output, err := command.Output()
 		require.NoError(t, err, program)
@@ -124,7 +129,8 @@ func TestSchemas_PgbenchIsRekeyedUnderLoad(t *testing.T) {
 	}
 	runProgram("pgbench", "--initialize", "--scale=3")
 	runProgram("psql", "--no-psqlrc", "--command=DELETE FROM pgbench_accounts WHERE aid % 100000 > 10000")
-	f := startSchemaFixture(t, runProgram("pg_dump", "--no-owner"), "--key bid")
+	f := startSchemaFixture(t, runProgram("pg_dump", "--no-owner"),
+		"--key bid --assume-unique pgbench_accounts_pkey --assume-unique pgbench_tellers_pkey")
 	f.rekeyUnderLoad("--key aid --table-key pgbench_tellers=tid --table-key pgbench_branches=bid", tpcbScript,
 		"SELECT abalance::bigint FROM public.pgbench_accounts", "SELECT tbalance::bigint FROM public.pgbench_tellers",
 		"SELECT bbalance::bigint FROM public.pgbench_branches", "SELECT count(*) FROM public.pgbench_history")
@@ -153,23 +159,26 @@ func TestSchemas_AdAnalyticsIsRekeyedUnderLoad(t *testing.T) {
 	t.Parallel()
 	path := os.Getenv(adAnalyticsVariable)
 	if path == "" {
-		t.Skipf("%s is not set", adAnalyticsVariable)
+		t.Skipf("%s is not set; `make test-ad-analytics` runs this test", adAnalyticsVariable)
 	}
 	schema, err := os.ReadFile(path)
 	require.NoError(t, err)
 	schema = regexp.MustCompile(`(?m)^.* EXTENSION .*citus.*$`).ReplaceAll(schema, nil)
-	f := startSchemaFixture(t, string(schema)+adAnalyticsRows, "--key company_id --table-key companies=id")
-	f.rekeyUnderLoad("--key ad_id --table-key ads=id --table-key campaigns=id --table-key companies=id --table-key users=company_id", adAnalyticsScript,
+	f := startSchemaFixture(t, string(schema)+adAnalyticsRows, "--key company_id --table-key companies=id --assume-unique all")
+	f.rekeyUnderLoad("--key ad_id --table-key ads=id --table-key campaigns=id --table-key companies=id --table-key users=company_id",
+		adAnalyticsScript,
 		"SELECT count(*) FROM public.clicks", "SELECT clicks_count FROM public.ads", "SELECT monthly_budget::bigint FROM public.campaigns")
 }
 
 func TestSchemas_ConflictIsListedAndResolved(t *testing.T) {
 	t.Parallel()
-	f := startSchemaFixture(t, `CREATE TABLE visits (day date, customer_id numeric, region char(4), code text, PRIMARY KEY (customer_id, day), UNIQUE (day, region, code))
+	f := startSchemaFixture(t,
+		`CREATE TABLE visits (day date, customer_id numeric, region char(4), code text, PRIMARY KEY (customer_id, day), UNIQUE (day, region, code))
 			PARTITION BY RANGE (day);
 		CREATE TABLE early_visits PARTITION OF visits FOR VALUES FROM (MINVALUE) TO ('2020-02-01');
 		CREATE TABLE late_visits PARTITION OF visits DEFAULT;
-		INSERT INTO visits SELECT '2020-01-01'::date + n, n / 10.0, 'eu', 'a' FROM generate_series(1, 100) AS n`, "--key customer_id")
+		INSERT INTO visits SELECT '2020-01-01'::date + n, n / 10.0, 'eu', 'a' FROM generate_series(1, 100) AS n`,
+		"--key customer_id --assume-unique all")
 	f.runCommand(fmt.Sprintf("reshard start --wait --shards %d --key day,region --assume-unique all", newShardCount))
 	conn := f.connectRouter(0)
 	_, err := conn.Exec(f.ctx, "ALTER TABLE visits DROP code")
@@ -178,7 +187,7 @@ func TestSchemas_ConflictIsListedAndResolved(t *testing.T) {
 	require.ErrorContains(t, err, "0A000")
 	// Each old shard accepts the first of these rows that it gets.
 	for customerID := range 20 {
-		f.execute(conn, "INSERT INTO visits VALUES ('2019-01-01', $1, 'us', 'b') ON CONFLICT DO NOTHING", fmt.Sprint(customerID, ".50"))
+		f.executeSQL(conn, "INSERT INTO visits VALUES ('2019-01-01', $1, 'us', 'b') ON CONFLICT DO NOTHING", fmt.Sprint(customerID, ".50"))
 	}
 	cutover := f.startScript("cutover")
 	f.waitUntil("only the range of the duplicate is left", func() bool {
@@ -186,9 +195,10 @@ func TestSchemas_ConflictIsListedAndResolved(t *testing.T) {
 		return status.MovedRangeCount == status.RangeCount-1
 	})
 	// Both layouts serve rows now, so these statements must hide the follower rows of every partition.
-	require.EqualValues(t, 1, f.execute(conn, "UPDATE visits SET code = 'c' WHERE customer_id = 5.00"))
+	require.EqualValues(t, 1, f.executeSQL(conn, "UPDATE visits SET code = 'c' WHERE customer_id = 5.00"))
 	require.Equal(t, []int64{102, 32}, []int64{
-		queryColumn[int64](f, []*pgx.Conn{conn}, "SELECT count(*) FROM visits")[0], queryColumn[int64](f, []*pgx.Conn{conn}, "SELECT count(*) FROM early_visits")[0],
+		queryColumn[int64](f, []*pgx.Conn{conn}, "SELECT count(*) FROM visits")[0],
+		queryColumn[int64](f, []*pgx.Conn{conn}, "SELECT count(*) FROM early_visits")[0],
 	})
 
 	require.Equal(t, 2, bytes.Count(f.runCommand("reshard conflicts list"), []byte(`"day":"2019-01-01"`)))

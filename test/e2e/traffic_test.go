@@ -8,19 +8,20 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
 )
 
 func TestPlan_ReportsTheTrafficOfAllRouters(t *testing.T) {
 	f := startFixture(t, oldShardCount, workload.ShapeText)
 	const (
 		lookupSQL = "SELECT id FROM invoices WHERE customer_id = $1"
-		joinSQL   = "SELECT count(*) FROM invoices i JOIN invoice_lines l ON l.customer_id = i.customer_id WHERE i.customer_id = $1"
+		joinSQL   = "SELECT i.id FROM invoices i JOIN invoice_lines l ON l.customer_id = i.customer_id WHERE i.customer_id = $1 FOR SHARE"
 	)
 	keyArguments := []string{"--shards", "3", "--key", "tenant_id,account_id"}
 	tryMove := func(command string, arguments ...string) (string, error) {
-		output, err := f.RunCommand(f.ctx, append(append([]string{"reshard", command, "--assume-unique", "all"}, keyArguments...), arguments...)...)
+		output, err := f.RunCommand(f.ctx,
+			append(append([]string{"reshard", command, "--assume-unique", "all"}, keyArguments...), arguments...)...)
 		t.Logf("%s%v", output, err)
 		return string(output), err
 	}
@@ -45,7 +46,7 @@ func TestPlan_ReportsTheTrafficOfAllRouters(t *testing.T) {
 	output, err := tryMove("plan")
 	require.NoError(t, err)
 	require.Regexp(t, `lookup +\S+ +1 +up to 3 +SELECT id FROM invoices WHERE customer_id = \?`, output)
-	require.Contains(t, output, "Warning: the routers would refuse `SELECT count(*) FROM invoices i JOIN")
+	require.Contains(t, output, "Warning: the routers would refuse `SELECT i.id FROM invoices i JOIN")
 	require.Contains(t, output, "has observed the traffic for only")
 	require.NotContains(t, output, "987654321")
 
@@ -73,7 +74,9 @@ func TestPlan_ReportsTheTrafficOfAllRouters(t *testing.T) {
 	require.Contains(t, explain(lookupSQL, keyArguments...), "target tenant_id, account_id a lookup, then those of 3 shards")
 	require.Contains(t, explain(joinSQL, keyArguments...), "during both refused")
 	require.Contains(t, explain("SELECT id FROM invoices", "--isolation", "SERIALIZABLE"), "must stay on one shard")
-	for sql, expected := range map[string]string{"SELEC 1": "syntax error", "SELECT 1; SELECT 2": "has 2 statements", "BEGIN": "no route", "TABLE missing": "missing"} {
+	for sql, expected := range map[string]string{
+		"SELEC 1": "syntax error", "SELECT 1; SELECT 2": "has 2 statements", "BEGIN": "no route", "TABLE missing": "missing",
+	} {
 		_, err = f.RunCommand(f.ctx, "explain", sql)
 		require.ErrorContains(t, err, expected)
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/pgrekey/pgrekey/internal/timeutil"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 )
 
 const classifyInterval = 50 * time.Millisecond

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,13 +16,13 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/etcdstore"
-	"github.com/pgrekey/pgrekey/internal/rpc"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/test/experiment"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // The size of every move.
@@ -35,7 +36,7 @@ const maxInstanceCount = 32
 
 const closeTimeout = 10 * time.Second
 
-// ClusterOptions describes a cluster of OldShardCount shards with 3 replicas each, and 2 routers.
+// ClusterOptions describes a cluster with 3 replicas of each shard, and 2 routers.
 type ClusterOptions struct {
 	// Binary is a pgrekey that was built with FailpointTag.
 	Binary      string
@@ -44,13 +45,17 @@ type ClusterOptions struct {
 	ExtraArguments []string
 	// DatasetBytes is the logical size of the seeded rows.
 	DatasetBytes int64
+	// Dataset, unless zero, replaces DatasetBytes of workload.ShapeText on OldShardCount shards.
+	Dataset workload.DatasetOptions
+	// UsesRealDisk keeps the cluster on the file system of the sandbox's directory, instead of a tmpfs.
+	UsesRealDisk bool
 	// HasHostDisks gives each host a tmpfs of its own, which FillDisk needs.
 	HasHostDisks bool
 }
 
 // Cluster is the local cluster of a sandbox, with the means to inject faults into it.
 type Cluster struct {
-	*harness.Testbed
+	*tempcluster.Testbed
 	// Config has the cluster's nodes and credentials.
 	Config *config.Node
 	// View follows the cluster's state. No network fault affects it.
@@ -89,8 +94,10 @@ func StartCluster(ctx context.Context, options ClusterOptions) (*Cluster, error)
 		return nil, err
 	}
 	// No fault stops the kernel, so a tmpfs loses nothing, and parallel clusters do not share a disk queue.
-	if err := mountMemoryDisk(directory); err != nil {
-		return nil, err
+	if !options.UsesRealDisk {
+		if err := mountMemoryDisk(directory); err != nil {
+			return nil, err
+		}
 	}
 	c := &Cluster{directory: directory, failpointDirectory: filepath.Join(directory, "failpoints")}
 	err = errors.Join(os.Mkdir(c.failpointDirectory, 0o700), os.Setenv(failpointVariable, c.failpointDirectory),
@@ -98,10 +105,12 @@ func StartCluster(ctx context.Context, options ClusterOptions) (*Cluster, error)
 	if err != nil {
 		return nil, err
 	}
-	c.Testbed, err = harness.CreateTestbed(harness.ClusterOptions{
-		Binary: options.Binary, ShardCount: OldShardCount, ParentDirectory: directory, ExtraSchema: ProbeSchema + options.ExtraSchema,
+	dataset := cmp.Or(options.Dataset,
+		workload.DatasetOptions{Shape: workload.ShapeText, ByteCount: options.DatasetBytes, ShardCount: OldShardCount})
+	c.Testbed, err = tempcluster.CreateTestbedWithDataset(tempcluster.ClusterOptions{
+		Binary: options.Binary, ParentDirectory: directory, ExtraSchema: ProbeSchema + options.ExtraSchema,
 		ExtraArguments: options.ExtraArguments,
-	}, workload.ShapeText, options.DatasetBytes)
+	}, dataset)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +173,8 @@ func (c *Cluster) indexNodes() {
 		c.nodes[name] = &node{class: len(c.nodes) + 1, address: address, ports: ports, selector: selector}
 	}
 	for _, entry := range c.Config.Controllers {
-		addNode(entry.Name, entry.Address, fmt.Sprintf("%d, %d, %d", entry.APIPort, entry.EtcdClientPort, entry.EtcdPeerPort), SelectNode(entry.Name))
+		addNode(entry.Name, entry.Address, fmt.Sprintf("%d, %d, %d", entry.APIPort, entry.EtcdClientPort, entry.EtcdPeerPort),
+			SelectNode(entry.Name))
 	}
 	for _, entry := range c.Config.Hosts {
 		ports := fmt.Sprintf("%d, %d-%d", entry.AgentPort, entry.FirstPostgresPort, entry.FirstPostgresPort+maxInstanceCount-1)
@@ -199,13 +209,14 @@ func (c *Cluster) SaveLogs(outputDirectory string) error {
 	signalProcesses(nodes, syscall.SIGCONT)
 	signalProcesses(nodes, syscall.SIGQUIT)
 	time.Sleep(200 * time.Millisecond)
-	return errors.Join(err, os.MkdirAll(outputDirectory, 0o700), filepath.WalkDir(c.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-		if filepath.Ext(path) != ".log" {
-			return nil
-		}
-		name := strings.ReplaceAll(strings.TrimPrefix(path, c.DataDirectory+"/"), "/", "_")
-		return runProgram("", "cp", path, filepath.Join(outputDirectory, name))
-	}))
+	return errors.Join(err, os.MkdirAll(outputDirectory, 0o700),
+		filepath.WalkDir(c.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+			if filepath.Ext(path) != ".log" {
+				return nil
+			}
+			name := strings.ReplaceAll(strings.TrimPrefix(path, c.DataDirectory+"/"), "/", "_")
+			return runProgram("", "cp", path, filepath.Join(outputDirectory, name))
+		}))
 }
 
 // Close kills every other process of the sandbox, so that their cgroups can be removed.

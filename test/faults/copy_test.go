@@ -8,22 +8,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 func TestCopy_ResumesAfterATargetCrashAndALostReplyDespiteSourceTimeouts(t *testing.T) {
 	runScenario(t, faults.ClusterOptions{DatasetBytes: 100e6}, func(f *fixture) {
 		f.startLoad()
-		var sources []*pgx.Conn
 		for _, shard := range f.View.GetState().Map.Current.Shards {
 			conn := f.connectPrimary(shard)
-			f.execute(conn, "ALTER ROLE ALL SET statement_timeout = '50ms'; ALTER ROLE ALL SET idle_in_transaction_session_timeout = '50ms'")
-			sources = append(sources, conn)
+			f.executeSQL(conn, "ALTER ROLE ALL SET statement_timeout = '50ms'; ALTER ROLE ALL SET idle_in_transaction_session_timeout = '50ms'")
 		}
 		f.runScript("start; pause")
 		f.waitUntil("the copy has begun", func() bool { return f.getSource(f.shardA).State == workflow.StateCopying })
@@ -41,8 +38,9 @@ func TestCopy_ResumesAfterATargetCrashAndALostReplyDespiteSourceTimeouts(t *test
 		}
 		f.requireFault(faults.Kill(faults.SelectNode(stoppedHost)))
 		f.runScript("start --wait; verify")
-		for _, conn := range sources {
-			f.execute(conn, "ALTER ROLE ALL RESET ALL")
+		// The new shards have the timeouts as settings of their database.
+		for _, shard := range f.View.GetState().Map.ListShards() {
+			f.executeSQL(f.connectPrimary(shard), "ALTER ROLE ALL RESET ALL; ALTER DATABASE "+f.View.GetState().Map.Database+" RESET ALL")
 		}
 		f.requireMatchAfterCutoverAndAbort()
 	})
@@ -82,7 +80,7 @@ func TestCopy_CrashAtNinetyPercentRepeatsAtMostTenPercent(t *testing.T) {
 				f.waitUntil("the copy has begun", func() bool { return f.getSource(f.shardA).State == workflow.StateCopying })
 				f.waitUntilHealthy()
 				if strings.HasPrefix(name, "source") {
-					f.waitUntilSlotsAreSynchronized()
+					f.waitUntilSlotsSurviveAFailover()
 				}
 				counter := readCounter{}
 				require.NoError(t, f.client.SetPaused(f.ctx, false))
@@ -98,9 +96,10 @@ func TestCopy_CrashAtNinetyPercentRepeatsAtMostTenPercent(t *testing.T) {
 				// The source that has read least is still copying.
 				crash(f, slices.MinFunc(status.Sources, func(a, b workflow.SourceStatus) int { return cmp.Compare(a.ReadBytes, b.ReadBytes) }).Shard)
 				crashBytes := status.CopiedBytes
-				waitForStatus("the move is streaming", func() bool { return status.Phase == harness.PhaseStreaming })
+				waitForStatus("the move is streaming", func() bool { return status.Phase == tempcluster.PhaseStreaming })
 
-				summary := fmt.Sprintf("crashed at %d of %d bytes; read %d bytes; the sources are %+v", crashBytes, status.CopiedBytes, counter.sumBytes(), status.Sources)
+				summary := fmt.Sprintf("crashed at %d of %d bytes; read %d bytes; the sources are %+v",
+					crashBytes, status.CopiedBytes, counter.sumBytes(), status.Sources)
 				t.Log(summary)
 				require.Less(t, crashBytes, status.CopiedBytes, "the copy ended before the crash")
 				require.LessOrEqual(t, counter.sumBytes(), status.CopiedBytes*11/10, summary)
@@ -135,24 +134,14 @@ func (c readCounter) sumBytes() (sum int64) {
 	return sum
 }
 
-// waitUntilSlotsAreSynchronized makes the result independent of the speed of the copy. A failover before that repeats a source's copy.
-func (f *fixture) waitUntilSlotsAreSynchronized() {
+// waitUntilSlotsSurviveAFailover makes the result independent of the speed of the copy. A failover before that repeats a source's copy.
+func (f *fixture) waitUntilSlotsSurviveAFailover() {
 	f.t.Helper()
 	// Unaided, PostgreSQL needs two records of the running transactions, which it writes at this interval.
 	const unaidedDuration = 15 * time.Second
-	if f.queryInteger(f.connectPrimary(f.shardA), "SELECT current_setting('server_version_num')::bigint") < 170000 {
-		f.t.Skip("before PostgreSQL 17 a standby has no copy of the slot, so the source is copied again")
-	}
-	status, err := f.GetClusterStatus(f.ctx)
-	require.NoError(f.t, err)
 	startTime := time.Now()
-	for _, shard := range status.ListShards(harness.LayoutCurrent) {
-		for _, replica := range shard.Replicas {
-			conn := f.connect(replica.DSN)
-			f.waitUntil("every replica of "+shard.Name+" has the slot", func() bool {
-				return f.queryInteger(conn, "SELECT count(*) FROM pg_replication_slots WHERE failover AND NOT temporary") > 0
-			})
-		}
+	for _, shard := range f.View.GetState().Map.Current.Shards {
+		f.waitForSpareSlots(shard)
 	}
 	f.t.Logf("the standbys have the slots after %s", time.Since(startTime))
 	require.Less(f.t, time.Since(startTime), unaidedDuration)

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/etcdstore"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/history"
 )
 
 // TestMove_SeededFaults is the short set. bench/faults runs the same moves for any seed.
@@ -44,7 +44,7 @@ func TestCut_ControllerFailsAfterEachStepWhileARouterIsStale(t *testing.T) {
 				f.runScript("start --wait; verify; cutover --percent 10")
 				healthyRouter, staleRouter := f.ListRouters()[0], f.ListRouters()[1]
 				reconnectRouter := f.requireFault(f.Partition(faults.Link{From: []string{staleRouter}, To: f.ListControllers()}))
-				prober := f.StartProber(f.ctx)
+				prober := f.StartProber(f.ctx).AddOtherKinds(f.ctx)
 				intervals := map[string][2]history.Time{}
 				for _, failpoint := range faults.CutFailpoints {
 					for _, script := range []string{"cutover --percent 30", "rollback"} {
@@ -57,10 +57,12 @@ func TestCut_ControllerFailsAfterEachStepWhileARouterIsStale(t *testing.T) {
 				reconnectRouter()
 				probes := prober.Stop()
 				for name, interval := range intervals {
-					wait, isFound := faults.FindLongestWait(probes, interval[0], interval[1], func(probe faults.Probe) bool { return probe.Router == healthyRouter })
+					wait, isFound := faults.FindLongestWait(probes, interval[0], interval[1], func(probe faults.Probe) bool {
+						return probe.Router == healthyRouter
+					})
 					t.Logf("%s: writes waited %s", name, wait)
 					require.True(t, isFound, name)
-					require.LessOrEqual(t, wait, harness.WriteWaitLimit, name)
+					require.LessOrEqual(t, wait, tempcluster.WriteWaitLimit, name)
 				}
 				f.requireMatch(probes...)
 				f.startLoad()
@@ -75,7 +77,7 @@ func (f *fixture) failControllerDuring(script, failpoint string, action faults.A
 	waitForScript := f.startScript(script)
 	resume := waitUntilReached()
 	if action == faults.ActionStop {
-		f.sleep(harness.WriteWaitLimit + 500*time.Millisecond)
+		f.waitForDuration(tempcluster.WriteWaitLimit + 500*time.Millisecond)
 	}
 	resume()
 	waitForScript()
@@ -89,10 +91,10 @@ func TestCluster_ApplicationsRunWhileAllControllersAreDown(t *testing.T) {
 		for _, controller := range f.ListControllers() {
 			f.requireFault(faults.Kill(faults.SelectNode(controller)))
 		}
-		f.sleep(5 * time.Second)
+		f.waitForDuration(5 * time.Second)
 		f.StopLoad()
 		f.startLoad() // New connections work too.
-		f.sleep(5 * time.Second)
+		f.waitForDuration(5 * time.Second)
 		_, err := f.FindLeader(f.ctx)
 		require.Error(t, err)
 
@@ -120,7 +122,7 @@ func TestController_ServesTheMapOnceItHasRejoined(t *testing.T) {
 			} else { // Only a controller without its recorded disk rejoins as a learner.
 				f.requireFault(f.GetControllerDisk(controller.Name).Wipe())
 			}
-			f.sleep(soakDuration / 2)
+			f.waitForDuration(soakDuration / 2)
 			f.waitUntilHealthy()
 			cluster := *f.Config.Cluster
 			cluster.Controllers = []config.Controller{controller}

@@ -23,7 +23,8 @@ func configureRouting() error {
 	for _, name := range []string{"all/route_localnet=1", "all/accept_local=1", "all/rp_filter=0", "default/rp_filter=0"} {
 		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/conf/"+name[:len(name)-2], []byte(name[len(name)-1:]), 0o600))
 	}
-	return errors.Join(err, runProgram(fmt.Sprintf("rule add priority %d lookup local\nrule delete priority 0\n", delayRulePriority+1), "ip", "-batch", "-"))
+	return errors.Join(err,
+		runProgram(fmt.Sprintf("rule add priority %d lookup local\nrule delete priority 0\n", delayRulePriority+1), "ip", "-batch", "-"))
 }
 
 // startDelayDevice routes the packets with the firewall mark to a TUN device, and writes each one back after delay.
@@ -35,7 +36,8 @@ func startDelayDevice(mark int, delay time.Duration) (Heal, error) {
 		return nil, fmt.Errorf("create the TUN device %s: %w", name, err)
 	}
 	rule := fmt.Sprintf("priority %d iif lo fwmark %d lookup %d", delayRulePriority, mark, 1000+mark)
-	script := fmt.Sprintf("link set %s mtu %d txqueuelen 10000 up\nroute add default dev %[1]s table %[3]d\nrule add %s\n", name, maxPacketBytes, 1000+mark, rule)
+	script := fmt.Sprintf("link set %s mtu %d txqueuelen 10000 up\nroute add default dev %[1]s table %[3]d\nrule add %s\n",
+		name, maxPacketBytes, 1000+mark, rule)
 	if err := runProgram(script, "ip", "-batch", "-"); err != nil {
 		return nil, errors.Join(err, device.Close())
 	}

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pgrekey/pgrekey/internal/fileutil"
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 )
 
 // memoryDiskOptions lets a tmpfs grow to half of the memory.
@@ -73,12 +73,18 @@ type Disk struct {
 
 // GetInstanceDisk returns the disk of instance.
 func (c *Cluster) GetInstanceDisk(instance Instance) Disk {
-	return Disk{Name: instance.String(), directory: c.getInstanceDirectory(instance), user: c.SelectInstance(instance), manager: SelectNode(instance.Host)}
+	return Disk{
+		Name: instance.String(), directory: c.getInstanceDirectory(instance), user: c.SelectInstance(instance),
+		manager: SelectNode(instance.Host),
+	}
 }
 
 // GetControllerDisk returns the disk of the etcd member of controller.
 func (c *Cluster) GetControllerDisk(controller string) Disk {
-	return Disk{Name: controller, directory: filepath.Join(c.getNodeDirectory(controller), "etcd"), user: SelectNode(controller), manager: SelectNode(controller)}
+	return Disk{
+		Name: controller, directory: filepath.Join(c.getNodeDirectory(controller), "etcd"), user: SelectNode(controller),
+		manager: SelectNode(controller),
+	}
 }
 
 // HasFile reports whether relativePath exists, relative to the data directory.

@@ -37,12 +37,13 @@ func TestFailover_KeepsWhatWasAcknowledgedOrReadWithoutStandbys(t *testing.T) {
 	runScenario(t, faults.ClusterOptions{}, func(f *fixture) {
 		const cancelledID, asynchronousID = 1, 2
 		primary := f.connectPrimary(f.shardA)
-		writer, asynchronousWriter, reader := f.connect(f.RouterDSNs[0]), f.connect(f.RouterDSNs[0]), f.connect(f.RouterDSNs[1])
+		writer, asynchronousWriter, reader :=
+			f.openConnection(f.RouterDSNs[0]), f.openConnection(f.RouterDSNs[0]), f.openConnection(f.RouterDSNs[1])
 		selectRecord := fmt.Sprintf("SELECT id FROM records WHERE customer_id = %d AND id = %d", f.customerA, cancelledID)
-		f.execute(reader, selectRecord)
+		f.executeSQL(reader, selectRecord)
 		f.tryStatement(asynchronousWriter, "SET synchronous_commit = off", waitTimeout)
-		f.execute(writer, "BEGIN")
-		f.execute(writer, f.formatInsert(cancelledID))
+		f.executeSQL(writer, "BEGIN")
+		f.executeSQL(writer, f.formatInsert(cancelledID))
 
 		reconnectStandbys := f.requireFault(f.DropPackets(f.GetReplicationLink(f.shardA)))
 		commitResult := make(chan error, 1)
@@ -73,10 +74,10 @@ func TestFailover_KeepsWhatWasAcknowledgedOrReadWithoutStandbys(t *testing.T) {
 
 func TestFailover_DoesNotPromoteAStaleStandbyThatIsAlone(t *testing.T) {
 	runScenario(t, faults.ClusterOptions{}, func(f *fixture) {
-		instances, conn := f.ListInstances(f.shardA), f.connect(f.RouterDSNs[0])
+		instances, conn := f.ListInstances(f.shardA), f.openConnection(f.RouterDSNs[0])
 		restartStaleStandby := f.stopInstance(instances[2])
 		for id := range int64(100) {
-			f.execute(conn, f.formatInsert(id))
+			f.executeSQL(conn, f.formatInsert(id))
 			f.totals[id] = 0
 		}
 		restartStandby, restartPrimary := f.stopInstance(instances[1]), f.stopInstance(instances[0])
@@ -86,8 +87,12 @@ func TestFailover_DoesNotPromoteAStaleStandbyThatIsAlone(t *testing.T) {
 		require.Equal(t, timeline, f.getGroup(f.shardA).LastTimeline, "a replica was told to promote itself")
 
 		restartStandby()
-		f.waitUntil("the standby with the rows is the primary", func() bool { return f.getGroup(f.shardA).HasPrimary() && f.getPrimary(f.shardA) == instances[1] })
-		require.EqualValues(t, len(f.totals), f.queryInteger(f.connect(f.RouterDSNs[0]), "SELECT count(*) FROM records WHERE customer_id = $1", f.customerA))
+		f.waitUntil("the standby with the rows is the primary", func() bool {
+			return f.getGroup(f.shardA).HasPrimary() && f.getPrimary(f.shardA) == instances[1]
+		})
+		require.EqualValues(t, len(f.totals),
+			f.queryInteger(f.openConnection(f.RouterDSNs[0]), "SELECT count(*) FROM records WHERE customer_id = $1",
+				f.customerA))
 		restartPrimary()
 		f.requireMatch()
 	})
@@ -101,7 +106,7 @@ func (f *fixture) failOverLosingARow(id int64) {
 	defer reconnectStandbys()
 	go func() { _, _ = writer.Exec(f.ctx, f.formatInsert(id)) }() // The primary crashes before it replies.
 	f.waitUntilCommitWaits(observer)
-	f.sleep(200 * time.Millisecond)
+	f.waitForDuration(200 * time.Millisecond)
 	f.replacePrimary(f.shardA)
 }
 
@@ -113,7 +118,7 @@ func (f *fixture) failBack(original faults.Instance) {
 	link.To = f.ListOtherNodes(append(f.ListControllers(), append(f.ListRouters(), original.Host, link.From[0])...)...)
 	reconnectStandby := f.requireFault(f.DropPackets(link))
 	defer reconnectStandby()
-	f.sleep(soakDuration)
+	f.waitForDuration(soakDuration)
 	f.replacePrimary(f.shardA)
 	require.Equal(f.t, original, f.getPrimary(f.shardA))
 }
@@ -155,8 +160,10 @@ func TestFailover_OfASourceDuringTheMove(t *testing.T) {
 			restartStandby := f.stopInstance(instances[2])
 			reconnectStandby()
 			f.requireFault(faults.Kill(f.SelectPostmaster(instances[0])))
-			f.waitUntil("the two other replicas have elected a primary", func() bool { return f.getGroup(f.shardA).Term > term && f.getGroup(f.shardA).HasPrimary() })
-			f.execute(f.connect(f.RouterDSNs[0]), "SELECT count(*) FROM records WHERE customer_id = $1", f.customerA)
+			f.waitUntil("the two other replicas have elected a primary", func() bool {
+				return f.getGroup(f.shardA).Term > term && f.getGroup(f.shardA).HasPrimary()
+			})
+			f.executeSQL(f.openConnection(f.RouterDSNs[0]), "SELECT count(*) FROM records WHERE customer_id = $1", f.customerA)
 			restartStandby()
 			f.requireMatchAfterCutoverAndAbort()
 		})
@@ -167,7 +174,7 @@ func TestFailover_OfASourceDuringTheMove(t *testing.T) {
 func TestFailover_StandbyRejoinsWhenItsWALEndsBeforeConsistency(t *testing.T) {
 	runScenario(t, faults.ClusterOptions{}, func(f *fixture) {
 		standby, primary := f.ListInstances(f.shardA)[2], f.connectPrimary(f.shardA)
-		f.execute(primary, "SELECT pg_switch_wal()")
+		f.executeSQL(primary, "SELECT pg_switch_wal()")
 		require.NoError(t, f.copyRecords(primary, 0, 1000))
 		var segmentName string
 		var offset int

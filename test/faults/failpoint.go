@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/timeutil"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 )
 
 // FailpointTag is the build tag of the binary that a Cluster runs.

@@ -12,12 +12,12 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/api"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/timeutil"
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/control/api"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 const (
@@ -70,7 +70,8 @@ func runScenario(t *testing.T, options faults.ClusterOptions, scenario func(*fix
 		}
 		ctx, cancel := context.WithTimeout(interruptContext, timeout)
 		defer cancel()
-		options.Binary, options.ExtraSchema, options.DatasetBytes = os.Getenv(binaryVariable), recordSchema+options.ExtraSchema, cmp.Or(options.DatasetBytes, 20e6)
+		options.Binary, options.ExtraSchema, options.DatasetBytes =
+			os.Getenv(binaryVariable), recordSchema+options.ExtraSchema, cmp.Or(options.DatasetBytes, 20e6)
 		outputDirectory := createOutputDirectory(t)
 		cluster, err := faults.StartCluster(ctx, options)
 		if cluster != nil {
@@ -102,10 +103,10 @@ func runLoadedScenario(t *testing.T, scenario func(*fixture)) {
 func (f *fixture) startLoad() {
 	f.t.Helper()
 	require.NoError(f.t, f.StartLoads(f.ctx))
-	f.sleep(soakDuration)
+	f.waitForDuration(soakDuration)
 }
 
-func (f *fixture) sleep(duration time.Duration) {
+func (f *fixture) waitForDuration(duration time.Duration) {
 	f.t.Helper()
 	require.NoError(f.t, timeutil.Sleep(f.ctx, duration))
 }
@@ -158,7 +159,7 @@ func (f *fixture) stopInstance(instance faults.Instance) (restart func()) {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); f.sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); !condition(); f.waitForDuration(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			f.t.Fatalf("timed out after %s waiting until %s; the move's status is %+v", waitTimeout, description, f.getStatus())
 		}
@@ -202,7 +203,7 @@ func (f *fixture) getPrimary(shard string) faults.Instance { return f.ListInstan
 
 func (f *fixture) listNewShards() []string { return f.View.GetState().Map.Move.Target.Shards }
 
-func (f *fixture) connect(dsn string) *pgx.Conn {
+func (f *fixture) openConnection(dsn string) *pgx.Conn {
 	f.t.Helper()
 	conn, err := pgx.Connect(f.ctx, dsn)
 	require.NoError(f.t, err)
@@ -214,11 +215,12 @@ func (f *fixture) connectPrimary(shard string) *pgx.Conn {
 	f.t.Helper()
 	status, err := f.GetClusterStatus(f.ctx)
 	require.NoError(f.t, err)
-	return f.connect(status.Shards[slices.IndexFunc(status.Shards, func(candidate harness.Shard) bool { return candidate.Name == shard })].GetPrimary().DSN +
-		"&pgrekey.is_routed=on")
+	return f.openConnection(
+		status.Shards[slices.IndexFunc(status.Shards, func(candidate tempcluster.Shard) bool { return candidate.Name == shard })].GetPrimary().DSN +
+			"&pgrekey.is_routed=on")
 }
 
-func (f *fixture) execute(conn *pgx.Conn, sql string, arguments ...any) {
+func (f *fixture) executeSQL(conn *pgx.Conn, sql string, arguments ...any) {
 	f.t.Helper()
 	_, err := conn.Exec(f.ctx, sql, arguments...)
 	require.NoError(f.t, err, sql)
@@ -241,7 +243,8 @@ func (f *fixture) waitUntilCommitWaits(conn *pgx.Conn) {
 
 // formatInsert returns a statement that inserts the record id on shard A, with the total 0.
 func (f *fixture) formatInsert(id int64) string {
-	return fmt.Sprintf("INSERT INTO public.records (customer_id, tenant_id, account_id, id) VALUES (%d, %d, 1, %d)", f.customerA, id%recordTenantCount, id)
+	return fmt.Sprintf("INSERT INTO public.records (customer_id, tenant_id, account_id, id) VALUES (%d, %d, 1, %d)",
+		f.customerA, id%recordTenantCount, id)
 }
 
 // copyRecords inserts count records from firstID on, with the total 0. conn is the primary of shard A.
@@ -261,7 +264,7 @@ func (f *fixture) copyRecords(conn *pgx.Conn, firstID int64, count int) error {
 func (f *fixture) requireMatch(probes ...faults.Probe) {
 	f.t.Helper()
 	f.waitUntilHealthy()
-	f.sleep(soakDuration)
+	f.waitForDuration(soakDuration)
 	report, err := f.CheckRows(f.ctx, probes)
 	require.NoError(f.t, err)
 	require.True(f.t, report.HasPassed(), report.String())
@@ -272,7 +275,8 @@ func (f *fixture) requireMatch(probes ...faults.Probe) {
 	storedIDs := make(map[int64]bool, len(rows))
 	for _, row := range rows {
 		if total, isExpected := f.totals[row[0]]; !isExpected || total != row[1] || storedIDs[row[0]] {
-			f.t.Fatalf("record %d is stored with the total %d; expected: %t, with the total %d; duplicated: %t", row[0], row[1], isExpected, total, storedIDs[row[0]])
+			f.t.Fatalf("record %d is stored with the total %d; expected: %t, with the total %d; duplicated: %t",
+				row[0], row[1], isExpected, total, storedIDs[row[0]])
 		}
 		storedIDs[row[0]] = true
 	}

@@ -21,14 +21,14 @@ func TestCluster_FaultsTakeEffectAndHeal(t *testing.T) {
 		link := faults.Link{From: routers[:1], To: []string{primary.Host}}
 		for index, oneWayLink := range []faults.Link{link, link.Reverse()} {
 			id := int64(2 * index)
-			conn := f.connect(f.RouterDSNs[0])
+			conn := f.openConnection(f.RouterDSNs[0])
 			heal := f.requireFault(f.DropPackets(oneWayLink))
 			require.False(t, f.tryStatement(conn, f.formatInsert(id), timeout), "the link %s carries packets", oneWayLink)
-			require.True(t, f.tryStatement(f.connect(f.RouterDSNs[1]), f.formatInsert(id+1), waitTimeout), "the other router is affected")
+			require.True(t, f.tryStatement(f.openConnection(f.RouterDSNs[1]), f.formatInsert(id+1), waitTimeout), "the other router is affected")
 			heal()
 		}
 
-		conn := f.connect(f.RouterDSNs[0])
+		conn := f.openConnection(f.RouterDSNs[0])
 		heal := f.requireFault(f.DelayPackets(delay, link, link.Reverse()))
 		startTime := time.Now()
 		require.True(t, f.tryStatement(conn, f.formatInsert(4), waitTimeout))

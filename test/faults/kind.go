@@ -94,9 +94,19 @@ var Kinds = []Kind{
 
 	{Name: kindFillDisk, inject: func(i *injection) (Heal, error) { return i.cluster.FillDisk(i.chooseHost()) }},
 	{Name: "wipe-replica", isCrash: true, isDiskLoss: true, inject: func(i *injection) (Heal, error) { return i.chooseInstanceDisk().Wipe() }},
-	{Name: "wipe-controller", isCrash: true, isDiskLoss: true, inject: func(i *injection) (Heal, error) { return i.chooseControllerDisk().Wipe() }},
-	{Name: "roll-back-replica", isCrash: true, isDiskLoss: true, chooseDisk: (*injection).chooseInstanceDisk, inject: (*injection).restoreSnapshot},
-	{Name: "roll-back-controller", isCrash: true, isDiskLoss: true, chooseDisk: (*injection).chooseControllerDisk, inject: (*injection).restoreSnapshot},
+	{
+		Name: "wipe-controller", isCrash: true, isDiskLoss: true, inject: func(i *injection) (Heal, error) {
+			return i.chooseControllerDisk().Wipe()
+		},
+	},
+	{
+		Name: "roll-back-replica", isCrash: true, isDiskLoss: true, chooseDisk: (*injection).chooseInstanceDisk,
+		inject: (*injection).restoreSnapshot,
+	},
+	{
+		Name: "roll-back-controller", isCrash: true, isDiskLoss: true, chooseDisk: (*injection).chooseControllerDisk,
+		inject: (*injection).restoreSnapshot,
+	},
 }
 
 // injection is one planned fault. Its choose methods record their result in event.
@@ -133,12 +143,13 @@ func (i *injection) chooseRouter() string     { return i.chooseName(i.cluster.Li
 
 func (i *injection) chooseWholeHost() string {
 	host := i.chooseHost()
-	for _, shard := range i.cluster.listHealthyShards() {
-		if i.cluster.ListInstances(shard)[0].Host == host {
-			i.event.FailedShards = append(i.event.FailedShards, shard)
-		}
-	}
+	i.event.FailedShards = i.cluster.ListPrimaryShards(host)
 	return host
+}
+
+// ListPrimaryShards returns the shards whose primary is on host.
+func (c *Cluster) ListPrimaryShards(host string) []string {
+	return slices.DeleteFunc(c.listHealthyShards(), func(shard string) bool { return c.ListInstances(shard)[0].Host != host })
 }
 
 // chooseInstance returns the replica at roleIndex of Cluster.ListInstances of a random shard.

@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/demo/history"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/history"
 )
 
 // With $PGREKEY_TEST_FULL_SIZE, the lag is 60 s.
@@ -25,7 +25,7 @@ func TestStream_LaggingSourceFreezesNothing(t *testing.T) {
 		versionSum := f.queryInteger(conn, versionQuery)
 		walsenderPID := f.queryInteger(conn, "SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary")
 		resumeWalsender := f.requireFault(faults.Pause(func(process procfs.Proc) bool { return int64(process.PID) == walsenderPID }))
-		prober, startTime := f.StartProber(f.ctx), history.GetTime()
+		prober, startTime := f.StartProber(f.ctx).AddOtherKinds(f.ctx), history.GetTime()
 		waitForCutover := f.startScript("cutover")
 
 		f.waitUntil("the source lags and blocks the cutover", func() bool {
@@ -45,7 +45,7 @@ func TestStream_LaggingSourceFreezesNothing(t *testing.T) {
 		waitForCutover()
 		probes := prober.Stop()
 		wait, _ := faults.FindLongestWait(probes, startTime, history.GetTime(), func(faults.Probe) bool { return true })
-		require.LessOrEqual(t, wait, harness.WriteWaitLimit)
+		require.LessOrEqual(t, wait, tempcluster.WriteWaitLimit)
 		require.EqualValues(t, 1, f.waitForSource(f.shardA).Generation)
 		f.requireMatch(probes...)
 	})

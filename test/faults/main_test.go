@@ -3,6 +3,7 @@ package faults_test
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
 	"github.com/pgrekey/pgrekey/test/faults"
 	"github.com/pgrekey/pgrekey/test/harness"
 )
@@ -31,7 +33,8 @@ func TestMain(m *testing.M) {
 	var stop context.CancelFunc
 	interruptContext, stop = harness.NotifyInterrupt(context.Background())
 	defer stop()
-	if !faults.IsInSandbox() {
+	flag.Parse()
+	if !faults.IsInSandbox() && !testing.Short() {
 		errUnsupported = faults.CheckSandboxSupport(interruptContext)
 	}
 	if errUnsupported != nil {
@@ -48,6 +51,7 @@ func TestMain(m *testing.M) {
 // runInSandbox runs the test binary again in a sandbox, for t alone. Only that process calls test.
 func runInSandbox(t *testing.T, test func()) {
 	t.Helper()
+	shorttest.SkipServerTest(t)
 	if faults.IsInSandbox() {
 		test()
 		return
@@ -66,7 +70,7 @@ func runInSandbox(t *testing.T, test func()) {
 	t.Log(output.String())
 	require.NoError(t, err)
 	if strings.Contains(output.String(), "--- SKIP: "+t.Name()+" ") {
-		t.SkipNow()
+		t.Skip("the test skipped itself in the sandbox; the output above has the reason")
 	}
 	require.True(t, strings.Contains(output.String(), "--- PASS: "+t.Name()+" "), "the sandbox did not run the test")
 }

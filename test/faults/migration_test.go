@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/timeutil"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/test/faults"
 )
 
@@ -29,7 +29,7 @@ func (f *fixture) crashMigration(name, sql string, expected migrationOutcome, in
 	f.t.Helper()
 	status, err := f.GetClusterStatus(f.ctx)
 	require.NoError(f.t, err)
-	conn, result := f.connect(status.Routers[0].DSN), make(chan error, 1)
+	conn, result := f.openConnection(status.Routers[0].DSN), make(chan error, 1)
 	defer conn.Close(context.Background())
 	go func() {
 		_, err := conn.Exec(f.ctx, sql)
@@ -101,17 +101,19 @@ func TestMigration_IsAtomicUnderCrashes(t *testing.T) {
 		if !isFullSize {
 			crashes = crashes[:4]
 		}
-		f.crashMigration("records_total", "CREATE INDEX CONCURRENTLY records_total ON records (total)", outcomeNone, killAt("migration-index-built"))
+		f.crashMigration("records_total", "CREATE INDEX CONCURRENTLY records_total ON records (total)",
+			outcomeNone, killAt("migration-index-built"))
 		for index, crash := range crashes {
 			name, id := fmt.Sprint("added_", index), int64(index)
-			script := fmt.Sprintf("BEGIN; ALTER TABLE invoices ADD %s integer DEFAULT 7; CREATE TABLE %[1]s (name text); %s; COMMIT", name, f.formatInsert(id))
+			script := fmt.Sprintf("BEGIN; ALTER TABLE invoices ADD %s integer DEFAULT 7; CREATE TABLE %[1]s (name text); %s; COMMIT",
+				name, f.formatInsert(id))
 			if !f.crashMigration(name, script, crash.expected, crash.arm()) {
 				continue
 			}
 			f.totals[id] = 0
 			status, err := f.GetClusterStatus(f.ctx)
 			require.NoError(t, err)
-			f.execute(f.connect(status.Routers[1].DSN), "INSERT INTO "+name+" VALUES ('routable')")
+			f.executeSQL(f.openConnection(status.Routers[1].DSN), "INSERT INTO "+name+" VALUES ('routable')")
 		}
 		f.requireMatchAfterCutoverAndAbort()
 	})
@@ -119,7 +121,7 @@ func TestMigration_IsAtomicUnderCrashes(t *testing.T) {
 
 func TestMigration_OverlapsCutsUnderLoad(t *testing.T) {
 	if !isFullSize {
-		t.Skip("part of the long set")
+		t.Skip("PGREKEY_TEST_FULL_SIZE is not set; `make faults` runs this test")
 	}
 	runLoadedScenario(t, func(f *fixture) {
 		f.runScript("start --wait")
@@ -128,11 +130,12 @@ func TestMigration_OverlapsCutsUnderLoad(t *testing.T) {
 		waitForScript := f.startScript("cutover --percent 50; rollback; cutover; verify")
 		var waits []func()
 		for routerIndex, router := range status.Routers {
-			conn := f.connect(router.DSN)
+			conn := f.openConnection(router.DSN)
 			waits = append(waits, f.runInBackground(func() error {
 				for round := range 8 {
 					_, err := conn.Exec(f.ctx, fmt.Sprintf(`ALTER TABLE invoice_lines ADD rank_%d_%d integer DEFAULT 7;
-						ALTER TABLE invoices ADD rank_%[1]d_%[2]d integer DEFAULT 7; ALTER TABLE invoices ALTER rank_%[1]d_%[2]d DROP DEFAULT`, routerIndex, round))
+						ALTER TABLE invoices ADD rank_%[1]d_%[2]d integer DEFAULT 7; ALTER TABLE invoices ALTER rank_%[1]d_%[2]d DROP DEFAULT`,
+						routerIndex, round))
 					if err = cmp.Or(err, timeutil.Sleep(f.ctx, time.Duration(2+round)*time.Second)); err != nil {
 						return err
 					}

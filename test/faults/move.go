@@ -4,16 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/timeutil"
-	"github.com/pgrekey/pgrekey/test/checker"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/history"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/demo/checker"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 )
 
 const (
@@ -25,7 +24,7 @@ const (
 )
 
 // routerLoad is the load on each router. It has far more statements without both keys than real traffic.
-var routerLoad = workload.Config{WriteRate: 50, ReadRate: 100, OldKeyShare: 0.04, NewKeyShare: 0.04, NoKeyShare: 0.04}
+var routerLoad = experiment.Load{WriteRate: 50, ReadRate: 100, PartialKeyShare: 0.04}
 
 // MoveOptions describes one seeded move.
 type MoveOptions struct {
@@ -82,17 +81,11 @@ func saveEvidence(cluster *Cluster, result *MoveResult, outputDirectory string) 
 }
 
 // StartLoads starts one generator for each router, so that a failed router blocks only its own clients.
-func (c *Cluster) StartLoads(ctx context.Context) error { return c.startOnEachRouter(ctx, routerLoad) }
-
-// StartTransfers is StartLoads for transfers, which need workload.AccountSchema and workload.SeedAccounts.
-func (c *Cluster) StartTransfers(ctx context.Context) error {
-	return c.startOnEachRouter(ctx, workload.Config{TransferRate: routerTransferRate})
-}
-
-func (c *Cluster) startOnEachRouter(ctx context.Context, load workload.Config) error {
+func (c *Cluster) StartLoads(ctx context.Context) error {
 	for _, dsn := range c.RouterDSNs {
-		load.DSNs = []string{dsn}
-		if err := c.StartLoad(ctx, load); err != nil {
+		load := routerLoad
+		load.DSN = dsn
+		if err := c.StartLoad(ctx, load.BuildConfig(c.Dataset)); err != nil {
 			return err
 		}
 	}
@@ -105,7 +98,7 @@ func (c *Cluster) CheckRows(ctx context.Context, probes []Probe) (*checker.Repor
 }
 
 // CheckRows stops the load, and checks its history and probes against the layout that owns every range. Client errors are allowed.
-func CheckRows(ctx context.Context, testbed *harness.Testbed, probes []Probe) (*checker.Report, error) {
+func CheckRows(ctx context.Context, testbed *tempcluster.Testbed, probes []Probe) (*checker.Report, error) {
 	testbed.StopLoad()
 	dsns, err := testbed.ListOwnerDSNs(ctx)
 	if err != nil {
@@ -115,24 +108,50 @@ func CheckRows(ctx context.Context, testbed *harness.Testbed, probes []Probe) (*
 	return report, errors.Join(err, CheckProbes(ctx, probes, dsns))
 }
 
-func (r *moveRunner) runMove(ctx context.Context, steps []*step) (err error) {
+func (r *moveRunner) runMove(ctx context.Context, steps []*step) error {
 	c := r.cluster
-	if err := errors.Join(workload.SeedAccounts(ctx, c.RouterDSNs[0]), c.StartLoads(ctx), c.StartTransfers(ctx)); err != nil {
+	local, err := experiment.ConnectLocalCluster(ctx, c.Testbed)
+	if err != nil {
 		return err
 	}
-	prober := c.StartProber(ctx)
-	if err := r.runSteps(ctx, steps); err != nil {
+	if err := workload.SeedAccounts(ctx, c.RouterDSNs[0]); err != nil {
 		return err
+	}
+	var probes []Probe
+	runProbedSteps := func(ctx context.Context, _ *experiment.Connection) (err error) {
+		probes, err = r.runProbedSteps(ctx, steps)
+		return err
+	}
+	routerCount, transfers := float64(len(c.RouterDSNs)), experiment.Load{TransferRate: routerTransferRate}
+	result, err := experiment.Run(ctx, local, experiment.Config{
+		Passes: []experiment.Pass{{
+			Loads: []experiment.Load{routerLoad.ScaleRates(routerCount), transfers.ScaleRates(routerCount)},
+			Steps: []experiment.Step{{Text: "commands with faults", Action: runProbedSteps}},
+		}},
+		ExpectsFaults: true, StepTimeout: moveTimeout, Progress: io.Discard,
+	})
+	if err != nil {
+		return err
+	}
+	r.result.Report = result.Moves[0].Report
+	dsns, err := c.ListOwnerDSNs(ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(CheckProbes(ctx, probes, dsns), r.checkRemoval(ctx))
+}
+
+func (r *moveRunner) runProbedSteps(ctx context.Context, steps []*step) ([]Probe, error) {
+	prober := r.cluster.StartProber(ctx).AddOtherKinds(ctx)
+	if err := r.runSteps(ctx, steps); err != nil {
+		return nil, err
 	}
 	probes := prober.Stop()
 	if ctx.Err() != nil {
-		return fmt.Errorf("a shard takes no writes after the move: %w", context.Cause(ctx))
+		return nil, fmt.Errorf("a shard takes no writes after the move: %w", context.Cause(ctx))
 	}
 	r.result.measureEvents(probes)
-	if r.result.Report, err = c.CheckRows(ctx, probes); err != nil {
-		return err
-	}
-	return r.checkRemoval(ctx)
+	return probes, nil
 }
 
 // runSteps takes each snapshot before the step that precedes its restoration, so that it lacks acknowledged writes.
@@ -153,141 +172,11 @@ func (r *moveRunner) runSteps(ctx context.Context, steps []*step) error {
 	return nil
 }
 
-func (s *step) hasDiskLoss() bool { return len(s.injections) > 0 && s.injections[0].isDiskLoss }
-
-// prepareSteps takes the snapshots that steps will restore, unless it has already.
-func (r *moveRunner) prepareSteps(ctx context.Context, steps []*step) error {
-	for _, next := range steps {
-		for _, fault := range next.injections {
-			if fault.cluster = r.cluster; fault.chooseDisk == nil || fault.disk.Name != "" {
-				continue
-			}
-			fault.disk = fault.chooseDisk(fault)
-			// The snapshot pauses the disk's user, which can cause an election.
-			if err := errors.Join(fault.disk.TakeSnapshot(), r.cluster.WaitUntilHealthy(ctx)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// runStep starts on a healthy cluster, and returns when the script has ended and the cluster is healthy again.
-func (r *moveRunner) runStep(ctx context.Context, next *step) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	firstEventIndex := len(r.result.Events)
-	injectFaults, err := r.armStep(next)
-	if err != nil {
-		return err
-	}
-	triggerCtx, cancelTrigger := context.WithCancelCause(ctx)
-	defer cancelTrigger(nil)
-	scriptResult := make(chan error, 1)
-	go func() {
-		err := r.cluster.RunScript(ctx, next.script)
-		if err != nil {
-			cancelTrigger(err)
-		}
-		scriptResult <- err
-	}()
-	heals, err := injectFaults(triggerCtx)
-	if err == nil {
-		err = timeutil.Sleep(ctx, next.duration)
-	}
-	for _, heal := range heals {
-		err = errors.Join(err, heal())
-	}
-	events := r.result.Events[firstEventIndex:]
-	for index := range events {
-		events[index].HealTime, events[index].IsOverlapping = history.GetTime(), len(events) > 1
-	}
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(<-scriptResult, r.cluster.WaitUntilHealthy(ctx)); err != nil {
-		return err
-	}
-	for index := range events {
-		events[index].EndTime = history.GetTime()
-	}
-	return nil
-}
-
-// armStep returns a function that waits for the trigger of next and injects its faults.
-func (r *moveRunner) armStep(next *step) (func(context.Context) ([]Heal, error), error) {
-	if next.failpoint != "" {
-		failpoint, err := r.cluster.ArmFailpoint(next.failpoint, next.failpointAction)
-		return func(ctx context.Context) ([]Heal, error) {
-			heal, err := failpoint.WaitUntilReached(ctx)
-			if err != nil {
-				return nil, err
-			}
-			r.recordEvent(Event{Kind: string(next.failpointAction) + "-at-failpoint", Class: ClassProcess, Target: next.failpoint}, history.GetTime(), r.getPhase())
-			return []Heal{heal}, nil
-		}, err
-	}
-	startMap := r.cluster.View.GetState().Map
-	return func(ctx context.Context) ([]Heal, error) {
-		if err := r.waitForTrigger(ctx, next, startMap); err != nil {
-			return nil, err
-		}
-		return r.injectFaults(next)
-	}, nil
-}
-
-// waitForTrigger also returns if the view has skipped the triggering state, and the step's request is done.
-func (r *moveRunner) waitForTrigger(ctx context.Context, next *step, startMap *shardmap.Map) error {
-	_, err := r.cluster.View.WaitUntil(ctx, func(state *shardmap.State) bool {
-		move := state.Map.Move
-		if move == nil {
-			return state.Map.LastMove != nil
-		}
-		return next.isTriggered(move) || move.Request != nil && move.Request.IsDone && move.Request.ID > startMap.Epoch
-	})
-	return errors.Join(err, timeutil.Sleep(ctx, next.delay))
-}
-
-func (r *moveRunner) injectFaults(next *step) (heals []Heal, err error) {
-	for index, fault := range next.injections {
-		fault.event.Kind, fault.event.Class = fault.Name, fault.Class
-		startTime, phase := history.GetTime(), r.getPhase()
-		heal, err := fault.inject(fault)
-		if errors.Is(err, ErrNoTarget) && index > 0 {
-			continue // The first fault has removed the target.
-		} else if err != nil {
-			return heals, fmt.Errorf("inject %s into %s: %w", fault.Name, fault.event.Target, err)
-		}
-		heals = append(heals, heal)
-		r.recordEvent(fault.event, startTime, phase)
-	}
-	return heals, nil
-}
-
-func (r *moveRunner) recordEvent(event Event, startTime history.Time, phase string) {
-	event.StartTime, event.Phase = startTime, phase
-	r.result.Events = append(r.result.Events, event)
-}
-
-func (r *moveRunner) getPhase() string { return DescribePhase(r.cluster.View.GetState().Map.Move) }
-
-// DescribePhase returns the phase of move or, while it is streaming, the running command.
-func DescribePhase(move *shardmap.Move) string {
-	switch {
-	case move == nil:
-		return "ended"
-	case move.Phase == shardmap.PhaseStreaming && hasOpenRequest(move):
-		return string(move.Request.Command)
-	default:
-		return string(move.Phase)
-	}
-}
-
 // checkRemoval requires that the move has ended as planned, and has left no stream on the serving shards.
 func (r *moveRunner) checkRemoval(ctx context.Context) error {
-	expectedPhase := harness.PhaseRetired
+	expectedPhase := tempcluster.PhaseRetired
 	if IsAbortSeed(r.result.Seed) {
-		expectedPhase = harness.PhaseAborted
+		expectedPhase = tempcluster.PhaseAborted
 	}
 	status, err := r.cluster.GetMoveStatus(ctx)
 	if err != nil {
@@ -299,7 +188,8 @@ func (r *moveRunner) checkRemoval(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	names, err := QueryColumn[string](ctx, dsns, "SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical' UNION ALL SELECT pubname FROM pg_publication")
+	names, err := QueryColumn[string](ctx, dsns,
+		"SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical' UNION ALL SELECT pubname FROM pg_publication")
 	if len(names) > 0 {
 		return fmt.Errorf("the serving shards keep the slots or publications %v after the move", names)
 	}

@@ -85,8 +85,10 @@ func (c *Cluster) addRules(id int, hook, action string, links []Link) (Heal, err
 				if sender == nil || receiver == nil {
 					return nil, fmt.Errorf("the link from %q to %q names a node that the cluster does not have", senderName, receiverName)
 				}
-				fmt.Fprintf(&rules, "ct direction original ct mark %d ip daddr %s tcp dport { %s } %s\n", sender.class, receiver.address, formatPorts(receiver), action)
-				fmt.Fprintf(&rules, "ct direction reply ct mark %d ip saddr %s tcp sport { %s } %s\n", receiver.class, sender.address, formatPorts(sender), action)
+				fmt.Fprintf(&rules, "ct direction original ct mark %d ip daddr %s tcp dport { %s } %s\n",
+					sender.class, receiver.address, formatPorts(receiver), action)
+				fmt.Fprintf(&rules, "ct direction reply ct mark %d ip saddr %s tcp sport { %s } %s\n",
+					receiver.class, sender.address, formatPorts(sender), action)
 			}
 		}
 	}

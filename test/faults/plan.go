@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgrekey/pgrekey/internal/keyspace"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
-	"github.com/pgrekey/pgrekey/internal/timeutil"
-	"github.com/pgrekey/pgrekey/test/history"
-	"github.com/pgrekey/pgrekey/test/workload"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // ProbeSchema creates the table that a Prober writes to.
@@ -27,6 +27,7 @@ CREATE TABLE probes (
     tenant_id bigint NOT NULL,
     account_id bigint NOT NULL,
     attempt bigint NOT NULL,
+    revision bigint NOT NULL DEFAULT 0,
     PRIMARY KEY (customer_id, tenant_id, account_id, attempt)
 );
 `
@@ -39,12 +40,17 @@ const (
 	maxSampledRowCount = 4096
 )
 
-// Probe is one insert, repeated until it was acknowledged.
+// Probe is one write, repeated until it was acknowledged.
 type Probe struct {
+	Kind   WriteKind
 	Router string
-	// Shard owned the row at StartTime. It is empty if the row was in a running cut.
-	Shard              string
+	// Shard owned the row of a WriteInsert at StartTime. It is empty if the row was in a running cut, and for other kinds.
+	Shard string
+	// RequiredShards has the shards that the write can have needed, by the maps at StartTime and EndTime.
+	RequiredShards     []string
 	StartTime, EndTime history.Time
+	// SchedulingDelay is the part of that interval in which the machine had no core for a runnable thread.
+	SchedulingDelay time.Duration
 	// attempt identifies the acknowledged row.
 	attempt int64
 }
@@ -58,6 +64,10 @@ type Prober struct {
 	lastAttempt atomic.Int64
 	cancel      context.CancelFunc
 	running     sync.WaitGroup
+	routerDSNs  map[string]string
+	// scheduleCtx ends at Stop.
+	scheduleCtx context.Context
+	delayMeter  schedulingDelayMeter
 
 	mutex  sync.Mutex
 	probes []Probe
@@ -78,16 +88,16 @@ func (c *Cluster) StartProber(ctx context.Context) *Prober {
 // StartProber probes every present and future shard in view with keys of dataset.
 // routerDSNs is indexed by Probe.Router. The caller must call Stop.
 func StartProber(ctx context.Context, view *shardmap.View, dataset *workload.Dataset, routerDSNs map[string]string) *Prober {
-	p := &Prober{view: view, keys: sampleKeys(dataset)}
-	var scheduleCtx context.Context
-	scheduleCtx, p.cancel = context.WithCancel(ctx)
+	p := &Prober{view: view, keys: sampleKeys(dataset), routerDSNs: routerDSNs}
+	p.scheduleCtx, p.cancel = context.WithCancel(ctx)
+	p.running.Go(func() { p.delayMeter.run(p.scheduleCtx) })
 	isProbed := map[string]bool{}
 	p.running.Go(func() {
-		_, _ = view.WaitUntil(scheduleCtx, func(state *shardmap.State) bool { // It returns when scheduleCtx ends.
+		_, _ = view.WaitUntil(p.scheduleCtx, func(state *shardmap.State) bool { // It returns when scheduleCtx ends.
 			for _, shard := range append(slices.Collect(maps.Keys(state.Groups)), "") {
-				for router, dsn := range routerDSNs {
+				for router := range routerDSNs {
 					if !isProbed[shard] {
-						p.running.Go(func() { p.sendProbes(ctx, scheduleCtx, dsn, Probe{Router: router, Shard: shard}) })
+						p.running.Go(func() { p.sendProbes(ctx, Probe{Kind: WriteInsert, Router: router, Shard: shard}) })
 					}
 				}
 				isProbed[shard] = true
@@ -116,45 +126,40 @@ func (p *Prober) Stop() []Probe {
 	return p.probes
 }
 
-func (p *Prober) sendProbes(ctx, scheduleCtx context.Context, dsn string, probe Probe) {
-	var conn *pgx.Conn
-	defer func() {
-		if conn != nil {
-			_ = conn.PgConn().Conn().Close() // Does not block on a paused router.
+func (p *Prober) sendProbes(ctx context.Context, probe Probe) {
+	writer := &probeWriter{dsn: p.routerDSNs[probe.Router], kind: probe.Kind, lastAttempt: &p.lastAttempt}
+	defer writer.closeConnection()
+	interval := probe.Kind.getInterval()
+	for timeutil.Sleep(p.scheduleCtx, interval/2+rand.N(interval)) == nil && !p.view.GetState().WasGroupDeleted(probe.Shard) {
+		keys := [2]history.Key{p.keys[rand.IntN(len(p.keys))], p.keys[rand.IntN(len(p.keys))]}
+		isFound := keys[0] != keys[1]
+		if probe.Kind == WriteInsert {
+			keys[0], isFound = p.chooseKey(probe.Shard)
 		}
-	}()
-	for timeutil.Sleep(scheduleCtx, probeInterval/2+rand.N(probeInterval)) == nil && !p.view.GetState().WasGroupDeleted(probe.Shard) {
-		if conn == nil || conn.IsClosed() {
-			conn, _ = pgx.Connect(ctx, dsn) // insertRow connects again.
-		}
-		key, isFound := p.chooseKey(probe.Shard)
-		if !isFound {
+		if writer.prepareWrite(ctx, keys) != nil || !isFound {
 			continue
 		}
+		startMap, startDelay := p.view.GetState().Map, p.delayMeter.getTotal()
 		probe.StartTime = history.GetTime()
-		for probe.attempt = p.lastAttempt.Add(1); insertRow(ctx, dsn, &conn, key, probe.attempt) != nil; probe.attempt = p.lastAttempt.Add(1) {
-			if timeutil.Sleep(ctx, probeRetryInterval) != nil {
-				return
-			}
+		if writer.repeatWrite(ctx, probe.Kind) != nil {
+			return
 		}
-		probe.EndTime = history.GetTime()
+		probe.EndTime, probe.attempt, probe.SchedulingDelay = history.GetTime(), writer.attempt, p.delayMeter.getTotal()-startDelay
+		probe.RequiredShards = append(writer.listRequiredShards(startMap), writer.listRequiredShards(p.view.GetState().Map)...)
 		p.mutex.Lock()
 		p.probes = append(p.probes, probe)
 		p.mutex.Unlock()
 	}
 }
 
-func insertRow(ctx context.Context, dsn string, conn **pgx.Conn, key history.Key, attempt int64) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if *conn == nil || (*conn).IsClosed() {
-		if *conn, err = pgx.Connect(ctx, dsn); err != nil {
-			return err
+// AddOtherKinds also sends each of the other kinds of write through each router, and returns p.
+func (p *Prober) AddOtherKinds(ctx context.Context) *Prober {
+	for router := range p.routerDSNs {
+		for _, kind := range []WriteKind{WriteUpsert, WriteKeyUpdate, WriteCrossShard, WriteReference} {
+			p.running.Go(func() { p.sendProbes(ctx, Probe{Kind: kind, Router: router}) })
 		}
 	}
-	_, err = (*conn).Exec(ctx, "INSERT INTO probes (customer_id, tenant_id, account_id, attempt) VALUES ($1, $2, $3, $4)",
-		key.CustomerID, key.TenantID, key.AccountID, attempt)
-	return err
+	return p
 }
 
 // chooseKey returns a key that shard owns outside the running cut or, if shard is empty, a key in that cut.
@@ -182,10 +187,14 @@ func findOwner(shardMap *shardmap.Map, key history.Key) string {
 		rangeIndex := move.Target.FindRange(computeID(move.Target, key))
 		if move.Cut != nil && slices.Contains(move.Cut.Ranges, rangeIndex) {
 			return ""
-		} else if move.Moved.Contains(rangeIndex) {
+		} else if move.IsMoved(rangeIndex) {
 			layout = move.Target
 		}
 	}
+	return findShard(layout, key)
+}
+
+func findShard(layout *shardmap.Layout, key history.Key) string {
 	return layout.Shards[layout.FindShardIndex(computeID(layout, key))]
 }
 
@@ -209,7 +218,7 @@ func CheckProbes(ctx context.Context, probes []Probe, dsns []string) error {
 		counts[attempt]++
 	}
 	for _, probe := range probes {
-		if count := counts[probe.attempt]; count != 1 {
+		if count := counts[probe.attempt]; count != probe.Kind.countRows() {
 			return fmt.Errorf("the probe %+v that was acknowledged at %s is stored %d times", probe, history.FormatTime(probe.EndTime), count)
 		}
 	}

@@ -51,7 +51,9 @@ func selectDirectory(directory string) Selector {
 	return func(process procfs.Proc) bool {
 		workingDirectory, _ := process.Cwd() // An exited process has none.
 		arguments, _ := process.CmdLine()
-		return slices.ContainsFunc(append(arguments, workingDirectory), func(path string) bool { return strings.HasPrefix(path+"/", directory+"/") })
+		return slices.ContainsFunc(append(arguments, workingDirectory), func(path string) bool {
+			return strings.HasPrefix(path+"/", directory+"/")
+		})
 	}
 }
 

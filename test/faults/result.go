@@ -6,9 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pgrekey/pgrekey/test/checker"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/history"
+	"github.com/pgrekey/pgrekey/internal/demo/checker"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
 )
 
 // Event is one injected fault, and its effect on the probes.
@@ -41,21 +40,22 @@ type MoveResult struct {
 	Events   []Event       `json:"events"`
 	// Report is nil if the move did not finish.
 	Report *checker.Report `json:"report"`
+	// ExceededLimits is the result of CheckTimeLimits.
+	ExceededLimits []string `json:"exceeded_limits,omitempty"`
 	// Error is why the move did not finish unaided, or a violation that Report does not cover.
 	Error string `json:"error,omitempty"`
 }
 
-func (e *Event) isHoldTooLong() bool {
-	return e.Class == ClassProcess && e.WriteWait > harness.WriteWaitLimit
-}
-
 func (r *MoveResult) measureEvents(probes []Probe) {
+	r.ExceededLimits = CheckTimeLimits(r.Events, probes)
 	for index := range r.Events {
 		event := &r.Events[index]
 		switch {
 		case event.IsOverlapping || event.Class == "":
 		case event.Class == ClassProcess:
-			event.WriteWait, _ = FindLongestWait(probes, event.StartTime, event.EndTime, func(probe Probe) bool { return probe.Router != event.Target })
+			event.WriteWait, _ = FindLongestWait(probes, event.StartTime, event.EndTime, func(probe Probe) bool {
+				return probe.Router != event.Target
+			})
 		default:
 			event.measureFailover(probes)
 		}
@@ -79,7 +79,7 @@ func (e *Event) measureFailover(probes []Probe) {
 
 // HasPassed reports whether the move finished unaided and kept every promise.
 func (r *MoveResult) HasPassed() bool {
-	return r.Error == "" && r.Report != nil && r.Report.HasPassed() && !slices.ContainsFunc(r.Events, func(e Event) bool { return e.isHoldTooLong() })
+	return r.Error == "" && r.Report != nil && r.Report.HasPassed() && len(r.ExceededLimits) == 0
 }
 
 // FormatVerdict returns one line.
@@ -100,6 +100,9 @@ func (r *MoveResult) FormatDetails() string {
 	for _, event := range r.Events {
 		lines = append(lines, "  "+event.formatLine())
 	}
+	for _, text := range r.ExceededLimits {
+		lines = append(lines, "  limit: "+text)
+	}
 	if r.Report != nil {
 		lines = append(lines, "  checker: "+r.Report.String())
 	}
@@ -113,15 +116,13 @@ func (e *Event) formatLine() string {
 	formatOffset := func(value history.Time) time.Duration {
 		return time.Duration(value - e.StartTime).Round(time.Millisecond)
 	}
-	line := fmt.Sprintf("%s %-12s %s %s; healed after %s", history.FormatTime(e.StartTime), e.Phase, e.Kind, e.Target, formatOffset(e.HealTime))
+	line := fmt.Sprintf("%s %-12s %s %s; healed after %s", history.FormatTime(e.StartTime), e.Phase, e.Kind,
+		e.Target, formatOffset(e.HealTime))
 	if e.EndTime != 0 {
 		line += fmt.Sprintf(", healthy after %s", formatOffset(e.EndTime))
 	}
 	if e.WriteWait > 0 {
 		line += fmt.Sprintf(", writes waited %s", e.WriteWait.Round(time.Millisecond))
-	}
-	if e.isHoldTooLong() {
-		line += fmt.Sprintf("; THE LIMIT IS %s", harness.WriteWaitLimit)
 	}
 	return line
 }

@@ -38,7 +38,8 @@ func CheckSandboxSupport(ctx context.Context) error {
 	err := RunSandbox(ctx, &output, &output, "sh", "-c",
 		`nft list ruleset && test -c /dev/net/tun && mount -t cgroup -o net_cls net_cls "$`+sandboxVariable+`"`)
 	if err != nil {
-		return fmt.Errorf("fault injection needs root, and a kernel with namespaces, nftables, TUN and the net_cls cgroup: %w: %s", err, bytes.TrimSpace(output.Bytes()))
+		return fmt.Errorf("fault injection needs root, and a kernel with namespaces, nftables, TUN and the net_cls cgroup: %w: %s",
+			err, bytes.TrimSpace(output.Bytes()))
 	}
 	return nil
 }
@@ -57,7 +58,8 @@ func RunSandbox(ctx context.Context, standardOutput, standardError io.Writer, co
 	command.Env = append(os.Environ(), sandboxVariable+"="+directory)
 	command.Stdout, command.Stderr = standardOutput, standardError
 	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNET | syscall.CLONE_NEWIPC, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL,
+		Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNET | syscall.CLONE_NEWIPC, Unshareflags: syscall.CLONE_NEWNS,
+		Pdeathsig: syscall.SIGKILL,
 	}
 	// Pdeathsig is sent when the thread that started the child exits.
 	runtime.LockOSThread()

@@ -10,11 +10,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/timeutil"
-	"github.com/pgrekey/pgrekey/internal/workflow"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/history"
 )
 
 // repeatInBackground calls write with 0, 1, 2 and so on, until stop is called. write may change f.totals.
@@ -55,7 +55,7 @@ func TestStream_InterleavedCommitsAndCopySurviveAgentCrashes(t *testing.T) {
 		}
 		random := rand.New(rand.NewPCG(1, 0))
 		for range 12 {
-			f.sleep(time.Duration(random.Int64N(int64(time.Second))))
+			f.waitForDuration(time.Duration(random.Int64N(int64(time.Second))))
 			agent := faults.SelectNode(f.ListHosts()[random.IntN(len(f.ListHosts()))])
 			f.waitUntil("the agent runs and is killed", func() bool {
 				_, err := faults.Kill(agent)
@@ -85,7 +85,7 @@ func TestStream_SnapshotAndVerificationWithDelayedStandbys(t *testing.T) {
 		})
 		f.waitUntilCommitWaits(observer)
 		f.runScript("verify")
-		require.NoError(t, f.client.Resynchronize(f.ctx, []string{f.shardA}))
+		require.NoError(t, f.client.ResynchronizeRows(f.ctx, []string{f.shardA}))
 		f.waitUntil("the source streams from a new snapshot", func() bool {
 			source := f.getSource(f.shardA)
 			return source.Generation > generation && source.State == workflow.StateStreaming
@@ -110,13 +110,13 @@ func TestStream_LargeTransactionsNeedBoundedMemoryAndHoldNoWrites(t *testing.T) 
 		require.NoError(t, f.copyRecords(writer, 0, rowCount))
 		f.startLoad()
 		f.runScript("start --wait; verify")
-		prober, startTime := f.StartProber(f.ctx), history.GetTime()
+		prober, startTime := f.StartProber(f.ctx).AddOtherKinds(f.ctx), history.GetTime()
 
-		f.execute(writer, "BEGIN; UPDATE public.records SET total = total + 1000; ROLLBACK")
-		f.execute(writer, "BEGIN; UPDATE public.records SET total = total + 1")
+		f.executeSQL(writer, "BEGIN; UPDATE public.records SET total = total + 1000; ROLLBACK")
+		f.executeSQL(writer, "BEGIN; UPDATE public.records SET total = total + 1")
 		waitForCutover := f.startScript("cutover")
 		f.waitUntil("the open transaction blocks a cut", func() bool { return f.getStatus().BlockedReason != "" })
-		f.execute(writer, "COMMIT")
+		f.executeSQL(writer, "COMMIT")
 		for id := range f.totals {
 			f.totals[id]++
 		}
@@ -124,7 +124,7 @@ func TestStream_LargeTransactionsNeedBoundedMemoryAndHoldNoWrites(t *testing.T) 
 
 		probes := prober.Stop()
 		wait, _ := faults.FindLongestWait(probes, startTime, history.GetTime(), func(faults.Probe) bool { return true })
-		require.LessOrEqual(t, wait, harness.WriteWaitLimit)
+		require.LessOrEqual(t, wait, tempcluster.WriteWaitLimit)
 		for _, host := range f.ListHosts() {
 			agents, err := faults.ListProcesses(faults.SelectNode(host))
 			require.NoError(t, err)
@@ -142,7 +142,9 @@ func TestStream_LargeTransactionsNeedBoundedMemoryAndHoldNoWrites(t *testing.T) 
 // runWithSmallSlotLimit is runScenario with slots that retain at most 64 MB, some records, and load.
 func runWithSmallSlotLimit(t *testing.T, scenario func(*fixture)) {
 	t.Helper()
-	options := faults.ClusterOptions{ExtraArguments: []string{"--postgres-setting", "max_slot_wal_keep_size=64MB", "--postgres-setting", "wal_keep_size=0"}}
+	options := faults.ClusterOptions{
+		ExtraArguments: []string{"--postgres-setting", "max_slot_wal_keep_size=64MB", "--postgres-setting", "wal_keep_size=0"},
+	}
 	runScenario(t, options, func(f *fixture) {
 		require.NoError(t, f.copyRecords(f.connectPrimary(f.shardA), 0, 3000))
 		f.startLoad()
@@ -166,7 +168,7 @@ func (f *fixture) writeTenMegabytes(conn *pgx.Conn) {
 	for _, id := range listIDs("DELETE FROM public.records", 5) {
 		delete(f.totals, id)
 	}
-	f.execute(conn, "CHECKPOINT")
+	f.executeSQL(conn, "CHECKPOINT")
 }
 
 // loseSlot writes 500 MB on shard while its agent is stopped, and waits for the resynchronization.
@@ -177,7 +179,8 @@ func (f *fixture) loseSlot(shard string) {
 	for range 50 {
 		f.writeTenMegabytes(conn)
 	}
-	require.EqualValues(f.t, 1, f.queryInteger(conn, "SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND wal_status = 'lost'"))
+	require.EqualValues(f.t, 1,
+		f.queryInteger(conn, "SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND wal_status = 'lost'"))
 	resumeAgent()
 	f.waitUntil("the stream has a new generation", func() bool { return f.getSource(shard).Generation > generation })
 }

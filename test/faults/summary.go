@@ -9,10 +9,10 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/pgrekey/pgrekey/test/harness"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 )
 
-// The limits that the summary compares with, besides harness.WriteWaitLimit.
+// The limits that the summary compares with, besides tempcluster.WriteWaitLimit.
 const (
 	CrashLimit        = time.Second
 	SilenceLimit      = 3 * time.Second
@@ -46,7 +46,7 @@ func WriteSummary(writer io.Writer, results []*MoveResult) error {
 		len(results), abortCount, faultCount, formatCounts(kindCounts), formatCounts(phaseCounts))
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, DistributionHeader)
-	WriteDistribution(table, "Longest per controller, agent or router fault", waits[ClassProcess], harness.WriteWaitLimit)
+	WriteDistribution(table, "Longest per controller, agent or router fault", waits[ClassProcess], tempcluster.WriteWaitLimit)
 	WriteDistribution(table, "Longest on the shard, per primary crash", waits[ClassPrimaryCrash], CrashLimit)
 	WriteDistribution(table, "Longest on the shard, per silent primary", waits[ClassPrimarySilence], SilenceLimit)
 	WriteDistribution(table, "Each on other shards meanwhile, without cuts", otherLatencies[false], OtherLatencyLimit)

@@ -10,10 +10,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgrekey/pgrekey/internal/clusterstatus"
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/rpc"
-	"github.com/pgrekey/pgrekey/internal/timeutil"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
 )
 
 const (
@@ -154,7 +154,8 @@ func (c *Cluster) checkReplicas(ctx context.Context) (map[Instance]string, error
 		}
 		for shard, replica := range report.Replicas {
 			// An agent with an older term reports on a replica group that no longer exists.
-			if group, reported := state.Groups[shard], report.Topology.Groups[shard]; replica.IsReady && group != nil && reported != nil && reported.Term == group.Term {
+			if group, reported := state.Groups[shard], report.Topology.Groups[shard]; replica.IsReady && group != nil &&
+				reported != nil && reported.Term == group.Term {
 				directories[Instance{Shard: shard, Host: name}] = replica.DataDirectory
 			} else if replica.Error != "" {
 				return nil, fmt.Errorf("%s on %s: %s", shard, name, replica.Error)

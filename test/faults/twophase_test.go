@@ -8,17 +8,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgrekey/pgrekey/internal/postgres"
-	"github.com/pgrekey/pgrekey/internal/shardmap"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/harness"
-	"github.com/pgrekey/pgrekey/test/history"
-	"github.com/pgrekey/pgrekey/test/workload"
 )
 
 // commitFailpoints has the steps of a two-phase commit, in order. A router reaches them.
 var commitFailpoints = []string{
-	"twophase-recorded", "twophase-partly-prepared", "twophase-prepared", "twophase-deciding", "twophase-decided", "twophase-partly-finished", "twophase-finished",
+	"twophase-recorded", "twophase-partly-prepared", "twophase-prepared", "twophase-deciding", "twophase-decided",
+	"twophase-partly-finished", "twophase-finished",
 }
 
 // selectFailpoints returns every step in the long set, and else those just before and after the decision.
@@ -32,10 +33,12 @@ func selectFailpoints() []string {
 // requireShortWaits requires that no write through the second router waited longer than P4 allows.
 func (f *fixture) requireShortWaits(probes []faults.Probe, startTime history.Time) {
 	f.t.Helper()
-	wait, isFound := faults.FindLongestWait(probes, startTime, history.GetTime(), func(probe faults.Probe) bool { return probe.Router == f.ListRouters()[1] })
+	wait, isFound := faults.FindLongestWait(probes, startTime, history.GetTime(), func(probe faults.Probe) bool {
+		return probe.Router == f.ListRouters()[1]
+	})
 	f.t.Logf("writes waited at most %s", wait)
 	require.True(f.t, isFound)
-	require.LessOrEqual(f.t, wait, harness.WriteWaitLimit)
+	require.LessOrEqual(f.t, wait, tempcluster.WriteWaitLimit)
 }
 
 func (f *fixture) waitUntilNothingIsPrepared() {
@@ -73,7 +76,7 @@ func TestCommit_RouterFailsAtEachStepDuringCuts(t *testing.T) {
 					resume := f.armFailpoint(failpoint, action)()
 					f.waitUntilNothingIsPrepared() // Also while the router is stopped.
 					if action == faults.ActionStop {
-						f.sleep(5 * time.Second)
+						f.waitForDuration(5 * time.Second)
 					}
 					resume()
 					waitForScript()
@@ -91,7 +94,7 @@ func TestCommit_RouterFailsAtEachStepDuringCuts(t *testing.T) {
 // startCrossShardInsert inserts a record on shard A, the coordinator, and one on the other old shard, through the
 // first router. finish waits for the reply, and requires that it is consistent with both or neither being stored.
 func (f *fixture) startCrossShardInsert(firstID int64) (finish func() (isStored bool)) {
-	conn, result := f.connect(f.RouterDSNs[0]), make(chan error, 1)
+	conn, result := f.openConnection(f.RouterDSNs[0]), make(chan error, 1)
 	go func() {
 		_, err := conn.Exec(f.ctx, fmt.Sprintf("%s; INSERT INTO records (customer_id, tenant_id, account_id, id) VALUES (%d, 1, 1, %d)",
 			f.formatInsert(firstID), f.Dataset.FindCustomer(1, 1), firstID+1))
@@ -99,7 +102,7 @@ func (f *fixture) startCrossShardInsert(firstID int64) (finish func() (isStored 
 	}()
 	return func() bool {
 		f.t.Helper()
-		err, reader := <-result, f.connect(f.RouterDSNs[1])
+		err, reader := <-result, f.openConnection(f.RouterDSNs[1])
 		countRecords := func() int64 {
 			return f.queryInteger(reader, "SELECT count(*) FROM records WHERE id IN ($1, $2)", firstID, firstID+1)
 		}
@@ -134,7 +137,7 @@ func TestCommit_PrimaryFailsAtEachStep(t *testing.T) {
 					resume := waitUntilReached()
 					f.requireFault(faults.Kill(f.SelectInstance(f.getPrimary(shard))))
 					waitForScript := f.startScript("cutover")
-					f.sleep(soakDuration)
+					f.waitForDuration(soakDuration)
 					resume()
 					if isStored := finish(); slices.Index(commitFailpoints, failpoint) >= slices.Index(commitFailpoints, "twophase-decided") {
 						require.True(t, isStored, failpoint)
@@ -147,6 +150,25 @@ func TestCommit_PrimaryFailsAtEachStep(t *testing.T) {
 				f.requireMatch(probes...)
 			})
 		})
+	}
+}
+
+// writeReferenceRowPastAStoppedRouter requires that the write of the first router, which is stopped before its decision, has no effect.
+func (f *fixture) writeReferenceRowPastAStoppedRouter(failpoint string) {
+	f.t.Helper()
+	stopped, running, result := f.openConnection(f.RouterDSNs[0]), f.openConnection(f.RouterDSNs[1]), make(chan error, 1)
+	waitUntilReached := f.armFailpoint(failpoint, faults.ActionStop)
+	go func() {
+		result <- stopped.PgConn().Exec(f.ctx, "UPDATE currencies SET name = 'abandoned' WHERE code = 'EUR'").Close()
+	}()
+	resume := waitUntilReached()
+	startTime := time.Now()
+	f.executeSQL(running, "UPDATE currencies SET name = name WHERE code = 'EUR'")
+	f.t.Logf("a reference write waited %s for a router that is stopped at %s", time.Since(startTime), failpoint)
+	resume()
+	require.Error(f.t, <-result)
+	for _, shard := range f.View.GetState().Map.Current.Shards {
+		require.Zero(f.t, f.queryInteger(f.connectPrimary(shard), "SELECT count(*) FROM public.currencies WHERE name = 'abandoned'"))
 	}
 }
 
@@ -167,14 +189,18 @@ func TestCommit_AgentsResolve(t *testing.T) {
 			}
 			participant := f.connectPrimary(f.View.GetState().Map.Current.Shards[1])
 			waitForRouter = f.armFailpoint(failpoint, faults.ActionKill)
-			f.execute(f.connect(f.RouterDSNs[0]), "SELECT FROM records")
+			f.executeSQL(f.openConnection(f.RouterDSNs[0]), "SELECT FROM records")
 			resumeControllers := f.requireFault(faults.Pause(faults.SelectAny(controllers...)))
 			finish = f.startCrossShardInsert(int64(4*index + 2))
 			waitForRouter()
-			f.waitUntil("the agent has resolved the transaction", func() bool { return f.queryInteger(participant, "SELECT count(*) FROM pg_prepared_xacts") == 0 })
+			f.waitUntil("the agent has resolved the transaction", func() bool {
+				return f.queryInteger(participant, "SELECT count(*) FROM pg_prepared_xacts") == 0
+			})
 			resumeControllers()
 			require.Equal(t, index == 1, finish(), failpoint)
 		}
+		f.writeReferenceRowPastAStoppedRouter("twophase-recorded")
+		f.writeReferenceRowPastAStoppedRouter("twophase-prepared")
 		f.requireMatch()
 	})
 }

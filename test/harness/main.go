@@ -2,10 +2,12 @@ package harness
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
+	"testing"
 )
 
 // NotifyInterrupt returns a context that ends at SIGINT, SIGTERM or SIGHUP, so that the caller can remove its clusters.
@@ -18,9 +20,10 @@ func NotifyInterrupt(parent context.Context) (context.Context, context.CancelFun
 }
 
 // RunWithBinary is the body of a TestMain. It calls runTests with binaryPath or, if that is empty, with a temporary
-// build of the work tree. If the build fails, the process exits with status 1.
+// build of the work tree. Under -short it builds nothing. If the build fails, the process exits with status 1.
 func RunWithBinary(ctx context.Context, binaryPath string, buildTags []string, runTests func(binaryPath string)) {
-	if binaryPath != "" {
+	flag.Parse()
+	if binaryPath != "" || testing.Short() {
 		runTests(binaryPath)
 	} else if err := runWithTemporaryBinary(ctx, buildTags, runTests); err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -8,7 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgrekey/pgrekey/internal/process"
+	"github.com/pgrekey/pgrekey/internal/base/process"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/harness"
 )
 
@@ -30,7 +31,7 @@ func Execute(command *cobra.Command) {
 }
 
 // AddClusterFlags adds the flags that set the options of a temporary local cluster.
-func AddClusterFlags(command *cobra.Command, options *harness.ClusterOptions, defaultReplicaCount int) {
+func AddClusterFlags(command *cobra.Command, options *tempcluster.ClusterOptions, defaultReplicaCount int) {
 	flags := command.Flags()
 	flags.StringVar(&options.Binary, "binary", "bin/pgrekey", "the pgrekey program to measure")
 	flags.StringVar(&options.ParentDirectory, "work-directory", "", "parent of the cluster's directory (default: the temporary directory)")

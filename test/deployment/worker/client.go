@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/pgrekey/pgrekey/test/history"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
 )
 
 const clockSampleCount = 30
@@ -21,7 +21,8 @@ type Method[Request, Response any] string
 type Empty bool
 
 // Call calls the method of the worker at address (host:port). client is a result of rpc.NewHTTPClient.
-func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client, address string, request Request) (response Response, err error) {
+func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client, address string, request Request,
+) (response Response, err error) {
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(request); err != nil {
 		return response, err
@@ -32,7 +33,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client
 	}
 	httpResponse, err := client.Do(httpRequest)
 	if err != nil {
-		return response, fmt.Errorf("%w; run `deployment worker` on that machine", err)
+		return response, fmt.Errorf("%w; run `bench worker` on that machine", err)
 	}
 	defer httpResponse.Body.Close()
 	if httpResponse.StatusCode != http.StatusOK {

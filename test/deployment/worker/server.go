@@ -11,54 +11,55 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/config"
-	"github.com/pgrekey/pgrekey/internal/rpc"
-	"github.com/pgrekey/pgrekey/test/checker"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
+	"github.com/pgrekey/pgrekey/internal/demo/checker"
+	"github.com/pgrekey/pgrekey/internal/demo/experiment"
+	"github.com/pgrekey/pgrekey/internal/demo/history"
+	"github.com/pgrekey/pgrekey/internal/demo/measure"
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
 	"github.com/pgrekey/pgrekey/test/faults"
-	"github.com/pgrekey/pgrekey/test/history"
-	"github.com/pgrekey/pgrekey/test/workload"
 )
 
 // The methods of a worker.
 const (
 	// Reset discards the state of an earlier run, and sets the dataset.
-	Reset Method[workload.DatasetOptions, Empty] = "/reset"
+	Reset Method[ResetRequest, Empty] = "/reset"
+	// GetDataset returns the dataset of the last Reset.
+	GetDataset Method[Empty, workload.DatasetOptions] = "/dataset"
 	// Seed is workload.Dataset.Seed.
 	Seed Method[[]string, Empty] = "/seed"
 	// SetLoad stops the running generators, keeps their history, and starts the given ones.
-	SetLoad Method[[]Load, Empty] = "/load"
+	SetLoad Method[[]experiment.Load, Empty] = "/load"
 	// DrainLatencies returns the requests that have finished since its last call.
-	DrainLatencies Method[Empty, *Latencies] = "/latencies"
-	MeasureUsage   Method[Empty, *Usage]     = "/usage"
+	DrainLatencies Method[Empty, *measure.Latencies] = "/latencies"
+	MeasureUsage   Method[Empty, *measure.Usage]     = "/usage"
 	// GetHistory returns the operations of the stopped generators that a partition needs.
 	GetHistory Method[checker.Partition, history.History] = "/history"
 	Check      Method[CheckRequest, *checker.Report]      = "/check"
-	getTime    Method[Empty, history.Time]                = "/time"
+	// StartServers creates and starts PostgreSQL servers, and DeleteServers removes them.
+	StartServers  Method[[]ServerRequest, Empty] = "/start-servers"
+	DeleteServers Method[[]ServerRequest, Empty] = "/delete-servers"
+	getTime       Method[Empty, history.Time]    = "/time"
 )
 
-// Load is one generator. workload.Config describes the fields.
-type Load struct {
-	DSN                 string
-	WriteRate, ReadRate float64
-	// PartialKeyShare is each of the three shares of statements that lack a key.
-	PartialKeyShare float64
-	ConnectionCount int
-	ClientIndex     int64
-	// IsDirect restricts the requests to the old shard at ShardIndex, whose primary DSN names.
-	IsDirect   bool
-	ShardIndex int
+// ResetRequest is the argument of Reset.
+type ResetRequest struct {
+	Dataset workload.DatasetOptions
+	// FirstClientIndex keeps the generators of different workers apart.
+	FirstClientIndex int64
 }
 
 // CheckRequest has the fields of checker.Options that a worker does not know.
 type CheckRequest struct {
 	// ClockOffsets has every worker that sent load, by address. Each offset holds for the whole history.
-	ClockOffsets   map[string]ClockOffset
-	Storage        checker.PartitionedShards
-	WriteWaitLimit time.Duration
-	AllowErrors    bool
+	ClockOffsets map[string]ClockOffset
+	Storage      checker.PartitionedShards
+	Limits       experiment.Limits
 }
 
 // Server is one worker.
@@ -67,50 +68,67 @@ type Server struct {
 	// ctx bounds the generators.
 	ctx context.Context
 
-	mutex      sync.Mutex
-	dataset    *workload.Dataset
-	generators []*workload.Generator
-	history    history.History
+	run atomic.Pointer[run]
+}
 
-	latencyMutex sync.Mutex
-	latencies    *Latencies
+// run is the state that a Reset replaces.
+type run struct {
+	options workload.DatasetOptions
+	dataset *workload.Dataset
+	clients *experiment.Clients
 }
 
 // Serve answers clients with the certificate of node's cluster on listener, until ctx ends.
 func Serve(ctx context.Context, node *config.Node, listener net.Listener) error {
-	s := &Server{node: node, ctx: ctx, latencies: NewLatencies()}
+	s := &Server{node: node, ctx: ctx}
 	mux := http.NewServeMux()
 	Reset.registerHandler(mux, s.resetState)
+	GetDataset.registerHandler(mux, s.getDataset)
 	Seed.registerHandler(mux, s.seedShards)
 	SetLoad.registerHandler(mux, s.setLoad)
 	DrainLatencies.registerHandler(mux, s.drainLatencies)
 	MeasureUsage.registerHandler(mux, s.measureUsage)
 	GetHistory.registerHandler(mux, s.getHistory)
 	Check.registerHandler(mux, s.checkPartition)
+	StartServers.registerHandler(mux, s.startServers)
+	DeleteServers.registerHandler(mux, s.deleteServers)
 	getTime.registerHandler(mux, func(context.Context, Empty) (history.Time, error) { return history.GetTime(), nil })
 	return rpc.ServeHTTP(ctx, tls.NewListener(listener, node.Credentials.BuildServerTLSConfig()), mux, slog.Default())
 }
 
-func (s *Server) resetState(_ context.Context, options workload.DatasetOptions) (_ Empty, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.stopGenerators()
-	s.history = nil
-	s.dataset, err = options.CreateDataset()
-	return false, err
+func (s *Server) resetState(_ context.Context, request ResetRequest) (Empty, error) {
+	dataset, err := request.Dataset.CreateDataset()
+	if err != nil {
+		return false, err
+	}
+	clients := experiment.NewClients(&tempcluster.Testbed{Dataset: dataset, NextClientIndex: request.FirstClientIndex})
+	if previous := s.run.Swap(&run{options: request.Dataset, dataset: dataset, clients: clients}); previous != nil {
+		return false, previous.clients.SetLoad(s.ctx, nil)
+	}
+	return false, nil
 }
 
-func (s *Server) getDataset() (*workload.Dataset, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.dataset == nil {
-		return nil, errors.New("the worker has restarted during the run, and lost its history")
+func (s *Server) getRun() (*run, error) {
+	if current := s.run.Load(); current != nil {
+		return current, nil
 	}
-	return s.dataset, nil
+	return nil, errors.New("the worker has restarted, and lost its history")
+}
+
+func (s *Server) getDataset(context.Context, Empty) (workload.DatasetOptions, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return workload.DatasetOptions{}, err
+	}
+	return current.options, nil
+}
+
+func (s *Server) measureUsage(context.Context, Empty) (*measure.Usage, error) {
+	return measure.ReadMachineUsage(s.node.DataDirectory)
 }
 
 func (s *Server) seedShards(ctx context.Context, dsns []string) (Empty, error) {
-	dataset, err := s.getDataset()
+	current, err := s.getRun()
 	if err != nil {
 		return false, err
 	}
@@ -118,7 +136,7 @@ func (s *Server) seedShards(ctx context.Context, dsns []string) (Empty, error) {
 	if err := alterSystem(ctx, dsns, "SET full_page_writes = off"); err != nil {
 		return false, err
 	}
-	return false, errors.Join(dataset.Seed(ctx, dsns), alterSystem(ctx, dsns, "RESET full_page_writes"))
+	return false, errors.Join(current.dataset.Seed(ctx, dsns), alterSystem(ctx, dsns, "RESET full_page_writes"))
 }
 
 // alterSystem changes a setting of the servers at dsns, and skips each empty DSN.
@@ -132,78 +150,42 @@ func alterSystem(ctx context.Context, dsns []string, clause string) error {
 	return nil
 }
 
-// stopGenerators requires mutex.
-func (s *Server) stopGenerators() {
-	for _, generator := range s.generators {
-		s.history = append(s.history, generator.Stop()...)
-	}
-	s.generators = nil
-}
-
-func (s *Server) setLoad(_ context.Context, loads []Load) (Empty, error) {
-	dataset, err := s.getDataset()
+func (s *Server) setLoad(_ context.Context, loads []experiment.Load) (Empty, error) {
+	current, err := s.getRun()
 	if err != nil {
 		return false, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.stopGenerators()
-	for _, load := range loads {
-		generatorConfig := workload.Config{
-			DSNs: []string{load.DSN}, Dataset: dataset, WriteRate: load.WriteRate, ReadRate: load.ReadRate,
-			OldKeyShare: load.PartialKeyShare, NewKeyShare: load.PartialKeyShare, NoKeyShare: load.PartialKeyShare,
-			ConnectionCount: load.ConnectionCount, ClientIndex: load.ClientIndex, Observe: s.observeOperation,
-		}
-		if load.IsDirect {
-			generatorConfig.AcceptKey = func(key history.Key) bool { return dataset.FindShardIndex(key.CustomerID) == load.ShardIndex }
-		}
-		generator, err := workload.Start(s.ctx, generatorConfig)
-		if err != nil {
-			return false, err
-		}
-		s.generators = append(s.generators, generator)
-	}
-	return false, nil
+	return false, current.clients.SetLoad(s.ctx, loads)
 }
 
-func (s *Server) observeOperation(operation *history.Operation) {
-	s.latencyMutex.Lock()
-	defer s.latencyMutex.Unlock()
-	s.latencies.AddRequest(operation.Kind.IsWrite(), operation.GetLatency())
-	if operation.Outcome != history.OutcomeSucceeded {
-		s.latencies.ErrorCount++
+func (s *Server) drainLatencies(context.Context, Empty) (*measure.Latencies, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
 	}
-}
-
-func (s *Server) drainLatencies(context.Context, Empty) (*Latencies, error) {
-	s.latencyMutex.Lock()
-	defer s.latencyMutex.Unlock()
-	latencies := s.latencies
-	s.latencies = NewLatencies()
-	return latencies, nil
+	return current.clients.DrainLatencies(), nil
 }
 
 func (s *Server) getHistory(_ context.Context, partition checker.Partition) (history.History, error) {
-	_, err := s.getDataset()
-	s.mutex.Lock()
-	operations := s.history
-	s.mutex.Unlock()
-	return partition.SelectOperations(operations), err
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	return partition.SelectOperations(current.clients.GetHistory()), nil
 }
 
 func (s *Server) checkPartition(ctx context.Context, request CheckRequest) (*checker.Report, error) {
-	dataset, err := s.getDataset()
+	current, err := s.getRun()
 	if err != nil {
 		return nil, err
 	}
-	options := checker.Options{
-		Seed: dataset, Storage: request.Storage, Partition: request.Storage.Partition, WriteWaitLimit: request.WriteWaitLimit, AllowErrors: request.AllowErrors,
-	}
-	options.History, options.ClockUncertainty, err = CollectHistory(ctx, rpc.NewHTTPClient(s.node.Credentials), request.ClockOffsets, options.Partition)
+	options, client := request.Limits.BuildOptions(), rpc.NewHTTPClient(s.node.Credentials)
+	options.Seed, options.Storage, options.Partition = current.dataset, request.Storage, request.Storage.Partition
+	options.History, options.ClockUncertainty, err = CollectHistory(ctx, client, request.ClockOffsets, options.Partition)
 	if err != nil {
 		return nil, err
 	}
-	return checker.Check(ctx, options)
+	return checker.CheckHistory(ctx, options)
 }
 
 // CollectHistory returns the operations of partition from the workers in offsets, on the clock that the offsets refer to.

@@ -1,0 +1,40 @@
+package memory_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/base/memory"
+)
+
+func TestBudget_Acquire(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		budget := memory.NewBudget(1280, time.Minute)
+		require.ErrorIs(t, budget.Acquire(t.Context(), 1121, 0), memory.ErrTooLarge)
+		require.NoError(t, budget.Acquire(t.Context(), 560, 0))
+		require.NoError(t, budget.Acquire(t.Context(), 560, 0))
+		require.NoError(t, budget.Acquire(t.Context(), 10, 0), "a small holder uses the reserve")
+		require.ErrorIs(t, budget.Acquire(t.Context(), 11, 0), memory.ErrExhausted)
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.ErrorIs(t, budget.Acquire(canceled, 11, 0), context.Canceled)
+
+		// Both holders need more. The second would close a cycle, and fails without waiting.
+		result, startTime := make(chan error), time.Now()
+		go func() { result <- budget.Acquire(t.Context(), 100, 560) }()
+		synctest.Wait()
+		require.ErrorIs(t, budget.Acquire(t.Context(), 100, 560), memory.ErrExhausted)
+		budget.Release(560)
+		require.NoError(t, <-result)
+		require.Zero(t, time.Since(startTime))
+
+		budget.Release(670)
+		require.NoError(t, budget.Retain(960))
+		require.ErrorIs(t, budget.Retain(1), memory.ErrExhausted)
+	})
+}

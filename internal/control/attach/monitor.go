@@ -1,0 +1,209 @@
+package attach
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/auth"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+)
+
+// None of these durations affects safety: the read lease fences a deposed primary, and the term a replaced agent.
+const (
+	serverProbeInterval = 200 * time.Millisecond
+	probeTimeout        = 2 * time.Second
+	// connectionLifetime lets the probes follow a DNS name or a virtual address to another server.
+	connectionLifetime = 5 * time.Second
+	agentProbeInterval = 500 * time.Millisecond
+	// maxMissedProbeCount is the number of consecutive unanswered probes after which an agent loses its shards.
+	maxMissedProbeCount = 6
+)
+
+var errUnchanged = errors.New("the group is unchanged")
+
+// GroupStore changes a group by compare-and-set.
+type GroupStore interface {
+	UpdateGroup(ctx context.Context, name string, update func(*shardmap.Group) error) (*shardmap.Group, error)
+}
+
+// Monitor records the failovers of attached shards, and reassigns the shards of an absent agent. The leading controller runs it.
+type Monitor struct {
+	Store      GroupStore
+	View       *shardmap.View
+	Connector  *postgres.Connector
+	ProbeAgent func(ctx context.Context, host *shardmap.Host) error
+	Logger     *slog.Logger
+}
+
+// server is one address of an attached shard.
+type server struct {
+	shard, address string
+	login          auth.Login
+}
+
+// Run returns when ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { m.monitorAgents(ctx) })
+	cancels := map[server]context.CancelFunc{}
+	_, _ = m.View.WaitUntil(ctx, func(state *shardmap.State) bool { // It returns when ctx ends.
+		obsolete := maps.Clone(cancels)
+		for _, group := range listAttachedGroups(state) {
+			for _, address := range group.Attachment.Addresses {
+				next := server{shard: group.Name, address: address, login: group.Attachment.Login}
+				if delete(obsolete, next); cancels[next] == nil {
+					serverCtx, cancel := context.WithCancel(ctx) //nolint:gosec // Cancelled below, or with ctx.
+					cancels[next] = cancel
+					tasks.Go(func() { m.monitorServer(serverCtx, next, state.Settings.Database) })
+				}
+			}
+		}
+		for removed, cancel := range obsolete {
+			cancel()
+			delete(cancels, removed)
+		}
+		return false
+	})
+}
+
+func listAttachedGroups(state *shardmap.State) []*shardmap.Group {
+	return slices.DeleteFunc(slices.Collect(maps.Values(state.Groups)), func(group *shardmap.Group) bool { return group.Attachment == nil })
+}
+
+func (m *Monitor) monitorServer(ctx context.Context, s server, database string) {
+	connConfig := m.Connector.WithLogin(&s.login).BuildConfig(s.address, database)
+	connConfig.RuntimeParams["application_name"], connConfig.ConnectTimeout = "pgrekey_probe", probeTimeout
+	for ok := true; ok; ok = timeutil.Sleep(ctx, serverProbeInterval) == nil {
+		conn, err := pgx.ConnectConfig(ctx, connConfig)
+		if err != nil {
+			continue
+		}
+		for deadline := time.Now().Add(connectionLifetime); m.probeServer(ctx, conn, s) == nil && time.Now().Before(deadline); {
+			_ = timeutil.Sleep(ctx, serverProbeInterval)
+		}
+		_ = conn.Close(ctx) // The connection has no transaction.
+	}
+}
+
+func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	result, err := readProbe(ctx, conn)
+	if group := m.View.GetState().Groups[s.shard]; err != nil || group == nil || !result.isNewerThan(group, s.address) {
+		return err
+	}
+	group, err := m.Store.UpdateGroup(ctx, s.shard, func(group *shardmap.Group) error {
+		if !result.isNewerThan(group, s.address) {
+			return errUnchanged
+		}
+		attachment := group.Attachment
+		group.Term, group.PrimaryIndex, attachment.Timeline = group.Term+1, slices.Index(attachment.Addresses, s.address), result.Timeline
+		attachment.SynchronousStandbyCount = result.computeRequiredStandbyCount(attachment)
+		return nil
+	})
+	if err == nil {
+		m.Logger.Info("the primary of an attached shard changed", "shard", s.shard, "address", s.address,
+			"timeline", result.Timeline, "term", group.Term)
+	}
+	return err
+}
+
+// isNewerThan reports whether the server at address has replaced the primary of group, or is that primary with another quorum.
+func (p *probe) isNewerThan(group *shardmap.Group, address string) bool {
+	attachment := group.Attachment
+	index := slices.Index(attachment.Addresses, address)
+	return index >= 0 && p.SystemID == attachment.SystemID && (p.Timeline > attachment.Timeline ||
+		p.Timeline == attachment.Timeline && index == group.PrimaryIndex &&
+			p.computeRequiredStandbyCount(attachment) != attachment.SynchronousStandbyCount)
+}
+
+// computeRequiredStandbyCount keeps a primary that has become asynchronous without a waiver from releasing changes, which stops the cuts.
+func (p *probe) computeRequiredStandbyCount(attachment *shardmap.Attachment) int {
+	if attachment.AllowsAsynchronousFailover {
+		return p.countSynchronousStandbys()
+	}
+	return max(p.countSynchronousStandbys(), 1)
+}
+
+func (m *Monitor) monitorAgents(ctx context.Context) {
+	missedCounts := map[string]int{}
+	for timeutil.Sleep(ctx, agentProbeInterval) == nil {
+		state := m.View.GetState()
+		groups := listAttachedGroups(state)
+		if len(groups) == 0 {
+			continue
+		}
+		liveHosts := m.listLiveHosts(ctx, state)
+		for name := range state.Hosts {
+			if missedCounts[name]++; slices.Contains(liveHosts, name) {
+				missedCounts[name] = 0
+			}
+		}
+		loads := countAttachedShards(groups)
+		for _, group := range groups {
+			if len(liveHosts) > 0 && missedCounts[group.Attachment.AgentHost] >= maxMissedProbeCount {
+				m.reassignShard(ctx, group, chooseAgent(liveHosts, loads))
+			}
+		}
+	}
+}
+
+func (m *Monitor) listLiveHosts(ctx context.Context, state *shardmap.State) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, agentProbeInterval)
+	defer cancel()
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for name, host := range state.Hosts {
+		probes.Go(func() {
+			if m.ProbeAgent(ctx, host) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				names = append(names, name)
+			}
+		})
+	}
+	probes.Wait()
+	return names
+}
+
+func (m *Monitor) reassignShard(ctx context.Context, seen *shardmap.Group, host string) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
+		if group.Term != seen.Term {
+			return errUnchanged
+		}
+		group.Term, group.Attachment.AgentHost = group.Term+1, host
+		return nil
+	})
+	if err == nil {
+		m.Logger.Warn("another agent takes over an attached shard", "shard", seen.Name, "absent_host", seen.Attachment.AgentHost, "host", host)
+	}
+}
+
+// countAttachedShards returns the number of groups of each agent.
+func countAttachedShards(groups []*shardmap.Group) map[string]int {
+	loads := map[string]int{}
+	for _, group := range groups {
+		loads[group.Attachment.AgentHost]++
+	}
+	return loads
+}
+
+// chooseAgent returns the one of hosts with the fewest shards, and counts one more for it in loads.
+func chooseAgent(hosts []string, loads map[string]int) string {
+	host := slices.MinFunc(hosts, func(a, b string) int { return cmp.Or(loads[a]-loads[b], cmp.Compare(a, b)) })
+	loads[host]++
+	return host
+}

@@ -1,0 +1,73 @@
+package bootstrap
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// grantsQuery returns the statements that give the role $1 the application's tables and sequences, and let it create schemas.
+const grantsQuery = `
+SELECT format('GRANT CREATE ON DATABASE %I TO %I;', current_database(), $1::text)
+    || string_agg(format('GRANT USAGE, CREATE ON SCHEMA %1$I TO %2$I;
+    GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON ALL TABLES IN SCHEMA %1$I TO %2$I;
+    GRANT USAGE, SELECT ON ALL SEQUENCES IN SCHEMA %1$I TO %2$I;', nspname, $1::text), '')
+FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'`
+
+// ownersQuery returns the statements that let the role $1 migrate what the schema has left to the administrator.
+//
+// Role pgrekey_owner, which cannot log in, gets a table with row-level security, because its policies would not apply to its owner.
+// It also gets the functions and materialized views, which could otherwise run the application's triggers and casts as a superuser.
+const ownersQuery = `
+SELECT CASE WHEN to_regrole('pgrekey_owner') IS NULL THEN 'CREATE ROLE pgrekey_owner;' ELSE '' END
+    || format('ALTER ROLE pgrekey_owner BYPASSRLS; GRANT %I TO pgrekey_owner;', $1::text)
+    || string_agg(format('ALTER %s %s OWNER TO %I;', kind, name, CASE WHEN is_protected THEN 'pgrekey_owner' ELSE $1::text END), '')
+FROM (SELECT 'TABLE', oid::regclass::text, relrowsecurity OR relkind = 'm', 'pg_class'::regclass, oid, relowner, relnamespace FROM pg_class
+    WHERE relkind IN ('r', 'p', 'm')
+      UNION ALL SELECT 'TYPE', oid::regtype::text, false, 'pg_type'::regclass, oid, typowner, typnamespace FROM pg_type WHERE typtype = 'e'
+      UNION ALL SELECT 'ROUTINE', oid::regprocedure::text, true, 'pg_proc'::regclass, oid, proowner, pronamespace FROM pg_proc
+                WHERE prolang IN (SELECT oid FROM pg_language WHERE lanpltrusted)
+) AS owned (kind, name, is_protected, class_oid, object_oid, owner_oid, schema_oid)
+WHERE pg_get_userbyid(owner_oid) = current_user AND schema_oid::regnamespace::text !~ '^(pg_|information_schema$)'
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e'))`
+
+// rolesQuery returns the statements that create the missing roles of $1.
+const rolesQuery = `
+SELECT string_agg(format('CREATE ROLE %I;', role_name), '')
+FROM unnest($1::text[]) AS role_name WHERE NOT EXISTS (SELECT FROM pg_roles WHERE rolname = role_name)`
+
+func (s *Session) applySchema(ctx context.Context, conn *pgx.Conn, address string, script *Script) error {
+	if err := executeGenerated(ctx, conn, rolesQuery, script.Roles); err != nil {
+		return fmt.Errorf("create the roles that the schema names: %w", err)
+	}
+	command := s.installation.CreateClientCommand(ctx, s.Connector, address, Database, "psql",
+		"--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", `--command=SET search_path = "$user", public`,
+		"--command=SET log_min_error_statement = panic; SET log_min_messages = panic", // An error can quote a password.
+		"--file=-")
+	var standardError bytes.Buffer
+	command.Stdin, command.Stderr = strings.NewReader(script.SQL), &standardError
+	if err := command.Run(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
+		return fmt.Errorf("the schema failed (%w); correct it and run the command again: %s", err, script.formatFailure(standardError.String()))
+	}
+	for _, query := range []string{grantsQuery, ownersQuery} {
+		if err := executeGenerated(ctx, conn, query, s.node.Credentials.ApplicationUser); err != nil {
+			return fmt.Errorf("give the tables to the application role: %w", err)
+		}
+	}
+	return nil
+}
+
+// executeGenerated runs the statements that query returns, if any.
+func executeGenerated(ctx context.Context, conn *pgx.Conn, query string, argument any) error {
+	var statements *string
+	if err := conn.QueryRow(ctx, query, argument).Scan(&statements); err != nil || statements == nil {
+		return err
+	}
+	_, err := conn.Exec(ctx, *statements)
+	return err
+}

@@ -1,0 +1,127 @@
+package controller
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/model/failover"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+const (
+	// probeTimeout only replaces a dead connection. failover.Decider measures the silence.
+	probeTimeout = 5 * time.Second
+	// A controller that does not lead probes only the primary, every backgroundProbeInterval.
+	// Once an answer is overdue, it probes like the leader for at least fullProbeDuration.
+	backgroundProbeInterval = 2 * failover.ProbeInterval
+	overdueAnswerAge        = backgroundProbeInterval + 100*time.Millisecond
+	fullProbeDuration       = 5 * time.Second
+)
+
+// probeQuery returns the fields of failover.Probe. $1 is the number of synchronous standbys.
+// A standby that has replayed more than it was sent may have diverged, so its position must not raise the watermark.
+const probeQuery = `
+SELECT true, (pg_current_wal_flush_lsn() - '0/0')::bigint,
+       coalesce((SELECT (replay_lsn - '0/0')::bigint FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND replay_lsn <= sent_lsn
+                 ORDER BY replay_lsn DESC NULLS LAST OFFSET $1 - 1 LIMIT 1), 0),
+       ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint, false
+WHERE NOT pg_is_in_recovery()
+UNION ALL
+SELECT false, coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint, 0,
+       EXISTS (SELECT FROM pg_stat_get_wal_receiver() AS receiver, pg_stat_get_activity(receiver.pid) WHERE wait_event_type = 'IO'
+           AND receiver.pid IS NOT NULL)
+WHERE pg_is_in_recovery()`
+
+type replicaProbe struct {
+	failover.Probe
+	replicaIndex int
+	time         time.Time
+}
+
+// groupProber probes the replicas of one group.
+type groupProber struct {
+	*controller
+	probes chan replicaProbe
+	// stopFunctions has, by replica index, the function that ends its probes, or nil.
+	stopFunctions []context.CancelFunc
+	fullProbeEnd  time.Time
+	// isProbingAll is also read by the goroutines of probeReplica.
+	isProbingAll atomic.Bool
+}
+
+func newGroupProber(c *controller, replicaCount int) *groupProber {
+	return &groupProber{controller: c, probes: make(chan replicaProbe, replicaCount), stopFunctions: make([]context.CancelFunc, replicaCount)}
+}
+
+// selectReplicas starts and stops the probes of each replica. They also end with ctx.
+func (p *groupProber) selectReplicas(ctx context.Context, state *shardmap.State, group *shardmap.Group, isLeading bool,
+	primaryAnswerTime time.Time,
+) {
+	if time.Since(primaryAnswerTime) > overdueAnswerAge {
+		p.fullProbeEnd = time.Now().Add(fullProbeDuration)
+	}
+	p.isProbingAll.Store(isLeading || time.Now().Before(p.fullProbeEnd))
+	for index, stop := range p.stopFunctions {
+		if isSelected := p.isProbingAll.Load() || index == group.PrimaryIndex; isSelected && stop == nil {
+			var probeCtx context.Context
+			probeCtx, p.stopFunctions[index] = context.WithCancel(ctx) //nolint:gosec // A later call, or the end of ctx, releases it.
+			go p.probeReplica(probeCtx, state, group, index)
+		} else if !isSelected && stop != nil {
+			stop()
+			p.stopFunctions[index] = nil
+		}
+	}
+}
+
+func (p *groupProber) waitForNextProbe(ctx context.Context) error {
+	if p.isProbingAll.Load() {
+		return timeutil.Sleep(ctx, failover.ProbeInterval)
+	}
+	return timeutil.Sleep(ctx, backgroundProbeInterval)
+}
+
+// probeReplica sends the answers of one replica to probes until ctx ends. It
+// asks PostgreSQL itself, so the failure of an agent does not look like that of its instances.
+func (p *groupProber) probeReplica(ctx context.Context, state *shardmap.State, group *shardmap.Group, replicaIndex int) {
+	for replica := group.Replicas[replicaIndex]; ; {
+		// The host's address can change, and the host can be removed before ctx ends.
+		if newest := p.view.GetState(); newest.Hosts[replica.Host] != nil {
+			state = newest
+		}
+		connConfig := p.connector.BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database)
+		connConfig.RuntimeParams["application_name"] = "pgrekey_probe"
+		connConfig.RuntimeParams["plan_cache_mode"] = "force_generic_plan"
+		if conn, err := pgx.ConnectConfig(ctx, connConfig); err == nil {
+			p.repeatProbe(ctx, conn, group.CountSynchronousStandbys(), replicaIndex)
+			_ = conn.Close(ctx) // The connection has failed or ctx has ended.
+		}
+		if p.waitForNextProbe(ctx) != nil {
+			return
+		}
+	}
+}
+
+// repeatProbe returns when a probe fails.
+func (p *groupProber) repeatProbe(ctx context.Context, conn *pgx.Conn, synchronousStandbyCount, replicaIndex int) {
+	for {
+		var probe failover.Probe
+		queryCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		err := conn.QueryRow(queryCtx, probeQuery, synchronousStandbyCount).
+			Scan(&probe.IsPrimary, &probe.FlushLSN, &probe.ReplayLSN, &probe.Timeline, &probe.IsWaitingForDisk)
+		cancel()
+		if err != nil {
+			return
+		}
+		select {
+		case p.probes <- replicaProbe{Probe: probe, replicaIndex: replicaIndex, time: time.Now()}:
+		case <-ctx.Done():
+		}
+		if p.waitForNextProbe(ctx) != nil {
+			return
+		}
+	}
+}

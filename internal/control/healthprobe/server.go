@@ -1,0 +1,112 @@
+package healthprobe
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/fanout"
+	"github.com/pgrekey/pgrekey/internal/cluster/health"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+)
+
+// answerQuery returns the fields of answer. A logical WAL sender has a database.
+const answerQuery = `SELECT pg_is_in_recovery(), count(*), count(*) FILTER (WHERE sync_state <> 'async')
+	FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
+	WHERE sender.state = 'streaming' AND activity.datid IS NULL`
+
+// answer is one server's response to a probe.
+type answer struct {
+	isInRecovery                          bool
+	standbyCount, synchronousStandbyCount int
+}
+
+// server identifies a connection. The login of an attached shard changes only with its term.
+type server struct {
+	address string
+	term    int64
+}
+
+// serverProber keeps one connection to each server.
+type serverProber struct {
+	connector *postgres.Connector
+	conns     map[server]*postgres.LazyConn
+}
+
+func (p *serverProber) closeConnections(ctx context.Context) {
+	for _, conn := range p.conns {
+		conn.Close(ctx)
+	}
+	p.conns = nil
+}
+
+// selectServers closes the connections that shards do not need, and prepares the missing ones.
+func (p *serverProber) selectServers(ctx context.Context, state *shardmap.State, shards []health.Shard) {
+	selected := map[server]*postgres.LazyConn{}
+	for _, shard := range shards {
+		if shard.State == health.StateStarting {
+			continue
+		}
+		group := state.Groups[shard.Name]
+		for _, address := range state.ListServerAddresses(group) {
+			key := server{address, group.Term}
+			conn := p.conns[key]
+			if conn == nil {
+				conn = &postgres.LazyConn{Config: p.connector.WithLogin(group.GetLogin()).BuildConfig(address, state.Map.Database)}
+				conn.Config.RuntimeParams["application_name"] = "pgrekey_probe"
+			}
+			selected[key] = conn
+			delete(p.conns, key)
+		}
+	}
+	p.closeConnections(ctx)
+	p.conns = selected
+}
+
+func (p *serverProber) probeShards(ctx context.Context, state *shardmap.State) []health.Shard {
+	shards := health.ListShards(state)
+	if state.Map.IsDetached {
+		shards = nil
+	}
+	p.selectServers(ctx, state, shards)
+	answers := fanout.CollectResults(slices.Collect(maps.Keys(p.conns)), func(key server) (*answer, error) {
+		result := &answer{}
+		query := func(conn *pgx.Conn) error {
+			return conn.QueryRow(ctx, answerQuery).Scan(&result.isInRecovery, &result.standbyCount, &result.synchronousStandbyCount)
+		}
+		if p.conns[key].Run(ctx, query) == nil {
+			return result, nil
+		}
+		return result, p.conns[key].Run(ctx, query) // The server can have closed only the session.
+	})
+	for index := range shards {
+		if shards[index].State != health.StateStarting {
+			applyAnswers(&shards[index], state, answers)
+		}
+	}
+	return shards
+}
+
+// applyAnswers completes shard, a result of health.ListShards. answers lacks the silent servers.
+func applyAnswers(shard *health.Shard, state *shardmap.State, answers map[server]*answer) {
+	group := state.Groups[shard.Name]
+	addresses := state.ListServerAddresses(group)
+	for _, address := range addresses[1:] {
+		if answers[server{address, group.Term}] == nil {
+			shard.SilentStandbys = append(shard.SilentStandbys, health.FormatServerName(state, group, address))
+		}
+	}
+	switch primary := answers[server{addresses[0], group.Term}]; {
+	case shard.State == health.StateNoPrimary, primary == nil, primary.isInRecovery:
+		shard.State = health.StateNoPrimary
+	case primary.synchronousStandbyCount < group.CountSynchronousStandbys():
+		shard.State = health.StateNoQuorum
+	case primary.standbyCount < len(addresses)-1, len(shard.SilentStandbys) > 0:
+		shard.State = health.StateDegraded
+	default:
+		shard.State = health.StateHealthy
+	}
+}

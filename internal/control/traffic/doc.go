@@ -1,0 +1,2 @@
+// Package traffic collects what the routers have recorded with package shadow.
+package traffic

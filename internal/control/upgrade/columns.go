@@ -1,0 +1,37 @@
+package upgrade
+
+import (
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+// hasUnverifiedColumn reports whether the row hash of version 1 missed a detail of one of the table's columns.
+func hasUnverifiedColumn(table catalog.Table) bool {
+	return slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
+		return !column.IsVirtual && (column.UsesTextFormat || column.IsGenerated)
+	})
+}
+
+// completeColumns returns a copy of storedTables whose columns have the fields that version 1 lacks, from presentTables.
+func completeColumns(storedTables, presentTables []catalog.Table) []catalog.Table {
+	presentByName := make(map[string]catalog.Table, len(presentTables))
+	for _, table := range presentTables {
+		presentByName[table.FormatName()] = table
+	}
+	tables := slices.Clone(storedTables)
+	for tableIndex := range tables {
+		table := &tables[tableIndex]
+		presentTable := presentByName[table.FormatName()]
+		table.Columns, table.HasTimeWriter = slices.Clone(table.Columns), presentTable.HasTimeWriter
+		table.HasUnloggedRows = presentTable.HasUnloggedRows
+		table.HasInsertCode, table.HasRestrictedWriter = presentTable.HasInsertCode, presentTable.HasRestrictedWriter
+		for columnIndex := range table.Columns {
+			column := &table.Columns[columnIndex]
+			if present := presentTable.FindColumn(column.Name); present != nil && present.TypeName == column.TypeName {
+				column.BaseTypeName, column.UsesTextFormat = present.BaseTypeName, present.UsesTextFormat
+			}
+		}
+	}
+	return tables
+}

@@ -1,0 +1,67 @@
+package workflow
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/base/fanout"
+	"github.com/pgrekey/pgrekey/internal/model/cutover"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+)
+
+// cutHistory is what the driver remembers of the cuts of one request.
+type cutHistory struct {
+	requestID int64
+	scheduler cutover.Scheduler
+	// blockedCount is the number of consecutive cuts that timed out behind a transaction.
+	blockedCount int
+	// writeRate is the row changes per second of both layouts, as of the last batch.
+	writeRate float64
+	// nextCutTime bounds the share of time for which cuts hold writes. Held writes occupy the
+	// application's connections, so without a delay its queue grows from one cut to the next.
+	// The checks of the next batch run during the delay.
+	nextCutTime time.Time
+}
+
+// chooseBatch returns the next ranges for the request of move. In a cutover, new shards that report a problem come last.
+func (h *cutHistory) chooseBatch(move *shardmap.Move, progress clusterProgress, isRollback bool, parkedRanges []int) cutover.Batch {
+	if h.requestID != move.Request.ID {
+		h.requestID, h.scheduler = move.Request.ID, cutover.Scheduler{}
+	}
+	h.writeRate = 0
+	for _, report := range progress.shards {
+		h.writeRate += report.GetReader().GetWriteRate()
+	}
+	for _, shard := range move.Target.Shards {
+		report := progress.shards[shard]
+		if !isRollback && (report.GetReader() == nil || !report.GetIsApplierRunning()) {
+			h.scheduler.DeferShard(shard)
+		}
+	}
+	return h.scheduler.ChooseBatch(move, isRollback, parkedRanges...)
+}
+
+// recordFailure defers the new shard that err names. An error of an old shard's stream can be
+// caused by any destination, so it defers all new shards of batch.
+func (h *cutHistory) recordFailure(move *shardmap.Move, batch cutover.Batch, err error) {
+	suspects := move.Target.ListShards(batch.Ranges)
+	if errors.Is(err, fence.ErrBlocked) { // The same ranges must come next, so that blockedCount reaches their routers.
+		h.blockedCount++
+		suspects = nil
+	} else if shardError, hasShard := errors.AsType[*fanout.ShardError](err); hasShard && slices.Contains(suspects, shardError.Shard) {
+		suspects = []string{shardError.Shard}
+	}
+	h.scheduler.RecordFailure(suspects...)
+}
+
+// recordCut records the result of cutover.Run.
+func (h *cutHistory) recordCut(move *shardmap.Move, batch cutover.Batch, writePause time.Duration, err error) {
+	if err != nil {
+		h.recordFailure(move, batch, err)
+		return
+	}
+	h.scheduler.RecordCut(writePause, h.writeRate)
+	h.blockedCount, h.nextCutTime = 0, time.Now().Add(writePause)
+}

@@ -1,0 +1,79 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/lookup"
+)
+
+const (
+	// caughtUpLag is the lag below which a stream counts as caught up.
+	caughtUpLag = 2 * time.Second
+	// progressInterval is how often the agents are asked whether the streams have caught up.
+	// It grows with the shard count, as the cost of an answer does.
+	progressInterval         = 25 * time.Millisecond
+	progressIntervalPerShard = time.Millisecond
+)
+
+// waitForStreams ends PhaseCopying or PhaseReversing when that direction's streams pass a barrier.
+func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) error {
+	sources, destinations, nextPhase := shardMap.Current.Shards, shardMap.Move.Target.Shards, shardmap.PhaseReversing
+	if shardMap.Move.Phase == shardmap.PhaseReversing {
+		sources, destinations, nextPhase = destinations, sources, shardmap.PhaseStreaming
+	}
+	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	if needsCopyVerification(shardMap, progress) {
+		return d.beginCopyVerification(ctx, shardMap)
+	}
+	isLoading := slices.ContainsFunc(sources, func(shard string) bool {
+		return progress.shards[shard].GetReader().GetStage() != int32(shufflepb.StreamState_STAGE_STREAMING)
+	})
+	// A source would learn that its destinations are done only at its next poll. The probe makes it ask at once.
+	err := errors.New("the streams are loading")
+	if !isLoading || progress.areSchemasComplete(sources, destinations) {
+		err = d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag)
+	}
+	if err != nil && isLoading {
+		d.prewarmChecks(ctx, shardMap)
+		_ = timeutil.Sleep(ctx, progressInterval+progressIntervalPerShard*time.Duration(len(progress.shards))) // The caller checks ctx.
+		return waitingError{err}
+	} else if err != nil {
+		return err
+	}
+	// One flush of every shard's backfill costs each index shard one commit, where the cuts would cost one for each shard.
+	if layout := shardMap.Move.Target; nextPhase == shardmap.PhaseReversing {
+		if err := lookup.FlushQueues(ctx, d.runOnPrimaries, layout, layout.Shards); err != nil {
+			return err
+		}
+		if err := d.installTimeWrappers(ctx, shardMap, layout.Shards); err != nil {
+			return err
+		}
+	}
+	updateVerification, err := d.prepareVerificationUpdate(ctx, shardMap)
+	if err != nil {
+		return err
+	}
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+		newest.Move.CopiedBytes = max(newest.Move.CopiedBytes, progress.sumCopiedBytes(newest.Move.Target))
+		setPhase(newest, nextPhase)
+		updateVerification(newest)
+	})
+}
+
+// areStreamsOpen reports whether the readers of sources and the appliers of destinations are running.
+func (p clusterProgress) areStreamsOpen(sources, destinations []string) bool {
+	return !slices.ContainsFunc(sources, func(shard string) bool { return p.shards[shard].GetReader() == nil }) &&
+		!slices.ContainsFunc(destinations, func(shard string) bool { return !p.shards[shard].GetIsApplierRunning() })
+}
+
+// areSchemasComplete reports whether the streams of sources are open and their destinations have built every index.
+func (p clusterProgress) areSchemasComplete(sources, destinations []string) bool {
+	return p.areStreamsOpen(sources, destinations) &&
+		!slices.ContainsFunc(destinations, func(shard string) bool { return p.shards[shard].GetPendingDdlCount() > 0 })
+}

@@ -1,0 +1,53 @@
+package workflow
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
+	"github.com/pgrekey/pgrekey/internal/shard/twophase"
+)
+
+// DeleteRetiredShards deletes the servers and data of every shard that no layout
+// in use has, and returns their names. The servers of an attached shard stay as they are.
+// If isDryRun is true it only returns the names.
+func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]string, error) {
+	state, err := w.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool { return state.Map.FindLayout(shard) != nil })
+	if isDryRun {
+		return retired, nil
+	}
+	for _, shard := range retired {
+		if err := w.waitForAttachedTransactions(ctx, state, shard); err != nil {
+			return nil, fmt.Errorf("shard %s: %w", shard, err)
+		}
+		if err := w.Store.DeleteGroup(ctx, shard); err != nil {
+			return nil, fmt.Errorf("delete shard %s: %w", shard, err)
+		}
+	}
+	return retired, nil
+}
+
+// waitForAttachedTransactions keeps a prepared transaction from staying for good on a server that
+// outlives its shard. An unreachable server does not count, because forgetting it is the remedy for its loss.
+func (w *Workflow) waitForAttachedTransactions(ctx context.Context, state *shardmap.State, shard string) error {
+	if state.Groups[shard].Attachment == nil {
+		return nil
+	}
+	primaries := shardconn.NewFixedPrimaries(w.Connector, state, state.Map.Database)
+	return w.Shuffle.View.RunInTerms(ctx, []*shardmap.Group{state.Groups[shard]}, func(ctx context.Context) (waitErr error) {
+		_ = primaries.RunOnShard(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error { // It fails if it cannot connect.
+			waitErr = twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout)
+			return nil
+		})
+		return waitErr
+	})
+}

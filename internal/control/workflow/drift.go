@@ -1,0 +1,111 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/drift"
+)
+
+const (
+	// driftCheckTimeout bounds a comparison of definitions, which waits behind a running ALTER TABLE.
+	driftCheckTimeout = 30 * time.Second
+	// minPrewarmCopyBytes is the size of a copy that outlasts prewarmChecks.
+	minPrewarmCopyBytes = 50 << 20
+	// catalogVersionTimeout is shorter, because that query locks no table.
+	catalogVersionTimeout = 2 * time.Second
+)
+
+// recordOldSchema records the definitions of an old shard, which must be those that the plan checked.
+func recordOldSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) error {
+	digests, err := drift.RecordDigests(ctx, conn, drift.ScopeSchema)
+	if err != nil {
+		return err
+	}
+	return checkPlannedSchema(shardMap, digests)
+}
+
+func checkPlannedSchema(shardMap *shardmap.Map, digests drift.Digests) error {
+	if digests.ComputeSum() != shardMap.Move.SchemaSum {
+		return errors.New("the schema changed after the plan; run `pgrekey reshard abort` and start again")
+	}
+	return nil
+}
+
+// readCatalogVersions returns drift.ReadVersion for shards, in the order of
+// listMoveShards. The other shards keep their values of Move.VerifiedCatalogVersions.
+func (d *driver) readCatalogVersions(ctx context.Context, shardMap *shardmap.Map, shards []string) ([]int32, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogVersionTimeout)
+	defer cancel()
+	allShards := shardMap.ListShards()
+	versions := make([]int32, len(allShards))
+	copy(versions, shardMap.Move.VerifiedCatalogVersions)
+	return versions, d.runOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) (err error) {
+		versions[slices.Index(allShards, shard)], err = drift.ReadVersion(ctx, conn)
+		return err
+	})
+}
+
+// checkDrift runs checkRecords and checkParity on all shards.
+func (d *driver) checkDrift(ctx context.Context, shardMap *shardmap.Map, versions []int32) error {
+	if err := d.checkRecords(ctx, shardMap, versions); err != nil {
+		return err
+	}
+	return d.checkParity(ctx, shardMap, shardMap.ListShards())
+}
+
+// prewarmChecks runs the queries of checkDrift once, while a cutover waits for the copy. The sessions keep their plans and
+// catalog caches, and an unchanged shard is not described again. The results are discarded, because the new shards are incomplete.
+func (d *driver) prewarmChecks(ctx context.Context, shardMap *shardmap.Map) {
+	move, running := shardMap.Move, shardMap.GetCopyVerification()
+	if running == nil || running.Step != shardmap.StepScanSources || running.ID == d.parity.prewarmedID ||
+		move.EstimatedBytes < minPrewarmCopyBytes || move.Request == nil || move.Request.Command != shardmap.CommandCutover {
+		return
+	}
+	d.parity.prewarmedID = running.ID
+	err := errors.Join(d.checkRecords(ctx, shardMap, running.CatalogVersions), d.collectSettingNames(ctx, shardMap))
+	if err == nil {
+		_, _, err = d.describeShards(ctx, shardMap, shardMap.ListShards())
+	}
+	d.Logger.Debug("prewarmed the checks of the cutover", "error", err)
+}
+
+// checkRecords returns an error that wraps a *drift.Error if the definitions of a shard
+// have changed. It skips the shards whose element of versions was verified.
+func (d *driver) checkRecords(ctx context.Context, shardMap *shardmap.Map, versions []int32) error {
+	if shardMap.Migration != nil { // It passed this check when it began, and its own DDL is not recorded yet.
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, driftCheckTimeout)
+	defer cancel()
+	var changedShards []string
+	for index, shard := range shardMap.ListShards() {
+		if verified := shardMap.Move.VerifiedCatalogVersions; index >= len(verified) || verified[index] != versions[index] {
+			changedShards = append(changedShards, shard)
+		}
+	}
+	return d.runOnPrimaries(ctx, changedShards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		return drift.CheckRecords(ctx, conn)
+	})
+}
+
+// failOnDrift ends the request of shardMap if err reports changed definitions. It returns any other err.
+func (d *driver) failOnDrift(ctx context.Context, shardMap *shardmap.Map, err error) error {
+	if difference, isParity := errors.AsType[*parityError](err); isParity {
+		return d.updateMove(ctx, shardMap, difference.failRequest)
+	}
+	if _, isDrift := errors.AsType[*drift.Error](err); !isDrift {
+		return fmt.Errorf("check the schema of %w", err)
+	}
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+		move := newest.Move
+		move.IsVerified, move.Request.IsDone = false, true
+		move.Request.Error = err.Error() + "\nundo the change and repeat the command, or run `pgrekey reshard abort --skip-verification`"
+	})
+}

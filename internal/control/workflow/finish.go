@@ -1,0 +1,153 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/fanout"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/datapath/applier"
+	"github.com/pgrekey/pgrekey/internal/datapath/reader"
+	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/drift"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/twophase"
+)
+
+const (
+	// closedShardTimeout is the time in which a shard of the layout that no longer serves must commit, or else be skipped.
+	closedShardTimeout = 5 * time.Second
+	// tableRemovalTimeout extends it for each table once the shard has committed, because the removal alters every table.
+	tableRemovalTimeout = 100 * time.Millisecond
+)
+
+// abortMove moves traffic back first, and then verifies the ranges that took writes on the new layout.
+func (d *driver) abortMove(ctx context.Context, shardMap *shardmap.Map) error {
+	move := shardMap.Move
+	if move.HasMovedRanges() {
+		return d.runRollbackCut(ctx, shardMap)
+	}
+	if move.EverMoved.CountRanges() == 0 || move.Request.SkipVerification {
+		return d.enterPhase(ctx, shardMap, shardmap.PhaseAborting)
+	}
+	return d.verifyRanges(ctx, shardMap, move.EverMoved, func(newest *shardmap.Map) { setPhase(newest, shardmap.PhaseAborting) })
+}
+
+func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
+	failRequest := func(reason string) error {
+		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.Request.IsDone, newest.Move.Request.Error = true, reason })
+	}
+	if err := checkRetirement(shardMap.Move, shardMap.Move.Request); err != nil { // A cut was in flight when the request was accepted.
+		return failRequest(err.Error())
+	}
+	switch problem, err := d.findArchivingProblem(ctx, shardMap); {
+	case err != nil:
+		return err
+	case problem != "" && shardMap.GetVerification() != nil: // A short outage of the archive must not discard hours of work.
+		return errors.New("waiting, because " + problem)
+	case problem != "":
+		return failRequest("the retirement is refused, because " + problem + "; make them archive, and take their base backups")
+	}
+	if shardMap.Move.Request.SkipVerification {
+		return d.enterPhase(ctx, shardMap, shardmap.PhaseRetiring)
+	}
+	return d.verifyRanges(ctx, shardMap, nil, func(newest *shardmap.Map) { setPhase(newest, shardmap.PhaseRetiring) })
+}
+
+// checkRetirement lets request skip its verification only if the last comparison of every range has matched.
+// Each range has had one, since no range moves before it.
+func checkRetirement(move *shardmap.Move, request *shardmap.Request) error {
+	if movedCount, rangeCount := move.CountMovedRanges(), move.Target.CountRanges(); movedCount < rangeCount {
+		return fmt.Errorf("only %d of %d ranges have moved; run `pgrekey reshard cutover` first", movedCount, rangeCount)
+	}
+	if differingCount := move.DifferingRanges.CountRanges(); request.SkipVerification && differingCount > 0 {
+		return fmt.Errorf("%d ranges differed in their last verification, so --skip-verification is refused: %s",
+			differingCount, move.Mismatch)
+	}
+	return nil
+}
+
+// removeMove takes the streams and the range fences off the serving layout and ends
+// the move. The other layout keeps its data, and its ranges stay closed for good.
+func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
+	serving, closed, finalPhase := shardMap.Current, shardMap.Move.Target, shardmap.PhaseAborted
+	if shardMap.Move.Phase == shardmap.PhaseRetiring {
+		serving, closed, finalPhase = closed, serving, shardmap.PhaseRetired
+	}
+	// A worker that is still running could create its slot again.
+	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	if index := slices.IndexFunc(serving.Shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() == 0 }); index >= 0 {
+		return fmt.Errorf("the agent of shard %s does not answer", serving.Shards[index])
+	}
+	if slices.ContainsFunc(serving.Shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() < shardMap.Move.PhaseEpoch }) {
+		_ = timeutil.Sleep(ctx, progressInterval) // The caller checks ctx.
+		return waitingError{errors.New("the agents are stopping the streams")}
+	}
+	removeStreams := func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		schema, err := change.NewSchema(shardMap, shard)
+		if err != nil {
+			return nil //nolint:nilerr // Nothing is installed without a schema.
+		}
+		// The coordinator of a prepared transaction can be in the layout that is about to become deletable.
+		if err := twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout); err != nil {
+			return err
+		}
+		if err := reader.RemoveStream(ctx, conn, schema); err != nil {
+			return fmt.Errorf("remove the outgoing stream: %w", err)
+		}
+		if err := drift.RemoveRecords(ctx, conn); err != nil {
+			return err
+		}
+		return applier.RemoveState(ctx, conn, schema)
+	}
+	err := d.runExclusively(ctx, shardMap, serving.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		if err := removeStreams(ctx, conn, shard); err != nil {
+			return err
+		}
+		return fence.InstallSchema(ctx, conn, shardMap, shard)
+	})
+	if err != nil {
+		return err
+	}
+	duplicateRowCount, err := d.countDuplicates(ctx, serving.Shards)
+	if err != nil {
+		return err
+	}
+	// A closed shard takes no writes, so what a failure leaves there retains no WAL.
+	fanout.RunOnAll(closed.Shards, func(shard string) {
+		if err := d.runOnClosedShard(ctx, shardMap, shard, removeStreams); err != nil {
+			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
+		}
+	})
+	closedBounds := d.readClosedBounds(ctx, shardMap, closed.Shards)
+	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+		for _, bounds := range closedBounds {
+			bounds.RecordIn(newest.Sequences)
+		}
+		setPhase(newest, finalPhase)
+		newest.Move.Request.IsDone, newest.Move.DuplicateRowCount = true, duplicateRowCount
+		newest.Current, newest.LastMove, newest.Move = serving, newest.Move, nil
+	})
+}
+
+// runOnClosedShard is runExclusively for a shard that may be unreachable or lack a quorum, and must not block the end of the move.
+func (d *driver) runOnClosedShard(ctx context.Context, shardMap *shardmap.Map, shard string, run shardFunc) error {
+	probeCtx, cancelProbe := context.WithTimeout(ctx, closedShardTimeout)
+	defer cancelProbe()
+	err := d.runOnPrimary(probeCtx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		_, err := fence.EmitBarrier(ctx, conn)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, closedShardTimeout+time.Duration(len(shardMap.Tables))*tableRemovalTimeout)
+	defer cancel()
+	return d.runExclusively(ctx, shardMap, []string{shard}, run)
+}

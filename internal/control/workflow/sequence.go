@@ -1,0 +1,110 @@
+package workflow
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/base/fanout"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/model/cutover"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/sequence"
+)
+
+const (
+	// The positions of the sequences are read every balanceInterval, but for at most 1/balanceIdleFactor of the time.
+	balanceInterval    = time.Second
+	balanceIdleFactor  = 50
+	maxBalanceInterval = 30 * time.Second
+	// balanceTimeout ends the wait for a silent shard. The next attempt continues from the changes that were made.
+	balanceTimeout = time.Minute
+	// balanceFailureLogDelay keeps the failures of a cut, a migration or a failover out of the log.
+	balanceFailureLogDelay = 3 * time.Second
+	// closedBoundsTimeout is short, because the last cut has advanced the serving shards past every value that a closed shard stored.
+	closedBoundsTimeout = time.Second
+)
+
+func (d *driver) openSequences(shardMap *shardmap.Map) *sequence.Cluster {
+	return &sequence.Cluster{Map: shardMap, RunOnPrimaries: d.runOnPrimaries, MaxLockTimeout: sequence.RequiredLockTimeout}
+}
+
+// prepareSequences precedes the cut of batch. It leaves only the newest values for advanceSequences, which holds writes.
+func (d *driver) prepareSequences(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) (err error) {
+	owners, followers := shardMap.ListOwnersAndFollowers(batch.Ranges, batch.IsRollback)
+	d.passedBounds, err = d.openSequences(shardMap).PrepareCut(ctx, owners, followers)
+	return err
+}
+
+// advanceSequences makes the rows that are inserted after the drained cut of shardMap get higher values than the earlier ones.
+func (d *driver) advanceSequences(ctx context.Context, shardMap *shardmap.Map) error {
+	cut := shardMap.Move.Cut
+	owners, followers := shardMap.ListOwnersAndFollowers(cut.Ranges, cut.IsRollback)
+	_, err := d.openSequences(shardMap).AdvanceFollowers(ctx, owners, followers, d.passedBounds)
+	return err
+}
+
+// readClosedBounds returns the last values of each of the closed shards that answers.
+func (d *driver) readClosedBounds(ctx context.Context, shardMap *shardmap.Map, shards []string) map[string]sequence.Bounds {
+	ctx, cancel := context.WithTimeout(ctx, closedBoundsTimeout)
+	defer cancel()
+	return fanout.CollectResults(shards, func(shard string) (sequence.Bounds, error) {
+		return d.openSequences(shardMap).ReadBounds(ctx, []string{shard})
+	})
+}
+
+// canBalanceSequences reports whether the map has sequences, and every one of its shards has them.
+func canBalanceSequences(state *shardmap.State) bool {
+	m := state.Map
+	return m != nil && len(m.Sequences) > 0 && !m.IsDetached && m.Migration == nil && (m.Move == nil || m.Move.IsFencedByRange())
+}
+
+// balanceSequences runs a sequence.Balancer until ctx ends. No client depends on it.
+func (w *Workflow) balanceSequences(ctx context.Context) {
+	d := &driver{Workflow: w}
+	defer d.connections.CloseConnections(ctx)
+	var balancer sequence.Balancer
+	var failure balanceFailure
+	for interval := balanceInterval; timeutil.Sleep(ctx, interval) == nil; {
+		state := w.Shuffle.View.GetState()
+		if !canBalanceSequences(state) {
+			d.connections.CloseConnections(ctx)
+			continue
+		}
+		cluster, startTime := d.openSequences(state.Map), time.Now()
+		cluster.MaxLockTimeout = sequence.BackgroundLockTimeout
+		attemptCtx, cancel := context.WithTimeout(ctx, balanceTimeout)
+		names, err := balancer.BalanceSequences(attemptCtx, cluster)
+		if len(names) > 0 {
+			w.Logger.Info("changed the shards' shares of sequences", "sequences", names, "error", err)
+		}
+		if ctx.Err() == nil {
+			failure.recordAttempt(w.Logger, startTime, err)
+		}
+		cancel()
+		interval = min(max(balanceInterval, balanceIdleFactor*time.Since(startTime)), maxBalanceInterval)
+	}
+}
+
+// balanceFailure is a series of failed attempts. The balancer cannot skip a shard, because only that shard knows its own class.
+type balanceFailure struct {
+	startTime time.Time
+	isLogged  bool
+}
+
+// recordAttempt logs a series once, and then its end.
+func (f *balanceFailure) recordAttempt(logger *slog.Logger, startTime time.Time, err error) {
+	if err == nil {
+		if f.isLogged {
+			logger.Info("the sequences are balanced again")
+		}
+		*f = balanceFailure{}
+		return
+	}
+	f.startTime = cmp.Or(f.startTime, startTime)
+	if !f.isLogged && time.Since(f.startTime) >= balanceFailureLogDelay {
+		f.isLogged = true
+		logger.Warn("cannot balance the sequences; their values stay unique, but can grow faster", "error", err)
+	}
+}

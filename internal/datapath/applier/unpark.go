@@ -1,0 +1,122 @@
+package applier
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// unparkRows moves back the transaction's own parked rows and the next ones of the
+// sweep, unless they still conflict. It returns the sweep that the commit leads to.
+func (t *applyTransaction) unparkRows(ctx context.Context) (parkedSweep, error) {
+	tableIndexes, err := listParkedTables(ctx, t.session.conn, t.Schema)
+	if err != nil || len(tableIndexes) == 0 {
+		return parkedSweep{}, err
+	}
+	var step sweepStep
+	step.end, err = t.addSweptRows(ctx, tableIndexes)
+	if err != nil {
+		return parkedSweep{}, err
+	}
+	batch, stale := &pgx.Batch{}, describeStaleRows(t.Schema, t.streams.selectPurging())
+	for _, tableIndex := range tableIndexes {
+		table, tupleIDs := t.Schema.Tables[tableIndex], t.parked.listTuples(tableIndex)
+		acceptedIDs, err := t.omitFailingRows(ctx, table, tupleIDs)
+		if err != nil {
+			return parkedSweep{}, err
+		}
+		// A stale row could return to a block that the purger has passed.
+		queueUnparking(batch, table, acceptedIDs, "NOT "+stale.formatCondition(table))
+		query := fmt.Sprintf("SELECT %s FROM %s WHERE ctid = ANY ($1)",
+			formatRangeExpression(t.Schema.RangeLayout, table), table.FormatParkedName())
+		batch.Queue(query, tupleIDs).Query(func(rows pgx.Rows) (err error) {
+			step.remainingRanges, err = pgx.AppendRows(step.remainingRanges, rows, pgx.RowTo[int32])
+			return err
+		})
+	}
+	err = t.session.conn.SendBatch(ctx, batch).Close()
+	return t.sweep.addStep(step), wrapWriteError(t.Schema, err, tableIndexes...)
+}
+
+// addSweptRows adds sweepRowCount rows after the sweep's cursor to t.parked, and returns sweepStep.end.
+func (t *applyTransaction) addSweptRows(ctx context.Context, tableIndexes []int) (*sweepCursor, error) {
+	cursor, remainingCount := t.sweep.cursor, sweepRowCount
+	for _, tableIndex := range tableIndexes {
+		if tableIndex < cursor.tableIndex {
+			continue
+		} else if tableIndex > cursor.tableIndex {
+			cursor = sweepCursor{tableIndex: tableIndex}
+		}
+		cursor.tupleID.Valid = true
+		// With enable_seqscan off this is a TID range scan, which is in physical order. ORDER BY would read the whole table.
+		query := "SELECT ctid FROM " + t.Schema.Tables[tableIndex].FormatParkedName() + " WHERE ctid > $1 LIMIT $2"
+		rows, _ := t.session.conn.Query(ctx, query, cursor.tupleID, remainingCount)
+		tupleIDs, err := pgx.CollectRows(rows, pgx.RowTo[pgtype.TID])
+		if err != nil {
+			return nil, err
+		}
+		t.parked.addTuples(tupleSet{tableIndex: tupleIDs})
+		if remainingCount -= len(tupleIDs); remainingCount == 0 {
+			return &sweepCursor{tableIndex: tableIndex, tupleID: tupleIDs[len(tupleIDs)-1]}, nil
+		}
+	}
+	return nil, nil
+}
+
+// needsExplicitCheck reports whether ON CONFLICT cannot unpark the rows of table: it
+// refuses deferrable constraints and rules, and does not tell which of several equal rows it inserted.
+func needsExplicitCheck(table *change.Table) bool {
+	return table.HasDeferrableIndex() || table.HasRules || table.IsKeyless() && len(table.UniqueIndexes) > 0
+}
+
+// queueUnparking moves back the rows with tupleIDs that satisfy condition and do not conflict.
+//
+// It also drops a second copy of a row, which a resumed backfill can deliver.
+// Either copy will do: they differ only in columns that the log assigns later.
+func queueUnparking(batch *pgx.Batch, table *change.Table, tupleIDs []pgtype.TID, condition string) {
+	parked := table.FormatParkedName() + " AS parked"
+	insert := fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM", table.QuotedName, table.FormatColumnList())
+	formatMove := func(condition string) string {
+		return fmt.Sprintf("WITH moved AS (DELETE FROM %s WHERE %s RETURNING *) %s moved", parked, condition, insert)
+	}
+	switch {
+	case needsExplicitCheck(table):
+		for _, index := range table.UniqueIndexes {
+			condition += " AND NOT EXISTS (SELECT " + table.FormatConflictSource(&index, "parked.") + ")"
+		}
+		statement := formatMove("ctid = $1 AND " + condition)
+		for _, tupleID := range tupleIDs { // Each statement sees the rows before it.
+			batch.Queue(statement, tupleID)
+		}
+	case table.IsKeyless():
+		batch.Queue(formatMove("ctid = ANY ($1) AND "+condition), tupleIDs)
+	default:
+		batch.Queue(fmt.Sprintf("%s %s WHERE ctid = ANY ($1) AND %s ON CONFLICT DO NOTHING", insert, parked, condition), tupleIDs)
+	}
+	if !table.IsKeyless() {
+		batch.Queue(fmt.Sprintf("DELETE FROM %s WHERE ctid = ANY ($1) AND EXISTS (SELECT FROM ONLY %s AS live WHERE %s OFFSET 0)",
+			parked, table.QuotedName, table.FormatIdentityJoin("live", "parked")), tupleIDs)
+	}
+}
+
+// listParkedTables returns the index of each table that has a parked row, in ascending order.
+func listParkedTables(ctx context.Context, conn *pgx.Conn, schema *change.Schema) ([]int, error) {
+	conditions := make([]string, len(schema.Tables))
+	for _, table := range schema.Tables {
+		conditions[table.Index] = "EXISTS (SELECT FROM " + table.FormatParkedName() + ")"
+	}
+	rows, _ := conn.Query(ctx, "SELECT unnest(array_positions(ARRAY["+strings.Join(conditions, ", ")+"]::boolean[], true)) - 1")
+	return pgx.CollectRows(rows, pgx.RowTo[int])
+}
+
+// formatRangeExpression returns the SQL for the range of layout that has a row of table.
+func formatRangeExpression(layout *shardmap.Layout, table *change.Table) string {
+	return fencesql.FormatRangeExpression(layout, layout.TableKeys[table.QuotedName].FormatIDExpression(""))
+}

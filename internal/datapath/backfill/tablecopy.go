@@ -1,0 +1,153 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	pool "github.com/libp2p/go-buffer-pool"
+
+	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
+	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/model/change"
+)
+
+const (
+	// A chunk gives each destination about batchBytes, within the bounds. A large batch
+	// becomes a burst of WAL that the application's commits queue behind.
+	batchBytes                   = 256 << 10
+	minChunkBytes, maxChunkBytes = 1 << 20, 16 << 20
+	// oversizedChunkBytes is the size from which a chunk of several blocks is read again in halves.
+	oversizedChunkBytes = 2 * maxChunkBytes
+	// destinationBudgetBytes bounds the rows that all sources together have in flight to one destination, which holds them in memory.
+	destinationBudgetBytes = 24 << 20
+	blockBytes             = 8192
+)
+
+// tableCopy is the backfill of one table.
+type tableCopy struct {
+	copier   *Copier
+	table    *change.Table
+	fileNode uint32
+	planner  *chunkPlanner
+	// schedule is shared by the copies of all tables.
+	schedule *readSchedule
+}
+
+func (c *tableCopy) planChunks(ctx context.Context, session *bulkread.Session) error {
+	storage, err := session.ReadStorage(ctx, c.table.QuotedName)
+	if err != nil {
+		return err
+	}
+	c.fileNode = storage.FileNode
+	destinationCount := len(c.copier.destinations)
+	c.planner = &chunkPlanner{
+		targetBytes: min(max(batchBytes*int64(destinationCount), minChunkBytes), maxChunkBytes),
+		blockCount:  storage.BlockCount, diskBytes: storage.DiskBytes, bytesPerBlock: storage.DiskBytes / max(storage.BlockCount, 1),
+		loaded: slices.Repeat([][]*shufflepb.BlockInterval{allBlocks}, destinationCount),
+	}
+	return nil
+}
+
+// addDestination makes the later chunks include the blocks that the destination at peerIndex lacks according to state.
+func (c *tableCopy) addDestination(peerIndex int, state *shufflepb.StreamState) error {
+	if state.HasLoadedTable(c.table.Index) {
+		return nil
+	}
+	progress := state.GetTables()[int32(c.table.Index)] //nolint:gosec // A table index is small.
+	if progress != nil && progress.GetFileNode() != c.fileNode {
+		return bulkread.ErrRewritten
+	}
+	c.planner.setLoaded(peerIndex, progress.GetLoadedBlocks())
+	return nil
+}
+
+// skipLaterBlocks records the blocks after the end of the table as loaded. The stream has every
+// row that is written there, and a copy from later snapshots might never catch up with them.
+func (c *tableCopy) skipLaterBlocks(deliveries *sync.WaitGroup) {
+	for peerIndex := range c.copier.destinations {
+		for _, blocks := range c.planner.listLaterBlocks(peerIndex) {
+			deliveries.Go(func() { c.loadRows(peerIndex, blocks.GetFirst(), blocks.GetEnd(), &rowBatch{}) })
+		}
+	}
+}
+
+func (c *tableCopy) copyChunks(ctx context.Context, session *bulkread.Session, deliveries *sync.WaitGroup) error {
+	for exists := true; exists; {
+		err := c.schedule.runInSlot(ctx, func() error {
+			if err := c.copier.Pacer.WaitUntilResumed(ctx); err != nil {
+				return err
+			}
+			var next chunk
+			if next, exists = c.planner.takeChunk(); !exists {
+				return nil
+			}
+			blocks := bulkread.Chunk{Relation: c.table.QuotedName, FileNode: c.fileNode, FirstBlock: next.firstBlock, EndBlock: next.endBlock}
+			return bulkread.SplitUntilRead(blocks, func(blocks bulkread.Chunk) error {
+				return c.copyChunk(ctx, session, deliveries, newRowSplitter(c, blocks, next.isNeeded))
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyChunk reads the chunk of splitter and starts its deliveries.
+func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, deliveries *sync.WaitGroup, splitter *rowSplitter) error {
+	budget, chunkBytes := c.copier.Budget, c.planner.targetBytes
+	if err := budget.Acquire(ctx, chunkBytes); err != nil {
+		return err
+	}
+	selectList := formatSelectList(c.table, c.copier.generationState.Load().GetStartTransactionId())
+	err := session.ReadChunk(ctx, splitter.blocks, selectList, splitter.addRow)
+	c.copier.ReadBytes.Add(splitter.byteCount)
+	c.planner.recordSize(splitter.blocks.CountBlocks(), splitter.byteCount)
+	if err == nil && splitter.isOversized() {
+		err = bulkread.ErrChunkTooLarge
+	} else if errors.Is(err, bulkread.ErrChunkTooLarge) { // It timed out, so later chunks should be shorter too.
+		c.planner.recordSize(splitter.blocks.CountBlocks(), 2*chunkBytes)
+	}
+	if err != nil {
+		budget.Release(chunkBytes)
+		return err
+	}
+	return c.deliverBatches(ctx, deliveries, splitter)
+}
+
+// deliverBatches starts the deliveries of a chunk at the permitted rate. It takes
+// over the chunk's budget, of which each delivery returns its share.
+func (c *tableCopy) deliverBatches(ctx context.Context, deliveries *sync.WaitGroup, splitter *rowSplitter) error {
+	budget, chunkBytes := c.copier.Budget, c.planner.targetBytes
+	unusedBytes := chunkBytes
+	defer func() { budget.Release(unusedBytes) }()
+	c.schedule.deliveryMutex.Lock()
+	defer c.schedule.deliveryMutex.Unlock()
+	for peerIndex, batch := range splitter.batches {
+		if !splitter.isNeeded[peerIndex] {
+			continue
+		}
+		if err := c.copier.Pacer.WaitForBytes(ctx, batch.byteCount); err != nil {
+			return err
+		}
+		share := int64(batch.byteCount) * chunkBytes / max(splitter.byteCount, chunkBytes)
+		unusedBytes -= share
+		blocks := splitter.blocks
+		deliveries.Go(func() {
+			defer budget.Release(share)
+			defer pool.Put(batch.rows) // The request has been encoded when its call returns.
+			c.loadRows(peerIndex, blocks.FirstBlock, blocks.EndBlock, &batch)
+		})
+	}
+	return nil
+}
+
+func (c *tableCopy) loadRows(peerIndex int, firstBlock, endBlock int64, batch *rowBatch) {
+	d := c.copier.destinations[peerIndex]
+	c.copier.sendRows(d, &shufflepb.LoadRowsRequest{
+		Stream: d.stream, TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
+		Blocks: &shufflepb.BlockInterval{First: firstBlock, End: endBlock}, Rows: batch.rows, RecentRows: batch.recentRows,
+	})
+}

@@ -1,0 +1,29 @@
+package conflict
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+)
+
+// SaveDuplicates durably replaces the rows of the move of schema in fence.DuplicateTable with the shard's parked rows.
+func SaveDuplicates(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	layoutID := schema.RangeLayout.ID
+	statements := []string{fmt.Sprintf("DELETE FROM %s WHERE layout_id = %d", fence.DuplicateTable, layoutID)}
+	for _, table := range schema.Tables {
+		var pairs []string
+		for _, column := range table.Columns {
+			pairs = append(pairs, sqltext.QuoteLiteral(column.Name), "pgrekey.format_value("+sqltext.QuoteIdentifier(column.Name)+")")
+		}
+		statements = append(statements, fmt.Sprintf("INSERT INTO %s SELECT %d, %s, jsonb_object(ARRAY[%s]) FROM %s",
+			fence.DuplicateTable, layoutID, sqltext.QuoteLiteral(table.QuotedName), strings.Join(pairs, ", "), table.FormatParkedName()))
+	}
+	return postgres.ExecuteDurably(conn.PgConn(), func() error { return conn.PgConn().Exec(ctx, strings.Join(statements, ";\n")).Close() })
+}

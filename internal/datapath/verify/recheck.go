@@ -1,0 +1,236 @@
+package verify
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
+	"github.com/pgrekey/pgrekey/internal/datapath/reader"
+	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
+	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+const (
+	maxRecheckRowCount = 1024
+	// unheldReadCount is the number of reads on standbys that precede a hold, which needs a session of the owner's primary.
+	unheldReadCount = 3
+	// maxUnheldDuration ends them earlier, because slow reads rarely find a busy row equal.
+	maxUnheldDuration = time.Second
+	// maxHeldRowCount bounds the rows that a follower reads while its owner's stream is held.
+	maxHeldRowCount     = 256
+	maxParallelRechecks = 4
+)
+
+// errNotComparing refuses a read by key under an outdated map, which would hash other columns than the caller does.
+var errNotComparing = errors.New("the verification has not reached its comparison")
+
+// unmatchedRow is a row that the scans do not show to be equal.
+type unmatchedRow struct {
+	identity   []byte
+	table      *change.Table
+	rangeIndex int
+}
+
+// recheck is one call of recheckRows.
+type recheck struct {
+	*Verifier
+	mutex    sync.Mutex
+	findings Findings
+}
+
+// recheckRows adds those of identities to findings whose rows differ from their owners'.
+func (v *Verifier) recheckRows(ctx context.Context, identities [][]byte, findings Findings) error {
+	// A row that belongs on another shard of this layout has the owner "", which has no rows.
+	rowsByOwner := map[string][]unmatchedRow{}
+	for _, identity := range identities {
+		table, values, err := v.Schema.DecodeIdentity(identity)
+		if err != nil {
+			return err
+		}
+		location, err := v.Schema.LocateRow(table, values)
+		if err != nil {
+			return err
+		}
+		owner := v.Schema.PeerLayout.Shards[location.PeerIndex]
+		if location.IsMisplaced {
+			owner = ""
+		}
+		if v.Verification.Ranges.Contains(location.Range) {
+			rowsByOwner[owner] = append(rowsByOwner[owner], unmatchedRow{identity: identity, table: table, rangeIndex: location.Range})
+		}
+	}
+	r := &recheck{Verifier: v, findings: findings}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRechecks)
+	for owner, rows := range rowsByOwner {
+		for batch := range slices.Chunk(rows, maxRecheckRowCount) {
+			group.Go(func() error { return r.recheckBatch(ctx, owner, batch) })
+		}
+	}
+	return group.Wait()
+}
+
+// recheckBatch first reads rows without holding the stream, which settles all that are equal and are not being written.
+func (r *recheck) recheckBatch(ctx context.Context, owner string, rows []unmatchedRow) error {
+	for readCount, startTime := 0, time.Now(); readCount < unheldReadCount && time.Since(startTime) < maxUnheldDuration; readCount++ {
+		var err error
+		if rows, _, err = r.findDifferences(ctx, owner, rows, r.readWithoutHold); err != nil {
+			return err
+		}
+	}
+	read := r.readWithHold
+	if owner == "" {
+		read = r.readWithoutHold
+	}
+	for batch := range slices.Chunk(rows, maxHeldRowCount) {
+		differingRows, descriptions, err := r.findDifferences(ctx, owner, batch, read)
+		if err != nil {
+			return err
+		}
+		r.mutex.Lock()
+		for index, row := range differingRows {
+			r.findings.AddDifferences(row.table.QuotedName, []int{row.rangeIndex}, descriptions[index])
+		}
+		r.mutex.Unlock()
+	}
+	return nil
+}
+
+type readFunc func(context.Context, *shufflepb.RowsRequest) (*shufflepb.RecheckRowsResponse, error)
+
+func (r *recheck) readWithHold(ctx context.Context, request *shufflepb.RowsRequest) (*shufflepb.RecheckRowsResponse, error) {
+	return callPeer(ctx, r.Verifier, request.GetShard(), shufflepb.ShuffleClient.RecheckRows, request)
+}
+
+func (r *recheck) readWithoutHold(ctx context.Context, request *shufflepb.RowsRequest,
+) (response *shufflepb.RecheckRowsResponse, err error) {
+	response = &shufflepb.RecheckRowsResponse{Owner: &shufflepb.RowSums{Sums: make([]*shufflepb.RowSum, len(request.GetIdentities()))}}
+	if request.GetShard() != "" {
+		response.Owner, err = callPeer(ctx, r.Verifier, request.GetShard(), shufflepb.ShuffleClient.HashRows, request)
+	}
+	if err == nil {
+		response.Follower, err = r.HashRows(ctx, request)
+	}
+	return response, err
+}
+
+// findDifferences returns those of rows for which read returns unequal sums, and a description of each.
+func (r *recheck) findDifferences(ctx context.Context, owner string, rows []unmatchedRow, read readFunc) ([]unmatchedRow, []string, error) {
+	r.mutex.Lock()
+	rows = slices.DeleteFunc(rows, func(row unmatchedRow) bool { return r.findings.isSaturated(row.table.QuotedName, row.rangeIndex) })
+	r.mutex.Unlock()
+	if len(rows) == 0 {
+		return nil, nil, nil
+	}
+	request := &shufflepb.RowsRequest{Shard: owner, VerificationId: r.Verification.ID, Follower: r.Schema.Shard}
+	for _, row := range rows {
+		request.Identities = append(request.Identities, row.identity)
+	}
+	response, err := read(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	var differingRows []unmatchedRow
+	var descriptions []string
+	for index, row := range rows {
+		ownerSum, followerSum := response.GetOwner().GetSums()[index], response.GetFollower().GetSums()[index]
+		found := difference{
+			key: max(ownerSum.GetName(), followerSum.GetName()), leftName: oldLayoutName, rightName: newLayoutName,
+			left:  total{rowCount: followerSum.GetRowCount(), checksum: followerSum.GetChecksum(), shard: r.Schema.Shard},
+			right: total{rowCount: ownerSum.GetRowCount(), checksum: ownerSum.GetChecksum(), shard: owner},
+		}
+		if !r.Schema.IsForward() {
+			found.left, found.right = found.right, found.left
+		}
+		if found.left.isEqual(found.right) {
+			continue
+		}
+		description := found.describeRow()
+		if owner == "" {
+			description = fmt.Sprintf("row (%s) is on %s but belongs on another shard", found.key, r.Schema.Shard)
+		}
+		differingRows, descriptions = append(differingRows, row), append(descriptions, description)
+	}
+	return differingRows, descriptions, nil
+}
+
+// HashRows implements shufflepb.ShuffleServer.
+func (v *Verifier) HashRows(ctx context.Context, request *shufflepb.RowsRequest) (sums *shufflepb.RowSums, err error) {
+	if v.Verification.Step != shardmap.StepCompare {
+		return nil, errNotComparing
+	}
+	err = v.Servers.RunQuery(ctx, func(ctx context.Context, session *bulkread.Session) error {
+		sums, err = v.sumRows(ctx, session.Conn, request.GetIdentities())
+		return err
+	})
+	return sums, err
+}
+
+// RecheckRows implements shufflepb.ShuffleServer. reader is that of the shard.
+func (v *Verifier) RecheckRows(ctx context.Context, reader *reader.Reader, request *shufflepb.RowsRequest,
+) (*shufflepb.RecheckRowsResponse, error) {
+	if v.Verification.Step != shardmap.StepCompare {
+		return nil, errNotComparing
+	}
+	session, err := v.Servers.OpenSession(ctx, v.Servers.Primary)
+	if err != nil {
+		return nil, err
+	}
+	defer bulkread.CloseSessions(ctx, session)
+	response, follower := &shufflepb.RecheckRowsResponse{}, request.GetFollower()
+	err = reader.HoldAtSnapshot(ctx, session, []string{follower}, func(ctx context.Context) (err error) {
+		response.Follower, err = callPeer(ctx, v, follower, shufflepb.ShuffleClient.HashRows,
+			&shufflepb.RowsRequest{Shard: follower, VerificationId: v.Verification.ID, Identities: request.GetIdentities()})
+		return err
+	})
+	if err == nil {
+		response.Owner, err = v.sumRows(ctx, session.Conn, request.GetIdentities())
+	}
+	return response, err
+}
+
+// sumRows reads the rows of each identity, whether or not they are parked.
+func (v *Verifier) sumRows(ctx context.Context, conn *pgx.Conn, identities [][]byte) (*shufflepb.RowSums, error) {
+	batch, binaryFormat, statementNames := &pgconn.Batch{}, []int16{pgx.BinaryFormatCode}, map[*change.Table]string{}
+	for _, identity := range identities {
+		table, values, err := v.Schema.DecodeIdentity(identity)
+		if err != nil {
+			return nil, err
+		}
+		if statementNames[table] == "" {
+			query := v.formatRowQuery(table, table.QuotedName) + " UNION ALL " + v.formatRowQuery(table, table.FormatParkedName())
+			statement, err := conn.Prepare(ctx, query, query)
+			if err != nil {
+				return nil, err
+			}
+			statementNames[table] = statement.Name
+		}
+		parameters, formatCodes := change.BindValues(table.ListIdentityValues(values))
+		batch.ExecPrepared(statementNames[table], parameters, formatCodes, binaryFormat)
+	}
+	results, err := conn.PgConn().ExecBatch(ctx, batch).ReadAll()
+	sums := &shufflepb.RowSums{}
+	for _, result := range results {
+		sum := &shufflepb.RowSum{RowCount: int64(len(result.Rows))}
+		for _, row := range result.Rows {
+			sum.Checksum, sum.Name = sum.GetChecksum()+binary.BigEndian.Uint64(row[0]), string(row[1])
+		}
+		sums.Sums = append(sums.Sums, sum)
+	}
+	return sums, err
+}
+
+func (v *Verifier) formatRowQuery(table *change.Table, relation string) string {
+	return fmt.Sprintf("SELECT %s, %s FROM ONLY %s WHERE %s", formatRowHash(table.Table, relation, v.Verification),
+		formatIdentity(table.Table, v.Schema), relation, table.FormatIdentityCondition(relation))
+}

@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/model/replicastep"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/physical"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+)
+
+// PostgreSQL's standby assumes that the primary archives every segment, so each failover could leave a gap in the archive.
+// Here a standby retains what the primary has not archived, and archives it after a promotion. See journal/wal-archiving.md.
+
+const (
+	archiveCheckInterval = 5 * time.Second
+	archiveCheckTimeout  = time.Second
+	archiveStatusPrefix  = "pg_wal/archive_status/"
+	// archiveErrorFileName is a file in the data directory. Base backups and pg_rewind omit files with its prefix.
+	archiveErrorFileName = "pgsql_tmp.archive_stderr"
+
+	// firstPendingQuery returns the name and the start of the primary's first unarchived segment.
+	// The position is read before the directory, so a segment that ends meanwhile is not missed.
+	firstPendingQuery = `SELECT name, '0/0'::pg_lsn + ('x' || substr(name, 9, 8))::bit(32)::bigint * 4294967296.0
+			+ ('x' || right(name, 8))::bit(32)::bigint * pg_size_bytes(current_setting('wal_segment_size'))
+		FROM least(pg_walfile_name(pg_current_wal_flush_lsn()) COLLATE "C",
+			(SELECT min(left(name, 24) COLLATE "C") FROM pg_ls_archive_statusdir() WHERE name ~ '^[0-9A-F]{24}\.ready$')) AS name`
+	advanceSlotSQL = `SELECT CASE wal_status WHEN 'lost' THEN pg_drop_replication_slot(slot_name)::text
+			ELSE pg_replication_slot_advance(slot_name, greatest(restart_lsn, $2::pg_lsn))::text END
+		FROM pg_replication_slots WHERE slot_name = $1`
+)
+
+// formatArchiveCommand returns the archive_command of shard for the operator's command.
+//
+// The archive may already have a file whose .ready file is not empty, and `test ! -f` refuses that with status 1 and no message.
+// Only that failure is ignored. Any other is retried, because ignoring it would leave a gap in the archive.
+func formatArchiveCommand(shard, command string) string {
+	return fmt.Sprintf("export PGREKEY_SHARD=%[1]s; test -s %[2]s%%f.ready && exec 3>&2 2>%[3]s && "+
+		"trap 'test $? = 1 && test ! -s %[3]s && exit 0; cat %[3]s >&3' EXIT; %[4]s", shard, archiveStatusPrefix, archiveErrorFileName, command)
+}
+
+// walArchive keeps the archive of one instance complete across failovers.
+type walArchive struct {
+	instance  *postgres.Instance
+	slotName  string
+	isEnabled bool
+	checkTime time.Time
+	// firstPending is replicastep.ArchiveBounds.FirstPending.
+	firstPending string
+	// completedTimeline is the last timeline whose earlier history files were queued.
+	completedTimeline uint32
+}
+
+func newWALArchive(instance *postgres.Instance, shard string, settings map[string]string) *walArchive {
+	archive := &walArchive{instance: instance, slotName: shard + "_archive"}
+	for name, value := range settings {
+		if strings.EqualFold(name, "archive_mode") {
+			archive.isEnabled = !slices.Contains([]string{"off", "false", "no", "0"}, strings.ToLower(value))
+		}
+	}
+	return archive
+}
+
+// isDue reports whether runCheck has work, at most once in archiveCheckInterval.
+func (a *walArchive) isDue() bool {
+	if time.Since(a.checkTime) < archiveCheckInterval {
+		return false
+	}
+	a.checkTime = time.Now()
+	return a.isEnabled || fileutil.IsPresent(a.instance.GetDataPath("pg_replslot", a.slotName))
+}
+
+// retainPending advances the slot of standby to the first segment that its primary has not archived.
+func (a *walArchive) retainPending(ctx context.Context, standby *pgx.Conn, primaryConfig *pgx.ConnConfig) error {
+	if !a.isEnabled {
+		return a.dropSlot(ctx, standby)
+	}
+	if _, err := standby.Exec(ctx, createSlotSQL, a.slotName); err != nil {
+		return err
+	}
+	primary, err := pgx.ConnectConfig(ctx, primaryConfig)
+	if err != nil {
+		return err
+	}
+	defer primary.Close(ctx)
+	var startLSN string
+	if err := primary.QueryRow(ctx, firstPendingQuery).Scan(&a.firstPending, &startLSN); err != nil {
+		return err
+	}
+	_, err = standby.Exec(ctx, advanceSlotSQL, a.slotName, startLSN)
+	return err
+}
+
+func (a *walArchive) dropSlot(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", a.slotName)
+	return err
+}
+
+// preparePromotion sets the archive status of every file of the standby, whose WAL ends at position.
+// It syncs nothing, because a primary that has crashed is promoted again.
+func (a *walArchive) preparePromotion(ctx context.Context, standby *pgx.Conn, position shardmap.WALPosition) error {
+	if !a.isEnabled {
+		return nil
+	}
+	history, err := physical.ReadHistory(ctx, standby, position.Timeline)
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(a.instance.GetDataPath("pg_wal"))
+	var fileNames []string
+	for _, entry := range slices.DeleteFunc(entries, os.DirEntry.IsDir) {
+		fileNames = append(fileNames, entry.Name())
+	}
+	bounds := replicastep.ArchiveBounds{FirstPending: a.firstPending, Fork: history.FormatSegmentName(physical.Position(position))}
+	isInherited := replicastep.ChooseInheritedSegments(fileNames, bounds)
+	for _, name := range fileNames {
+		err = errors.Join(err, a.setStatus(name, isInherited[name]))
+	}
+	return err
+}
+
+// setStatus marks the file of pg_wal called name as archived or, with isInherited, as one that the archive may already have.
+func (a *walArchive) setStatus(name string, isInherited bool) error {
+	created, removed, content := archiveStatusPrefix+name+".done", archiveStatusPrefix+name+".ready", ""
+	if isInherited {
+		created, removed, content = removed, created, "inherited\n"
+	}
+	return errors.Join(a.instance.WriteDataFile(created, content), removeIfPresent(a.instance.GetDataPath(removed)))
+}
+
+// finishPromotion queues the history files before timeline once its own is archived.
+// A recovery stops its search for the latest timeline at the first missing one, which may be a placeholder.
+func (a *walArchive) finishPromotion(ctx context.Context, primary *pgx.Conn, timeline uint32) error {
+	err := a.dropSlot(ctx, primary)
+	if a.completedTimeline == timeline ||
+		!fileutil.IsPresent(a.instance.GetDataPath(archiveStatusPrefix+physical.FormatHistoryName(timeline)+".done")) {
+		return err
+	}
+	timelines, listErr := physical.Directory(a.instance.GetDataPath()).ListTimelines()
+	for _, earlier := range slices.DeleteFunc(timelines, func(other uint32) bool { return other >= timeline }) {
+		err = errors.Join(err, a.setStatus(physical.FormatHistoryName(earlier), true))
+	}
+	if err = errors.Join(err, listErr); err == nil {
+		a.completedTimeline = timeline
+	}
+	return err
+}
+
+// runCheck is the periodic work of a ready instance. primaryConfig is nil on the primary of timeline.
+func (a *walArchive) runCheck(ctx context.Context, ownConfig, primaryConfig *pgx.ConnConfig, timeline uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, ownConfig)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if primaryConfig == nil {
+		return a.finishPromotion(ctx, conn, timeline)
+	}
+	return a.retainPending(ctx, conn, primaryConfig)
+}

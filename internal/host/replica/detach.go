@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+)
+
+const pollInterval = 2 * time.Millisecond
+
+var errStillAttached = errors.New("the standby has not yet reloaded primary_conninfo")
+
+// detacher stops a standby from receiving WAL, and finds the end of what it has.
+type detacher struct {
+	manager    *Manager
+	logger     *slog.Logger
+	instance   *postgres.Instance
+	self       *groupMember
+	files      *dataFiles
+	timelines  *historyFiles
+	supervisor *supervisor
+	disk       *diskIdentity
+	fetcher    *walFetcher
+}
+
+// detachStandby leaves a running standby that receives no WAL and has replayed all that it has, and returns its position.
+func (d *detacher) detachStandby(ctx context.Context, group *shardmap.Group) (shardmap.WALPosition, error) {
+	for {
+		if err := d.ensureStandby(ctx, group); err != nil {
+			return shardmap.WALPosition{}, err
+		}
+		if d.supervisor.server.detachedVote != nil {
+			return d.supervisor.server.detachedVote.Position, nil
+		}
+		vote, err := d.stopReceiving(ctx, group)
+		position := vote.Position
+		if errors.Is(err, errStillAttached) {
+			continue
+		}
+		if err != nil {
+			return position, err
+		}
+		err = errors.Join(d.disk.invalidateRestoredDisk(position),
+			d.files.setMarker(restoringMarker, false), d.files.setMarker(wasEmptyMarker, false))
+		if err != nil {
+			return position, err
+		}
+		// A standby that knows of a timeline that it has not reached would name that one as the parent of its own.
+		laterFiles, err := d.timelines.listLaterHistoryFiles(position.Timeline)
+		if err != nil {
+			return position, err
+		}
+		if len(laterFiles) == 0 {
+			d.supervisor.server.detachedVote = &vote
+			continue
+		}
+		err = d.supervisor.killServer()
+		for _, path := range laterFiles {
+			err = errors.Join(err, os.Remove(path))
+		}
+		if err != nil {
+			return position, err
+		}
+	}
+}
+
+func (d *detacher) stopReceiving(ctx context.Context, group *shardmap.Group) (vote shardmap.Vote, err error) {
+	d.supervisor.server.attachment = nil
+	if err := d.resetManualConnection(ctx); err != nil {
+		return vote, err
+	}
+	if err := d.supervisor.reloadConfiguration(group, ""); err != nil {
+		return vote, err
+	}
+	// A new session has the new setting only after the postmaster has signaled the startup process.
+	// Only a replication connection can read the timeline of the replay.
+	connConfig := d.manager.Connector.BuildConfig(d.instance.Address, d.self.database)
+	connConfig.RuntimeParams["replication"], connConfig.DefaultQueryExecMode = "database", pgx.QueryExecModeSimpleProtocol
+	conn, err := pgx.ConnectConfig(ctx, connConfig)
+	if err != nil {
+		return vote, err
+	}
+	defer conn.Close(ctx)
+	var isAttached bool
+	if err := conn.QueryRow(ctx, "SELECT current_setting('primary_conninfo') <> ''").Scan(&isAttached); err != nil {
+		return vote, err
+	}
+	if isAttached {
+		return vote, errors.Join(errStillAttached, timeutil.Sleep(ctx, pollInterval))
+	}
+	replayLSN, err := d.waitForEndOfReplay(ctx, group, conn)
+	if err != nil {
+		return vote, err
+	}
+	receivedEnd, err := readReceivedEnd(ctx, conn)
+	return shardmap.Vote{Position: shardmap.WALPosition{Timeline: receivedEnd.Timeline, LSN: replayLSN}, ReceivedLSN: receivedEnd.LSN}, err
+}
+
+// resetManualConnection removes a primary_conninfo that was set by ALTER SYSTEM, which overrides the agent's.
+func (d *detacher) resetManualConnection(ctx context.Context) error {
+	content, _ := os.ReadFile(d.instance.GetDataPath("postgresql.auto.conf")) // A missing file has no setting.
+	if !bytes.Contains(content, []byte("primary_conninfo")) {
+		return nil
+	}
+	conn, err := d.supervisor.getConnection(ctx)
+	if err == nil {
+		_, err = conn.Exec(ctx, "ALTER SYSTEM RESET primary_conninfo")
+	}
+	return err
+}
+
+// ensureStandby leaves a standby that accepts connections. One that it has to start is detached.
+// The instance never starts as a primary, because its disk may be old and its last commits unreplicated.
+func (d *detacher) ensureStandby(ctx context.Context, group *shardmap.Group) error {
+	if d.supervisor.server.postmaster == nil || !d.instance.IsStandby() {
+		if err := d.supervisor.killServer(); err != nil {
+			return err
+		}
+		if err := d.supervisor.startStandby(group, ""); err != nil {
+			return err
+		}
+	}
+	err := d.supervisor.waitForConsistency(ctx, walEndedMessage, func() error { return d.fetcher.receiveDuringReplay(ctx, group) })
+	if err != nil && ctx.Err() == nil {
+		d.supervisor.failureCount++
+		return errors.Join(fmt.Errorf("start the standby: %w", err), d.supervisor.killServer())
+	}
+	return err
+}

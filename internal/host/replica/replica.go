@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/model/failover"
+	"github.com/pgrekey/pgrekey/internal/model/replicastep"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+)
+
+// maxFailureCount is the number of failed starts, or of stalls, after which a standby's data is replaced.
+const maxFailureCount = 3
+
+// replica reconciles one instance with its group: replicastep.ChooseAction decides, and a component acts.
+type replica struct {
+	shard    string
+	manager  *Manager
+	logger   *slog.Logger
+	instance *postgres.Instance
+	// Except for health, the components belong to the goroutine of run.
+	archive    *walArchive
+	self       *groupMember
+	health     *health
+	files      *dataFiles
+	settings   *configurator
+	supervisor *supervisor
+	disk       *diskIdentity
+	fetcher    *walFetcher
+	voter      *voter
+	restarter  *restarter
+	replacer   *replacer
+	standby    *standbyRole
+	primary    *primaryRole
+
+	mutex sync.Mutex
+	// group is nil once it has been deleted or no longer has the member.
+	group *shardmap.Group
+	// cancelTerm interrupts the reconciliation when the term changes.
+	cancelTerm   context.CancelFunc
+	groupChanged chan struct{}
+}
+
+func (r *replica) setGroup(group *shardmap.Group) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if group == r.group || r.group == nil {
+		return
+	}
+	if group != nil {
+		if member, _ := group.FindMember(r.self.member.Host); member != r.self.member {
+			group = nil
+		}
+	}
+	if group == nil || group.Term != r.group.Term {
+		r.cancelTerm()
+		r.health.clearReadiness()
+	}
+	r.group = group
+	sendWithoutBlocking(r.groupChanged)
+}
+
+// run reconciles the instance until ctx ends or the group is deleted.
+func (r *replica) run(ctx context.Context) {
+	r.supervisor.server.postmaster = r.instance.FindPostmaster()
+	defer r.supervisor.closeConnections()
+	var backoff replicastep.Backoff
+	for ctx.Err() == nil {
+		termCtx, cancel := context.WithCancel(ctx)
+		r.mutex.Lock()
+		group := r.group
+		r.cancelTerm = cancel
+		r.mutex.Unlock()
+		if group == nil {
+			cancel()
+			return
+		}
+		isReady, err := r.reconcileInstance(termCtx, group)
+		if isReady {
+			r.supervisor.applyRetention(group)
+			r.disk.recordDisk(termCtx, group)
+			r.replacer.finishReplacement(termCtx, group)
+			r.checkArchive(termCtx, group)
+		}
+		if termCtx.Err() == nil {
+			r.health.recordResult(isReady, err)
+		}
+		cancel()
+		r.waitForChange(ctx, backoff.ChooseDelay(time.Now(), group.Term, isReady, r.supervisor.server.attachment))
+	}
+}
+
+func (r *replica) checkArchive(ctx context.Context, group *shardmap.Group) {
+	if !r.archive.isDue() {
+		return
+	}
+	var primaryConfig *pgx.ConnConfig
+	if r.self.index != group.PrimaryIndex {
+		primaryConfig = r.self.buildConnConfig(group.GetPrimary())
+	}
+	if err := r.archive.runCheck(ctx, r.self.buildConnConfig(r.self.member), primaryConfig, group.TimelineStart.Timeline); err != nil {
+		r.logger.Warn("cannot check the WAL archive; retrying", "error", err)
+	}
+}
+
+func (r *replica) waitForChange(ctx context.Context, timeout time.Duration) {
+	var exited <-chan struct{}
+	if r.supervisor.server.postmaster != nil {
+		exited = r.supervisor.server.postmaster.Exited
+	}
+	select {
+	case <-ctx.Done():
+	case <-r.groupChanged:
+	case <-exited:
+	case <-time.After(timeout):
+	}
+}
+
+// reconcileInstance takes the next steps that group requires of this replica, and reports whether it is ready.
+func (r *replica) reconcileInstance(ctx context.Context, group *shardmap.Group) (bool, error) {
+	if err := r.manager.inventory.checkOrigin(group); err != nil {
+		return false, err
+	}
+	if err := errors.Join(r.supervisor.discardFailedServer(), r.files.installSyncedCopy()); err != nil {
+		return false, err
+	}
+	defer r.fetcher.stopReceiver()
+	r.replacer.applyMembership(group)
+	if group.TimelineStart.Timeline != 0 {
+		if err := r.files.setMarker(unpublishedMarker, false); err != nil {
+			return false, err
+		}
+	}
+	return r.executeAction(ctx, group, replicastep.ChooseAction(r.observeInstance(), group))
+}
+
+func (r *replica) observeInstance() replicastep.Observation {
+	return replicastep.Observation{
+		Member: r.self.member, Index: r.self.index, FailedSwitchoverID: r.primary.failedSwitchoverID,
+		HasCompleteData: r.files.hasCompleteData(), IsReplacingEmptyDisk: r.files.hasMarker(wasEmptyMarker),
+		IsRunningAsPrimary: r.supervisor.server.postmaster != nil && !r.instance.IsStandby() && !r.primary.isPausedTooLong(),
+	}
+}
+
+func (r *replica) executeAction(ctx context.Context, group *shardmap.Group, action replicastep.Action) (isReady bool, err error) {
+	switch action {
+	case replicastep.Follow:
+		return r.standby.followPrimary(ctx, group)
+	case replicastep.ServePrimary:
+		return true, r.primary.servePrimary(ctx, group)
+	case replicastep.StartOnlyReplica:
+		if err = r.primary.ensurePrimary(ctx, group); err == nil {
+			return true, r.primary.servePrimary(ctx, group)
+		}
+	case replicastep.ReportLostData:
+		err = fmt.Errorf("%s has no data and the shard has no other replica; restore it from a backup", r.instance.GetDataPath())
+	case replicastep.CreatePrimary:
+		err = r.primary.createPrimary(ctx, group)
+	case replicastep.StartElection:
+		r.logger.Info("the primary is not running; starting an election", "term", group.Term+1)
+		err = r.killAndUpdateGroup(ctx, failover.StartElection(group.Term, true))
+	case replicastep.ConfirmStopped:
+		err = r.killAndUpdateGroup(ctx, failover.ConfirmPrimaryStopped(group.Term))
+	case replicastep.HandOver:
+		err = r.primary.handOverPrimary(ctx, group)
+	case replicastep.Vote:
+		err = r.voter.voteWithData(ctx, group)
+	case replicastep.VoteEmpty:
+		err = r.voter.voteWithoutData(ctx, group)
+	case replicastep.Promote:
+		err = r.voter.becomePrimary(ctx, group)
+	case replicastep.FollowLearner:
+		err = r.standby.followAsLearner(ctx, group)
+	case replicastep.RestartStandby:
+		err = r.restarter.restartStandby(ctx, group)
+	}
+	return false, err
+}
+
+func (r *replica) killAndUpdateGroup(ctx context.Context, step failover.Step) error {
+	if err := r.supervisor.killServer(); err != nil {
+		return err
+	}
+	return r.self.updateGroup(ctx, step)
+}
+
+func (r *replica) buildReport() clusterstatus.ReplicaReport {
+	report := clusterstatus.ReplicaReport{PID: r.instance.FindPostmasterPID(), DataDirectory: r.instance.GetDataPath()}
+	return r.health.completeReport(report)
+}

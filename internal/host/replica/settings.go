@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/model/sizing"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+)
+
+// maxSingleMachineBufferBytes leaves the memory of a development machine to its other programs.
+const maxSingleMachineBufferBytes = 1 << 30
+
+// formatStandbyName returns the application_name and the slot name of a replica.
+func formatStandbyName(shard string, replicaIndex, generation int) string {
+	if generation == 0 {
+		return fmt.Sprintf("%s_replica%d", shard, replicaIndex)
+	}
+	return fmt.Sprintf("%s_replica%d_%d", shard, replicaIndex, generation)
+}
+
+// configurator derives the settings of an instance from its group and its machine.
+type configurator struct {
+	manager  *Manager
+	instance *postgres.Instance
+	self     *groupMember
+	// retentionBytes is the max_slot_wal_keep_size that the manager has granted, or 0.
+	retentionBytes atomic.Int64
+	// firstConnectionCount is the Group.MaxConnectionCount that this replica publishes as the first primary, or 0.
+	firstConnectionCount int64
+}
+
+// buildSettings returns the content of postgresql.conf. A non-empty primaryAddress makes a standby stream from there.
+func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limits, primaryAddress string) map[string]string {
+	installation := c.manager.Installation
+	settings := installation.BuildDefaultSettings(limits)
+	if primaryAddress != "" {
+		settings["backend_flush_after"] = postgres.BulkFlushSize
+	}
+	for name, value := range c.manager.Node.Postgres.Settings {
+		settings[strings.ToLower(name)] = value
+	}
+	if command := settings["archive_command"]; command != "" {
+		settings["archive_command"] = formatArchiveCommand(c.self.shard, command)
+	}
+	if tablespaces, _ := os.ReadDir(c.instance.GetDataPath("pg_tblspc")); slices.ContainsFunc(tablespaces, os.DirEntry.IsDir) {
+		settings["allow_in_place_tablespaces"] = "on" // A base backup stores them in the data directory.
+	}
+	// A standby has the setting too, so that no commit after its promotion is acknowledged without a quorum.
+	if count := group.CountSynchronousStandbys(); count > 0 {
+		settings["synchronous_standby_names"] = fmt.Sprintf("ANY %d (%s)", count, strings.Join(c.self.listPeerNames(group), ", "))
+	}
+	settings["primary_conninfo"], settings["update_process_title"] = "", "on" // readStartupTitle needs the title.
+	if primaryAddress != "" {
+		settings["primary_conninfo"] = c.instance.FormatPrimaryConnection(primaryAddress, c.self.database, c.self.formatOwnName())
+		settings["primary_slot_name"] = c.self.formatOwnName()
+		if installation.MajorVersion >= 17 {
+			settings["sync_replication_slots"] = "on"
+		}
+	}
+	return settings
+}
+
+func (c *configurator) computeLimits(group *shardmap.Group) postgres.Limits {
+	machine := c.manager.measureMachine()
+	limits := postgres.Limits{
+		SharedBufferBytes: machine.ComputeSharedBufferBytes(), MaxWALBytes: machine.ComputeMaxWALBytes(),
+		RetentionBytes:  c.getRetentionBytes(),
+		ConnectionCount: cmp.Or(group.MaxConnectionCount, c.firstConnectionCount, sizing.MinConnectionCount),
+	}
+	if c.manager.Node.IsSingleMachine {
+		limits.SharedBufferBytes = min(limits.SharedBufferBytes, maxSingleMachineBufferBytes)
+	}
+	return limits
+}
+
+func (m *Manager) measureMachine() sizing.Machine {
+	var information syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&information) // It fails only for an invalid pointer.
+	//nolint:gosec // Below 2^63 bytes.
+	machine := sizing.Machine{MemoryBytes: int64(information.Totalram) * int64(information.Unit)}
+	_, machine.DiskBytes, _ = fileutil.MeasureFileSystem(m.Node.GetDirectory()) // divideRetention logs the error.
+	for _, group := range m.View.GetState().Groups {
+		for _, candidate := range group.Replicas {
+			if m.Node.IsSingleMachine || candidate.Host == m.Node.Name {
+				machine.InstanceCount++
+			}
+		}
+		if learner, exists := group.GetLearner(); exists && learner.Host == m.Node.Name {
+			machine.InstanceCount++
+		}
+	}
+	return machine
+}
+
+// getRetentionBytes returns the instance's max_slot_wal_keep_size.
+func (c *configurator) getRetentionBytes() int64 {
+	if c.retentionBytes.Load() == 0 {
+		c.manager.divideRetention()
+	}
+	return max(c.retentionBytes.Load(), sizing.MinRetentionBytes)
+}

@@ -1,0 +1,95 @@
+package catalog
+
+// Definitions has the objects through which a statement runs SQL that its own text does not contain.
+type Definitions struct {
+	Relations    []Relation     `json:"relations"`
+	Functions    []Function     `json:"functions"`
+	ImplicitCode []ImplicitCode `json:"implicit_code"`
+	// ForeignKeyActions omits NO ACTION and RESTRICT.
+	ForeignKeyActions []ForeignKeyAction `json:"foreign_key_actions"`
+	Overrides         []Override         `json:"overrides"`
+	// CompositeFields has the fields of each composite type, by its Column.TypeName.
+	CompositeFields map[string][]string `json:"composite_fields"`
+	// TimeDomains has the unqualified names of the domains over date and time types.
+	TimeDomains []string `json:"time_domains"`
+}
+
+// Override is an operator = on a key type, or a type with a key type's name, that PostgreSQL can select instead of the built-in one.
+type Override struct {
+	Schema      string `json:"schema"`
+	Description string `json:"description"`
+	// IsInCatalog is true if pg_catalog has an object with the same name and argument types, so that the order of search_path decides.
+	IsInCatalog bool `json:"is_in_catalog"`
+}
+
+// ImplicitCode is an object that runs SQL although no statement names it. An expression of built-in functions alone is omitted.
+type ImplicitCode struct {
+	// Kind is, for example, "trigger", "rule", "default of column", "constraint" or "operator".
+	Kind string `json:"kind"`
+	Name string `json:"name"`
+	// Table is the result of Table.FormatName, or empty if the object belongs to no relation.
+	Table string `json:"table"`
+	SQL   string `json:"sql"`
+	// Events has the writes to Table that can run the code.
+	Events []Event `json:"events"`
+	// IsDeferrable is true for a trigger that can run at the commit.
+	IsDeferrable bool `json:"is_deferrable"`
+	// IsBeforeRow is true for a trigger that is BEFORE and FOR EACH ROW.
+	IsBeforeRow bool `json:"is_before_row"`
+	// TransitionTables has the names in the REFERENCING clause of a trigger.
+	TransitionTables []string `json:"transition_tables"`
+}
+
+// Relation describes a table of any kind, a partition or a view. Its SQL has schema-qualified names.
+type Relation struct {
+	Schema string `json:"schema"`
+	Name   string `json:"name"`
+	// ViewQuery and ViewColumns are empty unless the relation is a view.
+	ViewQuery      string   `json:"view_query"`
+	ViewColumns    []string `json:"view_columns"`
+	HasRowSecurity bool     `json:"has_row_security"`
+	// HasWriteOnlyRows is true if its policies can let a role update or delete a row that it cannot select.
+	HasWriteOnlyRows bool `json:"has_write_only_rows"`
+	// PolicySQL has the expressions of the policies, if HasRowSecurity.
+	PolicySQL string `json:"policy_sql"`
+	// Defaults has, by column, the SQL of each default, which is empty for an identity column.
+	Defaults map[string]string `json:"defaults"`
+	// TimeDefaults has, by column, the SQL of each default that reads the transaction's or the statement's time.
+	TimeDefaults map[string]string `json:"time_defaults"`
+	// TimeCheckSQL has the expressions of the check constraints that read the time, including those of its columns' domains.
+	TimeCheckSQL string `json:"time_check_sql"`
+	// UnreadableColumns has, for each role that may read or change rows but not select every column, the columns that it may not.
+	UnreadableColumns map[string][]string `json:"unreadable_columns"`
+	// HasColumnPrivileges is true if a role may insert only some of the columns.
+	HasColumnPrivileges bool `json:"has_column_privileges"`
+	// GrantsAccess is true for a view that a role may read without the right to read its relations.
+	GrantsAccess bool `json:"grants_access"`
+}
+
+// Function describes one overload of a function, procedure or aggregate that is not built in.
+type Function struct {
+	Name     string `json:"name"`
+	Language string `json:"language"`
+	// Extension is empty for a function of the application.
+	Extension string `json:"extension"`
+	// Body also has the defaults of the arguments. An aggregate's has calls of its support functions.
+	Body          string `json:"body"`
+	ArgumentCount int    `json:"argument_count"`
+	IsAggregate   bool   `json:"is_aggregate"`
+	ReturnsSet    bool   `json:"returns_set"`
+	IsVolatile    bool   `json:"is_volatile"`
+	IsImmutable   bool   `json:"is_immutable"`
+	IsTrigger     bool   `json:"is_trigger"`
+	// TakesTime is true if an argument has a date or time type.
+	TakesTime bool `json:"takes_time"`
+	// ResolvesNamesLate is true if search_path at the time of a call selects the functions that Body names.
+	ResolvesNamesLate bool `json:"resolves_names_late"`
+	// HasOwnSearchPath is true if the function sets a search_path that does not start with pgrekey_override, pg_catalog.
+	HasOwnSearchPath bool `json:"has_own_search_path"`
+	// TakesRow is true if the first argument accepts a row, so that row.name can call the function.
+	TakesRow bool `json:"takes_row"`
+	// ScalarArguments has the name and the $n of each argument that is not composite.
+	ScalarArguments []string `json:"scalar_arguments"`
+	// ResultColumns has the names of the output arguments, or the fields of a composite result.
+	ResultColumns []string `json:"result_columns"`
+}

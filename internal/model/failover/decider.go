@@ -1,0 +1,253 @@
+package failover
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+const (
+	// ProbeInterval is the time between two probes of one replica.
+	ProbeInterval = 250 * time.Millisecond
+	// silenceTimeout, leaseWait and a promotion add up to less than 3 s.
+	silenceTimeout = 1500 * time.Millisecond
+	// maxProbeGap is the longest time between two answers of a responsive standby.
+	maxProbeGap = time.Second
+	// replicationStallTimeout applies to a primary that answers but reaches none of its standbys.
+	replicationStallTimeout = 5 * time.Second
+	// leaseWait allows for a drift of 5% between the monotonic clocks of a router and a controller.
+	leaseWait = shardmap.ReadLeaseDuration * 105 / 100
+	// missingVoteTimeout is the wait for the last replicas when a voter has restarted.
+	missingVoteTimeout = 5 * time.Second
+	// targetVoteTimeout is the wait for the target of a switchover when a quorum has voted without it.
+	targetVoteTimeout = 300 * time.Millisecond
+	// targetReplayTimeout replaces it once the target has voted during its replay.
+	targetReplayTimeout = time.Second
+	// promotionTimeout is multiplied by the number of the attempt, so that a slow promotion finishes eventually.
+	promotionTimeout = 3 * time.Second
+)
+
+// Probe is one answer of a replica.
+type Probe struct {
+	IsPrimary bool
+	// FlushLSN is the end of the WAL that a primary has flushed, or that a standby has streamed since it started.
+	FlushLSN uint64
+	// ReplayLSN is, on a standby, the end of the last replayed record and, on a
+	// primary, the same for the slowest standby of its fastest quorum, or 0.
+	ReplayLSN uint64
+	// Timeline is set on a primary.
+	Timeline uint32
+	// IsWaitingForDisk is true for a standby that is writing received WAL. Its lag is then not the primary's fault.
+	IsWaitingForDisk bool
+}
+
+// Decision is a step with its reason. With a nil Step, a Reason says why an election cannot finish.
+type Decision struct {
+	Step   Step
+	Reason string
+}
+
+// replicaHistory summarizes the probes of one replica.
+type replicaHistory struct {
+	probe      Probe
+	answerTime time.Time
+	// responsiveSince is the start of the run of answers that are at most maxProbeGap apart.
+	responsiveSince time.Time
+	// progressTime is when the replica's WAL last grew within that run, or zero.
+	progressTime time.Time
+	// changeTime is the same for any change of probe. The replay of a backlog is no sign of a live primary.
+	changeTime time.Time
+}
+
+// Decider is a controller's state for one group. Only the leader applies its decisions. All times are from one monotonic clock.
+type Decider struct {
+	replicas []replicaHistory
+	// watermark is a position that a quorum has reached in the timeline's own term. Every later primary has it.
+	watermark shardmap.WALPosition
+
+	// The following are the times at which the decider first saw each condition in term. Zero means not yet.
+	term                                        int64
+	termTime, stallTime, quorumTime, winnerTime time.Time
+}
+
+// NewDecider returns a decider for a group of replicaCount replicas.
+func NewDecider(replicaCount int) *Decider {
+	return &Decider{replicas: make([]replicaHistory, replicaCount)}
+}
+
+// GetWatermark returns the position that every future primary must have reached.
+func (d *Decider) GetWatermark() shardmap.WALPosition { return d.watermark }
+
+// RaiseWatermark merges a watermark that another controller has observed.
+func (d *Decider) RaiseWatermark(watermark shardmap.WALPosition) {
+	if watermark.Compare(d.watermark) > 0 {
+		d.watermark = watermark
+	}
+}
+
+// GetAnswerTime returns when the replica at replicaIndex last answered a probe, or zero.
+func (d *Decider) GetAnswerTime(replicaIndex int) time.Time {
+	return d.replicas[replicaIndex].answerTime
+}
+
+// RecordProbe records an answer of the replica at replicaIndex.
+func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex int, probe Probe) {
+	history := &d.replicas[replicaIndex]
+	if now.Sub(history.answerTime) > maxProbeGap || probe.IsPrimary != history.probe.IsPrimary {
+		history.responsiveSince, history.progressTime, history.changeTime = now, time.Time{}, time.Time{}
+	} else if probe.FlushLSN != history.probe.FlushLSN || probe.IsWaitingForDisk || history.probe.IsWaitingForDisk {
+		history.progressTime, history.changeTime = now, now
+	}
+	if probe != history.probe {
+		history.changeTime = now
+	}
+	history.probe, history.answerTime = probe, now
+
+	// A record of an earlier timeline can still be lost after a quorum has it, as in Raft.
+	position := shardmap.WALPosition{Timeline: probe.Timeline, LSN: probe.ReplayLSN}
+	if probe.IsPrimary && probe.Timeline == group.TimelineStart.Timeline && position.LSN > group.TimelineStart.LSN {
+		d.RaiseWatermark(position)
+	}
+}
+
+// Decide returns the next step for group, if any.
+func (d *Decider) Decide(now time.Time, group *shardmap.Group) Decision {
+	if group.Term != d.term {
+		*d = Decider{replicas: d.replicas, watermark: d.watermark, term: group.Term, termTime: now}
+	}
+	switch {
+	case group.HasPrimary():
+		return d.checkPrimary(now, group)
+	case group.Election == nil:
+		return Decision{}
+	case group.Election.WinnerIndex == nil:
+		return d.chooseWinner(now, group)
+	case measureSince(now, &d.winnerTime) > promotionTimeout*time.Duration(group.Election.RestartCount+1):
+		return Decision{
+			Step: StartElection(group.Term, false), Reason: fmt.Sprintf("replica %d was not promoted in time", *group.Election.WinnerIndex),
+		}
+	default:
+		return Decision{}
+	}
+}
+
+// checkPrimary starts an election only if a quorum of standbys answered throughout the
+// silence and received no WAL. So an overloaded or partitioned controller starts none.
+func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
+	primary := d.replicas[group.PrimaryIndex]
+	witnessCount, laggingCount := 0, 0
+	for index, standby := range d.replicas {
+		if index == group.PrimaryIndex || now.Sub(standby.answerTime) > maxProbeGap {
+			continue
+		}
+		// A probe can report WAL that arrived one interval earlier.
+		if now.Sub(standby.progressTime) < silenceTimeout-2*ProbeInterval {
+			d.stallTime = time.Time{}
+			return Decision{}
+		}
+		if now.Sub(standby.responsiveSince) >= silenceTimeout {
+			witnessCount++
+		}
+		if standby.progressTime.After(d.termTime) && standby.probe.FlushLSN < primary.probe.FlushLSN {
+			laggingCount++
+		}
+	}
+	isSilent := now.Sub(d.termTime) > silenceTimeout && (now.Sub(primary.answerTime) > silenceTimeout || !primary.probe.IsPrimary)
+	switch quorum := countQuorum(group); {
+	case isSilent && witnessCount >= quorum:
+		return Decision{Step: StartElection(group.Term, false), Reason: "the primary is silent"}
+	case laggingCount < quorum:
+		d.stallTime = time.Time{}
+	case measureSince(now, &d.stallTime) > replicationStallTimeout:
+		return Decision{Step: StartElection(group.Term, false), Reason: "the primary's WAL does not reach its standbys"}
+	}
+	return Decision{}
+}
+
+func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
+	election := group.Election
+	if voteCount := countVotes(group); voteCount < countQuorum(group) {
+		return Decision{Reason: fmt.Sprintf("%d of %d replicas have voted; start another one", voteCount, len(group.Replicas))}
+	}
+	// No heartbeat that was sent after the votes can commit, so every read lease ends within leaseWait of them.
+	// After a restart, the previous primary is not the only replica that was promoted.
+	sinceQuorum := measureSince(now, &d.quorumTime)
+	if sinceQuorum < leaseWait && (election.RestartCount > 0 || !election.IsPrimaryStopped && !d.haveLeasesExpired(now, group)) {
+		return Decision{}
+	}
+	if sinceQuorum < getTargetTimeout(group) {
+		return Decision{}
+	}
+	winner, isFound := findWinner(group, sinceQuorum > missingVoteTimeout || d.isOnlySilentPrimaryAbsent(now, group))
+	if !isFound {
+		return Decision{Reason: "too few voters are known to have every acknowledged commit; start the other replicas"}
+	}
+	position := election.Votes[winner].Position
+	if position.Compare(d.watermark) < 0 {
+		return Decision{
+			Reason: fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old; start the other replicas",
+				position, d.watermark),
+		}
+	}
+	if !toleratesOldDisk(group) {
+		return Decision{Reason: "a voter may have been restored from an old disk; start the other replicas, with an empty disk if theirs is lost"}
+	}
+	return Decision{
+		Step: nameWinner(group.Term, winner), Reason: fmt.Sprintf("replica %d has the longest WAL, which ends at %s", winner, position),
+	}
+}
+
+// isOnlySilentPrimaryAbsent reports whether the only missing vote is that of a silent primary.
+// Its agent may have started the election, because a host can fail right after that.
+// A voter that has caught up shows that the replicas are not all restarting, so there is no reason to expect that vote.
+func (d *Decider) isOnlySilentPrimaryAbsent(now time.Time, group *shardmap.Group) bool {
+	election := group.Election
+	isSilent := now.Sub(d.replicas[group.PrimaryIndex].answerTime) > silenceTimeout
+	hasCaughtUpVoter := len(listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp })) > 0
+	return isSilent && hasCaughtUpVoter && election.Votes[group.PrimaryIndex] == nil && countVotes(group) == len(group.Replicas)-1
+}
+
+// getTargetTimeout returns how long a quorum waits for the target of a switchover.
+func getTargetTimeout(group *shardmap.Group) time.Duration {
+	if !isPlanned(group) {
+		return 0
+	}
+	switch vote := group.Election.Votes[group.Switchover.TargetIndex]; {
+	case vote == nil:
+		return targetVoteTimeout
+	case vote.IsReplaying:
+		return targetReplayTimeout
+	default:
+		return 0
+	}
+}
+
+// haveLeasesExpired reports whether a quorum has voted with WAL that it already had leaseWait ago.
+// Every heartbeat that committed is in the WAL of one of those voters, so it was sent before then.
+func (d *Decider) haveLeasesExpired(now time.Time, group *shardmap.Group) bool {
+	voterCount := 0
+	for index, vote := range group.Election.Votes {
+		replica := d.replicas[index]
+		// A replica whose disk can be old may have lost a heartbeat with it.
+		if vote == nil || !vote.IsCaughtUp && !vote.HasRecordedDisk || replica.probe.IsPrimary || now.Sub(replica.answerTime) > maxProbeGap {
+			continue
+		}
+		isObserved, changeTime := vote.Position.LSN == replica.probe.ReplayLSN, replica.changeTime
+		if vote.IsReplaying {
+			isObserved, changeTime = vote.ReceivedLSN == replica.probe.FlushLSN, replica.progressTime
+		}
+		if isObserved && min(now.Sub(replica.responsiveSince), now.Sub(changeTime)) >= leaseWait {
+			voterCount++
+		}
+	}
+	return voterCount >= countQuorum(group)
+}
+
+// measureSince returns the time since *start, which it first sets to now if it is zero.
+func measureSince(now time.Time, start *time.Time) time.Duration {
+	if start.IsZero() {
+		*start = now
+	}
+	return now.Sub(*start)
+}

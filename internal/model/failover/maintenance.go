@@ -1,0 +1,119 @@
+package failover
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// A replica is replaced without a new term, because that would end every session of the shard:
+//
+//  1. BeginReplacement adds a learner, which copies the primary. The quorums are unchanged.
+//  2. PromoteLearner gives it the old replica's index. It has not caught up as a voter, so an election treats it as an old disk.
+//  3. It catches up only after the primary has stopped counting the old replica, so it then has every commit that one acknowledged.
+//  4. FinishReplacement releases the old replica's data.
+
+// newStepWithPrimary is newStep for a change that an election makes obsolete, and that can refuse.
+func newStepWithPrimary(term int64, change Step) Step {
+	return func(group *shardmap.Group) error {
+		if group.Term != term || group.Election != nil {
+			return ErrObsolete
+		}
+		return change(group)
+	}
+}
+
+// RequestSwitchover replaces any earlier request.
+func RequestSwitchover(term int64, switchover shardmap.Switchover) Step {
+	return newStepWithPrimary(term, func(group *shardmap.Group) error {
+		group.Switchover = &switchover
+		return nil
+	})
+}
+
+// FailSwitchover ends the switchover with switchoverID, so that the routers resume.
+func FailSwitchover(term int64, switchoverID, reason string) Step {
+	return newStepWithPrimary(term, func(group *shardmap.Group) error {
+		if group.GetSwitchoverID() != switchoverID {
+			return ErrObsolete
+		}
+		group.Switchover.Failure = reason
+		return nil
+	})
+}
+
+// SetRestartIndex sets Group.RestartIndex, which the next election also clears.
+func SetRestartIndex(term int64, replicaIndex *int) Step {
+	return newStepWithPrimary(term, func(group *shardmap.Group) error {
+		group.RestartIndex = replicaIndex
+		return nil
+	})
+}
+
+// BeginReplacement makes successor the learner for the replica at replicaIndex, in place of any earlier learner.
+// A group that has no primary yet has no data, so there the replica is replaced at once.
+func BeginReplacement(term int64, replicaIndex int, successor shardmap.Replica) Step {
+	return newStepWithPrimary(term, func(group *shardmap.Group) error {
+		next := shardmap.Replacement{Index: replicaIndex, Replica: successor}
+		next.Replica.Generation = group.Replicas[replicaIndex].Generation + 1
+		if previous := group.Replacement; previous != nil {
+			if previous.Index != replicaIndex {
+				return fmt.Errorf("its replica on host %s is still being built; finish that replacement first", previous.Replica.Host)
+			}
+			next.Replica.Generation, next.ObsoleteHosts = previous.Replica.Generation+1, previous.ObsoleteHosts
+			if learner, exists := group.GetLearner(); exists {
+				group.RemovedHosts = append(group.RemovedHosts, learner.Host)
+			}
+		}
+		isSuccessor := func(host string) bool { return host == successor.Host }
+		group.RemovedHosts, next.ObsoleteHosts =
+			slices.DeleteFunc(group.RemovedHosts, isSuccessor), slices.DeleteFunc(next.ObsoleteHosts, isSuccessor)
+		if group.HasPrimary() {
+			group.Replacement = &next
+			return nil
+		}
+		group.RemovedHosts = append(group.RemovedHosts, group.Replicas[replicaIndex].Host)
+		group.Replicas[replicaIndex], group.Term = next.Replica, term+1
+		return nil
+	})
+}
+
+// PromoteLearner makes learner a voter, unless the replica that it replaces is the primary or is about to be.
+func PromoteLearner(term int64, learner shardmap.Replica) Step {
+	return newStepWithPrimary(term, func(group *shardmap.Group) error {
+		current, exists := group.GetLearner()
+		if !exists || current != learner || group.Replacement.Index == group.PrimaryIndex || group.GetSwitchoverID() != "" {
+			return ErrObsolete
+		}
+		replacement := group.Replacement
+		replacement.ObsoleteHosts = append(replacement.ObsoleteHosts, group.Replicas[replacement.Index].Host)
+		group.Replicas[replacement.Index] = learner
+		delete(group.DiskIDs, replacement.Index)
+		return nil
+	})
+}
+
+// FinishReplacement requires that successor has caught up as a voter.
+func FinishReplacement(term int64, successor shardmap.Replica) Step {
+	return newStepWithPrimary(term, func(group *shardmap.Group) error {
+		if group.Replacement == nil || group.Replacement.Replica != successor || group.Replicas[group.Replacement.Index] != successor {
+			return ErrObsolete
+		}
+		group.RemovedHosts, group.Replacement = append(group.RemovedHosts, group.Replacement.ObsoleteHosts...), nil
+		return nil
+	})
+}
+
+// getPreferredIndex returns the replica that wins a tie: the target of a switchover,
+// or else the previous primary, which keeps its logical slots and the spread of primaries.
+func getPreferredIndex(group *shardmap.Group) int {
+	if isPlanned(group) {
+		return group.Switchover.TargetIndex
+	}
+	return group.PrimaryIndex
+}
+
+func isPlanned(group *shardmap.Group) bool {
+	return group.Switchover != nil && group.Switchover.Failure == ""
+}

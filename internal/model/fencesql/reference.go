@@ -1,0 +1,11 @@
+package fencesql
+
+// The statement and the report of a write to a reference table. fence/reference.sql explains them.
+const (
+	// CodeReferenceChange marks an INFO message of the leader whose text is one change, in JSON.
+	CodeReferenceChange = "PR030"
+	// CodeNewReferenceCopies marks the INFO message by which the leader includes the new shards before the map does.
+	CodeNewReferenceCopies = "PR039"
+	// ApplyReferenceChanges runs on every other shard. Its parameter is the JSON array of the changes.
+	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json)"
+)

@@ -1,0 +1,48 @@
+package fencesql
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// A wrapper replaces a read of the time in stored code. It returns the time of FormatSetTime if the transaction has one, and
+// else evaluates the original read. It uses only built-in objects, so the code keeps its meaning on a server without pgrekey.
+
+// The settings of FormatSetTime.
+const (
+	TransactionTimeSetting = "pgrekey.transaction_time"
+	StatementTimeSetting   = "pgrekey.statement_time"
+)
+
+// TimeWrapperPattern matches a wrapper, also a deparsed one, in Go and in PostgreSQL. One of its two groups is the original read.
+const TimeWrapperPattern = `[(]CASE WHEN pg_catalog[.]current_setting[(]'pgrekey[.][a-z]+_time', true[)] <> '' THEN \S+ \S+ ELSE ` +
+	timeReadPattern + ` END[)]|COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_time'[^,]*, true[)], ''[^,]*, ` + timeReadPattern + `[)]`
+
+const timeReadPattern = `([a-zA-Z_."]+(?:\s*[(]\s*[0-9]*\s*[)])?)`
+
+var timeWrapperPattern = regexp.MustCompile(TimeWrapperPattern)
+
+// FormatTimeWrapper returns the wrapper of readSQL, whose type in pg_catalog is typeName. Unless isParsed, its result column has
+// the name of the original's. With isParsed, for SQL whose columns have aliases, PostgreSQL deparses it without line breaks.
+func FormatTimeWrapper(readSQL, setting, typeName string, isParsed bool) string {
+	value, casts := "pg_catalog.current_setting('"+setting+"', true)", "::pg_catalog.timestamptz"
+	if typeName != "timestamptz" {
+		casts += "::pg_catalog." + typeName
+	}
+	if isParsed {
+		return fmt.Sprintf("COALESCE(NULLIF(%s, '')%s, %s)", value, casts, readSQL)
+	}
+	return fmt.Sprintf("(CASE WHEN %[1]s <> '' THEN %[1]s%s ELSE %s END)", value, casts, readSQL)
+}
+
+// ReplaceTimeWrappers replaces each wrapper in sql by the expansion of template.
+func ReplaceTimeWrappers(sql, template string) string {
+	if !strings.Contains(sql, "'pgrekey.") {
+		return sql
+	}
+	return timeWrapperPattern.ReplaceAllString(sql, template)
+}
+
+// RemoveTimeWrappers restores the original reads in sql.
+func RemoveTimeWrappers(sql string) string { return ReplaceTimeWrappers(sql, "$1$2") }

@@ -1,0 +1,99 @@
+package lookupindex
+
+import (
+	"math/bits"
+	"strconv"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// CodeMissingEntry is the SQLSTATE of the error for a row without an entry, and of the INFO message that reports an entry.
+const CodeMissingEntry = "PR010"
+
+// The statements of a router.
+const (
+	// BeginReportsSQL promises that the transaction commits only after the entries that are reported until EndReportsSQL are durable.
+	BeginReportsSQL = "SET LOCAL pgrekey.reports_lookup_entries = on"
+	EndReportsSQL   = "SET LOCAL pgrekey.reports_lookup_entries = off"
+	// FindRangesSQL has the router's epoch, a result of ListAssertedRanges and an array of hashes as parameters.
+	FindRangesSQL = "SELECT pgrekey.find_lookup_ranges($1::bigint, $2::varbit, $3::bigint[])"
+	// AddEntriesSQL has the arrays of a Batch as parameters. It needs READ COMMITTED.
+	AddEntriesSQL = "SELECT pgrekey.add_lookup_entries($1::bigint[], $2::integer[])"
+)
+
+// goldenRatio is 2^64 divided by the golden ratio. Multiplication by it spreads any bits over the high bits.
+const goldenRatio = 0x9e3779b97f4a7c15
+
+// Entry says that range RangeIndex can have a row whose indexed value has Hash.
+type Entry struct {
+	Hash       int64
+	RangeIndex int32
+}
+
+// Batch is a list of entries as two arrays.
+type Batch struct {
+	Hashes       []int64
+	RangeIndexes []int32
+}
+
+// Append adds entry.
+func (b *Batch) Append(entry Entry) {
+	b.Hashes, b.RangeIndexes = append(b.Hashes, entry.Hash), append(b.RangeIndexes, entry.RangeIndex)
+}
+
+// ParseReport returns the entry that a notice with the SQLSTATE code and the text message reports, if it is a report.
+func ParseReport(code, message string) (entry Entry, isReport bool) {
+	hashText, rangeText, _ := strings.Cut(message, " ")
+	hash, hashErr := strconv.ParseInt(hashText, 10, 64)
+	rangeIndex, rangeErr := strconv.ParseInt(rangeText, 10, 32)
+	return Entry{Hash: hash, RangeIndex: int32(rangeIndex)}, code == CodeMissingEntry && hashErr == nil && rangeErr == nil
+}
+
+// ComputeHash returns the hash of the value with id in the element of Layout.Lookups at position. All indexes share one table.
+func ComputeHash(position int, id keyspace.ID) int64 {
+	return id ^ int64(uint64(position)*goldenRatio) //nolint:gosec // Two's complement.
+}
+
+// FindIndexShard returns the shard of layout that stores the entries with hash.
+// It ignores the layout's ranges, whose bounds follow the skew of the rows.
+func FindIndexShard(layout *shardmap.Layout, hash int64) string {
+	shardIndex, _ := bits.Mul64(uint64(hash)*goldenRatio, uint64(len(layout.Shards))) //nolint:gosec // Two's complement.
+	return layout.Shards[shardIndex]
+}
+
+// Batches has entries by index shard.
+type Batches map[string]*Batch
+
+// Add appends entry to the batch of its index shard in layout.
+func (b Batches) Add(layout *shardmap.Layout, entry Entry) {
+	shard := FindIndexShard(layout, entry.Hash)
+	if b[shard] == nil {
+		b[shard] = &Batch{}
+	}
+	b[shard].Append(entry)
+}
+
+// IsComplete reports whether the indexes of layout have an entry for every row that shardMap assigns to layout.
+//
+// Rows that the old layout takes after a rollback have no entry in the target's indexes. While
+// the old layout owns a range, a statement also runs on old shards, which refuse a router that missed
+// the rollback. Otherwise only the index shards can refuse it: see RevokeEpochs.
+func IsComplete(shardMap *shardmap.Map, layout *shardmap.Layout) bool {
+	cut := shardMap.Move.GetCut()
+	return layout == shardMap.Current || cut == nil || !cut.IsRollback || !shardMap.Move.IsFullyMoved()
+}
+
+// ListAssertedRanges returns the ranges that an index shard of layout must serve, or nil for the whole shard.
+// An old shard asserts the ranges that have not moved. A new shard asserts none, and so only the epoch.
+func ListAssertedRanges(shardMap *shardmap.Map, layout *shardmap.Layout) shardmap.RangeSet {
+	move := shardMap.Move
+	switch {
+	case !move.IsFencedByRange():
+		return nil
+	case layout == move.Target:
+		return shardmap.NewRangeSet(layout.CountRanges())
+	}
+	return move.GetOwnedRanges(layout.Shards[0])
+}

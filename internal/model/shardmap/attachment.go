@@ -1,0 +1,76 @@
+package shardmap
+
+import (
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/base/auth"
+)
+
+// Attachment describes the servers of an attached shard, which have their own failover.
+type Attachment struct {
+	// Addresses has the host:port of every server that can be the primary. Group.PrimaryIndex indexes it.
+	Addresses []string   `json:"addresses"`
+	Login     auth.Login `json:"login"`
+	// AllowsAsynchronousFailover is true if the operator has waived the promises that need synchronous standbys.
+	AllowsAsynchronousFailover bool `json:"allows_asynchronous_failover,omitempty"`
+
+	// SystemID is the system identifier of the servers.
+	SystemID string `json:"system_id"`
+	// Timeline is that of the primary. Only a server on a higher timeline replaces it.
+	Timeline uint32 `json:"timeline"`
+	// SynchronousStandbyCount is the number in the primary's synchronous_standby_names.
+	SynchronousStandbyCount int `json:"synchronous_standby_count"`
+	// AgentHost is the Host.Name of the agent that runs the shard's reader and applier.
+	AgentHost string `json:"agent_host"`
+}
+
+// ServerSet is the operator's description of existing servers, one Attachment for each shard of a layout.
+type ServerSet struct {
+	Database    string       `json:"database"`
+	Attachments []Attachment `json:"attachments"`
+	Roles       []auth.Role  `json:"roles"`
+}
+
+// GetLogin returns the administrator of an attached group, or nil for a managed one.
+func (g *Group) GetLogin() *auth.Login {
+	if g.Attachment == nil {
+		return nil
+	}
+	return &g.Attachment.Login
+}
+
+// GetAgentHost returns the Host.Name of the agent that runs the group's reader and applier.
+func (g *Group) GetAgentHost() string {
+	if g.Attachment != nil {
+		return g.Attachment.AgentHost
+	}
+	return g.GetPrimary().Host
+}
+
+// FormatPrimaryAddress returns the host:port of the primary of group.
+func (s *State) FormatPrimaryAddress(group *Group) string {
+	if group.Attachment != nil {
+		return group.Attachment.Addresses[group.PrimaryIndex]
+	}
+	return s.FormatReplicaAddress(group.GetPrimary())
+}
+
+// IsAttached reports whether the shards of layout are attached. A layout never has both kinds.
+func (s *State) IsAttached(layout *Layout) bool {
+	group := s.Groups[layout.Shards[0]]
+	return group != nil && group.Attachment != nil
+}
+
+// UsesAttachedShards reports whether the current layout or the target layout is attached.
+func (s *State) UsesAttachedShards() bool {
+	return s.IsAttached(s.Map.Current) || s.Map.Move != nil && s.IsAttached(s.Map.Move.Target)
+}
+
+// FindRole returns the element of Roles called name, or nil.
+func (m *Map) FindRole(name string) *auth.Role {
+	index := slices.IndexFunc(m.Roles, func(role auth.Role) bool { return role.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &m.Roles[index]
+}

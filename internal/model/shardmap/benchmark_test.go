@@ -1,0 +1,31 @@
+package shardmap_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+	"github.com/pgrekey/pgrekey/internal/model/placement"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// BenchmarkMap_AppendDestinations routes by the old key alone, during the copy to 256 shards.
+func BenchmarkMap_AppendDestinations(b *testing.B) {
+	current, err := placement.CreateUniformLayout(1, 64, []string{"old"}, nil)
+	require.NoError(b, err)
+	target, err := placement.CreateUniformLayout(2, 256, []string{"new"}, nil)
+	require.NoError(b, err)
+	for len(target.LowerBounds) < 4096 {
+		target.LowerBounds, target.RangeShards =
+			append(target.LowerBounds, target.LowerBounds[len(target.LowerBounds)-1]+1), append(target.RangeShards, 0)
+	}
+	shardMap := &shardmap.Map{
+		Current: current, Move: &shardmap.Move{Target: target, Phase: shardmap.PhaseCopying, Moved: shardmap.NewRangeSet(4096)},
+	}
+	var destinations []shardmap.Destination
+	b.ReportAllocs()
+	for b.Loop() {
+		destinations = shardMap.AppendDestinations(destinations[:0], keyspace.Interval{}, keyspace.FullInterval)
+	}
+}

@@ -1,0 +1,159 @@
+package shardmap
+
+import (
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+// VerificationStep is what the agents do for a Verification. The leading controller advances it when every shard has finished.
+type VerificationStep string
+
+// The steps of a Verification, in order.
+const (
+	// StepRecord makes the appliers record which rows they change.
+	StepRecord VerificationStep = "record"
+	// StepScanSources is StepScan for the old shards, right behind their copy. It occurs only in PhaseCopying, and ends with it.
+	StepScanSources VerificationStep = "scan_sources"
+	// StepScan sends a digest of every row of both layouts to the row's follower.
+	StepScan VerificationStep = "scan"
+	// StepCompare compares the digests, and reads the unmatched rows again.
+	StepCompare VerificationStep = "compare"
+)
+
+// Verification is one comparison of the layouts. Its progress is stored in the shards, so any process can restart during it.
+type Verification struct {
+	// ID is the epoch at which it began.
+	ID int64 `json:"id"`
+	// FollowsCopy is true if it began in PhaseCopying. Its RequestID is 0 until a cutover adopts it, and only a cutover uses its result.
+	FollowsCopy   bool             `json:"follows_copy,omitempty"`
+	RequestID     int64            `json:"request_id"`
+	SchemaVersion int64            `json:"schema_version"`
+	Ranges        RangeSet         `json:"ranges"`
+	Step          VerificationStep `json:"step"`
+	// AddedColumnCounts is the result of Map.CountAddedColumns at the beginning, and from StepCompare on at the start of that step.
+	AddedColumnCounts map[string]int `json:"added_column_counts,omitempty"`
+	// ReferencePosition is stored during the comparison of a large reference table.
+	ReferencePosition ReferencePosition `json:"reference_position,omitzero"`
+	// OldestServerVersion is the lowest major version of any shard, which selects the hash function.
+	OldestServerVersion int `json:"oldest_server_version"`
+	// CatalogVersions becomes Move.VerifiedCatalogVersions.
+	CatalogVersions []int32   `json:"catalog_versions"`
+	StartTime       time.Time `json:"start_time"`
+}
+
+// ReferencePosition follows the reference rows that a verification has found equal. The zero value precedes all.
+type ReferencePosition struct {
+	// TableIndex is in Map.Tables. Remainder is the SQL condition of that table's later rows, or empty for all.
+	TableIndex int    `json:"table_index"`
+	Remainder  string `json:"remainder"`
+}
+
+// CountAddedColumns returns the number of columns with IsAdded, by the name of each table that has one.
+func (m *Map) CountAddedColumns() map[string]int {
+	counts := map[string]int{}
+	for tableIndex := range m.Tables {
+		for _, column := range m.Tables[tableIndex].Columns {
+			if column.IsAdded {
+				counts[m.Tables[tableIndex].FormatName()]++
+			}
+		}
+	}
+	return counts
+}
+
+// ListComparedColumns omits the columns that table has gained since v began, because the earlier digests lack them.
+func (v *Verification) ListComparedColumns(table *catalog.Table) []catalog.Column {
+	for columnIndex, column := range table.Columns {
+		if column.IsAdded {
+			return table.Columns[:min(columnIndex+v.AddedColumnCounts[table.FormatName()], len(table.Columns))]
+		}
+	}
+	return table.Columns
+}
+
+// GetCopyVerification returns the running verification if no request has adopted it, or nil. m may be nil.
+func (m *Map) GetCopyVerification() *Verification {
+	if m == nil || !m.Move.IsFencedByRange() || m.Move.Verification == nil || m.Move.Verification.RequestID != 0 {
+		return nil
+	}
+	return m.Move.Verification
+}
+
+// GetVerification returns the verification that is running, or nil. The end of its request ends it.
+func (m *Map) GetVerification() *Verification {
+	if running := m.GetCopyVerification(); running != nil {
+		return running
+	}
+	move := m.Move
+	if move == nil || move.Verification == nil || move.Phase != PhaseStreaming || move.Request.IsDone ||
+		move.Verification.RequestID != move.Request.ID {
+		return nil
+	}
+	return move.Verification
+}
+
+// ReplaceRequest makes request that of the move. A running verification continues if request would begin one before any cut.
+func (m *Map) ReplaceRequest(request *Request) {
+	needsVerification := request.Command == CommandVerify || request.Command == CommandCutover && !m.Move.IsVerified ||
+		request.Command == CommandRetire && !request.SkipVerification
+	switch running := m.GetVerification(); {
+	case running == nil || !needsVerification:
+	case running.FollowsCopy && request.Command != CommandCutover:
+		m.Move.Verification = nil
+	case running.RequestID != 0:
+		running.RequestID = request.ID
+	}
+	m.Move.Request, m.Move.BlockedReason = request, ""
+}
+
+// AdvanceVerification begins the next step of the running verification, which has one.
+func (m *Map) AdvanceVerification() {
+	switch running := m.Move.Verification; {
+	case running.Step == StepScan: // A row that is read again is not compared with a digest, so it can have more columns.
+		running.Step, running.SchemaVersion, running.AddedColumnCounts = StepCompare, m.SchemaVersion, m.CountAddedColumns()
+	case m.Move.Phase == PhaseCopying:
+		running.Step = StepScanSources
+	default:
+		running.Step = StepScan
+	}
+}
+
+// IsVerificationPaused reports whether the scans of a verification must wait. A pause does not delay the return to the old layout.
+func (m *Move) IsVerificationPaused() bool {
+	return m != nil && m.IsPaused &&
+		(m.Request == nil || m.Request.IsDone || m.Request.Command != CommandRollback && m.Request.Command != CommandAbort)
+}
+
+// RecordRecopy notes that the follower rows of ranges are about to be replaced.
+func (m *Move) RecordRecopy(ranges RangeSet) {
+	m.RecopyCount++
+	m.IsVerified, m.Verification, m.RecopiedRanges = false, nil, m.RecopiedRanges.Union(ranges)
+}
+
+// RecordComparison ends a verification of ranges, which found that differingRanges differ as mismatch describes.
+func (m *Move) RecordComparison(ranges, differingRanges RangeSet, mismatch string) {
+	omitEmpty := func(set RangeSet) RangeSet {
+		if set.isEmpty() {
+			return nil
+		}
+		return set
+	}
+	m.Verification, m.RecopiedRanges = nil, omitEmpty(m.RecopiedRanges.Subtract(ranges))
+	m.DifferingRanges = omitEmpty(m.DifferingRanges.Subtract(ranges))
+	if !differingRanges.isEmpty() {
+		m.IsVerified, m.DifferingRanges, m.Mismatch = false, m.DifferingRanges.Union(differingRanges), mismatch
+	} else if m.DifferingRanges == nil {
+		m.Mismatch = ""
+	}
+}
+
+// ListUnverifiedRanges returns the moved ranges that the request may not roll back yet: those
+// that are known to differ and, unless it skips the verification, those that were copied again.
+func (m *Move) ListUnverifiedRanges() RangeSet {
+	unverified := m.Moved.Intersect(m.DifferingRanges)
+	if m.Request != nil && m.Request.SkipVerification {
+		return unverified.Subtract(m.RecopiedRanges)
+	}
+	return unverified.Union(m.Moved.Intersect(m.RecopiedRanges))
+}

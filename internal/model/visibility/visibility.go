@@ -1,0 +1,148 @@
+// Package visibility makes a statement see all or none of each transaction that commits on several shards.
+// It has the SQL and the decisions, and does no I/O. See journal/atomic-visibility.md.
+//
+// Shards commit a transaction at different moments, and a statement takes their snapshots at different moments.
+//
+// Safety: a transaction stores one random tag for each pair of its shards, on both of them. In its own snapshot, each
+// shard of a statement reports the XOR of the tags that it shares with the statement's other shards. A transaction that
+// all or none of them show contributes each tag twice or never, so the XOR of the reports, the residue, is zero.
+// Otherwise the router repeats the statement.
+//
+// A relocation is a transaction that can delete a row on one shard and insert it on another. Two of them can take a row
+// between the statement's shards through a shard outside it, which leaves no residue. So a statement on only some of the owners
+// is also repeated if a snapshot has a relocation that the router did not know of at the start, or if one is still prepared.
+//
+// Progress: before that, the router holds new commits on those shards, and probes until the running ones have
+// finished. Each shard's hold ends when the statement has been planned there, so no writer waits for its execution.
+package visibility
+
+import (
+	_ "embed"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// SchemaSQL creates the protocol's objects in the schema pgrekey.
+//
+//go:embed schema.sql
+var SchemaSQL string
+
+// CodeReport marks an INFO message whose text is a Report.
+const CodeReport = "PR031"
+
+// PreparedErrorTable is the table name in the error that RequestReportSQL raises for a prepared transaction.
+const PreparedErrorTable = "commit_tag"
+
+const (
+	// RequestReportSQL precedes a statement in its transaction. Its parameters are the result of
+	// FormatShardSet, the map epoch, and the result of GetCutEpoch.
+	RequestReportSQL = `SELECT pg_catalog.set_config('pgrekey.statement_shards', $1, true),
+		pg_catalog.set_config('pgrekey.router_epoch', $2, true), pgrekey.assert_commits_finished($3, $1::pg_catalog.int4multirange)`
+	// ReportCondition belongs in the statement's WHERE clause. It sends the requested report before the first row.
+	ReportCondition = "(SELECT pgrekey.report_commits())"
+	// AssertDigestSQL raises unless Report.Digest equals its parameter.
+	AssertDigestSQL = "SELECT pgrekey.assert_commit_digest($1)"
+	// HoldSQL starts or renews a hold, and sends a report. Its parameter is the result of FormatShardSet.
+	HoldSQL = "SELECT pgrekey.hold_commits($1)"
+	// ReleaseSQL ends a hold. A pooled connection has no other session lock.
+	ReleaseSQL = "SELECT pg_catalog.pg_advisory_unlock_all()"
+)
+
+// FormatReferenceWait returns the statement that precedes a read of a reference table.
+func FormatReferenceWait(timeout time.Duration) string {
+	return "SELECT pgrekey.wait_for_reference_write(" + strconv.FormatInt(timeout.Milliseconds(), 10) + ")"
+}
+
+// FormatPreparedWait returns the statement that a follower runs between the freeze and the decision of a cut.
+func FormatPreparedWait(timeout time.Duration) string {
+	return "SELECT pgrekey.wait_for_prepared(" + strconv.FormatInt(timeout.Milliseconds(), 10) + ")"
+}
+
+// CountOwners returns the number of shards in the layouts that own a range.
+func CountOwners(shardMap *shardmap.Map) int {
+	switch move := shardMap.Move; {
+	case !move.IsFencedByRange():
+		return len(shardMap.GetServingLayout().Shards)
+	case !move.HasMovedRanges():
+		return len(shardMap.Current.Shards)
+	case move.IsFullyMoved():
+		return len(move.Target.Shards)
+	default:
+		return len(shardMap.Current.Shards) + len(move.Target.Shards)
+	}
+}
+
+// computeShardNumbers returns, for each of shards, a number that no other shard ever has, or 0 if it has left the map.
+func computeShardNumbers(shardMap *shardmap.Map, shards []string) []int {
+	indexes := make(map[string]int, len(shards))
+	for index, shard := range shards {
+		indexes[shard] = index
+	}
+	layouts := []*shardmap.Layout{shardMap.Current}
+	if shardMap.Move != nil {
+		layouts = append(layouts, shardMap.Move.Target)
+	}
+	numbers := make([]int, len(shards))
+	for _, layout := range layouts {
+		for shardIndex, shard := range layout.Shards {
+			if index, isListed := indexes[shard]; isListed {
+				numbers[index] = layout.ID<<16 | shardIndex
+			}
+		}
+	}
+	return numbers
+}
+
+// FormatShardSet returns the numbers of shards as the text of an int4multirange.
+func FormatShardSet(shardMap *shardmap.Map, shards []string) string {
+	numbers := computeShardNumbers(shardMap, shards)
+	slices.Sort(numbers)
+	var intervals []string
+	for len(numbers) > 0 {
+		length := 1
+		for length < len(numbers) && numbers[length] == numbers[0]+length {
+			length++
+		}
+		intervals, numbers = append(intervals, fmt.Sprintf("[%d,%d)", numbers[0], numbers[0]+length)), numbers[length:]
+	}
+	return "{" + strings.Join(intervals, ",") + "}"
+}
+
+// GetCutEpoch returns the map epoch if a range of the running move has ever changed its owner, and else 0.
+func GetCutEpoch(shardMap *shardmap.Map) int64 {
+	if move := shardMap.Move; move.IsFencedByRange() && (move.HasMovedRanges() || move.EverMoved.CountRanges() > 0) {
+		return shardMap.Epoch
+	}
+	return 0
+}
+
+// FormatRecords returns, for each of the shards of one transaction, the statement that stores its tags.
+func FormatRecords(shardMap *shardmap.Map, shards []string, isRelocation bool) map[string]string {
+	epoch := GetCutEpoch(shardMap) // Before the first cut, a router with an older map misses no owner.
+	numbers, seed := computeShardNumbers(shardMap, shards), rand.Int64()
+	var elements []string
+	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
+		elements = append(elements, strconv.Itoa(number))
+	}
+	array, records := strings.Join(elements, ","), make(map[string]string, len(shards))
+	for index, shard := range shards {
+		records[shard] = fmt.Sprintf("SELECT pgrekey.record_commit(%d, '{%s}', %d, %d, %t)",
+			numbers[index], array, seed, epoch, isRelocation)
+	}
+	return records
+}
+
+// FormatLabel returns the end of the names of the prepared transactions, which pgrekey.assert_commits_finished reads.
+func FormatLabel(shardMap *shardmap.Map, coordinator string, isRelocation bool) string {
+	label := fmt.Sprintf("%d.%d", shardMap.Epoch, computeShardNumbers(shardMap, []string{coordinator})[0])
+	if isRelocation {
+		label += ".row_move"
+	}
+	return label
+}

@@ -1,0 +1,83 @@
+package physical
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"time"
+)
+
+const controlFileName = "global/pg_control"
+
+// The offsets of the fields of ControlFileData, in versions 15 to 18. That of the checksum differs between them.
+const (
+	stateOffset, recoveryLSNOffset, recoveryTimelineOffset = 16, 136, 144
+	minChecksumOffset, maxControlBytes                     = 256, 512
+	stateInArchiveRecovery                                 = 5
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// findChecksumOffset fails if content was read during a write.
+func findChecksumOffset(content []byte) (int, error) {
+	for offset := minChecksumOffset; offset+4 <= min(len(content), maxControlBytes); offset += 4 {
+		if crc32.Checksum(content[:offset], castagnoliTable) == binary.NativeEndian.Uint32(content[offset:]) {
+			return offset, nil
+		}
+	}
+	return 0, errors.New(controlFileName + " has no valid checksum")
+}
+
+// setRecoveryPoint changes the content of a control file as pg_rewind does: the server is consistent only once it has replayed point.
+func setRecoveryPoint(content []byte, point Position) error {
+	checksumOffset, err := findChecksumOffset(content)
+	if err != nil {
+		return err
+	}
+	binary.NativeEndian.PutUint32(content[stateOffset:], stateInArchiveRecovery)
+	binary.NativeEndian.PutUint64(content[recoveryLSNOffset:], point.LSN)
+	binary.NativeEndian.PutUint32(content[recoveryTimelineOffset:], point.Timeline)
+	binary.NativeEndian.PutUint32(content[checksumOffset:], crc32.Checksum(content[:checksumOffset], castagnoliTable))
+	return nil
+}
+
+// ReadRecoveryPoint returns the position after which no WAL record has changed the files of a stopped standby.
+func (d Directory) ReadRecoveryPoint() (Position, error) {
+	content, err := os.ReadFile(d.getPath(controlFileName))
+	if err == nil {
+		_, err = findChecksumOffset(content)
+	}
+	if err != nil {
+		return Position{}, err
+	}
+	order := binary.NativeEndian
+	return Position{Timeline: order.Uint32(content[recoveryTimelineOffset:]), LSN: order.Uint64(content[recoveryLSNOffset:])}, nil
+}
+
+// AssignSystemID gives a stopped copy of a template its own system identifier. Like initdb's, it begins with the time.
+// pg_resetwal must follow, because the WAL has the identifier too.
+func (d Directory) AssignSystemID() error {
+	content, err := os.ReadFile(d.getPath(controlFileName))
+	if err != nil {
+		return err
+	}
+	checksumOffset, err := findChecksumOffset(content)
+	if err != nil {
+		return err
+	}
+	binary.NativeEndian.PutUint64(content, uint64(time.Now().Unix())<<32|uint64(rand.Uint32())) //nolint:gosec // The time is positive.
+	binary.NativeEndian.PutUint32(content[checksumOffset:], crc32.Checksum(content[:checksumOffset], castagnoliTable))
+	return d.writeFile(controlFileName, content)
+}
+
+// writeFile does not sync the file.
+func (d Directory) writeFile(name string, content []byte) error {
+	file, err := d.openFile(name, os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,125 @@
+// Package oidmap translates between the OIDs of one shard's user-defined types and
+// relations and the OIDs that clients see. A client's OID is a hash of the object's
+// name, so it is the same on every router, shard and layout. See journal/stable-oids.md.
+package oidmap
+
+import (
+	"crypto/sha256"
+	_ "embed" // Required by go:embed.
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+)
+
+// ObjectsSQL is a simple query whose only value is the argument of Parse.
+//
+//go:embed objects.sql
+var ObjectsSQL string
+
+const (
+	// FirstUserOID is the lowest OID that can differ between shards.
+	FirstUserOID = 16384
+	// Clients' OIDs are in [firstClientOID, 2 * firstClientOID): positive as an
+	// int4, and too large to be mistaken for another number in a catalog query.
+	firstClientOID = 1 << 30
+)
+
+var numberPattern = regexp.MustCompile(`\b\d{5,10}\b`)
+
+type object struct {
+	OID  uint32 `json:"oid"`
+	Name string `json:"name"`
+	// Kind is pg_type.typtype, or kindArray.
+	Kind string `json:"kind"`
+	// InnerOID is the base type of a domain, the subtype of a range or the range type of a multirange.
+	InnerOID uint32 `json:"inner_oid"`
+}
+
+// Map has both directions of the translation for one shard. It is safe for concurrent use.
+type Map struct {
+	ToClient, ToShard Translator
+}
+
+// Translator is one direction of a Map.
+type Translator struct {
+	oids map[uint32]uint32
+	// objects has the types by their OID before the translation, with InnerOID likewise.
+	objects map[uint32]object
+	// hasMissed is true once a user-defined object was not in oids.
+	hasMissed atomic.Bool
+}
+
+// ParseObjects returns the Map of the shard that returned objectsJSON for ObjectsSQL.
+func ParseObjects(objectsJSON string) (*Map, error) {
+	var objects []object
+	if err := json.Unmarshal([]byte(objectsJSON), &objects); err != nil {
+		return nil, fmt.Errorf("decode the list of types and relations: %w", err)
+	}
+	m := &Map{}
+	for _, translator := range []*Translator{&m.ToClient, &m.ToShard} {
+		translator.oids, translator.objects = map[uint32]uint32{}, map[uint32]object{}
+	}
+	// In this order every shard resolves a collision in the same way.
+	slices.SortFunc(objects, func(first, second object) int { return strings.Compare(first.Name, second.Name) })
+	for _, added := range objects {
+		digest := sha256.Sum256([]byte(added.Name))
+		clientOID := firstClientOID + binary.BigEndian.Uint32(digest[:])%firstClientOID
+		for m.ToShard.oids[clientOID] != 0 {
+			clientOID = firstClientOID + (clientOID+1)%firstClientOID
+		}
+		m.ToClient.oids[added.OID], m.ToShard.oids[clientOID] = clientOID, added.OID
+	}
+	for _, added := range objects {
+		if added.Kind != "" {
+			m.ToClient.objects[added.OID] = added
+			m.ToShard.objects[m.ToClient.oids[added.OID]] = object{Kind: added.Kind, InnerOID: m.ToClient.findOID(added.InnerOID)}
+		}
+	}
+	return m, nil
+}
+
+// IsIncomplete reports whether a translation has met an object that was created after Parse.
+func (m *Map) IsIncomplete() bool { return m.ToClient.hasMissed.Load() || m.ToShard.hasMissed.Load() }
+
+func (t *Translator) findOID(oid uint32) uint32 {
+	if translated, isFound := t.oids[oid]; isFound {
+		return translated
+	}
+	return oid
+}
+
+// TranslateOID translates the OID of a type or a relation. It returns a built-in or unknown one unchanged.
+func (t *Translator) TranslateOID(oid uint32) uint32 {
+	if oid < FirstUserOID {
+		return oid
+	}
+	translated, isFound := t.oids[oid]
+	if !isFound {
+		t.hasMissed.Store(true)
+		return oid
+	}
+	return translated
+}
+
+// TranslateOIDList translates, in place, a list with four bytes for each OID.
+func (t *Translator) TranslateOIDList(list []byte) {
+	for ; len(list) >= 4; list = list[4:] {
+		binary.BigEndian.PutUint32(list, t.TranslateOID(binary.BigEndian.Uint32(list)))
+	}
+}
+
+// TranslateText translates every decimal number in text that is the OID of a known object.
+func (t *Translator) TranslateText(text string) string {
+	return numberPattern.ReplaceAllStringFunc(text, func(number string) string {
+		oid, err := strconv.ParseUint(number, 10, 32)
+		if translated, isFound := t.oids[uint32(oid)]; isFound && err == nil {
+			return strconv.FormatUint(uint64(translated), 10)
+		}
+		return number
+	})
+}

@@ -1,0 +1,223 @@
+package pool
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// Admission decides which request may hold one of a role's connections to a shard.
+//
+// Goal: a tenant whose statements are slow or blocked does not delay the other tenants.
+// A statement cannot be preempted, so connections must be kept free in advance.
+//
+// A tenant's limit is proportional to the number of free slots (the dynamic threshold of
+// shared switch buffers). Alone, a tenant gets four fifths of the slots. Each further heavy
+// tenant lowers the limit of all, and the last slot goes only to a tenant below its minimum.
+// Tenants that wait are served round-robin, so the length of one queue delays no other.
+
+const (
+	// slotsPerFreeSlot is the number of slots that a tenant may hold for each that stays free.
+	slotsPerFreeSlot = 4
+	// minTenantSlotCount lets a tenant read while it has an open transaction.
+	minTenantSlotCount = 2
+)
+
+// slot is the right to hold one connection. Its fields are those of Request.
+type slot struct {
+	tenant                                               uint64
+	mayHoldLocks, isInTransaction, isDedicated, isShared bool
+}
+
+func newSlot(request Request) slot {
+	return slot{
+		tenant: request.Tenant, mayHoldLocks: request.MayHoldLocks, isInTransaction: request.IsInTransaction, isDedicated: request.IsDedicated,
+		isShared: request.IsShared,
+	}
+}
+
+// slotWaiter is one queued request.
+type slotWaiter struct {
+	granted chan struct{}
+	// startTime is a value of readClock.
+	startTime time.Duration
+}
+
+// waitQueue has the requests for equal slots, oldest first. It is never empty.
+type waitQueue struct {
+	slot    slot
+	waiters []slotWaiter
+	// turn orders the queues. It is renewed after each grant, and always 0 if slot.isShared.
+	turn int64
+}
+
+// admission keeps the invariant that no queued request is admissible.
+type admission struct {
+	maxLimit int
+
+	mutex sync.Mutex
+	// limit is below maxLimit only as burst.go describes. The counts can exceed a limit that has just been lowered.
+	limit, lockingLimit     int
+	meanUsedCount           float64
+	usedCount, lockingCount int
+	tenantCounts            map[uint64]int
+	queues                  map[slot]*waitQueue
+	// lockingTurns and otherTurns have the queues by slot.mayHoldLocks, in ascending order of turn.
+	lockingTurns, otherTurns []*waitQueue
+	lastTurn                 int64
+}
+
+func newAdmission(maxLimit int) *admission {
+	a := &admission{maxLimit: maxLimit, tenantCounts: map[uint64]int{}, queues: map[slot]*waitQueue{}}
+	a.resetBurstLimit()
+	return a
+}
+
+// requestSlot returns nil if it took the slot. Otherwise the caller must wait for the channel to close, or call cancelRequest.
+func (a *admission) requestSlot(requested slot) chan struct{} {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isAdmissible(requested) {
+		a.addUsage(requested, 1)
+		return nil
+	}
+	queue := a.queues[requested]
+	if queue == nil {
+		queue = &waitQueue{slot: requested}
+		a.insertQueue(queue)
+	}
+	granted := make(chan struct{})
+	queue.waiters = append(queue.waiters, slotWaiter{granted, readClock()})
+	return granted
+}
+
+// cancelRequest withdraws a request, and releases its slot if it has been granted.
+func (a *admission) cancelRequest(requested slot, granted chan struct{}) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	select {
+	case <-granted:
+		a.addUsage(requested, -1)
+		a.grantSlots()
+	default:
+		queue := a.queues[requested]
+		if queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter slotWaiter) bool {
+			return waiter.granted == granted
+		}); len(queue.waiters) == 0 {
+			a.removeQueue(queue)
+		}
+	}
+}
+
+func (a *admission) releaseSlot(released slot) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.addUsage(released, -1)
+	a.grantSlots()
+}
+
+func (a *admission) countSlots(tenant uint64) (usedCount, tenantCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.usedCount, a.tenantCounts[tenant]
+}
+
+// hasWaiterSince reports whether a request has waited since startTime, a value of readClock.
+func (a *admission) hasWaiterSince(startTime time.Duration) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, queue := range a.queues {
+		if queue.waiters[0].startTime <= startTime {
+			return true
+		}
+	}
+	return false
+}
+
+// The remaining methods require mutex.
+
+func (a *admission) setLimit(limit int) {
+	a.limit, a.lockingLimit = limit, limit-max(1, limit/8)
+	a.grantSlots()
+}
+
+func (a *admission) countFreeSlots(mayHoldLocks bool) int {
+	if mayHoldLocks {
+		return min(a.limit-a.usedCount, a.lockingLimit-a.lockingCount)
+	}
+	return a.limit - a.usedCount
+}
+
+func (a *admission) isAdmissible(requested slot) bool {
+	freeCount := a.countFreeSlots(requested.mayHoldLocks)
+	if freeCount <= 0 || requested.tenant == 0 {
+		return freeCount > 0
+	}
+	heldCount := a.tenantCounts[requested.tenant]
+	return heldCount < max(minTenantSlotCount, slotsPerFreeSlot*(freeCount-1))
+}
+
+func (a *admission) addUsage(used slot, count int) {
+	if a.usedCount += count; used.mayHoldLocks {
+		a.lockingCount += count
+	}
+	if a.tenantCounts[used.tenant] += count; a.tenantCounts[used.tenant] == 0 {
+		delete(a.tenantCounts, used.tenant)
+	}
+}
+
+func (a *admission) grantSlots() {
+	for len(a.queues) > 0 {
+		queue := a.findAdmissibleQueue(true)
+		if other := a.findAdmissibleQueue(false); queue == nil || other != nil && other.turn < queue.turn {
+			queue = other
+		}
+		if queue == nil {
+			return
+		}
+		a.addUsage(queue.slot, 1)
+		close(queue.waiters[0].granted)
+		a.removeQueue(queue)
+		if queue.waiters = queue.waiters[1:]; len(queue.waiters) > 0 {
+			a.insertQueue(queue)
+		}
+	}
+}
+
+// findAdmissibleQueue skips only tenants that hold a slot, so its time is bounded by limit.
+func (a *admission) findAdmissibleQueue(mayHoldLocks bool) *waitQueue {
+	if a.countFreeSlots(mayHoldLocks) <= 0 {
+		return nil
+	}
+	for _, queue := range *a.getTurns(mayHoldLocks) {
+		if a.isAdmissible(queue.slot) {
+			return queue
+		}
+	}
+	return nil
+}
+
+func (a *admission) getTurns(mayHoldLocks bool) *[]*waitQueue {
+	if mayHoldLocks {
+		return &a.lockingTurns
+	}
+	return &a.otherTurns
+}
+
+func (a *admission) insertQueue(queue *waitQueue) {
+	turns := a.getTurns(queue.slot.mayHoldLocks)
+	a.queues[queue.slot] = queue
+	if queue.slot.isShared {
+		*turns = slices.Insert(*turns, 0, queue)
+		return
+	}
+	a.lastTurn++
+	queue.turn, *turns = a.lastTurn, append(*turns, queue)
+}
+
+func (a *admission) removeQueue(queue *waitQueue) {
+	delete(a.queues, queue.slot)
+	turns := a.getTurns(queue.slot.mayHoldLocks)
+	index := slices.Index(*turns, queue)
+	*turns = slices.Delete(*turns, index, index+1)
+}

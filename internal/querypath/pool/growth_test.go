@@ -1,0 +1,24 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDialDemand_CountDials(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		demand        dialDemand
+		expectedCount int
+	}{
+		"new pool":            {dialDemand{waiterCount: 30}, 1},
+		"small pool":          {dialDemand{waiterCount: 30, usedCount: 3, openedCount: 3}, 4},
+		"busy connections":    {dialDemand{waiterCount: 30, usedCount: 16, openedCount: 40}, 1},
+		"blocked connections": {dialDemand{waiterCount: 30, usedCount: 16, openedCount: 40, sinceRelease: time.Second}, 30},
+		"no waiter":           {dialDemand{usedCount: 16, openedCount: 40}, 0},
+	} {
+		require.Equal(t, test.expectedCount, test.demand.countDials(), name)
+	}
+}

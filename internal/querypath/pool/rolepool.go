@@ -1,0 +1,297 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// livenessCheckIdleDuration is the idle time from which a connection is checked before use.
+	livenessCheckIdleDuration = 10 * time.Millisecond
+	// resetSettingsSQL restores the settings of a new connection. RESET ALL omits the first two.
+	resetSettingsSQL = "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; "
+)
+
+// rolePool has the connections of one role to one server.
+type rolePool struct {
+	server    *server
+	user      string
+	admission *admission
+	// dedicatedAdmission admits the requests with Request.IsDedicated.
+	dedicatedAdmission *admission
+	isOpening          atomic.Bool
+	openedCount        atomic.Int64
+	// warmCount is the number of connections that are kept for a cut.
+	warmCount atomic.Int64
+	// predefinedSettings has, as keys, the names for which isPredefined is true.
+	predefinedSettings sync.Map
+
+	mutex sync.Mutex
+	// idle is ordered by release time.
+	idle []*Connection
+	// waiters hold a slot and receive the next connection that is released or opened, so
+	// that no request waits for a handshake while another connection is free.
+	// They are empty unless idle is, and dialCount is positive unless they are empty.
+	waiters   []chan delivery
+	dialCount int
+	// releaseTime is the value of readClock when a connection was last released.
+	releaseTime time.Duration
+}
+
+type delivery struct {
+	connection *Connection
+	err        error
+}
+
+func newRolePool(server *server, user string) *rolePool {
+	limit := server.pool.options.MaxConnectionCount
+	return &rolePool{server: server, user: user, admission: newAdmission(limit), dedicatedAdmission: newAdmission(limit)}
+}
+
+func (r *rolePool) selectAdmission(requested slot) *admission {
+	if requested.isDedicated {
+		return r.dedicatedAdmission
+	}
+	return r.admission
+}
+
+func (r *rolePool) acquireConnection(ctx context.Context, request Request) (*Connection, error) {
+	taken := newSlot(request)
+	if err := r.takeSlot(ctx, taken); err != nil {
+		return nil, err
+	}
+	if err := r.server.checkAdmission(request); err != nil {
+		r.selectAdmission(taken).releaseSlot(taken)
+		return nil, err
+	}
+	connection, err := r.getConnection(ctx, &request)
+	if err != nil {
+		r.selectAdmission(taken).releaseSlot(taken)
+		return nil, err
+	}
+	connection.slot = taken
+	return connection, nil
+}
+
+func (r *rolePool) takeSlot(ctx context.Context, requested slot) (err error) {
+	granted := r.selectAdmission(requested).requestSlot(requested)
+	if granted == nil {
+		return nil
+	}
+	waitTimeout := r.server.pool.options.WaitTimeout
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-r.server.ctx.Done():
+		err = fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(r.server.ctx))
+	case <-time.After(waitTimeout):
+		usedCount, tenantCount := r.selectAdmission(requested).countSlots(requested.tenant)
+		err = fmt.Errorf("%w: no connection of role %q to shard %s was available for %s: %d of %d are in use, "+
+			"%d of them by the statement's tenant",
+			ErrExhausted, r.user, r.server.shard, waitTimeout, usedCount, r.admission.maxLimit, tenantCount)
+	}
+	r.selectAdmission(requested).cancelRequest(requested, granted)
+	return err
+}
+
+// getConnection returns an idle or new connection with the settings of request.
+func (r *rolePool) getConnection(ctx context.Context, request *Request) (*Connection, error) {
+	now := readClock()
+	r.server.recordUse(now)
+	connection, err := r.takeConnection(ctx, request)
+	for err == nil && !connection.isReusable(now) {
+		connection.close()
+		connection, err = r.takeConnection(ctx, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.prepareSession(connection, request)
+}
+
+// isReady reports whether the connection can become idle.
+func (c *Connection) isReady() bool { return !c.isClosed.Load() && !c.isBusy && c.status == StatusIdle }
+
+func (c *Connection) isReusable(now time.Duration) bool {
+	return !c.isClosed.Load() && c.lease == c.owner.server.lease.Load() && (now-c.releaseTime < livenessCheckIdleDuration || c.IsAlive())
+}
+
+// openConnection dials and sends the first heartbeat.
+func (r *rolePool) openConnection() (*Connection, error) {
+	connection, err := r.dialServer()
+	if err != nil {
+		return nil, err
+	}
+	if err := connection.sendHeartbeat(); err != nil {
+		connection.close()
+		return nil, err
+	}
+	if r.server.mayLackPostmasterCheck {
+		// Any failure selects the heartbeats, which are always safe. The connection's first user notices a lost one.
+		values, err := connection.queryWithTimeout("SELECT pgrekey.can_check_postmaster()")
+		connection.lacksPostmasterCheck = err != nil || values[0] != "t"
+	}
+	r.openedCount.Add(1)
+	r.server.lastDialedPool.Store(r)
+	r.server.startHeartbeats()
+	return connection, nil
+}
+
+// takeConnection returns an idle connection, or else the first that is released or opened.
+func (r *rolePool) takeConnection(ctx context.Context, request *Request) (*Connection, error) {
+	r.mutex.Lock()
+	if len(r.idle) > 0 {
+		defer r.mutex.Unlock()
+		return r.popIdle(request), nil
+	}
+	waiter := make(chan delivery, 1)
+	r.waiters = append(r.waiters, waiter)
+	r.startDials()
+	r.mutex.Unlock()
+	select {
+	case received := <-waiter:
+		return received.connection, received.err
+	case <-ctx.Done():
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if index := slices.Index(r.waiters, waiter); index >= 0 {
+		r.waiters = slices.Delete(r.waiters, index, index+1)
+		return nil, context.Cause(ctx)
+	}
+	received := <-waiter
+	return received.connection, received.err
+}
+
+// startDials opens connections for the waiters. It requires mutex.
+func (r *rolePool) startDials() {
+	slotCount, _ := r.admission.countSlots(0)
+	demand := dialDemand{
+		waiterCount: len(r.waiters), usedCount: slotCount - len(r.waiters), openedCount: int(r.openedCount.Load()),
+		sinceRelease: readClock() - r.releaseTime,
+	}
+	for r.dialCount < demand.countDials() {
+		r.dialCount++
+		go r.openForWaiter()
+	}
+}
+
+func (r *rolePool) openForWaiter() {
+	connection, err := r.openConnection()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.dialCount--; err == nil {
+		r.deliverNew(connection)
+		r.startDials()
+	}
+	for err != nil && len(r.waiters) > r.dialCount {
+		r.deliverConnection(delivery{err: err})
+	}
+}
+
+// deliverNew is deliver, but an idle new connection is used last, since its caches are cold. It requires mutex.
+func (r *rolePool) deliverNew(connection *Connection) {
+	if len(r.idle) == 0 {
+		r.deliverConnection(delivery{connection: connection})
+		return
+	}
+	connection.releaseTime = r.idle[0].releaseTime - 1
+	r.idle = slices.Insert(r.idle, 0, connection)
+}
+
+// deliverConnection passes result to the first waiter, or makes its connection idle. It requires mutex.
+func (r *rolePool) deliverConnection(result delivery) {
+	if result.err == nil {
+		result.connection.releaseTime = readClock()
+	}
+	if len(r.waiters) == 0 {
+		r.idle = append(r.idle, result.connection)
+		return
+	}
+	r.waiters[0] <- result
+	r.waiters = r.waiters[1:]
+}
+
+// popIdle returns the most recently used connection among those that fit request best. It requires mutex.
+func (r *rolePool) popIdle(request *Request) *Connection {
+	selectedIndex, selectedRank := 0, math.MaxInt
+	for index, connection := range slices.Backward(r.idle) {
+		if rank := connection.rankConnection(request); rank < selectedRank {
+			selectedIndex, selectedRank = index, rank
+		}
+		if selectedRank == 0 {
+			break
+		}
+	}
+	connection := r.idle[selectedIndex]
+	r.idle = slices.Delete(r.idle, selectedIndex, selectedIndex+1)
+	return connection
+}
+
+func (r *rolePool) pushIdle(connection *Connection) {
+	if !connection.isReady() {
+		connection.close()
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.releaseTime = readClock()
+	r.deliverConnection(delivery{connection: connection})
+}
+
+// Release returns the connection to its pool. An open transaction is rolled back
+// in the background, and a connection with unread replies is closed.
+func (c *Connection) Release() {
+	if len(c.batch) > 0 {
+		c.Interrupt() // The statement cache includes the unsent batch.
+	}
+	if c.status == StatusIdle && !c.needsReset || c.isBusy || c.isClosed.Load() {
+		c.returnToPool()
+		return
+	}
+	go func() {
+		if c.status != StatusIdle {
+			_, _ = c.queryWithTimeout("ROLLBACK") // After a failure, pushIdle closes the connection.
+		}
+		if c.needsReset {
+			c.resetSession()
+		}
+		c.returnToPool()
+	}()
+}
+
+func (c *Connection) returnToPool() {
+	owner, released := c.owner, c.slot
+	owner.pushIdle(c)
+	owner.selectAdmission(released).releaseSlot(released)
+}
+
+// closeExpired closes the connections that exceeded the idle timeout, but keeps retainedCount.
+func (r *rolePool) closeExpired(retainedCount int) {
+	oldestReleaseTime := readClock() - r.server.pool.options.IdleTimeout
+	r.mutex.Lock()
+	expiredCount := 0
+	for expiredCount < len(r.idle)-retainedCount && r.idle[expiredCount].releaseTime < oldestReleaseTime {
+		expiredCount++
+	}
+	expired := slices.Clone(r.idle[:expiredCount])
+	r.idle = slices.Delete(r.idle, 0, expiredCount)
+	r.mutex.Unlock()
+	for _, connection := range expired {
+		connection.close()
+	}
+}
+
+func (r *rolePool) countConnections() int {
+	usedCount, _ := r.admission.countSlots(0)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.idle) + usedCount
+}

@@ -1,0 +1,121 @@
+package pool
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pgrekey/pgrekey/internal/base/auth"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// primary identifies the primary of one shard in one term.
+type primary struct {
+	shard, address string
+	term           int64
+	// login is the zero value for a managed shard.
+	login auth.Login
+	// mayLackPostmasterCheck is true for an attached shard whose failover must lose no commit that a client has read.
+	mayLackPostmasterCheck bool
+}
+
+func findPrimary(state *shardmap.State, shard string) (primary, error) {
+	address, err := state.FindPrimaryAddress(shard)
+	if err != nil {
+		return primary{}, err
+	}
+	group := state.Groups[shard]
+	if group.Election != nil {
+		return primary{}, fmt.Errorf("shard %s is electing a primary in term %d", shard, group.Term)
+	}
+	if attachment := group.Attachment; attachment != nil {
+		// The term also increases when another agent takes over, which must not end the sessions.
+		return primary{
+			shard: shard, address: address, term: int64(attachment.Timeline), login: attachment.Login,
+			mayLackPostmasterCheck: !attachment.AllowsAsynchronousFailover,
+		}, nil
+	}
+	return primary{shard: shard, address: address, term: group.Term}, nil
+}
+
+// server has the connections and the lease of one primary.
+type server struct {
+	primary
+	pool         *Pool
+	database     string
+	getTLSConfig func() *tls.Config
+	// ctx ends when the primary is deposed or the pool is closed.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// lease is that of the most recent heartbeat. It changes only under mutex.
+	lease atomic.Pointer[lease]
+	// drainState changes only under Pool.mutex.
+	drainState atomic.Int32
+	// lastUseTime is a value of readClock.
+	lastUseTime atomic.Int64
+	isUsed      chan struct{}
+	// isHeartbeatRequested makes the next heartbeat due at once.
+	isHeartbeatRequested chan struct{}
+	// renewalStartTime is the value of readClock at the first heartbeat since the last successful one, or 0.
+	renewalStartTime atomic.Int64
+	// lastDialedPool has the role that heartbeats connect as: the last one that the server accepted.
+	lastDialedPool  atomic.Pointer[rolePool]
+	startHeartbeats func()
+
+	mutex        sync.Mutex
+	leaseRenewed chan struct{}
+	connections  map[*Connection]struct{}
+}
+
+func newServer(pool *Pool, identity primary, database string) *server {
+	s := &server{
+		primary: identity, pool: pool, database: database,
+		getTLSConfig: sync.OnceValue(func() *tls.Config {
+			if host, _, err := net.SplitHostPort(identity.address); err == nil && identity.login != (auth.Login{}) {
+				return identity.login.BuildTLSConfig(host)
+			}
+			return pool.options.BuildTLSConfig(identity.address)
+		}),
+		isUsed:               make(chan struct{}, 1),
+		isHeartbeatRequested: make(chan struct{}, 1),
+		leaseRenewed:         make(chan struct{}),
+		connections:          map[*Connection]struct{}{},
+	}
+	s.ctx, s.cancel = context.WithCancelCause(pool.ctx)
+	s.lease.Store(&lease{})
+	s.lastUseTime.Store(int64(-recentUseDuration))
+	s.startHeartbeats = sync.OnceFunc(func() { go s.runHeartbeats() })
+	context.AfterFunc(s.ctx, s.interruptConnections)
+	return s
+}
+
+func (s *server) addConnection(connection *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections[connection] = struct{}{}
+	if s.ctx.Err() != nil {
+		connection.Interrupt()
+	}
+}
+
+func (s *server) removeConnection(connection *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, connection)
+}
+
+// interruptConnections unblocks the requests that wait for a silent primary.
+func (s *server) interruptConnections() {
+	s.mutex.Lock()
+	connections := slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, connection := range connections {
+		connection.Interrupt()
+	}
+}

@@ -1,0 +1,193 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// All advisory locks are on the first shard of the current layout. A session keeps one connection
+// to it for as long as it holds any. That connection is not part of the client's transaction, so
+// a transaction-level lock is released only after the commit has reached every shard.
+
+const (
+	// A waiting statement has a snapshot, for which a CREATE INDEX CONCURRENTLY of the lock's holder
+	// would wait forever. So the wait is interrupted and repeated, after the server's check for a deadlock.
+	advisoryWaitSQL = "SELECT pg_catalog.set_config('lock_timeout', '1500', true)"
+	// advisoryStateSQL returns whether the connection holds a lock, and whether that has one of pgrekey's classes.
+	advisoryStateSQL = `SELECT pg_catalog.count(*) > 0,
+		coalesce(pg_catalog.bool_or(objsubid = 2 AND classid BETWEEN 1380339267 AND 1380339299), false)
+		FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()`
+)
+
+// errAdvisoryLocksLost is not a *pgwire.Error, so it ends the session, as the loss of a server would.
+var errAdvisoryLocksLost = errors.New("the session lost its advisory locks, because their shard failed over or was retired")
+
+func getLockShard(shardMap *shardmap.Map) string { return shardMap.Current.Shards[0] }
+
+// advisoryLocks has the advisory locks of one session.
+type advisoryLocks struct {
+	view        *shardmap.View
+	client      *clientConn
+	request     *requestControl
+	transaction *transaction
+	shards      *shardConnector
+	relay       *replyRelay
+
+	// lockHolder is nil unless the session holds an advisory lock.
+	lockHolder *participant
+	// savepointCount is the number of the client's open savepoints that the transaction of lockHolder has too.
+	savepointCount int
+}
+
+// executeAdvisoryCall runs a statement with Plan.AdvisoryScope.
+func (a *advisoryLocks) executeAdvisoryCall(e *execution) error {
+	if a.lockHolder == nil {
+		err := a.shards.runWithRetry(func(shardMap *shardmap.Map) error {
+			connection, err := a.shards.acquireConnection(pool.Request{
+				Shard: getLockShard(shardMap), SettingsSQL: a.transaction.Effective.SettingsSQL, IsDedicated: true,
+			})
+			if err != nil {
+				return err
+			}
+			a.lockHolder = &participant{shards: a.shards, connection: connection, shard: getLockShard(shardMap)}
+			a.request.addParticipant(a.lockHolder)
+			a.shards.advisoryLockShard = a.lockHolder.shard
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	outputStart := len(a.client.output)
+	err := a.attemptAdvisoryCall(e)
+	for ; pgwire.GetCode(err) == codeLockNotAvailable && !a.transaction.Effective.HasLockTimeout; err = a.attemptAdvisoryCall(e) {
+		a.client.output = a.client.output[:outputStart]
+	}
+	if stateErr := a.releaseUnusedLockHolder(); stateErr != nil {
+		a.client.output = a.client.output[:outputStart]
+		return stateErr
+	}
+	return refuseRetry(err)
+}
+
+func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
+	p, st := a.lockHolder, e.portal.statement
+	if p.oids == nil {
+		if err := p.loadOIDMap(false); err != nil {
+			return err
+		}
+	}
+	if err := p.beginCancelableBatch(); err != nil {
+		return err
+	}
+	isOpen := p.connection.GetStatus() != pool.StatusIdle
+	if !isOpen && st.plan.AdvisoryScope == sqlroute.ScopeTransaction {
+		isOpen, a.savepointCount = true, 0
+		p.queueCommand("BEGIN ISOLATION LEVEL READ COMMITTED")
+	}
+	if isOpen {
+		for a.savepointCount < a.transaction.CountSavepoints() {
+			a.savepointCount++
+			p.queueSingleUseCommand(formatAdvisorySavepoint(a.savepointCount))
+		}
+		p.queueCommand(createSavepointSQL)
+	}
+	if !a.transaction.Effective.HasLockTimeout {
+		p.queueCommand(advisoryWaitSQL)
+	}
+	p.connection.QueueBind("", pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.getClientParameterTypes(), IsSingleUse: true},
+		&e.portal.arguments)
+	if e.needsDescription {
+		p.connection.QueueDescribe(pgwire.ObjectPortal, "")
+	}
+	p.connection.QueueExecute("", 0)
+	p.markStatement()
+	p.sendBatch()
+	e.participants, e.outputStart = append(e.participantArray[:0], p), len(a.client.output)
+	err := a.relay.relayReply(e, p)
+	if p.connection.GetStatus() == pool.StatusFailed {
+		_ = p.runCommands(undoSavepointSQL) // releaseUnusedLockHolder reports a failure.
+	}
+	return err
+}
+
+// releaseUnusedLockHolder returns the connection of the advisory locks to the pool if it holds none.
+func (a *advisoryLocks) releaseUnusedLockHolder() error {
+	values, err := a.lockHolder.connection.Query(advisoryStateSQL)
+	switch {
+	case err != nil:
+		return a.endSessionWithoutLocks(fmt.Errorf("%w: %s", errAdvisoryLocksLost, err.Error()))
+	case values[1] == "t":
+		return a.endSessionWithoutLocks(errors.New("advisory lock classes 1380339267 to 1380339299 are reserved for pgrekey"))
+	case values[0] == "f":
+		a.releaseHolder()
+	}
+	return nil
+}
+
+// checkAdvisoryLocks precedes each statement of a session that holds a lock.
+func (a *advisoryLocks) checkAdvisoryLocks() error {
+	if p := a.lockHolder; !p.connection.IsAlive() || p.shard != getLockShard(a.view.GetState().Map) {
+		return a.endSessionWithoutLocks(errAdvisoryLocksLost)
+	}
+	return nil
+}
+
+// endSessionWithoutLocks sends cause to the client, and returns it.
+func (a *advisoryLocks) endSessionWithoutLocks(cause error) error {
+	a.dropAdvisoryLocks()
+	a.client.sendMessage(convertError(pgwire.NewError(codeAdminShutdown, "%v", cause), pgwire.SeverityFatal))
+	return errors.Join(cause, a.client.flushOutput())
+}
+
+// endAdvisoryTransaction releases the transaction-level locks. checkAdvisoryLocks reports a failure.
+func (a *advisoryLocks) endAdvisoryTransaction() {
+	if p := a.lockHolder; p != nil && p.connection.GetStatus() != pool.StatusIdle {
+		a.releaseLocks("COMMIT")
+	}
+}
+
+func formatAdvisorySavepoint(depth int) string { return fmt.Sprint("SAVEPOINT pgrekey_depth_", depth) }
+
+// releaseSavepoints follows the client's RELEASE. The names are reused, and a later savepoint hides an earlier one.
+func (a *advisoryLocks) releaseSavepoints() {
+	a.savepointCount = min(a.savepointCount, a.transaction.CountSavepoints())
+}
+
+// rollBackLocks follows a ROLLBACK TO or an error, and releases the transaction-level locks since the client's last open savepoint.
+func (a *advisoryLocks) rollBackLocks() {
+	if a.lockHolder == nil || a.lockHolder.connection.GetStatus() == pool.StatusIdle {
+		return
+	}
+	if depth := a.transaction.CountSavepoints(); depth == 0 {
+		a.endAdvisoryTransaction()
+	} else if depth <= a.savepointCount {
+		a.savepointCount = depth
+		a.releaseLocks("ROLLBACK TO " + formatAdvisorySavepoint(depth))
+	}
+}
+
+// releaseLocks runs sql, and returns the connection to the pool if no lock remains.
+func (a *advisoryLocks) releaseLocks(sql string) {
+	if values, err := a.lockHolder.connection.Query(sql + "; " + advisoryStateSQL); err == nil && values[0] == "f" {
+		a.releaseHolder()
+	}
+}
+
+// dropAdvisoryLocks releases every lock by closing its connection.
+func (a *advisoryLocks) dropAdvisoryLocks() {
+	if p := a.lockHolder; p != nil {
+		p.connection.Interrupt()
+		a.releaseHolder()
+	}
+}
+
+func (a *advisoryLocks) releaseHolder() {
+	a.lockHolder.releaseConnection()
+	a.lockHolder, a.shards.advisoryLockShard = nil, ""
+}

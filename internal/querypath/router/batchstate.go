@@ -1,0 +1,123 @@
+package router
+
+import (
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+)
+
+// This file tracks the reply to a batch. It does no I/O.
+
+const noStep = -1
+
+// batch is one round trip: a list of statements, called steps, of which the client sees at most one.
+type batch struct {
+	stepCount, completedCount int
+	// statementStep is the index of the step that the client sees, or noStep.
+	statementStep int
+	// effectCheckStep is the index of the step whose result is hasTransactionID, or noStep.
+	effectCheckStep  int
+	hasTransactionID bool
+	// commitsWrite is true if the batch can make a write durable.
+	commitsWrite bool
+	// isLoggedWrite is true if the last step is loggedWriteCheckSQL, whose result is hasCheckedPostmaster.
+	isLoggedWrite, hasCheckedPostmaster bool
+	// seesLaterCommits is true if the batch writes or locks rows, so that its answer can depend on commits after its snapshot.
+	seesLaterCommits bool
+	// readsSequence is sqlroute.Plan.ReadsSequence of the client's statement.
+	readsSequence bool
+	// hasOwnLockTimeout is true if a lock timeout is the router's, not the client's.
+	hasOwnLockTimeout bool
+	// probesLocks is true if that timeout is probeLockTimeoutSQL.
+	probesLocks bool
+	isReading   bool
+	// reportsEntries is true if the client's statement can report lookup entries.
+	reportsEntries bool
+	// keyCheck is nil unless it can report supplied keys.
+	keyCheck *keyCheck
+	// hidesDescription is true if the client does not get this participant's RowDescription or NoData.
+	hidesDescription bool
+	// columns is nil unless the rows can contain OIDs.
+	columns []resultColumn
+	// completion is the message that ended the client's statement.
+	completion      pgwire.Message
+	completionArray [32]byte
+	serverError     *pgwire.Error
+	connectionError error
+	// conflictReports is nil unless the statement has a fence.ReportLevel.
+	conflictReports *conflictReports
+	// commitReport is nil until the shard has sent one.
+	commitReport *visibility.Report
+	// pendingMessages were read by waitForReport.
+	pendingMessages []pgwire.Message
+	// holdReleaseStep is the index of the step that ends a commitHold, or noStep.
+	holdReleaseStep int
+}
+
+func newBatch() batch {
+	return batch{statementStep: noStep, effectCheckStep: noStep, holdReleaseStep: noStep}
+}
+
+// markStatement counts the messages that were just queued as the step that the client sees.
+func (b *batch) markStatement() {
+	b.statementStep = b.stepCount
+	b.stepCount++
+}
+
+// recordCompletion counts the step that message, a CommandComplete or PortalSuspended, ends.
+func (b *batch) recordCompletion(message pgwire.Message) (endsCommitHold bool) {
+	switch b.completedCount {
+	case b.statementStep:
+		b.completion = append(b.completionArray[:0], message...)
+	case b.holdReleaseStep:
+		endsCommitHold = true
+	case b.effectCheckStep:
+		b.hasTransactionID = parseRowCount(message) > 0
+	case b.stepCount - 1:
+		b.hasCheckedPostmaster = b.isLoggedWrite && parseRowCount(message) > 0
+	}
+	b.completedCount++
+	return endsCommitHold
+}
+
+// recordServerError keeps the first ErrorResponse.
+func (b *batch) recordServerError(message pgwire.Message) {
+	if b.serverError == nil {
+		b.serverError = pgwire.DecodeError(message)
+	}
+}
+
+// isClientMessage reports whether a description, row or notice that arrives now belongs to the client's statement.
+func (b *batch) isClientMessage(messageType byte) bool {
+	if b.serverError != nil { // A message was refused, so the reply has a gap.
+		return false
+	}
+	return b.completedCount == b.statementStep || messageType == pgwire.TypeNoticeResponse && b.completedCount > b.statementStep
+}
+
+// failRefusedReply makes the batch fail with cause, for which one of its messages was discarded.
+func (b *batch) failRefusedReply(cause error) {
+	if b.serverError == nil {
+		b.serverError = convertError(cause, pgwire.SeverityError)
+	}
+	if b.commitsWrite || b.serverError == nil {
+		b.serverError = newOutcomeUnknownError(cause)
+	}
+}
+
+// storeReport reports whether message is a visibility.Report.
+func (b *batch) storeReport(message pgwire.Message) bool {
+	if pgwire.FindNoticeField(message, pgwire.FieldCode) != visibility.CodeReport {
+		return false
+	}
+	b.commitReport = visibility.ParseReport(pgwire.FindNoticeField(message, pgwire.FieldMessage))
+	return true
+}
+
+func (b *batch) isSuspended() bool {
+	return b.completion != nil && b.completion.GetType() == pgwire.TypePortalSuspended
+}
+
+func (b *batch) hasMatchedRows() bool { return parseRowCount(b.completion) > 0 }
+
+// hasEffect requires a successful batch with queueEffectCheck. A write to a foreign table has a row count but no transaction ID.
+func (b *batch) hasEffect() bool { return b.hasTransactionID || b.hasMatchedRows() }

@@ -1,0 +1,240 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/shard/twophase"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// No server sees a deadlock whose cycle crosses shards. Every such cycle has a transaction that
+// waits on one shard while it has locks on another, so those waits have a timeout. It is random,
+// so that only one transaction of the cycle times out. Package lockwatch finds most cycles earlier.
+const (
+	// minLockTimeout applies to a statement that holds no earlier locks, which the router repeats.
+	minLockTimeout = 500 * time.Millisecond
+	// minPinnedLockTimeout ends the transaction, so it exceeds the time for which a cut can hold the lock's owner.
+	minPinnedLockTimeout = 2 * time.Second
+	lockTimeoutSpread    = time.Second
+)
+
+// disableSessionTimeoutSQL is disableTimeoutSQL for COMMIT PREPARED, which runs after every SET LOCAL has ended and allows no new one.
+const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
+
+var errSuspectedDeadlock = newRetryableError(
+	"suspected deadlock across shards: the transaction waited over %s for a lock on one shard while it held locks on another",
+	minPinnedLockTimeout)
+
+func (tx *transaction) formatLockTimeout() string {
+	timeout := minLockTimeout
+	if tx.Pinned != nil {
+		timeout = minPinnedLockTimeout
+	}
+	return fmt.Sprintf("SET LOCAL lock_timeout = %d", (timeout + rand.N(lockTimeoutSpread)).Milliseconds())
+}
+
+// commitCoordinator commits the pinned participants of a transaction atomically.
+type commitCoordinator struct {
+	router      *router
+	client      *clientConn
+	request     *requestControl
+	transaction *transaction
+	portals     *portalSet
+	shards      *shardConnector
+	lookups     *lookupClient
+	steps       stepRunner
+}
+
+// commitPinned ends the pinned transaction. Neither a CancelRequest nor a cut interrupts it.
+func (c *commitCoordinator) commitPinned() error {
+	if err := c.lookups.storeLookupEntries(); err != nil {
+		return err
+	}
+	tx := c.transaction
+	switch {
+	case c.request.markCommitting(tx.Pinned):
+		return errBlockedCut
+	case !tx.canContinue():
+		return errTransactionLost
+	case len(tx.Pinned) == 1:
+		return tx.Pinned[0].commitTransaction(c.client)
+	}
+	return c.commitAcrossShards()
+}
+
+// commitTransaction ends a transaction that has no other participant.
+func (p *participant) commitTransaction(client *clientConn) error {
+	p.hasRetrySavepoint = false
+	p.beginBatch()
+	p.queueCommand(disableTimeoutSQL)
+	if p.queuesNotifications {
+		p.queueCommand(twophase.SendOwnNotificationsSQL)
+	}
+	if p.isMigrating || !p.blockingTime.IsZero() { // Another process can terminate such a transaction.
+		p.queueCommand(postgres.CommitGuard)
+	}
+	p.statementStep, p.commitsWrite, p.seesLaterCommits = p.stepCount, true, true
+	p.queueCommand("COMMIT")
+	p.sendBatch()
+	p.relayNotices(client)
+	if err := p.getResult(); err != nil {
+		// The violation of a deferred constraint is a read.
+		return refuseRetry(p.confirmResult())
+	}
+	return nil
+}
+
+// relayNotices reads the reply of a batch without rows, in which a deferred trigger can raise notices.
+func (p *participant) relayNotices(client *clientConn) {
+	for message := p.readMessage(); message != nil; message = p.readMessage() {
+		client.output = append(client.output, message...)
+	}
+}
+
+// commitAcrossShards succeeds only when every shard has committed, so that the client's next read sees every part.
+func (c *commitCoordinator) commitAcrossShards() error {
+	tx := c.transaction
+	moveNotifierFirst(tx.Pinned)
+	notifications, err := readQueuedNotifications(tx.Pinned)
+	if err != nil {
+		return err
+	}
+	participants := make([]twophase.Participant, len(tx.Pinned))
+	for index, p := range tx.Pinned {
+		participants[index] = committer{p, c.client}
+		if c.transaction.Initial.HasStatementTimeout {
+			p.connection.ForgetSettings()
+		}
+	}
+	coordinator, commit := tx.Pinned[0].shard, twophase.NewTransaction(participants)
+	tx.Pinned[0].watchCoordinator()
+	addTags(commit, c.router.View.GetState().Map, tx.Pinned)
+	if err := commit.Prepare(c.listCommitPrologue(), c.router.finishedCommits.takeCommits(coordinator)); err != nil {
+		return refuseRetry(err)
+	}
+	if !tx.Pinned[0].connection.IsAlive() { // The outcome is still known.
+		commit.Abort()
+		return errTransactionLost
+	}
+	if err := commit.Decide(); err != nil {
+		return newOutcomeUnknownError(err)
+	}
+	unfinishedShards := commit.Finish()
+	notifications.sendNotifications()
+	c.portals.closePortals()
+	tx.UnpinParticipants(pinnedShards{}, 0)
+	deadline := time.Now().Add(c.router.HoldTimeout)
+	for _, shard := range unfinishedShards {
+		for err := c.repeatFinish(commit, shard); err != nil; err = c.repeatFinish(commit, shard) {
+			if time.Now().After(deadline) || timeutil.Sleep(c.request.routerCtx, maxRetryDelay) != nil {
+				return pgwire.NewError(codeOutcomeUnknown,
+					"the transaction has committed, but its part on shard %s is not visible yet: %v", shard, err).
+					AddHint("Do not retry it. The shard commits its part when it is available again.")
+			}
+		}
+	}
+	c.router.finishedCommits.addCommit(coordinator, commit.Secret)
+	return nil
+}
+
+// listCommitPrologue checks the deferred constraints, which can wait for locks. It then restores
+// the role of the connection, because only the role that prepared a transaction may commit it.
+func (c *commitCoordinator) listCommitPrologue() []string {
+	tx := c.transaction
+	prologue := []string{disableTimeoutSQL, "SET CONSTRAINTS ALL IMMEDIATE"}
+	if c.transaction.Initial.HasStatementTimeout {
+		prologue[0] = disableSessionTimeoutSQL
+	}
+	if !tx.Effective.HasLockTimeout {
+		prologue = slices.Insert(prologue, 0, tx.formatLockTimeout())
+	}
+	if tx.Effective == c.transaction.Initial {
+		return prologue
+	}
+	for _, name := range []string{"session_authorization", "role"} {
+		isNamed := func(setting sqlroute.Setting) bool { return setting.Name == name }
+		if index := slices.IndexFunc(c.transaction.Initial.Settings, isNamed); index >= 0 {
+			prologue = append(prologue, txn.FormatSetting(c.transaction.Initial.Settings[index], true))
+		} else if slices.ContainsFunc(tx.Effective.Settings, isNamed) {
+			prologue = append(prologue, txn.FormatSetting(sqlroute.Setting{Name: name, IsReset: true}, true))
+		}
+	}
+	return prologue
+}
+
+// repeatFinish returns nil once shard has durably committed its part, whether by this call or by an agent.
+func (c *commitCoordinator) repeatFinish(commit *twophase.Transaction, shard string) error {
+	connection, err := c.router.pool.Acquire(c.request.routerCtx, pool.Request{
+		Shard: shard, User: c.shards.user, SettingsSQL: c.transaction.Initial.SettingsSQL + disableSessionTimeoutSQL,
+	})
+	if err != nil {
+		return err
+	}
+	defer connection.Release()
+	if _, err = connection.Query(commit.FormatCommit(shard)); twophase.IsFinishedError(pgwire.GetCode(err)) {
+		_, err = connection.Query(twophase.ConfirmationSQL)
+	}
+	return err
+}
+
+// committer implements twophase.Participant.
+type committer struct {
+	*participant
+	client *clientConn
+}
+
+func (c committer) Send(statements ...string) {
+	c.sendCommands(statements...)
+	c.hasOwnLockTimeout, c.seesLaterCommits = !c.shards.transaction.Effective.HasLockTimeout, true
+}
+
+// Receive classifies an error as one of a transaction that has not been decided.
+func (c committer) Receive() error {
+	c.relayNotices(c.client)
+	err := c.getResult()
+	switch {
+	case err == nil:
+		return nil
+	case c.connection.IsCommitNotReplicated():
+		return &transientError{cause: postgres.ErrCommitNotReplicated}
+	case c.serverError == nil || c.serverError.Routine != "MarkAsPreparing":
+		return c.confirmResult() // The violation of a deferred constraint is a read.
+	case c.serverError.Code == codeOutOfMemory:
+		return &transientError{cause: errors.New("shard " + c.shard + " has reached max_prepared_transactions")}
+	}
+	return pgwire.NewError(codeNotSupported, "the transaction writes on several shards, but shard %s cannot prepare it: %s", c.shard,
+		c.serverError.Message).
+		AddHint("Set max_prepared_transactions to 100 or more on every server of every shard, and restart them.")
+}
+
+// finishedCommits has, by coordinator, the secrets of the transactions whose decisions can be deleted.
+type finishedCommits struct {
+	mutex   sync.Mutex
+	secrets map[string][]string
+}
+
+func (f *finishedCommits) addCommit(coordinator, secret string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.secrets == nil {
+		f.secrets = map[string][]string{}
+	}
+	f.secrets[coordinator] = append(f.secrets[coordinator], secret)
+}
+
+func (f *finishedCommits) takeCommits(coordinator string) []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	defer delete(f.secrets, coordinator)
+	return f.secrets[coordinator]
+}

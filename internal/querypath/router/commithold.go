@@ -1,0 +1,149 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+)
+
+const releasePortalName = "pgrekey_release"
+
+// commitHold delays new cross-shard commits on the shards of one attempt, on the connections that will run its statement.
+type commitHold struct {
+	*visibilityCheck
+	// unused has, by shard, the participants that the statement has not been sent to.
+	unused map[string]*participant
+	// reports has the last probe of each shard.
+	reports map[string]*visibility.Report
+}
+
+// waitForCommits returns when no transaction has committed on only some of shards.
+// It acquires every connection first, in the order of sendToAllTargets, so that no hold waits for the pool.
+func (h *commitHold) waitForCommits(shards []string) error {
+	h.unused, h.reports = map[string]*participant{}, map[string]*visibility.Report{}
+	for _, shard := range slices.Sorted(slices.Values(shards)) {
+		p, err := h.shards.acquireTarget(h.execution, shard)
+		if err != nil {
+			return err
+		}
+		h.unused[shard] = p
+	}
+	var prober visibility.Prober
+	for startTime := time.Now(); ; time.Sleep(time.Since(startTime) / 8) {
+		reports, err := h.probeShards()
+		if err != nil {
+			return err
+		}
+		residue := visibility.ComputeResidue(reports)
+		switch prober.EvaluateRound(reports, h.shards.router.lostCommits.explainsResidue(residue), time.Since(startTime)) {
+		case visibility.VerdictProbe:
+		case visibility.VerdictRun:
+			return nil
+		case visibility.VerdictRelease:
+			return errPartialCommit
+		case visibility.VerdictLostCommit:
+			return h.acceptLostCommit(residue, shards)
+		}
+	}
+}
+
+func (h *commitHold) probeShards() (reports []*visibility.Report, err error) {
+	for _, p := range h.unused {
+		p.beginBatch()
+		p.holdsCommits = true
+		p.queueTextStep(visibility.HoldSQL, h.shardSet)
+		p.sendBatch()
+	}
+	for shard, p := range h.unused {
+		p.drainBatch()
+		err = cmp.Or(err, p.getResult())
+		reports, h.reports[shard] = append(reports, p.commitReport), p.commitReport
+	}
+	return reports, err
+}
+
+// acceptLostCommit first rules out a deposed primary, which also lacks commits.
+func (h *commitHold) acceptLostCommit(residue int64, shards []string) error {
+	for _, p := range h.unused {
+		if err := p.confirmResult(); err != nil {
+			return err
+		}
+	}
+	h.shards.router.Logger.Error("a shard has lost its part of a commit, as in a restore from a backup", "shards", shards)
+	h.shards.router.lostCommits.addResidue(residue)
+	return nil
+}
+
+// getReport returns nil if h is nil.
+func (h *commitHold) getReport(shard string) *visibility.Report {
+	if h == nil {
+		return nil
+	}
+	return h.reports[shard]
+}
+
+// takeHeldParticipant returns the connection that holds the commits of shard, or nil. c may be nil.
+func (c *visibilityCheck) takeHeldParticipant(shard string) *participant {
+	if c == nil || c.hold == nil {
+		return nil
+	}
+	defer delete(c.hold.unused, shard)
+	return c.hold.unused[shard]
+}
+
+// releaseUnused ends the hold on the shards that did not get the statement.
+func (h *commitHold) releaseUnused() {
+	for _, p := range h.unused {
+		p.beginBatch()
+		p.queueHoldRelease()
+		p.sendBatch()
+	}
+	for _, p := range h.unused {
+		p.drainBatch()
+		p.releaseUnlessPinned()
+	}
+}
+
+// queueHoldRelease goes between the Bind of the client's statement, which plans it, and its Execute. A SELECT has its snapshot
+// by then. A write takes it next, while a released transaction still needs two round trips to commit.
+func (p *participant) queueHoldRelease() {
+	if !p.holdsCommits {
+		return
+	}
+	p.connection.QueueBind(releasePortalName, pool.Statement{SQL: visibility.ReleaseSQL}, &pgwire.Arguments{})
+	p.connection.QueueExecute(releasePortalName, 0)
+	p.connection.QueueClosePortal(releasePortalName)
+	p.holdReleaseStep = p.stepCount
+	p.stepCount++
+}
+
+const maxLostResidueCount = 4096
+
+// lostCommits has the residues that are known to be permanent. They depend on which shards a statement combines.
+type lostCommits struct {
+	mutex    sync.Mutex
+	residues map[int64]bool
+}
+
+func (l *lostCommits) explainsResidue(residue int64) bool {
+	if residue == 0 {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.residues[residue]
+}
+
+func (l *lostCommits) addResidue(residue int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.residues == nil || len(l.residues) == maxLostResidueCount {
+		l.residues = map[int64]bool{}
+	}
+	l.residues[residue] = true
+}

@@ -1,0 +1,120 @@
+package router
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// shardConnector gives a session its participants, and holds its requests while no shard accepts them.
+type shardConnector struct {
+	router      *router
+	request     *requestControl
+	transaction *transaction
+
+	memory         *sessionMemory
+	user           string
+	customSettings customSettings
+	// preferredShard answers the statements that any shard can answer, or is empty.
+	preferredShard string
+	// advisoryLockShard is the shard of advisoryLocks.lockHolder, or empty.
+	advisoryLockShard string
+	// onResultTypeChange is called when a shard reports that the result type of the running statement has changed.
+	onResultTypeChange func()
+}
+
+// getParticipant returns the pinned participant if it is on shard, or else acquires one for st in mode.
+func (c *shardConnector) getParticipant(shard string, st *statement, mode txn.Mode, mayHoldLocks bool) (*participant, error) {
+	tx := c.transaction
+	if pinned := tx.FindPinned(shard); pinned != nil {
+		return pinned, c.customSettings.checkPinned(pinned, st.plan)
+	}
+	settings := tx.Effective
+	if mode == txn.ModeJoin {
+		settings = c.transaction.Initial
+	}
+	// A pinned session must be able to finish while others wait for its locks, so it may use the reserve.
+	request := pool.Request{Shard: shard, SettingsSQL: settings.SettingsSQL}
+	request.CustomSettings = c.customSettings.buildRequest(st.plan, mode == txn.ModeJoin)
+	if tx.Pinned == nil {
+		request.MayHoldLocks, request.Tenant = mayHoldLocks, st.tenant
+	}
+	connection, err := c.acquireConnection(request)
+	if err != nil {
+		return nil, err
+	}
+	p := &participant{shards: c, connection: connection, shard: shard, mode: mode}
+	if err := p.loadOIDMap(st.plan.UsesCatalog); err != nil {
+		connection.Release()
+		return nil, err
+	}
+	c.request.addParticipant(p)
+	return p, nil
+}
+
+func (c *shardConnector) acquireTarget(e *execution, shard string) (*participant, error) {
+	if held := e.visibility.takeHeldParticipant(shard); held != nil {
+		return held, nil
+	}
+	return c.getParticipant(shard, e.portal.statement, e.mode, e.takesLock || e.mode == txn.ModeJoin || e.mode == txn.ModeCursor)
+}
+
+// acquireOutsideTransaction returns a participant for a short internal query. The caller releases it.
+func (c *shardConnector) acquireOutsideTransaction(shard string) (*participant, error) {
+	connection, err := c.acquireConnection(pool.Request{Shard: shard, SettingsSQL: c.transaction.Initial.SettingsSQL})
+	return &participant{shards: c, connection: connection, shard: shard}, err
+}
+
+// acquireConnection completes request with the session's role and state. A switchover waits for
+// the connections in use, so it must admit the requests that their session needs to release them.
+func (c *shardConnector) acquireConnection(request pool.Request) (*pool.Connection, error) {
+	request.User = c.user
+	if request.CustomSettings == nil {
+		request.CustomSettings = c.customSettings.getRequest(nil)
+	}
+	request.IsInTransaction = c.transaction.Pinned != nil || c.advisoryLockShard == request.Shard
+	connection, err := c.router.pool.Acquire(c.request.ctx, request)
+	if err != nil {
+		return nil, classifyPoolError(err)
+	}
+	return connection, nil
+}
+
+// joinShard opens the transaction on shard and pins that connection.
+func (c *shardConnector) joinShard(shard string) (*participant, error) {
+	tx := c.transaction
+	p, err := c.getParticipant(shard, &statement{plan: &sqlroute.Plan{}}, txn.ModeJoin, true)
+	if err != nil {
+		return nil, err
+	}
+	p.beginBatch()
+	tx.queueReplay(p)
+	p.sendBatch()
+	p.drainBatch()
+	if err := p.getResult(); err != nil {
+		p.releaseConnection()
+		return nil, err
+	}
+	tx.Pinned = append(tx.Pinned, p)
+	return p, nil
+}
+
+// selectAnyShard returns a shard that has the schema. The choice is stable until a request
+// is held or the shard stops answering, which must not delay the statements of other shards.
+func (c *shardConnector) selectAnyShard(shardMap *shardmap.Map) string {
+	if pinned := c.transaction.Pinned; pinned != nil {
+		return pinned[0].shard
+	}
+	if layout := shardMap.GetServingLayout(); !layout.HasShard(c.preferredShard) || c.router.pool.IsUnresponsive(c.preferredShard) {
+		candidates := slices.DeleteFunc(slices.Clone(layout.Shards), c.router.pool.IsUnresponsive)
+		if len(candidates) == 0 {
+			candidates = layout.Shards
+		}
+		c.preferredShard = candidates[rand.IntN(len(candidates))]
+	}
+	return c.preferredShard
+}

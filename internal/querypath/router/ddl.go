@@ -1,0 +1,101 @@
+package router
+
+import (
+	"strings"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/schema/migration"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// maxStageTimeout ends the wait of a client whose other connection blocks the move with an open transaction.
+const maxStageTimeout = time.Hour
+
+// ddlRunner runs the DDL statements of a session.
+type ddlRunner struct {
+	router      *router
+	request     *requestControl
+	transaction *transaction
+	shards      *shardConnector
+	migrator    *migrator
+	preparer    *statementPreparer
+	control     *transactionControl
+}
+
+// executeDDL returns the statement's command tag.
+func (d *ddlRunner) executeDDL(st *statement, isLast bool) (tag string, err error) {
+	tx := d.transaction
+	isAlone := tx.IsSingleStatement(isLast)
+	switch {
+	case d.router.Credentials.IsRouterOnly(): // A migration runs a script as the shards' administrator, and writes the map.
+		return "", pgwire.NewError(codeNotSupported, "this router's credentials do not allow %s", st.plan.CommandTag).
+			AddHint("Run migrations through a router that has the cluster's credentials.")
+	case tx.KeepsSnapshot():
+		return "", pgwire.NewError(codeNotSupported, "DDL is not supported in a %s transaction", strings.ToUpper(tx.IsolationLevel)).
+			AddHint("Use READ COMMITTED.")
+	case tx.IsReadOnly:
+		return "", pgwire.NewError(codeReadOnlyTransaction, "cannot execute %s in a read-only transaction", st.plan.CommandTag)
+	case st.plan.DDL.BuildsIndexConcurrently && !isAlone:
+		return "", pgwire.NewError(codeActiveTransaction, "CREATE INDEX CONCURRENTLY cannot run inside a transaction block")
+	}
+	if err := d.beginMigration(st); err != nil {
+		return "", d.migrator.convertMigrationError(err)
+	}
+	if st.plan.DDL.BuildsIndexConcurrently {
+		tag, err = "CREATE INDEX", d.buildIndex(st.plan.DDL)
+	} else {
+		tag, err = d.transaction.migration.ExecuteStatement(d.request.ctx, transactionClient{d.migrator}, st.plan.DDL)
+	}
+	if err == nil && isLast && !tx.IsExplicit { // A refusal must precede the command tag.
+		return tag, d.control.commitTransaction()
+	}
+	return tag, d.migrator.convertMigrationError(err)
+}
+
+// beginMigration makes the transaction a migration if it is none yet, and checks st against the migration's schema.
+func (d *ddlRunner) beginMigration(st *statement) error {
+	if d.transaction.migration == nil {
+		if err := migration.CheckStatement(d.router.View.GetState().Map, st.plan.DDL); err != nil {
+			return err
+		}
+		cluster := &migration.Cluster{View: d.router.View, Store: d.router.Store, Connector: d.router.Connector}
+		begun, err := migration.WaitAndBegin(d.request.ctx, cluster, d.shards.user, d.router.HoldTimeout, d.chooseStageTimeout())
+		if err != nil {
+			return err
+		}
+		d.transaction.migration = &sessionMigration{Migration: begun, planner: sqlroute.NewPlanner()}
+	} else if len(st.plan.DDL.RetypedColumns) > 0 { // The check needs the table's present name.
+		if err := d.transaction.migration.SynchronizeSchema(d.request.ctx, transactionClient{d.migrator}); err != nil {
+			return err
+		}
+	}
+	shardMap := d.transaction.applyMigration(d.router.View.GetState().Map)
+	if err := d.preparer.refreshPlan(st, shardMap); err != nil {
+		return err
+	}
+	return migration.CheckStatement(shardMap, st.plan.DDL)
+}
+
+// chooseStageTimeout is short if the client has asked for a timeout, or has locks for which the move may wait.
+func (d *ddlRunner) chooseStageTimeout() time.Duration {
+	if tx := d.transaction; tx.Pinned != nil || tx.Effective.HasLockTimeout || tx.Effective.HasStatementTimeout {
+		return d.router.HoldTimeout
+	}
+	return maxStageTimeout
+}
+
+// buildIndex returns an error only when no shard has the index any more, or after HoldTimeout.
+func (d *ddlRunner) buildIndex(statement *sqlroute.DDL) error {
+	builder := &builderClient{migrator: d.migrator}
+	err := d.transaction.migration.BuildIndex(d.request.ctx, builder, transactionClient{d.migrator}, statement)
+	for _, p := range builder.participants {
+		p.connection.Interrupt() // It holds a session-level lock.
+		p.releaseConnection()
+	}
+	if failed := d.transaction.migration; err != nil {
+		d.control.rollBackTransaction()
+		_ = failed.WaitUntilResolved(d.request.routerCtx, d.router.HoldTimeout) // The controller continues in any case.
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// schemaDump runs the simple queries of pg_dump on one dedicated connection. pg_dump needs one snapshot, table locks,
+// prepared statements, and OIDs in their shard's order, so the router keeps no state for it and translates no OID.
+type schemaDump struct {
+	shards *shardConnector
+	relay  *replyRelay
+
+	// participant is nil before the first query. The end of the session releases it.
+	participant *participant
+}
+
+func isDumpSession(startupSettings []sqlroute.Setting) bool {
+	return slices.Contains(startupSettings, sqlroute.Setting{Name: "application_name", Value: "pg_dump"})
+}
+
+func (d *schemaDump) connectToShard(shardMap *shardmap.Map) error {
+	shard := d.shards.selectAnyShard(shardMap)
+	connection, err := d.shards.acquireConnection(pool.Request{
+		Shard: shard, SettingsSQL: d.shards.transaction.Initial.SettingsSQL, IsDedicated: true,
+	})
+	if err != nil {
+		return err
+	}
+	connection.RequireReset()
+	d.participant = &participant{shards: d.shards, connection: connection, shard: shard, oids: &oidTranslator{}}
+	d.shards.request.addParticipant(d.participant)
+	return nil
+}
+
+func (d *schemaDump) runStatements(texts []string) (err error) {
+	if d.participant == nil {
+		err = d.shards.runWithRetry(d.connectToShard)
+	}
+	for index := 0; err == nil && index < len(texts); index++ {
+		err = refuseRetry(d.runStatement(texts[index]))
+	}
+	return err
+}
+
+func (d *schemaDump) runStatement(text string) error {
+	p := d.participant
+	sql, err := d.shards.router.planner.RewriteDumpStatement(text)
+	if err == nil {
+		err = p.beginCancelableBatch()
+	}
+	if err != nil {
+		return err
+	}
+	p.connection.QueueBind("", pool.Statement{SQL: sql, IsSingleUse: true}, &pgwire.Arguments{})
+	p.connection.QueueDescribe(pgwire.ObjectPortal, "")
+	p.connection.QueueExecute("", 0)
+	p.markStatement()
+	p.sendBatch()
+	return d.relay.relayReply(&execution{
+		portal: &portal{statement: &statement{plan: &sqlroute.Plan{UsesCatalog: true}}}, isSimpleQuery: true,
+		participants: []*participant{p}, outputStart: len(d.relay.client.output),
+	}, p)
+}

@@ -1,0 +1,113 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// execution is one run of a portal, over all its attempts.
+type execution struct {
+	portal   *portal
+	rowLimit int
+	// needsDescription adds the RowDescription to the reply.
+	needsDescription, isSimpleQuery bool
+	// isLast is true if ReadyForQuery follows the statement.
+	isLast bool
+	// copy is nil unless the statement stands for a COPY.
+	copy *copyOperation
+	// declaredCursor receives the rows instead of the client, unless it is nil.
+	declaredCursor *sqlCursor
+	// isGatherStep is true for a statement that a gatherer or an evaluator has derived.
+	isGatherStep bool
+	// evaluationCount is the number of evaluations whose results the statement contains.
+	evaluationCount int
+	// isEvaluationQuery is true for the first step of an evaluator, which must lock only the rows that it returns.
+	isEvaluationQuery bool
+	stepOptions
+	statementClock
+
+	// wasHeld is true if an earlier attempt failed.
+	wasHeld    bool
+	conflicts  conflictCheck
+	rowReturns rowReturnCounts
+	contention contentionState
+	// needsCommitHold is true if the last attempt saw a part of a transaction.
+	needsCommitHold bool
+	// usesSequence lifts the read-only restriction of txn.ModeRead.
+	usesSequence bool
+	// outputStart is the offset in clientConn.output of the attempt's reply.
+	outputStart int
+	// isStreamed is true if the client has received a part of the reply, which rules out a retry.
+	isStreamed bool
+	keys       keyCheck
+
+	// The remaining fields describe the current attempt.
+	shardMap *shardmap.Map
+	// route is executor.route, which the next attempt or step overwrites.
+	route   *sqlroute.Route
+	mode    txn.Mode
+	lookups lookupReader
+	// visibility is nil unless the attempt compares snapshots.
+	visibility *visibilityCheck
+	// takesLock is true if fencesql.WriteAssertion precedes the statement.
+	takesLock bool
+	// isBuffered is true if the reply must not be streamed.
+	isBuffered bool
+	// participants has one element for each target that the statement was sent to, in order.
+	participants     []*participant
+	participantArray [1]*participant
+}
+
+func (e *execution) getKind() sqlroute.Kind { return e.portal.statement.plan.Kind }
+
+// deferCommit leaves the commit of an implicit transaction to the end of the request.
+func (e *execution) deferCommit() { e.isLast = false }
+
+// selectMode sets the fields that follow from the transaction and the route of the attempt.
+func (e *execution) selectMode(tx *transaction) (err error) {
+	e.isBuffered = e.isStep
+	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{
+		Kind: e.getKind(), Targets: e.route.Targets, IsLast: e.isLast, HasRowLimit: e.rowLimit > 0, WasHeld: e.wasHeld,
+	})
+	return err
+}
+
+func (e *execution) findTarget(shard string) *sqlroute.Target {
+	return &e.route.Targets[slices.IndexFunc(e.route.Targets, func(target sqlroute.Target) bool { return target.Shard == shard })]
+}
+
+// undoAttempt releases the connections of a failed attempt and, before a retry, restores the pinned ones.
+func (e *execution) undoAttempt(cause error) {
+	isClientLost := !isTransient(cause) && convertError(cause, pgwire.SeverityError) == nil
+	for _, p := range e.participants {
+		if isClientLost {
+			p.connection.Interrupt()
+		}
+		p.drainBatch()
+		if p.isPinned() && p.hasRetrySavepoint && (isTransient(cause) || errors.Is(cause, errSuspectedDeadlock)) {
+			p.hasRetrySavepoint = false
+			failedBatch := p.batch
+			_ = p.runCommands(undoSavepointSQL, releaseSavepointSQL) // transaction.canContinue reports a failure.
+			p.batch = failedBatch
+		}
+		p.releaseUnlessPinned()
+	}
+}
+
+// explainReadOnlyError repeats a SELECT that called nextval in txn.ModeRead.
+func (e *execution) explainReadOnlyError(tx *transaction, err error) error {
+	serverError, isFound := errors.AsType[*pgwire.Error](err)
+	if !isFound || serverError.Code != codeReadOnlyTransaction || !strings.Contains(serverError.Message, "nextval()") ||
+		e.mode != txn.ModeRead && e.mode != txn.ModeCursor || tx.IsReadOnly || e.usesSequence {
+		return err
+	}
+	// A sequence ignores rollbacks, so any transaction can advance it.
+	e.usesSequence = true
+	return &transientError{cause: err}
+}

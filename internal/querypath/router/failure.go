@@ -1,0 +1,54 @@
+package router
+
+import (
+	"errors"
+	"slices"
+)
+
+// A shard's error can come from a follower row or from a row move, which one PostgreSQL server would not have.
+
+// concludeFailure undoes an attempt that ended with err. It returns the client's error, a transientError or errNeedsRowMove.
+func (x *executor) concludeFailure(e *execution, err error) error {
+	failed := e.findFailedParticipant(err)
+	switch {
+	case failed == nil:
+	case isTransient(err):
+		err = e.conflicts.reviewUnownedRow(e, failed, err)
+		// Such a transaction has a savepoint only for conflicts. A snapshot that was refused stays stale.
+		if failed.isPinned() && x.transaction.KeepsSnapshot() && e.canConflict() {
+			err = refuseRetry(err)
+		}
+	case e.mayNeedRowMove(x.transaction) || e.conflicts.mustReview(e, failed) || canMissReturnedRow(x.transaction, failed):
+		e.undoAttempt(&transientError{cause: err})
+		return x.reviewServerError(e, failed, err)
+	}
+	e.undoAttempt(err)
+	return err
+}
+
+func (x *executor) reviewServerError(e *execution, failed *participant, cause error) error {
+	if err := e.conflicts.reviewFailure(x.shards, e, failed, cause); !errors.Is(err, cause) {
+		return err
+	}
+	if canMissReturnedRow(x.transaction, failed) {
+		if err := e.rowReturns.checkShard(x.shards, failed.shard); err != nil {
+			return err
+		}
+	}
+	if e.mayNeedRowMove(x.transaction) {
+		return errNeedsRowMove
+	}
+	return cause
+}
+
+// findFailedParticipant returns the participant whose error is err, or else the first with an error of its shard, or nil.
+func (e *execution) findFailedParticipant(err error) (failed *participant) {
+	for _, p := range slices.Backward(e.participants) {
+		if p.serverError != nil && errors.Is(err, p.serverError) {
+			return p
+		} else if p.serverError != nil {
+			failed = p
+		}
+	}
+	return failed
+}

@@ -1,0 +1,89 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/querypath/lockwatch"
+)
+
+var errDeadlock = newRetryableError("deadlock detected across shards")
+
+// watchedBatch describes a cancelable batch to the lockwatch.Monitor. It is zero for an ordinary statement of one shard.
+type watchedBatch struct {
+	startTime                           time.Time
+	holdsOtherShard, takesReferenceLock bool
+	// referenceDelay is the time after which the batch counts as waiting for the reference lock.
+	referenceDelay   time.Duration
+	isDeadlockVictim bool
+}
+
+// watchLocks follows the start of the batch of e, which takes locks.
+func (p *participant) watchLocks(e *execution) {
+	pinned, request := p.shards.transaction.Pinned, p.shards.request
+	watched := watchedBatch{
+		holdsOtherShard:    len(pinned) > 1 || len(pinned) == 1 && (pinned[0] != p || len(e.route.Targets) > 1),
+		takesReferenceLock: e.route.WritesReferenceTable || e.holdsReferenceLock,
+	}
+	if !watched.holdsOtherShard && !watched.takesReferenceLock {
+		return
+	}
+	watched.startTime = time.Now()
+	if e.contention == contentionUnknown {
+		watched.referenceDelay = lockwatch.PublicationDelay
+	}
+	request.mutex.Lock()
+	p.watched = watched
+	if e.route.WritesReferenceTable && p.blockingTime.IsZero() {
+		p.blockingTime = watched.startTime
+	}
+	request.mutex.Unlock()
+	p.shards.router.lockMonitor.AddTransaction(request)
+}
+
+// watchCoordinator keeps the agents from ending a slow commit early, as they do with that of a silent router.
+func (p *participant) watchCoordinator() {
+	request := p.shards.request
+	request.mutex.Lock()
+	p.blockingTime = cmp.Or(p.blockingTime, time.Now())
+	request.mutex.Unlock()
+	p.shards.router.lockMonitor.AddTransaction(request)
+}
+
+func (p *participant) isDeadlockVictim() bool {
+	p.shards.request.mutex.Lock()
+	defer p.shards.request.mutex.Unlock()
+	return p.watched.isDeadlockVictim
+}
+
+// ListSlowBackends implements lockwatch.Transaction.
+func (r *requestControl) ListSlowBackends(now time.Time) (backends []lockwatch.Backend, isActive bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	mayDeadlock := slices.ContainsFunc(r.participants, func(p *participant) bool { return p.mayDeadlock(now) })
+	for _, p := range r.participants {
+		isBlocking, isWatched := !p.blockingTime.IsZero(), p.isCancelable && !p.watched.startTime.IsZero()
+		isActive = isActive || isBlocking || isWatched
+		backend := lockwatch.Backend{
+			Shard: p.shard, ProcessID: p.connection.GetProcessID(), MayDeadlock: p.mayDeadlock(now),
+			WaitsForReferenceLock: isWatched && p.watched.takesReferenceLock && now.Sub(p.watched.startTime) >= p.watched.referenceDelay,
+		}
+		if mayDeadlock || backend.WaitsForReferenceLock || isBlocking && now.Sub(p.blockingTime) >= lockwatch.PublicationDelay {
+			backends = append(backends, backend)
+		}
+	}
+	return backends, isActive
+}
+
+// BreakDeadlock implements lockwatch.Transaction.
+func (r *requestControl) BreakDeadlock(now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, p := range r.participants {
+		if p.mayDeadlock(now) {
+			p.watched.isDeadlockVictim = true
+			p.cancelBatch()
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package router
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// This file reads the lookup indexes, and lookupentry.go writes them. A result is never
+// reused by another request: a row that committed before the request began has an entry by then.
+
+// lookupReader is the sqlroute.LookupResolver of one attempt.
+type lookupReader struct {
+	client   *lookupClient
+	shardMap *shardmap.Map
+	results  []lookupResult
+	// startTime precedes the first of results.
+	startTime time.Time
+	// expectedDigest is one that the only target of a write had before startTime.
+	expectedDigest int64
+	// err is the first failure. It invalidates the route.
+	err error
+}
+
+type lookupResult struct {
+	layout *shardmap.Layout
+	hashes []int64
+	ranges shardmap.RangeSet
+}
+
+// lookupClient reads and writes the lookup indexes for one session.
+type lookupClient struct {
+	transaction *transaction
+	shards      *shardConnector
+}
+
+// routeWithLookups sets e.route by the statement's values and the lookup indexes.
+func (l *lookupClient) routeWithLookups(e *execution, plan *sqlroute.Plan, request *sqlroute.Request) error {
+	tx := l.transaction
+	e.lookups = lookupReader{client: l, shardMap: e.shardMap}
+	// The shards that a lookup skips would get no predicate locks, which allows write skew. A lone read has none in a fan-out either.
+	if tx.IsolationLevel != "serializable" || tx.IsSingleStatement(e.isLast) && plan.Kind == sqlroute.KindRead {
+		request.Lookups = &e.lookups
+	}
+	if request.PreferredShard == "" && tx.Pinned != nil {
+		request.PreferredShard = tx.Pinned[0].shard
+	}
+	err := plan.Route(e.shardMap, request, e.route)
+	if e.lookups.err != nil {
+		return e.lookups.err
+	}
+	if e.route.CreatesLookupEntry {
+		e.deferCommit()
+	}
+	return err
+}
+
+// FindRanges implements sqlroute.LookupResolver.
+func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shardmap.RangeSet {
+	for _, result := range r.results {
+		if result.layout == layout && slices.Equal(result.hashes, hashes) {
+			return result.ranges
+		}
+	}
+	if r.err == nil {
+		r.err = r.client.storeLookupEntries() // The transaction must find its own rows.
+	}
+	if r.err != nil {
+		return nil
+	}
+	if r.results == nil {
+		r.startTime = time.Now()
+	}
+	ranges, err := r.client.readLookupRanges(r.shardMap, layout, hashes)
+	switch {
+	case err == nil:
+		r.results = append(r.results, lookupResult{layout, hashes, ranges})
+	case isTransient(err) && !areIndexShardsOwners(r.shardMap, layout, hashes):
+		// The fan-out does not need the failed shard.
+	case r.client.transaction.SnapshotMap != nil: // A retry would use the same map.
+		r.err = refuseRetry(err)
+	default:
+		r.err = err
+	}
+	return ranges
+}
+
+// areIndexShardsOwners reports whether each index shard of hashes owns a range.
+func areIndexShardsOwners(shardMap *shardmap.Map, layout *shardmap.Layout, hashes []int64) bool {
+	move := shardMap.Move
+	if !move.IsFencedByRange() || layout != move.Target {
+		return true
+	}
+	owners := layout.ListShards(move.ListMovedRanges())
+	return !slices.ContainsFunc(hashes, func(hash int64) bool { return !slices.Contains(owners, lookupindex.FindIndexShard(layout, hash)) })
+}
+
+// confirmLookups repeats the lookups of the statement that took a transaction's snapshot. A transaction that
+// committed between a lookup and the snapshot could otherwise be visible without its rows on another shard.
+func (l *lookupClient) confirmLookups(e *execution) error { return refuseRetry(l.repeatLookups(e)) }
+
+// repeatLookups returns a transientError if a lookup of the attempt now names other shards.
+func (l *lookupClient) repeatLookups(e *execution) error {
+	for _, result := range e.lookups.results {
+		ranges, err := l.readLookupRanges(e.lookups.shardMap, result.layout, result.hashes)
+		if err != nil {
+			return err
+		}
+		listShards := func(found shardmap.RangeSet) []string {
+			return result.layout.ListShards(sqlroute.SelectLookupRanges(e.lookups.shardMap, result.layout, found))
+		}
+		if !slices.Equal(listShards(ranges), listShards(result.ranges)) {
+			return &transientError{cause: errors.New("a concurrent write added a shard to the result of a lookup")}
+		}
+	}
+	return nil
+}
+
+// readLookupRanges returns the ranges of the entries with hashes.
+func (l *lookupClient) readLookupRanges(shardMap *shardmap.Map, layout *shardmap.Layout, hashes []int64) (shardmap.RangeSet, error) {
+	batches := lookupindex.Batches{}
+	for _, hash := range hashes {
+		batches.Add(layout, lookupindex.Entry{Hash: hash})
+	}
+	var assertedRanges []byte
+	if ranges := lookupindex.ListAssertedRanges(shardMap, layout); ranges != nil {
+		assertedRanges = ranges.AppendVarbit(nil)
+	}
+	epoch := binary.BigEndian.AppendUint64(nil, uint64(shardMap.Epoch)) //nolint:gosec // Positive.
+	ranges := shardmap.NewRangeSet(layout.CountRanges())
+	err := l.runOnIndexShards(batches, func(p *participant, batch *lookupindex.Batch) {
+		p.statementStep = p.stepCount
+		p.queueStep(pool.Statement{SQL: lookupindex.FindRangesSQL},
+			buildBinaryArguments(epoch, assertedRanges, encodeArray(pgtype.Int8OID, batch.Hashes)))
+	}, func(row pgwire.Message) {
+		// Any role can add an entry, so its range can be out of bounds.
+		if rangeIndex := int(binary.BigEndian.Uint32(row[len(row)-4:])); rangeIndex < layout.CountRanges() {
+			ranges.Add(rangeIndex)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return ranges, nil
+}
+
+// runOnIndexShards sends one idempotent batch to each shard of batches, outside the client's transaction, and then reads the replies.
+func (l *lookupClient) runOnIndexShards(batches lookupindex.Batches, queue func(*participant, *lookupindex.Batch),
+	handleRow func(pgwire.Message)) (err error) {
+	participants := make([]*participant, 0, len(batches))
+	for _, shard := range slices.Sorted(maps.Keys(batches)) {
+		var p *participant
+		if p, err = l.shards.acquireOutsideTransaction(shard); err != nil {
+			break
+		}
+		participants = append(participants, p)
+		p.beginBatch()
+		queue(p, batches[shard])
+		p.sendBatch()
+	}
+	for _, p := range participants {
+		for message := range p.readRows {
+			handleRow(message)
+		}
+		if err == nil {
+			err = p.confirmResult()
+		}
+		p.releaseConnection()
+	}
+	if pgwire.GetCode(err) == codeOutcomeUnknown {
+		return &transientError{cause: err}
+	}
+	return err
+}
+
+// encodeArray returns the binary format of a one-dimensional array without NULL.
+func encodeArray[Element int32 | int64](elementOID uint32, elements []Element) []byte {
+	elementBytes := uint32(binary.Size(Element(0))) //nolint:gosec // 4 or 8.
+	//nolint:gosec // The type has a fixed size, and the length fits.
+	encoded, _ := binary.Append(nil, binary.BigEndian, []uint32{1, 0, elementOID, uint32(len(elements)), 1})
+	for _, element := range elements {
+		// The type has a fixed size.
+		encoded, _ = binary.Append(binary.BigEndian.AppendUint32(encoded, elementBytes), binary.BigEndian, element)
+	}
+	return encoded
+}

@@ -1,0 +1,89 @@
+package router
+
+import (
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// The router does not derive entries from statements. The shard's trigger reports those that
+// it has no receipt for, whatever wrote the row, and the router stores them before the commit.
+// An autocommit write cannot wait for that, so it fails and is repeated in a transaction.
+
+// maxReportedEntryCount is the number of entries from which a transaction stores them after a statement, to bound its memory.
+const maxReportedEntryCount = 1 << 16
+
+// beginEntryReports directly precedes the client's statement, and endEntryReports follows it.
+// The reports end before the commit, because an entry that a deferred trigger needs could not be stored in time.
+func (p *participant) beginEntryReports(e *execution) {
+	if p.mode == txn.ModeJoin && e.getKind() == sqlroute.KindWrite && e.shardMap.HasLookups() &&
+		len(e.shardMap.FindLayout(p.shard).Lookups) > 0 {
+		p.reportsEntries = true
+		p.queueCommand(lookupindex.BeginReportsSQL)
+	}
+}
+
+func (p *participant) endEntryReports() {
+	if p.reportsEntries {
+		p.queueCommand(lookupindex.EndReportsSQL)
+	}
+}
+
+// collectEntry reports whether message is the report of an entry, which it adds to the transaction.
+func (p *participant) collectEntry(message pgwire.Message) bool {
+	if !p.reportsEntries || message.GetType() != pgwire.TypeNoticeResponse {
+		return false
+	}
+	entry, isReport := lookupindex.ParseReport(pgwire.FindNoticeField(message, pgwire.FieldCode),
+		pgwire.FindNoticeField(message, pgwire.FieldMessage))
+	if isReport {
+		p.reportedEntries = append(p.reportedEntries, entry)
+	}
+	return isReport
+}
+
+func (tx *transaction) countReportedEntries() (entryCount int) {
+	for _, p := range tx.Pinned {
+		entryCount += len(p.reportedEntries)
+	}
+	return entryCount
+}
+
+// storeLookupEntries makes the reported entries durable. It must succeed before the transaction commits or prepares.
+func (l *lookupClient) storeLookupEntries() error {
+	tx := l.transaction
+	if tx.countReportedEntries() == 0 {
+		return nil
+	}
+	return l.shards.runWithRetry(func(shardMap *shardmap.Map) error {
+		batches := lookupindex.Batches{}
+		for _, p := range tx.Pinned {
+			layout := shardMap.FindLayout(p.shard)
+			if layout == nil {
+				return newRetryableError("could not continue the transaction: shard %s has left the map", p.shard)
+			}
+			for _, entry := range p.reportedEntries {
+				batches.Add(layout, entry)
+			}
+		}
+		if err := l.runOnIndexShards(batches, queueEntries, func(pgwire.Message) {}); err != nil {
+			return err
+		}
+		for _, p := range tx.Pinned {
+			p.reportedEntries = nil
+		}
+		return nil
+	})
+}
+
+func queueEntries(p *participant, batch *lookupindex.Batch) {
+	p.queueCommand(beginInternalWriteSQL)
+	p.queueStep(pool.Statement{SQL: lookupindex.AddEntriesSQL},
+		buildBinaryArguments(encodeArray(pgtype.Int8OID, batch.Hashes), encodeArray(pgtype.Int4OID, batch.RangeIndexes)))
+	p.queueCommand("COMMIT")
+}

@@ -1,0 +1,182 @@
+package router
+
+import (
+	"errors"
+
+	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// This file has the order of a statement's hooks. Each function calls the next:
+//
+//  1. executeOnShards repeats an attempt after a transientError, and continues with the steps of step.go if it asks for them.
+//  2. attemptWithLookups repeats an autocommit write that needs a lookup entry in a transaction.
+//  3. attemptAtomically repeats an attempt that saw a part of a transaction.
+//  4. attemptExecution routes, selects the mode, runs and reviews one attempt. A hook that can call deferCommit
+//     must precede selectMode. A hook that can reject the result must precede finishAttempt, which pins the participants.
+//  5. queueBatch, through sendToTarget, queues the steps that one shard receives.
+
+// executeOnShards runs a statement until a shard accepts it.
+func (x *executor) executeOnShards(e *execution) (err error) {
+	e.route = &x.route
+	isAlone := x.transaction.IsSingleStatement(e.isLast)
+	defer func() {
+		if err == nil {
+			x.observer.observeStatement(e, isAlone)
+		}
+	}()
+	err = x.shards.runWithRetry(func(shardMap *shardmap.Map) error {
+		e.outputStart = len(x.client.output)
+		err := x.attemptWithLookups(e, shardMap)
+		if err == nil {
+			return nil
+		}
+		e.wasHeld, err = true, x.transaction.repeatUnlessBlocking(err)
+		// The description and the notices that precede a shard's own error belong to the reply.
+		if err = e.explainReadOnlyError(x.transaction, err); len(e.participants) != 1 || !errors.Is(err, e.participants[0].serverError) {
+			x.client.output = x.client.output[:e.outputStart]
+		}
+		if e.holdsReferenceLock {
+			return x.router.staleMapTimer.limitRetries(shardMap.Epoch, err)
+		}
+		if e.isStreamed {
+			return refuseRetry(err)
+		}
+		return err
+	})
+	if err == nil {
+		return nil
+	}
+	if sqlroute.AllowsGather(err) && !e.isStreamed {
+		return x.divideStatement(e, err)
+	}
+	err = x.executeAsSteps(e, err)
+	if serverError, isFound := errors.AsType[*pgwire.Error](err); isFound && serverError.Position != 0 {
+		return x.preparer.correctPosition(e.portal.statement, serverError)
+	}
+	return err
+}
+
+// attemptWithLookups is attemptAtomically with the steps that the lookup indexes need after it.
+func (x *executor) attemptWithLookups(e *execution, shardMap *shardmap.Map) error {
+	tx := x.transaction
+	hadSnapshot := tx.SnapshotMap != nil
+	err := x.attemptAtomically(e, shardMap)
+	if err != nil && e.mode == txn.ModeAutocommit && pgwire.GetCode(err) == lookupindex.CodeMissingEntry {
+		x.client.output = x.client.output[:e.outputStart]
+		e.deferCommit()
+		err = x.attemptAtomically(e, shardMap)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !hadSnapshot && tx.SnapshotMap != nil:
+		return x.lookups.confirmLookups(e)
+	case tx.countReportedEntries() >= maxReportedEntryCount:
+		return x.lookups.storeLookupEntries()
+	}
+	return nil
+}
+
+// attemptAtomically is attemptExecution, repeated at once under a commitHold if it sees a part of a transaction.
+func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error {
+	for {
+		hadHold := e.needsCommitHold
+		err := x.attemptExecution(e, shardMap)
+		e.needsCommitHold = errors.Is(err, errPartialCommit) || isPreparedRelocationError(err)
+		if !e.needsCommitHold || hadHold || !x.transaction.canContinue() {
+			return err
+		}
+	}
+}
+
+func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error {
+	if e.shardMap = shardMap; x.transaction.SnapshotMap != nil {
+		e.shardMap = x.transaction.SnapshotMap
+	}
+	if err := x.routeExecution(e); err != nil {
+		return err
+	}
+	// A transaction that keeps its snapshot gets rows from one shard at most.
+	if e.getKind() == sqlroute.KindLockingRead && e.route.DiscardsRows() && (!e.isStep || e.isEvaluationQuery) &&
+		!x.transaction.KeepsSnapshot() {
+		return errNeedsRowSelection
+	}
+	e.conflicts.selectLevel(e, e.route.ConflictRisk)
+	e.keys.beginAttempt(&x.router.sentinelKeys, e)
+	if err := e.selectMode(x.transaction); err != nil {
+		return err
+	}
+	if err := x.transaction.AdmitStatement(e.portal.statement.plan.GetEffects(), e.route.Targets); err != nil {
+		return err
+	}
+	if err := x.transaction.identity.checkTarget(e); err != nil {
+		return err
+	}
+	if err := x.timeSelector.selectTimeSource(e); err != nil {
+		return err
+	}
+	e.participants = e.participantArray[:0]
+	var err error
+	switch {
+	case e.canJoinBatch(x.transaction):
+		err = x.runPointRead(e)
+	case len(e.route.Targets) == 1:
+		err = x.runOnSingleShard(e)
+	default:
+		err = x.runWithContentionLock(e)
+	}
+	if err == nil {
+		err = e.conflicts.reviewSuccess(x.shards, e)
+	}
+	if err == nil {
+		err = x.transaction.clock.confirmSource(e)
+	}
+	err = e.keys.verifyAttempt(x.shards, e, err)
+	if replacement := classifyMergeError(e, err); replacement != nil {
+		e.undoAttempt(&transientError{cause: err})
+		return replacement
+	}
+	if err != nil {
+		return x.concludeFailure(e, err)
+	}
+	x.finishAttempt(e)
+	return nil
+}
+
+// queueBatch queues the client's statement between the steps of each feature. queuePrologue is first, because it opens
+// the transaction or the savepoint that undoes the others. queueEpilogue is last, because it can commit.
+// No step may follow executeWriteCheck in an autocommit write; see loggedwrite.go.
+func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.Target) {
+	b.fenceArguments.encodeValues(e.shardMap.Epoch, &target.Destination)
+	b.queuePrologue(e, p, target)
+	b.transaction.queueIsolation(p, e.portal.statement.plan)
+	b.transaction.clock.queueTime(e, p)
+	e.conflicts.queuePrologue(p, e.route.ConflictRisk)
+	p.queueVisibilityPrologue(e)
+	p.beginEntryReports(e)
+	e.keys.queueSelection(p, e.route.ReportedKeys)
+	e.rowMove.queueAuthorization(p)
+	p.bindWriteCheck(e.portal.cursorName)
+	hasOverrides := queueOverrides(e, p)
+	if e.isShardCopy() {
+		e.queueCopy(p, target)
+	} else {
+		b.queueStatement(e, p, target)
+	}
+	if hasOverrides {
+		queueOverridesEnd(p)
+	}
+	p.endEntryReports()
+	e.keys.queueSelection(p, "")
+	e.conflicts.queueEpilogue(p)
+	p.queueVisibilityEpilogue(e)
+	if e.takesLock && len(e.route.Targets) > 1 && !p.isPinned() {
+		p.queueEffectCheck()
+	}
+	p.executeWriteCheck(e.portal.cursorName)
+	queueEpilogue(p)
+}

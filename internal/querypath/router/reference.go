@@ -1,0 +1,82 @@
+package router
+
+import (
+	"errors"
+
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// errWritesReferenceTable ends an execution that must be repeated by writeReferenceTable.
+var errWritesReferenceTable = errors.New("the statement writes a reference table")
+
+// admitReferenceWrite follows the routing of a write to a reference table.
+func admitReferenceWrite(e *execution) error {
+	if !e.isStep {
+		return errWritesReferenceTable
+	}
+	e.prologueSQL = fence.FormatReferenceWriteStart(e.shardMap.Move)
+	return nil
+}
+
+func hasSameOwners(earlier, later *shardmap.Move) bool {
+	return later.IsFencedByRange() && earlier.HasSameOwners(later)
+}
+
+// referenceWriter writes a reference table on every shard.
+type referenceWriter struct {
+	steps  stepRunner
+	client *clientConn
+}
+
+// writeReferenceTable runs the statement on the leader, and stores the rows that it changed on every other shard.
+func (w *referenceWriter) writeReferenceTable(e *execution) error {
+	step := e.deriveStep(stepOptions{})
+	reply, err := w.steps.runStep(step)
+	if err != nil {
+		return err
+	}
+	var changes []string
+	var hasNewCopies bool
+	for _, message := range reply {
+		switch pgwire.FindNoticeField(message, pgwire.FieldCode) {
+		case fencesql.CodeReferenceChange:
+			changes = append(changes, pgwire.FindNoticeField(message, pgwire.FieldMessage))
+		case fencesql.CodeNewReferenceCopies:
+			hasNewCopies = true
+		default:
+			w.client.output = append(w.client.output, message...)
+		}
+	}
+	leader := step.participants[0].shard
+	computeRoute := func(shardMap *shardmap.Map, route *sqlroute.Route) {
+		if sqlroute.RouteReferenceCopies(shardMap, leader, hasNewCopies, route); len(route.Targets) == 0 { // The move has ended since.
+			sqlroute.RouteReferenceCopies(step.shardMap, leader, hasNewCopies, route)
+		}
+	}
+	if computeRoute(step.shardMap, e.route); len(e.route.Targets) == 0 {
+		return nil
+	}
+	if err := step.participants[0].runCommands(fence.FormatReferenceWriteEnd(len(changes))); err != nil || len(changes) == 0 {
+		return err
+	}
+	bound := bindInternalWrite(fencesql.ApplyReferenceChanges, changes)
+	copies := &execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute, holdsReferenceLock: true}}
+	copies.repeatsNotifications = e.portal.statement.plan.GetEffects().HasOverridableNotify
+	_, err = w.steps.runStep(copies)
+	if err == nil && step.conflicts.hasParkedRows && !hasSameOwners(step.shardMap.Move, copies.shardMap.Move) {
+		return newRetryableError("a cutover changed the owner of rows that refer to the reference table while the statement ran")
+	}
+	if pgwire.GetCode(err) == codeForeignKeyViolation && e.portal.statement.plan.CommandTag == "INSERT" {
+		return pgwire.NewError(codeNotSupported, "the copies of a reference table store its rows one at a time, "+
+			"so a row cannot refer to a later one: %v", err).
+			AddHint("Put referenced rows first, or defer the constraint.")
+	}
+	if violation, isFound := errors.AsType[*pgwire.Error](err); isFound && violation.DataTypeName != "" {
+		return explainCheckViolation(err)
+	}
+	return err
+}

@@ -1,0 +1,48 @@
+package router
+
+import (
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// confirmResult is getResult, but only accepts an answer from within the read lease.
+func (p *participant) confirmResult() error {
+	result := p.getResult()
+	var err error
+	switch ctx := p.shards.request.routerCtx; p.chooseConfirmation(result) {
+	case confirmationLease:
+		err = p.connection.ConfirmLease(ctx)
+	case confirmationRequiredLease:
+		err = p.connection.RequireLease(ctx)
+	case confirmationHeartbeat:
+		err = p.connection.ConfirmByHeartbeat(ctx)
+	case confirmationPostmasterCheck:
+		err = p.connection.ConfirmByPostmasterCheck(ctx)
+	}
+	if err != nil {
+		return p.classifyUnconfirmed(result, err)
+	}
+	return result
+}
+
+// getResult classifies the outcome of the batch, and runs its followUp.
+func (p *participant) getResult() error {
+	if p.connection.IsCommitNotReplicated() {
+		return newOutcomeUnknownError(postgres.ErrCommitNotReplicated)
+	}
+	if !p.hasFailed() {
+		return nil
+	}
+	action, err := p.classifyFailure(transactionFacts{
+		isAutocommit: p.mode == txn.ModeAutocommit, hasPinnedShards: p.shards.transaction.Pinned != nil,
+		isAborted: p.wasAborted(), isDeadlockVictim: p.isDeadlockVictim(),
+	})
+	switch action {
+	case followUpRecordRowReturn:
+		p.shards.router.rowReturnHistory.recordReturn()
+	case followUpClearStatements:
+		p.connection.ClearStatementCache()
+		p.shards.onResultTypeChange()
+	}
+	return err
+}

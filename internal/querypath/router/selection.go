@@ -1,0 +1,201 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// minSkippedCandidateCount is the number of candidates that the first list for SKIP LOCKED has beyond the LIMIT.
+const minSkippedCandidateCount = 16
+
+// errNeedsRowSelection ends an execution that must be repeated by a rowSelector.
+var errNeedsRowSelection = errors.New("the statement must select its rows before it locks or computes them")
+
+// rowSelector runs a SELECT with LIMIT as the steps of a sqlroute.RowSelection. Like PostgreSQL, it takes the
+// candidates in order, and replaces one that is locked or no longer matches with the next.
+type rowSelector struct {
+	*sqlroute.RowSelection
+	steps       stepRunner
+	client      *clientConn
+	transaction *transaction
+	preparer    *statementPreparer
+	execution   *execution
+	// candidates are the untried identities of the latest list, and isComplete is true if no other exists.
+	candidates []string
+	isComplete bool
+	isTried    map[string]bool
+	// listedCount is the LIMIT of the latest list.
+	listedCount int
+	// reply is that of the latest fetch, and fetched has the identity of each of its rows.
+	reply   []pgwire.Message
+	fetched []string
+}
+
+// classifyMergeError returns what replaces err, if a shard may have failed on a value that the client's statement does not compute.
+func classifyMergeError(e *execution, err error) error {
+	if err == nil {
+		return nil
+	}
+	serverError, isFound := errors.AsType[*pgwire.Error](err)
+	if isFound && len(e.route.Targets) > 1 && serverError.Code != codeQueryCanceled {
+		division := sqlroute.Division{ShardMap: e.shardMap, ErrorContext: serverError.Where}
+		if refusal := e.portal.statement.plan.CheckDivisible(division); refusal != nil {
+			return refusal
+		}
+	}
+	// The classes are those of data exceptions, domain constraints, scalar subqueries and PL/pgSQL.
+	code := pgwire.GetCode(err)
+	hasClass := func(class string) bool { return strings.HasPrefix(code, class) }
+	switch {
+	case isTransient(err), !slices.ContainsFunc([]string{"21", "22", "23", "P0"}, hasClass):
+		return nil
+	case e.route.DiscardsRows() && !e.isStep && !e.isStreamed && !e.takesLock:
+		return errNeedsRowSelection
+	case e.route.CastsPartialResults():
+		return sqlroute.ErrPartialCast
+	}
+	return nil
+}
+
+// selectRows runs the execution, which has been routed.
+func (r *rowSelector) selectRows() error {
+	e, st := r.execution, r.execution.portal.statement
+	selection, err := st.plan.NewRowSelection(e.shardMap, e.route, st.parameterCount)
+	if err == nil && st.parameterCount > 0 {
+		err = r.preparer.describeStatement(st) // The list of candidates may not imply the type of every parameter.
+	}
+	r.RowSelection, r.isTried = selection, map[string]bool{}
+	for err == nil && len(r.fetched) < r.RowCount && (len(r.candidates) > 0 || !r.isComplete) {
+		if len(r.candidates) == 0 {
+			err = r.listCandidates()
+		} else {
+			err = r.fetchRows(r.takeCandidates())
+		}
+	}
+	if err == nil && r.reply == nil {
+		err = r.fetchRows(nil) // It has the description, and any error of the select list.
+	}
+	if err != nil {
+		return err
+	}
+	return r.sendReply()
+}
+
+func (r *rowSelector) listCandidates() error {
+	r.listedCount = max(2*r.listedCount, r.RowCount)
+	if r.SkipsLocked {
+		r.listedCount += minSkippedCandidateCount
+	}
+	sql, values, err := r.FormatCandidates(r.listedCount)
+	if err != nil {
+		return err
+	}
+	_, identities, err := r.runStep(&execution{}, sql, values, nil)
+	r.isComplete = len(identities) < r.listedCount
+	r.candidates = slices.DeleteFunc(identities, func(identity string) bool { return r.isTried[identity] })
+	return err
+}
+
+// takeCandidates removes as many candidates as can be locked without exceeding the LIMIT.
+func (r *rowSelector) takeCandidates() []string {
+	count := min(r.RowCount-len(r.fetched), len(r.candidates))
+	// One shard applies the LIMIT itself, so it can get every consecutive candidate of the same key.
+	hasOtherKeys := func(identity string) bool { return !r.HasEqualKeys(r.candidates[0], identity) }
+	if !slices.ContainsFunc(r.fetched, hasOtherKeys) && !slices.ContainsFunc(r.candidates[:count], hasOtherKeys) {
+		for count < len(r.candidates) && !hasOtherKeys(r.candidates[count]) {
+			count++
+		}
+	}
+	taken := r.candidates[:count]
+	r.candidates = r.candidates[count:]
+	for _, identity := range taken {
+		r.isTried[identity] = true
+	}
+	return taken
+}
+
+// fetchRows runs the statement for added and for the rows that it already has, so that the shards and the merge order them all.
+func (r *rowSelector) fetchRows(added []string) error {
+	sql, values, err := r.FormatFetch(slices.Concat(r.fetched, added))
+	if err != nil {
+		return err
+	}
+	resultFormats := r.execution.portal.arguments.ResultFormats
+	if len(resultFormats) > 1 {
+		resultFormats = append(slices.Clone(resultFormats), pgwire.FormatText)
+	}
+	tx := r.transaction
+	pinnedCount := len(tx.Pinned)
+	if r.reply, r.fetched, err = r.runStep(r.execution.deriveStep(stepOptions{}), sql, values, resultFormats); err != nil {
+		return err
+	}
+	if len(r.fetched) == 0 {
+		// The transaction needs no shard on which it only skipped rows.
+		tx.UnpinParticipants(pinnedShards{}, max(pinnedCount, tx.countRetainedParticipants()))
+	}
+	if !r.SkipsLocked && len(r.fetched) < len(r.isTried) {
+		// A row has changed since the list was read, and can have another identity now.
+		r.candidates, r.isComplete, r.listedCount = nil, false, len(r.isTried)
+	}
+	return nil
+}
+
+// runStep runs sql as step, with the client's arguments and then values.
+func (r *rowSelector) runStep(
+	step *execution, sql string, values []string, formats []int16,
+) (reply []pgwire.Message, identities []string, err error) {
+	client := r.execution.portal
+	step.portal = &portal{arguments: pgwire.Arguments{
+		Values: slices.Clone(client.arguments.Values), Formats: slices.Clone(client.arguments.Formats), ResultFormats: formats,
+	}}
+	for _, value := range values {
+		step.portal.arguments.Append([]byte(value), pgwire.FormatText)
+	}
+	if step.portal.statement, err = r.preparer.createStatement(sql, encodeOIDs(nil, client.statement.valueTypes)); err != nil {
+		return nil, nil, err
+	}
+	step.portal.statement.isSingleUse = true // Only a custom plan searches the arrays by hash.
+	if reply, err = r.steps.runStep(step); err != nil {
+		return nil, nil, err
+	}
+	var row pgproto3.DataRow
+	for _, message := range reply {
+		if message.GetType() == pgwire.TypeDataRow {
+			if err := row.Decode(message.GetBody()); err != nil {
+				return nil, nil, err
+			}
+			identities = append(identities, string(row.Values[len(row.Values)-1]))
+		}
+	}
+	return reply, identities, nil
+}
+
+// sendReply sends the latest fetch without its last column and without the rows of the OFFSET.
+func (r *rowSelector) sendReply() (err error) {
+	rowIndex := 0
+	var row pgproto3.DataRow
+	for _, message := range r.reply {
+		switch message.GetType() {
+		case pgwire.TypeRowDescription:
+			err = r.client.sendRowDescription(message, func(fields []pgproto3.FieldDescription) []pgproto3.FieldDescription {
+				return fields[:len(fields)-1]
+			})
+		case pgwire.TypeDataRow:
+			_ = row.Decode(message.GetBody()) // runStep has decoded it.
+			if rowIndex++; rowIndex > r.Offset {
+				r.client.sendMessage(&pgproto3.DataRow{Values: row.Values[:len(row.Values)-1]})
+			}
+		case pgwire.TypeCommandComplete: // Its count includes the rows of the OFFSET.
+		default:
+			r.client.output = append(r.client.output, message...)
+		}
+	}
+	r.client.sendCommandTag(formatCommandTag(selectCommandTag, max(0, rowIndex-r.Offset)))
+	return err
+}

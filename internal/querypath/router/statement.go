@@ -1,0 +1,220 @@
+package router
+
+import (
+	"bytes"
+	"encoding/binary"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/querypath/oidmap"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// fenceParameterTypes follow the client's parameter types.
+var fenceParameterTypes = [...]uint32{pgtype.Int8OID, pgtype.Int4OID, pgtype.VarbitOID}
+
+// relativeTimePattern matches the constants that PostgreSQL evaluates once, at Parse.
+var relativeTimePattern = regexp.MustCompile(`(?i)'\s*(?:now|today|tomorrow|yesterday)\b`)
+
+// statement is a prepared statement of the client.
+type statement struct {
+	plan *sqlroute.Plan
+	// planner and searchPath are those that plan was made with.
+	planner        *sqlroute.Planner
+	searchPath     sqlroute.SearchPath
+	parameterCount int
+	// parameterTypes has parameterCount elements. Zero lets the shard infer the type.
+	parameterTypes []uint32
+	// valueTypes is parameterTypes with the user-defined types that a shard has inferred.
+	valueTypes []uint32
+	// shardParameterTypes is the wire form of parameterTypes and fenceParameterTypes.
+	shardParameterTypes string
+	// isSingleUse keeps the statement out of the connections' caches.
+	isSingleUse bool
+	// parameterDescription and rowDescription are complete messages, or nil until describeStatement.
+	parameterDescription, rowDescription pgwire.Message
+	// describedVersion is the shardmap.Map.SchemaVersion at which rowDescription was last right, or unknownVersion.
+	describedVersion int64
+	// canReturnEmbeddedOIDs is true if a binary value of a column of rowDescription can contain an OID.
+	canReturnEmbeddedOIDs bool
+	// tenant is the pool.Request.Tenant of the latest execution.
+	tenant uint64
+	// hasOversizedReply is true once a reply was too large for a readBatch.
+	hasOversizedReply bool
+	charge            planCharge
+}
+
+// statementPreparer plans and describes statements.
+type statementPreparer struct {
+	view        *shardmap.View
+	transaction *transaction
+	shards      *shardConnector
+	migrator    *migrator
+	cursors     cursorSet
+}
+
+// createStatement plans sql. declaredTypes has four bytes for each OID.
+func (sp *statementPreparer) createStatement(sql string, declaredTypes []byte) (*statement, error) {
+	searchPath := sp.transaction.Effective.SearchPath
+	plan, err := sp.migrator.planStatement(searchPath, sql)
+	if err != nil {
+		return nil, err
+	}
+	created := &statement{
+		plan: plan, planner: sp.migrator.getPlanner(), searchPath: searchPath,
+		parameterCount: max(plan.ParameterCount, len(declaredTypes)/4),
+	}
+	if limit := pgwire.MaxParameterCount - len(fenceParameterTypes); created.parameterCount > limit {
+		return nil,
+			pgwire.NewError(codeLimitExceeded, "the statement has %d parameters, but the limit is %d", created.parameterCount, limit)
+	}
+	created.parameterTypes = make([]uint32, created.parameterCount)
+	for index := range len(declaredTypes) / 4 {
+		created.parameterTypes[index] = binary.BigEndian.Uint32(declaredTypes[4*index:])
+	}
+	created.valueTypes = slices.Clone(created.parameterTypes)
+	created.encodeShardParameterTypes()
+	return created, nil
+}
+
+// createSimpleStatement is createStatement for the text of a simple query, which has no parameters and runs once.
+func (sp *statementPreparer) createSimpleStatement(sql string) (*statement, error) {
+	created, err := sp.createStatement(sql, nil)
+	if err != nil {
+		return nil, err
+	}
+	if created.parameterCount > 0 {
+		return nil, pgwire.NewError(codeUndefinedParameter, "there is no parameter $%d", created.parameterCount)
+	}
+	created.isSingleUse = true
+	return created, nil
+}
+
+func hasRelativeTime(sql string) bool {
+	return strings.Contains(sql, "'") && relativeTimePattern.MatchString(sql)
+}
+
+func (st *statement) encodeShardParameterTypes() {
+	st.shardParameterTypes = string(encodeOIDs(encodeOIDs(make([]byte, 0, 64), st.parameterTypes), fenceParameterTypes[:]))
+}
+
+// encodeOIDs appends the wire form of oids to encoded.
+func encodeOIDs(encoded []byte, oids []uint32) []byte {
+	for _, oid := range oids {
+		encoded = binary.BigEndian.AppendUint32(encoded, oid)
+	}
+	return encoded
+}
+
+// getClientParameterTypes returns the wire form of parameterTypes alone.
+func (st *statement) getClientParameterTypes() string {
+	return st.shardParameterTypes[:4*st.parameterCount]
+}
+
+// refreshPlan plans the statement again if the tables or the search path have changed.
+func (sp *statementPreparer) refreshPlan(st *statement, shardMap *shardmap.Map) error {
+	planner, searchPath := sp.migrator.getPlanner(), sp.transaction.Effective.SearchPath
+	if st.planner != planner || st.searchPath != searchPath || !st.plan.IsCurrent(shardMap) {
+		plan, err := planner.GetPlan(shardMap, searchPath, st.plan.SQL)
+		if err != nil {
+			return err
+		}
+		st.plan, st.planner, st.searchPath = plan, planner, searchPath
+	}
+	if st.rowDescription != nil &&
+		(st.describedVersion != shardMap.SchemaVersion || shardMap.IsSchemaChanging() || sp.transaction.migration != nil) {
+		return sp.checkDescription(st, shardMap)
+	}
+	return nil
+}
+
+// runsOnShards reports whether the statement's reply comes from a shard, not from the router.
+func (st *statement) runsOnShards() bool {
+	return st.plan.Kind.IsRouted() || st.plan.Kind == sqlroute.KindShow || st.plan.Kind == sqlroute.KindAdvisoryCall
+}
+
+// describeStatement validates the client's text on any shard and stores its description.
+func (sp *statementPreparer) describeStatement(st *statement) error {
+	switch {
+	case st.rowDescription != nil && st.plan.Kind != sqlroute.KindFetch:
+		return nil
+	case !st.runsOnShards() && st.plan.Kind != sqlroute.KindDeclareCursor:
+		st.parameterDescription = pgwire.AppendEncoded(nil, &pgproto3.ParameterDescription{ParameterOIDs: st.parameterTypes})
+		st.rowDescription = sp.cursors.describeResult(st.plan)
+		return nil
+	case sp.transaction.IsFailed:
+		return txn.ErrFailed
+	}
+	if err := sp.shards.runWithRetry(func(shardMap *shardmap.Map) error {
+		st.describedVersion = sp.getDescribedVersion(shardMap)
+		return sp.readDescription(st, sp.shards.selectAnyShard(shardMap))
+	}); err != nil {
+		st.rowDescription = nil
+		return err
+	}
+	// The rewritten text must get the types that the client was told, even if it does not imply them.
+	var description pgproto3.ParameterDescription
+	if err := description.Decode(st.parameterDescription.GetBody()); err != nil {
+		return err
+	}
+	for index, oid := range description.ParameterOIDs[:min(st.parameterCount, len(description.ParameterOIDs))] {
+		if st.valueTypes[index] = oid; oid < oidmap.FirstUserOID {
+			st.parameterTypes[index] = oid
+		}
+	}
+	st.encodeShardParameterTypes()
+	return nil
+}
+
+func (sp *statementPreparer) readDescription(st *statement, shard string) error {
+	p, err := sp.shards.getParticipant(shard, st, txn.ModeAutocommit, false)
+	if err != nil {
+		return err
+	}
+	defer p.releaseUnlessPinned()
+	if err := p.beginCancelableBatch(); err != nil {
+		return err
+	}
+	name := p.connection.QueueParse(p.oids.translateStatement(st, pool.Statement{
+		SQL: st.plan.SQL, ParameterTypes: st.getClientParameterTypes(), IsSingleUse: true,
+	}))
+	p.connection.QueueDescribe(pgwire.ObjectStatement, name)
+	p.markStatement()
+	p.sendBatch()
+	for message := p.readMessage(); message != nil; message = p.readMessage() {
+		switch message.GetType() {
+		case pgwire.TypeParameterDescription:
+			p.oids.ToClient.TranslateOIDList(message.GetBody()[2:])
+			st.parameterDescription = bytes.Clone(message)
+		case pgwire.TypeRowDescription:
+			st.canReturnEmbeddedOIDs = p.oids.translateDescription(message, false) != nil
+			st.rowDescription = bytes.Clone(message)
+		case pgwire.TypeNoData:
+			st.rowDescription = bytes.Clone(message)
+		}
+	}
+	return p.getResult()
+}
+
+// correctPosition replaces an error whose position refers to the rewritten text.
+func (sp *statementPreparer) correctPosition(failed *statement, serverError *pgwire.Error) error {
+	if sp.transaction.Pinned == nil {
+		original := statement{
+			plan: failed.plan, parameterCount: failed.parameterCount, parameterTypes: failed.parameterTypes,
+			shardParameterTypes: failed.shardParameterTypes,
+		}
+		if err := sp.readDescription(&original, sp.shards.selectAnyShard(sp.view.GetState().Map)); pgwire.GetCode(err) == serverError.Code {
+			return err
+		}
+	}
+	serverError.Position = 0
+	return serverError
+}

@@ -1,0 +1,58 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// transaction is the client's transaction, with the parts that need connections.
+type transaction struct {
+	txn.State[*participant]
+	clock    transactionClock
+	identity backendIdentity
+	// migration is nil unless the transaction has run DDL.
+	migration *sessionMigration
+	// hasVisibleConflict is true if a statement has reported fence.CodeVisibleConflict.
+	hasVisibleConflict bool
+	// hasReadSequence is true if a connection that is not pinned has called nextval.
+	hasReadSequence bool
+}
+
+// pinnedShards implements txn.Shards.
+type pinnedShards struct{}
+
+func (pinnedShards) SendCommand(p *participant, sql string) { p.sendCommands(sql) }
+func (pinnedShards) ReceiveResult(p *participant) error     { return p.receiveCommands() }
+func (pinnedShards) ForgetRangeLocks(p *participant)        { p.lockedRanges = nil }
+func (pinnedShards) ReleaseParticipant(p *participant)      { p.releaseConnection() }
+
+// canContinue reports whether the transaction is still open and unfailed on each of its shards.
+func (tx *transaction) canContinue() bool {
+	return !slices.ContainsFunc(tx.Pinned, func(p *participant) bool {
+		return p.connection.GetStatus() != pool.StatusInTransaction || !p.connection.IsAlive()
+	})
+}
+
+func (tx *transaction) queueOpening(p *participant) {
+	if len(tx.Opening) == 0 {
+		p.queueCommand("BEGIN")
+	}
+	for _, sql := range tx.Opening {
+		p.queueCommand(sql)
+	}
+}
+
+// queueReplay opens the transaction on p, with its settings and savepoints.
+func (tx *transaction) queueReplay(p *participant) {
+	tx.queueOpening(p)
+	for _, replayed := range tx.Commands {
+		p.queueSingleUseCommand(replayed.SQL)
+	}
+}
+
+// countRetainedParticipants returns the number of leading participants that must stay pinned for the clock and the identity.
+func (tx *transaction) countRetainedParticipants() int {
+	return max(slices.Index(tx.Pinned, tx.clock.owner), slices.Index(tx.Pinned, tx.identity.owner)) + 1
+}

@@ -1,0 +1,34 @@
+package router_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/querypath/router"
+)
+
+func TestRun_TransactionModesFailAsInPostgreSQL(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 0, router.Options{})
+	routed, direct := c.openConnection(), c.connectTo(c.servers[0].Address)
+	for _, prologue := range []string{
+		"BEGIN", "BEGIN; TABLE items", "BEGIN READ ONLY; SELECT 1", "BEGIN READ ONLY; SAVEPOINT s", "BEGIN; SHOW work_mem",
+		"BEGIN; SET LOCAL search_path = pg_catalog", "BEGIN; TABLE items; SET TRANSACTION READ ONLY", "BEGIN; SET CONSTRAINTS ALL DEFERRED",
+	} {
+		for _, sql := range []string{
+			"SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "SET TRANSACTION READ WRITE",
+			"SET TRANSACTION READ ONLY", "SET TRANSACTION DEFERRABLE", "SET transaction_isolation = 'repeatable read'",
+			"BEGIN ISOLATION LEVEL SERIALIZABLE", "SET CONSTRAINTS unknown DEFERRED", "SET CONSTRAINTS items_pkey DEFERRED",
+			"SET CONSTRAINTS items_customer_id_tenant_id_slot_key IMMEDIATE",
+		} {
+			for _, epilogue := range []string{"; ROLLBACK", "; INSERT INTO public.items VALUES (1, :a, 1); ROLLBACK"} {
+				script := prologue + "; " + sql + epilogue
+				_, expected := c.runScript(direct, scriptModes[0], script)
+				_, actual := c.runScript(routed, scriptModes[0], script)
+				require.Equal(t, postgres.GetSQLState(expected), postgres.GetSQLState(actual), "%s: %v", script, actual)
+			}
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/pg/scram"
+	"github.com/pgrekey/pgrekey/internal/shard/adminquery"
+)
+
+const (
+	maxCachedVerifierCount = 4096
+	// verifierLifetime bounds how long a changed password or a dropped role goes unnoticed.
+	verifierLifetime = 2 * time.Second
+	// verifierReadTimeout is the wait for one shard before another is tried.
+	verifierReadTimeout = 2 * time.Second
+	verifierRetryDelay  = 50 * time.Millisecond
+	// maxVerifierReadCount limits the administrator connections that unauthenticated clients can cause.
+	maxVerifierReadCount = 2
+)
+
+type cachedVerifier struct {
+	verifier *scram.Verifier
+	readTime time.Time
+}
+
+// verifierCache reads the roles' verifiers, which are identical on all shards.
+type verifierCache struct {
+	options   Options
+	entries   *lru.Cache[string, cachedVerifier]
+	reads     singleflight.Group
+	readSlots *semaphore.Weighted
+}
+
+func newVerifierCache(options Options) *verifierCache {
+	entries, _ := lru.New[string, cachedVerifier](maxCachedVerifierCount) // The size is positive.
+	return &verifierCache{options: options, entries: entries, readSlots: semaphore.NewWeighted(maxVerifierReadCount)}
+}
+
+// invalidateEntry makes the next authentication of user read its verifier again.
+func (c *verifierCache) invalidateEntry(user string) {
+	if entry, isCached := c.entries.Peek(user); isCached {
+		c.entries.Add(user, cachedVerifier{verifier: entry.verifier})
+	}
+}
+
+// getVerifier returns the verifier of user, or one that refuses every password if the role cannot log in.
+func (c *verifierCache) getVerifier(ctx context.Context, user string) (*scram.Verifier, error) {
+	if entry, isCached := c.entries.Get(user); isCached && time.Since(entry.readTime) < verifierLifetime {
+		return entry.verifier, nil
+	}
+	verifier, err, _ := c.reads.Do(user, func() (any, error) {
+		for deadline := time.Now().Add(c.options.HoldTimeout); ; time.Sleep(verifierRetryDelay) {
+			verifier, err := c.readVerifier(ctx, user)
+			if entry, isCached := c.entries.Get(user); isCached && errors.Is(err, adminquery.ErrNoController) {
+				verifier, err = entry.verifier, nil // Applications keep running without the controllers.
+			}
+			if err == nil {
+				c.entries.Add(user, cachedVerifier{verifier: verifier, readTime: time.Now()})
+				return verifier, nil
+			}
+			if time.Now().After(deadline) || ctx.Err() != nil {
+				c.options.Logger.Warn("cannot read a password verifier", "user", user, "error", err)
+				return nil, pgwire.NewError(codeCannotConnectNow, "no shard is available to authenticate user %q", user)
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return verifier.(*scram.Verifier), nil
+}
+
+// readVerifier asks one random shard.
+func (c *verifierCache) readVerifier(ctx context.Context, user string) (*scram.Verifier, error) {
+	if state := c.options.View.GetState(); state.UsesAttachedShards() {
+		return c.buildVerifier(state.Map, user)
+	}
+	ctx, cancel := context.WithTimeout(ctx, verifierReadTimeout)
+	defer cancel()
+	if err := c.readSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.readSlots.Release(1)
+	result, err := c.options.queryAsAdministrator(ctx, adminquery.Request{Kind: adminquery.KindVerifier, User: user})
+	if err != nil {
+		return nil, err
+	}
+	if verifier, err := scram.ParseVerifier(result.Verifier); err == nil {
+		return verifier, nil
+	}
+	return scram.NewMockVerifier(c.options.Credentials.Key, user), nil
+}
+
+// buildVerifier uses the passwords in the map: the verifiers of attached shards have different salts, and only a superuser can read them.
+func (c *verifierCache) buildVerifier(shardMap *shardmap.Map, user string) (*scram.Verifier, error) {
+	role := shardMap.FindRole(user)
+	if role == nil {
+		c.options.Logger.Warn("a role cannot log in; add it to `roles` and run `pgrekey cluster attach` again", "user", user)
+		return scram.NewMockVerifier(c.options.Credentials.Key, user), nil
+	}
+	text, err := postgres.BuildVerifier(c.options.Credentials, role.Name, role.Password)
+	if err != nil {
+		return nil, err
+	}
+	return scram.ParseVerifier(text)
+}

@@ -1,0 +1,173 @@
+package router
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/twophase"
+)
+
+const (
+	// referenceWaitTimeout bounds the use of a pooled connection. The request is then held in the router.
+	referenceWaitTimeout = 50 * time.Millisecond
+	// discardTimeout is how long a rejected statement may run before it is canceled, which takes a new connection to each shard.
+	discardTimeout = 100 * time.Millisecond
+)
+
+var (
+	errPartialCommit = &transientError{cause: errors.New("a transaction has committed on only some of the statement's shards")}
+	errNewerMap      = &transientError{cause: errors.New("a shard of the statement has a transaction that a newer map has routed")}
+)
+
+// visibilityCheck makes one attempt of a statement see all or none of each cross-shard transaction. Package visibility has the protocol.
+type visibilityCheck struct {
+	shards    *shardConnector
+	lookups   *lookupClient
+	execution *execution
+	shardSet  string
+	// startTime precedes every snapshot of the attempt.
+	startTime time.Time
+	// hold is nil unless the previous attempt has failed the check.
+	hold *commitHold
+}
+
+// sendAndCheck calls send, which sends the statement to its targets, and returns when their snapshots are known to be consistent.
+func (x *executor) sendAndCheck(e *execution, send func() error) error {
+	e.visibility = nil
+	if !e.route.ReportsCommits || x.transaction.SnapshotMap != nil {
+		return send()
+	}
+	shards := make([]string, len(e.route.Targets))
+	for index, target := range e.route.Targets {
+		shards[index] = target.Shard
+	}
+	c := &visibilityCheck{shards: x.shards, lookups: x.lookups, execution: e, shardSet: visibility.FormatShardSet(e.shardMap, shards)}
+	e.visibility, c.startTime = c, time.Now()
+	if e.needsCommitHold && len(shards) > 1 {
+		c.hold = &commitHold{visibilityCheck: c}
+		defer c.hold.releaseUnused()
+		if err := c.hold.waitForCommits(shards); err != nil {
+			return err
+		}
+	}
+	if err := send(); err != nil || e.participants[0].commitsWrite {
+		return err
+	}
+	err := c.checkSnapshots()
+	if err != nil {
+		c.discardReplies()
+	}
+	return err
+}
+
+func (c *visibilityCheck) checkSnapshots() error {
+	e := c.execution
+	for _, p := range e.participants {
+		if p.waitForReport(); p.serverError != nil || p.connectionError != nil {
+			return nil // The reader of the reply gets that error before any row.
+		}
+		if p.commitReport != nil && p.commitReport.OutsideEpoch > e.shardMap.Epoch {
+			return errNewerMap
+		}
+	}
+	if c.hasNewRelocation() || !c.isConsistent() {
+		return errPartialCommit
+	}
+	if e.lookups.results != nil && c.shards.router.commitDigests.observeReports(e.participants, e.lookups.startTime) {
+		return c.lookups.repeatLookups(e)
+	}
+	return nil
+}
+
+// isConsistent allows for a plan that skips the report with every table. Any snapshot, such as the last probe's, stands for its own.
+func (c *visibilityCheck) isConsistent() bool {
+	participants := c.execution.participants
+	if !slices.ContainsFunc(participants, func(p *participant) bool { return p.commitReport != nil }) {
+		return true
+	}
+	reports := make([]*visibility.Report, len(participants))
+	for index, p := range participants {
+		reports[index] = cmp.Or(p.commitReport, c.hold.getReport(p.shard))
+	}
+	return !slices.Contains(reports, nil) && c.shards.router.lostCommits.explainsResidue(visibility.ComputeResidue(reports))
+}
+
+// discardReplies ends the statement on every shard.
+func (c *visibilityCheck) discardReplies() {
+	participants, isCanceled := c.execution.participants, make(chan struct{})
+	timer := time.AfterFunc(discardTimeout, func() {
+		defer close(isCanceled)
+		c.shards.request.mutex.Lock()
+		defer c.shards.request.mutex.Unlock()
+		for _, p := range participants {
+			p.cancelBatch()
+		}
+	})
+	for _, p := range participants {
+		p.drainBatch()
+	}
+	if !timer.Stop() {
+		<-isCanceled
+	}
+}
+
+// queueVisibilityPrologue queues the last steps before the client's statement.
+func (p *participant) queueVisibilityPrologue(e *execution) {
+	if p.shards.transaction.SnapshotMap != nil {
+		return // The statement uses an earlier snapshot.
+	}
+	if e.portal.statement.plan.ReadsReferenceCopy() {
+		timeout := referenceWaitTimeout
+		if p.isPinned() && !p.hasRetrySavepoint {
+			timeout = p.shards.router.HoldTimeout
+		}
+		p.queueCommand(visibility.FormatReferenceWait(timeout))
+	}
+	if e.visibility != nil && !p.commitsWrite {
+		p.queueTextStep(visibility.RequestReportSQL, e.visibility.shardSet,
+			strconv.FormatInt(e.shardMap.Epoch, 10), strconv.FormatInt(visibility.GetCutEpoch(e.shardMap), 10))
+	}
+}
+
+// queueVisibilityEpilogue queues the steps after the client's statement.
+func (p *participant) queueVisibilityEpilogue(e *execution) {
+	p.recordWrites(e.portal.statement.plan)
+	if e.takesLock && e.route.CanMissMovingRow {
+		p.queueCommand(fence.AssertNoDeparture)
+	}
+	if e.visibility != nil && p.commitsWrite {
+		p.queueTextStep(visibility.AssertDigestSQL, strconv.FormatInt(e.lookups.expectedDigest, 10))
+	}
+}
+
+// waitForReport reads up to the report, which precedes the first row. readMessage returns the other messages later.
+func (p *participant) waitForReport() {
+	for p.commitReport == nil {
+		message := p.receiveMessage()
+		if message == nil || p.storeReport(message) {
+			return
+		}
+		p.pendingMessages = append(p.pendingMessages, bytes.Clone(message))
+		if message.GetType() == pgwire.TypeDataRow {
+			return
+		}
+	}
+}
+
+// addTags makes commit store the tags of the transaction of participants.
+func addTags(commit *twophase.Transaction, shardMap *shardmap.Map, participants []*participant) {
+	shards, isRelocation := make([]string, len(participants)), canRelocateRow(participants)
+	for index, p := range participants {
+		shards[index] = p.shard
+	}
+	commit.Label = visibility.FormatLabel(shardMap, shards[0], isRelocation)
+	commit.LastStatements = visibility.FormatRecords(shardMap, shards, isRelocation)
+}

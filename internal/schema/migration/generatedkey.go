@@ -1,0 +1,86 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/schema/preflight"
+	"github.com/pgrekey/pgrekey/internal/shard/keycompare"
+)
+
+// isImplied reports whether the rows of earlier, which is nil for a new table, are known to satisfy index across the shards of layout.
+func isImplied(layout *shardmap.Layout, earlier *catalog.Table, index *catalog.UniqueIndex) bool {
+	return earlier == nil || slices.ContainsFunc(earlier.UniqueIndexes, func(other catalog.UniqueIndex) bool {
+		isGlobal := other.CoversKey(layout.TableKeys[earlier.FormatName()]) || earlier.FindGeneratedColumn(&other) != nil && !other.IsAssumed
+		isMissing := func(expression string) bool { return !slices.Contains(index.Expressions, expression) }
+		return isGlobal && !slices.ContainsFunc(other.Expressions, isMissing) &&
+			(other.Predicate == "" || other.Predicate == index.Predicate) && (other.NullsNotDistinct || !index.NullsNotDistinct)
+	})
+}
+
+// hasRenamedColumn reports whether index is one of earlier whose columns have other names in table.
+func (d *difference) hasRenamedColumn(earlier, table *catalog.Table, index *catalog.UniqueIndex) bool {
+	previous, present := d.previous.shards[0].byName[earlier.FormatName()], d.findPresent(earlier.FormatName())
+	isSameColumn := func(earlierName, name string) bool {
+		return present != nil && previous.Columns[earlierName].Identity == present.Columns[name].Identity
+	}
+	return slices.ContainsFunc(earlier.UniqueIndexes, func(other catalog.UniqueIndex) bool {
+		isRenamed := func(name string) bool { return table.FindColumn(name) == nil }
+		return other.Name == index.Name && len(earlier.Columns) == len(table.Columns) && slices.ContainsFunc(other.Columns, isRenamed) &&
+			slices.EqualFunc(other.Columns, index.Columns, isSameColumn)
+	})
+}
+
+// compareGeneratedKeys refuses a new generated key that existing rows on two shards violate.
+func (d *difference) compareGeneratedKeys(client Client) error {
+	for _, layout := range d.shardMap.WithSchema(d.next.schema).ListLayouts() {
+		for table, index := range catalog.IterateGeneratedKeys(d.next.schema.Tables) {
+			earlier := d.earlierTables[table.FormatName()]
+			if !layout.NeedsKeyCheck(table, index) || isImplied(layout, earlier, index) || d.hasRenamedColumn(earlier, table, index) {
+				continue
+			}
+			found, err := findDuplicate(client, layout.Shards, table, index)
+			if err != nil {
+				return err
+			} else if found != nil {
+				remedy := fmt.Sprintf("change one of the rows, or first run SET LOCAL %s = '%s'", preflight.AssumeUniqueSetting, index.Name)
+				return newRefusalError(remedy, "value %s of unique constraint %q of table %s is on shards %s and %s",
+					found.Value, index.Name, table.FormatName(), found.Shards[0], found.Shards[1])
+			}
+		}
+	}
+	return nil
+}
+
+// findDuplicate runs keycompare.FindDuplicate in the client's transaction, which can have locked or changed the table.
+func findDuplicate(client Client, shards []string, table *catalog.Table, index *catalog.UniqueIndex) (*keycompare.Duplicate, error) {
+	var found *keycompare.Duplicate
+	var compareError error
+	var connected sync.WaitGroup
+	var compared sync.Once
+	conns := make([]*pgx.Conn, len(shards))
+	connected.Add(len(shards))
+	err := client.RunOnShards(shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
+		markConnected := sync.OnceFunc(connected.Done)
+		defer markConnected()
+		return inspectCatalogs(ctx, conn, func() error {
+			// A policy that would hide rows from the comparison makes it fail instead.
+			if _, err := conn.Exec(ctx, "SET LOCAL row_security = off"); err != nil {
+				return err
+			}
+			conns[shardIndex] = conn
+			markConnected()
+			if connected.Wait(); !slices.Contains(conns, nil) {
+				compared.Do(func() { found, compareError = keycompare.FindDuplicate(ctx, shards, conns, table, index) })
+			}
+			return compareError
+		})
+	})
+	return found, err
+}

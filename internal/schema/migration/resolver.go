@@ -1,0 +1,162 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/failpoint"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/drift"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
+)
+
+const resolverRetryInterval = 100 * time.Millisecond
+
+// errPending means that a step must be repeated after pollInterval.
+var errPending = errors.New("the migration is still running")
+
+// Resolver ends the migrations in the map. Its steps are idempotent, so any number of them may run.
+type Resolver struct {
+	Cluster
+	Logger *slog.Logger
+}
+
+// Run returns when ctx ends.
+func (r *Resolver) Run(ctx context.Context) {
+	var lastFailure string
+	for {
+		state, err := r.View.WaitUntil(ctx, func(state *shardmap.State) bool { return state.Map != nil && state.Map.Migration != nil })
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		stepCtx, cancel := r.bindToState(ctx, state)
+		if err := r.runStep(stepCtx, state.Map); err != nil && stepCtx.Err() == nil && err.Error() != lastFailure {
+			lastFailure = err.Error()
+			r.Logger.Warn("cannot resolve a migration yet", "migration", state.Map.Migration.ID, "error", err)
+		}
+		_ = timeutil.Sleep(stepCtx, resolverRetryInterval)
+		cancel()
+	}
+}
+
+// bindToState returns a context that ends when the migration of state needs another step, or one of its shards has another primary.
+func (r *Resolver) bindToState(ctx context.Context, state *shardmap.State) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	seen, shards := state.Map.Migration, state.Map.ListShards()
+	go func() {
+		defer cancel()
+		_, _ = r.View.WaitUntil(ctx, func(newest *shardmap.State) bool {
+			record := findMigration(newest.Map, seen.ID)
+			return record == nil || record.IsAborted != seen.IsAborted || (record.Proposal == nil) != (seen.Proposal == nil) ||
+				slices.ContainsFunc(shards, func(shard string) bool { return newest.Groups[shard] != state.Groups[shard] })
+		})
+	}()
+	return ctx, cancel
+}
+
+func (r *Resolver) runStep(ctx context.Context, shardMap *shardmap.Map) error {
+	if shardMap.Migration.IsAborted {
+		return r.removeIndexBuild(ctx, shardMap)
+	}
+	if err := r.waitUntilRouterLeaves(ctx, shardMap); err != nil {
+		return err
+	}
+	// The locks go while the outcome is read, which a shard that is down can delay.
+	var terminating sync.WaitGroup
+	defer terminating.Wait()
+	terminating.Go(func() { r.terminateReachableSessions(context.WithoutCancel(ctx), shardMap) })
+	if shardMap.Migration.Proposal != nil {
+		return r.publishOutcome(ctx, shardMap)
+	}
+	return r.updateMigration(ctx, shardMap.Migration.ID, func(newest *shardmap.Map) error {
+		if newest.Migration.Proposal == nil {
+			abortMigration(newest)
+		}
+		return nil
+	})
+}
+
+func abortMigration(shardMap *shardmap.Map) {
+	if shardMap.Migration.Proposal, shardMap.Migration.IsAborted = nil, true; shardMap.Migration.IndexBuild == nil {
+		shardMap.Migration = nil
+	}
+}
+
+// runOnShards calls run for each of shards, again for as long as it returns errPending.
+func (r *Resolver) runOnShards(ctx context.Context, shards []string, run ShardFunc) error {
+	primaries := &shardconn.Primaries{View: r.View, Connector: r.Connector}
+	return primaries.RunOnShards(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		shardIndex := slices.Index(shards, shard)
+		err := run(ctx, conn, shardIndex)
+		for errors.Is(err, errPending) && timeutil.Sleep(ctx, pollInterval) == nil {
+			err = run(ctx, conn, shardIndex)
+		}
+		return err
+	})
+}
+
+// publishOutcome relies on the schema lock, which the transaction took on every shard before the
+// proposal: where it is free the transaction has ended, and the schema version says how.
+func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) error {
+	id, shards := shardMap.Migration.ID, shardMap.ListShards()
+	isCommitted := make([]bool, len(shards))
+	err := r.runOnShards(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
+		if isLocked, err := fence.IsSchemaLocked(ctx, conn); err != nil {
+			return err
+		} else if isLocked {
+			return errPending
+		}
+		version, err := fence.ReadSchemaVersion(ctx, conn)
+		if isCommitted[shardIndex] = version == id; err == nil && version == id && shardMap.Move != nil {
+			err = drift.UpdateRecords(ctx, conn, id)
+		}
+		if err == nil { // A restarted or deposed primary can show what its standbys do not have.
+			_, err = fence.EmitBarrier(ctx, conn)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if index := slices.Index(isCommitted, !isCommitted[0]); index >= 0 {
+		return fmt.Errorf("shards %s and %s have different outcomes", shards[0], shards[index])
+	}
+	failpoint.Reach("migration-outcome-read")
+	return r.updateMigration(ctx, id, func(newest *shardmap.Map) error {
+		switch proposal := newest.Migration.Proposal; {
+		case proposal == nil:
+		case isCommitted[0]:
+			*newest = *newest.WithSchema(proposal)
+			newest.SchemaVersion, newest.Migration = id, nil
+		default:
+			abortMigration(newest)
+		}
+		return nil
+	})
+}
+
+func (r *Resolver) removeIndexBuild(ctx context.Context, shardMap *shardmap.Map) error {
+	err := r.runOnShards(ctx, shardMap.ListShards(), func(ctx context.Context, conn *pgx.Conn, _ int) error {
+		err := dropBuiltIndex(ctx, conn, shardMap.Migration)
+		if err == nil {
+			_, err = fence.EmitBarrier(ctx, conn)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.updateMigration(ctx, shardMap.Migration.ID, func(newest *shardmap.Map) error {
+		newest.Migration = nil
+		return nil
+	})
+}

@@ -1,0 +1,34 @@
+-- The shard's side of migrations. migration.go describes the protocol.
+
+-- One row: the ID of the last migration that committed on this shard.
+CREATE TABLE IF NOT EXISTS pgrekey.schema_state (version bigint NOT NULL);
+INSERT INTO pgrekey.schema_state SELECT 0 WHERE NOT EXISTS (SELECT FROM pgrekey.schema_state);
+
+-- The administrator's statements that one transaction of another role may run.
+CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.approved_script (transaction_id xid8 NOT NULL, script text NOT NULL, run_number bigint NOT NULL);
+-- Limits a script to one run, even after ROLLBACK TO. In a second run its names could belong to other objects.
+-- It is logged, unlike in format version 1: on PostgreSQL 15, a promotion before a restartpoint leaves a new unlogged sequence unreadable.
+DO $$ BEGIN
+    IF (SELECT relpersistence FROM pg_catalog.pg_class WHERE oid = pg_catalog.to_regclass('pgrekey.script_run')) = 'u' THEN
+        DROP SEQUENCE pgrekey.script_run;
+    END IF;
+END $$;
+CREATE SEQUENCE IF NOT EXISTS pgrekey.script_run;
+
+CREATE OR REPLACE FUNCTION pgrekey.run_approved_script() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+DECLARE
+    approved pgrekey.approved_script;
+BEGIN
+    SELECT * INTO approved FROM pgrekey.approved_script WHERE transaction_id = pg_current_xact_id();
+    IF (CASE WHEN FOUND THEN nextval('pgrekey.script_run') <> approved.run_number ELSE true END) THEN
+        RAISE EXCEPTION 'no script is approved for this transaction' USING ERRCODE = 'insufficient_privilege', TABLE = 'approved_script';
+    END IF;
+    WHILE NOT pg_try_advisory_xact_lock(1380339267, -4) LOOP
+        PERFORM pg_terminate_backend(pid) FROM pg_locks
+        WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (1380339267, (-4)::oid, 2) AND granted
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+        PERFORM pg_sleep(0.002);
+    END LOOP;
+    EXECUTE approved.script;
+END $$;

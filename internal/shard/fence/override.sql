@@ -1,0 +1,44 @@
+-- Stored code resolves an unqualified call by search_path. For one statement, a router can put the schema pgrekey_override
+-- before pg_catalog. It has no other objects, because they would hide the application's. See journal/function-overrides.md.
+CREATE SCHEMA IF NOT EXISTS pgrekey_override;
+
+CREATE OR REPLACE FUNCTION pgrekey_override.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE pg_catalog.current_setting('pgrekey.shares_time', true) WHEN 'true' THEN pgrekey.now() ELSE pg_catalog.now() END;
+
+CREATE OR REPLACE FUNCTION pgrekey_override.transaction_timestamp() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
+RETURN pgrekey_override.now();
+
+CREATE OR REPLACE FUNCTION pgrekey_override.statement_timestamp() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE pg_catalog.current_setting('pgrekey.shares_time', true)
+    WHEN 'true' THEN pgrekey.statement_timestamp() ELSE pg_catalog.statement_timestamp() END;
+
+CREATE OR REPLACE FUNCTION pgrekey_override.pg_notify(text, text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    notify_mode text := current_setting('pgrekey.notify_mode', true);
+BEGIN
+    -- The built-in function also raises the errors for invalid arguments.
+    IF (notify_mode <> '' AND octet_length($1) BETWEEN 1 AND 63 AND octet_length(coalesce($2, '')) < 8000) IS NOT TRUE THEN
+        PERFORM pg_catalog.pg_notify($1, $2);
+    ELSIF notify_mode = 'queue' THEN
+        INSERT INTO pgrekey.queued_notification (channel, payload) VALUES ($1, coalesce($2, ''));
+    END IF;
+END $$;
+
+GRANT USAGE ON SCHEMA pgrekey_override TO PUBLIC;
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pgrekey_override TO PUBLIC;
+
+-- Lasts until disable_overrides or the end of the transaction.
+CREATE OR REPLACE FUNCTION pgrekey.enable_overrides(shares_time boolean, notify_mode text) RETURNS text[] LANGUAGE sql
+RETURN ARRAY[
+    set_config('pgrekey.shares_time', shares_time::text, true),
+    set_config('pgrekey.notify_mode', notify_mode, true),
+    set_config('pgrekey.client_search_path', current_setting('search_path'), true),
+    set_config('search_path', concat_ws(', ', 'pgrekey_override',
+        CASE WHEN 'pg_catalog' <> ALL (current_schemas(false)) THEN 'pg_catalog' END, nullif(current_setting('search_path'), '')), true)];
+
+CREATE OR REPLACE FUNCTION pgrekey.disable_overrides() RETURNS text[] LANGUAGE sql
+RETURN ARRAY[
+    set_config('pgrekey.shares_time', '', true),
+    set_config('pgrekey.notify_mode', '', true),
+    set_config('search_path', current_setting('pgrekey.client_search_path'), true)];

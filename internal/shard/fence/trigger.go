@@ -1,0 +1,138 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+)
+
+// Triggers fire in the order of their names. The first one precedes those of the constraints, which must
+// not check a row that leaves the shard. The last one follows the application's BEFORE triggers, which may change the key.
+const (
+	rowTriggerName       = `"!pgrekey_check_row"`
+	statementTriggerName = "pgrekey_refuse_statement"
+	inlineTriggerName    = `"~pgrekey_inline_toasted_values"`
+)
+
+func (i *installer) replaceTriggers(ctx context.Context, table *catalog.Table) error {
+	// The lock also waits for locking reads, which hold no range lock under the previous triggers.
+	lockSQL := "LOCK TABLE ONLY " + table.FormatName() + " IN EXCLUSIVE MODE"
+	if !table.IsPartitioned {
+		// A row trigger on a partitioned table that has taken the name would evaluate its owner's partition key as the administrator.
+		lockSQL += "; DO " + sqltext.QuoteLiteral(fmt.Sprintf(`BEGIN IF (SELECT relkind FROM pg_class WHERE oid = %[1]s::regclass) <> 'r' THEN
+			RAISE undefined_table USING MESSAGE = %[1]s || ' is no longer an ordinary table'; END IF; END`,
+			sqltext.QuoteLiteral(table.FormatName())))
+	}
+	statements := i.formatTriggers(table)
+	if i.rangeLayout == nil {
+		statements = formatFunctionDetachment(table) + ";\n" + statements
+	}
+	return i.executeAtEpoch(ctx, lockSQL, statements)
+}
+
+// formatTriggers returns the statements that replace the fence triggers of table.
+func (i *installer) formatTriggers(table *catalog.Table) string {
+	name := table.FormatName()
+	statements := []string{formatTimeTrigger(table)}
+	setTrigger := func(trigger string, isNeeded bool, events, action string) {
+		if isNeeded {
+			statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER %s %s ON %s %s", trigger, events, name, action))
+		} else {
+			statements = append(statements, fmt.Sprintf("DROP TRIGGER IF EXISTS %s ON %s", trigger, name))
+		}
+	}
+	isInMove := i.rangeLayout != nil
+	if table.IsReference {
+		return statements[0] + ";\n" + formatReferenceTriggers(table, isInMove) + ";\n" + i.formatFollowerCode(table)
+	}
+	setTrigger(statementTriggerName, isInMove, "BEFORE TRUNCATE", "FOR EACH STATEMENT EXECUTE FUNCTION pgrekey.refuse_statement()")
+	if table.IsPartitioned { // Each partition has its own row triggers.
+		return strings.Join(statements, ";\n")
+	}
+
+	// The row trigger is an AFTER trigger, so that it sees the final key values.
+	function := "pgrekey.check_row_" + sqltext.DigestName(name) + "()"
+	statements = append(statements, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s",
+		function, sqltext.QuoteLiteral(i.formatRowCheck(table))))
+	rowEvents := "AFTER INSERT OR UPDATE"
+	if isInMove {
+		rowEvents += " OR DELETE"
+	}
+	setTrigger(rowTriggerName, true, rowEvents, "FOR EACH ROW EXECUTE FUNCTION "+function)
+	setTrigger("pgrekey_check_row", false, "", "") // Format version 1 used this name.
+	statements = append(statements, formatMovedRowTrigger(table, rowTriggerName, "AFTER", function))
+
+	statements = append(statements, i.formatFollowerCode(table), i.formatTextTrigger(table), i.formatKeySearchFunction(table))
+	statements = append(statements, i.formatSkipTrigger(table))
+
+	identity := table.ListIdentityColumns(i.listKeys(name)...)
+	hasToastableColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsToastable })
+	setTrigger(inlineTriggerName, isInMove && hasToastableColumn && !table.IsKeyless(), "BEFORE UPDATE",
+		fmt.Sprintf("FOR EACH ROW WHEN (pg_catalog.record_image_ne(ROW(%s), ROW(%s))) EXECUTE FUNCTION pgrekey.inline_toasted_values()",
+			sqltext.FormatColumnList("OLD.", identity), sqltext.FormatColumnList("NEW.", identity)))
+	return strings.Join(statements, ";\n")
+}
+
+// listKeys returns the keys of a table that the fence checks.
+func (i *installer) listKeys(tableName string) []keyspace.Key {
+	if i.rangeLayout == nil {
+		return []keyspace.Key{i.ownLayout.TableKeys[tableName]}
+	}
+	return []keyspace.Key{i.shardMap.Current.TableKeys[tableName], i.rangeLayout.TableKeys[tableName]}
+}
+
+// formatRowCheck returns the body of the row trigger function. It checks that a
+// new key belongs on the shard and, in a move, locks the ranges of the old and the new row.
+func (i *installer) formatRowCheck(table *catalog.Table) string {
+	name := table.FormatName()
+	isKeyUnchanged := "true"
+	for _, key := range i.listKeys(name) {
+		for _, column := range key.Columns {
+			isKeyUnchanged += fmt.Sprintf(" AND NEW.%s IS NOT DISTINCT FROM OLD.%[1]s", sqltext.QuoteIdentifier(column.Name))
+		}
+	}
+	var admission, lockOldRange, lockNewRange string
+	if i.rangeLayout != nil {
+		admission = admitClient
+		lockOldRange = formatRangeLock(i.formatRowRange(name, "OLD."), sqltext.QuoteLiteral(CodeNotOwner))
+		lockNewRange = formatRangeLock(i.formatRowRange(name, "NEW."),
+			fmt.Sprintf("CASE TG_OP WHEN 'INSERT' THEN '%s' ELSE '%s' END", CodeNotOwner, CodeMisplacedRow))
+	}
+	return fmt.Sprintf(`
+DECLARE
+    is_locked boolean;
+    row_range integer;
+BEGIN
+    %s
+    %s
+    IF TG_OP <> 'INSERT' THEN
+        %s
+        IF TG_OP = 'DELETE' OR (%s) THEN
+            RETURN NULL;
+        END IF;
+    END IF;
+    IF NOT %s THEN
+        RAISE EXCEPTION 'the shard key of the new row of table %%.%% belongs to another shard', TG_TABLE_SCHEMA, TG_TABLE_NAME
+            USING ERRCODE = '%s';
+    END IF;
+    %s
+    RETURN NULL;
+END`, admission, i.formatRangeChecks(table)+i.formatSentinelChecks(table)+formatKeyReports(table)+i.formatDeparture(name),
+		lockOldRange, isKeyUnchanged,
+		fencesql.FormatPlacementCondition(i.ownLayout, i.shard, name, "NEW."), CodeMisplacedRow, lockNewRange)
+}
+
+// formatRangeLock returns the statements that run the write protocol for the SQL expression rowRange, unless the assertion has.
+// Assignment uses the simple-expression evaluator; PERFORM would start an executor.
+func formatRangeLock(rowRange, unownedSQLState string) string {
+	return fmt.Sprintf(`row_range := %s;
+    IF row_range::text IS DISTINCT FROM pg_catalog.current_setting('%s', true) THEN
+        is_locked := pgrekey.lock_range(row_range, NULL, %s);
+    END IF;`, rowRange, fencesql.LockedRangeSetting, unownedSQLState)
+}

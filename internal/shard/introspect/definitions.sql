@@ -1,0 +1,166 @@
+-- Returns the JSON form of Definitions.
+SELECT json_build_object(
+    'relations', (
+        SELECT json_agg(json_build_object(
+            'schema', nspname,
+            'name', relname,
+            'view_query', CASE relkind WHEN 'v' THEN pg_get_viewdef(relation.oid) END,
+            'view_columns', (SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = relation.oid AND relkind = 'v'),
+            'has_row_security', relrowsecurity,
+            'has_write_only_rows', relrowsecurity AND EXISTS (
+                SELECT FROM pg_policy AS policy WHERE polrelid = relation.oid AND CASE WHEN polpermissive
+                    THEN polcmd IN ('w', 'd') AND NOT EXISTS (
+                        SELECT FROM pg_policy WHERE polrelid = relation.oid AND polpermissive AND polcmd IN ('r', '*')
+                            AND (polroles = '{0}' OR polroles @> policy.polroles)
+                            AND pg_get_expr(polqual, polrelid) IN ('true', pg_get_expr(policy.polqual, polrelid)))
+                    ELSE polcmd = 'r' END),
+            'defaults', (
+                SELECT json_object_agg(attname, sql) FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+                    pg_get_expr(CASE WHEN attgenerated = ''
+                        THEN coalesce(adbin, (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid)) END, 0) AS sql
+                WHERE attrelid = relation.oid AND (attidentity <> '' OR (atthasdef OR atttypid >= 16384) AND sql IS NOT NULL)),
+            'time_defaults', (
+                SELECT json_object_agg(attname, sql) FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+                    -- Deparsing without a relation takes no lock.
+                    pg_get_expr(CASE WHEN attgenerated = '' THEN coalesce(adbin, (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid)) END, 0) AS sql
+                WHERE attrelid = relation.oid AND (atthasdef OR atttypid >= 16384)
+                    AND sql ~ '\m(now|(transaction|statement)_timestamp)\(\)|\m(CURRENT_(DATE|TIME)|LOCALTIME)|''now''::text\)::(time|date)'),
+            -- The functions are now, transaction_timestamp and statement_timestamp.
+            -- Operations 0 to 8 are CURRENT_DATE to LOCALTIMESTAMP(n).
+            'time_check_sql', (
+                SELECT string_agg(pg_get_expr(conbin, conrelid), '; ' ORDER BY conname) FROM pg_constraint
+                WHERE (conrelid = relation.oid OR contypid = ANY (ARRAY(
+                    SELECT atttypid FROM pg_attribute WHERE attrelid = relation.oid AND atttypid >= 16384)))
+                    AND conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [0-8] '),
+            'unreadable_columns', CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation.oid AND attacl IS NOT NULL)
+                OR EXISTS (SELECT FROM aclexplode(relacl) WHERE NOT has_table_privilege(grantee, relation.oid, 'SELECT')) THEN (
+                SELECT json_object_agg(rolname, ARRAY(
+                    SELECT attname FROM pg_attribute WHERE attrelid = relation.oid AND attnum > 0
+                        AND NOT has_column_privilege(pg_roles.oid, attrelid, attnum, 'SELECT') ORDER BY attnum) ORDER BY rolname)
+                FROM pg_roles WHERE rolname <> 'pg_write_all_data'
+                    AND (has_any_column_privilege(pg_roles.oid, relation.oid, 'SELECT, UPDATE')
+                         OR has_table_privilege(pg_roles.oid, relation.oid, 'DELETE'))
+                    AND NOT has_table_privilege(pg_roles.oid, relation.oid, 'SELECT')) END,
+            'has_column_privileges', EXISTS (
+                SELECT FROM pg_attribute, aclexplode(attacl) WHERE attrelid = relation.oid AND privilege_type = 'INSERT'),
+            'grants_access', relkind = 'v' AND EXISTS (
+                SELECT FROM aclexplode(relacl), pg_rewrite JOIN pg_depend ON (classid, objid) = ('pg_rewrite'::regclass, pg_rewrite.oid)
+                WHERE ev_class = relation.oid AND privilege_type = 'SELECT' AND refclassid = 'pg_class'::regclass
+                    AND NOT has_table_privilege(grantee, refobjid, 'SELECT')),
+            'policy_sql', (
+                SELECT string_agg(concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), ' ' ORDER BY polname)
+                FROM pg_policy WHERE polrelid = relation.oid AND relrowsecurity)
+        ) ORDER BY nspname, relname)
+        FROM application_relation AS relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f')),
+    'functions', (
+        SELECT json_agg(json_build_object(
+            'name', proname,
+            'language', CASE prokind WHEN 'a' THEN 'sql' ELSE lanname END,
+            'extension', (
+                SELECT extname FROM pg_depend JOIN pg_extension ON pg_extension.oid = refobjid
+                WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e'),
+            'body', concat_ws(E'\n', pg_get_expr(proargdefaults, 0), prosrc, pg_get_function_sqlbody(pg_proc.oid), (
+                SELECT format('%s() %s()', aggtransfn, aggfinalfn) FROM pg_aggregate WHERE aggfnoid = pg_proc.oid)),
+            'argument_count', pronargs,
+            'is_aggregate', prokind IN ('a', 'w'),
+            'returns_set', proretset,
+            'is_volatile', provolatile = 'v',
+            'is_trigger', prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),
+            'is_immutable', provolatile = 'i',
+            'takes_time', EXISTS (SELECT FROM pg_type WHERE oid = ANY (proargtypes) AND typcategory = 'D'),
+            'resolves_names_late', prosqlbody IS NULL AND coalesce(pg_get_expr(proargdefaults, 0), '') !~ '(now|_timestamp|pg_notify)\(',
+            'has_own_search_path', EXISTS (
+                SELECT FROM unnest(proconfig) AS setting WHERE setting ~ '^search_path=(?!pgrekey_override, pg_catalog\M)'),
+            'takes_row', EXISTS (SELECT FROM pg_type WHERE oid = proargtypes[0] AND typcategory IN ('C', 'P')) OR EXISTS (
+                SELECT FROM pg_cast JOIN pg_type ON pg_type.oid = castsource WHERE casttarget = proargtypes[0] AND typcategory = 'C'),
+            'scalar_arguments', ARRAY(
+                SELECT unnest(array_remove(ARRAY[name, '$' || number], NULL))
+                FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames) WITH ORDINALITY AS argument (type_oid, name, number)
+                WHERE (SELECT typcategory <> 'C' FROM pg_type WHERE oid = type_oid)),
+            'result_columns', ARRAY(SELECT name FROM unnest(proargnames, proargmodes) AS argument (name, mode) WHERE mode IN ('o', 'b', 't'))
+                || ARRAY(SELECT attname::text FROM pg_attribute
+                    WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = prorettype) AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
+        ) ORDER BY pg_proc.oid::regprocedure::text COLLATE "C")
+        FROM pg_proc
+        JOIN application_schema ON application_schema.oid = pronamespace
+        JOIN pg_language ON pg_language.oid = prolang),
+    'composite_fields', (
+        SELECT json_object_agg(format_type(reltype, NULL),
+            ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = pg_class.oid AND NOT attisdropped ORDER BY attnum))
+        FROM pg_class JOIN application_schema ON application_schema.oid = relnamespace WHERE relkind = 'c'),
+    'time_domains', (SELECT json_agg(typname ORDER BY typname) FROM pg_type WHERE oid >= 16384 AND typcategory = 'D'),
+    'foreign_key_actions', (
+        SELECT json_agg(json_build_object('referenced_table', parent.formatted_name, 'cause', cause, 'table', child.formatted_name,
+            'event', CASE action WHEN 'c' THEN cause ELSE 'UPDATE' END) ORDER BY child.formatted_name, conname, cause)
+        FROM pg_constraint
+        JOIN application_relation AS parent ON parent.oid = confrelid
+        JOIN application_relation AS child ON child.oid = conrelid,
+        LATERAL (VALUES ('UPDATE', confupdtype), ('DELETE', confdeltype)) AS actions (cause, action)
+        WHERE action IN ('c', 'n', 'd')),
+    'overrides', (
+        WITH key_type AS (
+            SELECT oid, typname FROM pg_type
+            WHERE oid = ANY ('{int2,int4,int8,numeric,text,varchar,bpchar,name,bytea,uuid,bool,date,timestamp,timestamptz}'::regtype[])
+        ), override (schema_oid, description, is_in_catalog) AS (
+            SELECT typnamespace, 'type ' || oid::regtype, true FROM pg_type WHERE oid >= 16384 AND typname IN (SELECT typname FROM key_type)
+            UNION ALL
+            SELECT oprnamespace, 'operator ' || custom.oid::regoperator, EXISTS (
+                SELECT FROM pg_operator WHERE oid < 16384 AND (oprname, oprleft, oprright) = (custom.oprname, custom.oprleft, custom.oprright))
+            FROM pg_operator AS custom JOIN pg_type AS left_type ON left_type.oid = oprleft JOIN pg_type AS right_type ON right_type.oid = oprright
+            -- The router derives no key from a comparison across type categories.
+            WHERE custom.oid >= 16384 AND oprname = '=' AND left_type.typcategory = right_type.typcategory
+                AND oprleft IN (SELECT oid FROM key_type) AND oprright IN (SELECT oid FROM key_type))
+        SELECT json_agg(json_build_object('schema', nspname, 'description', description, 'is_in_catalog', is_in_catalog) ORDER BY description COLLATE "C")
+        FROM override JOIN application_schema ON application_schema.oid = schema_oid),
+    'implicit_code', (
+        WITH expression (kind, name, relation_oid, tree) AS (
+            SELECT 'default of column', attname, adrelid, adbin FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+            UNION ALL SELECT 'constraint', conname, conrelid, conbin FROM pg_constraint WHERE conislocal
+            UNION ALL SELECT 'default of domain', typname, 0, typdefaultbin FROM pg_type
+            UNION ALL SELECT 'index', relname, indrelid, tree FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid, LATERAL (VALUES (indexprs), (indpred)) AS part (tree)
+            UNION ALL SELECT 'policy', polname, polrelid, tree FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS part (tree)
+        ), inspected_builtin AS MATERIALIZED (
+            SELECT oid::text FROM pg_proc WHERE oid < 16384
+                AND proname ~ '_to_xml|^pg_(try_)?advisory_lock|^current_s|^(ts_stat|ts_rewrite|currval|lastval|setval|setseed|set_config)$'
+        ), code (kind, name, relation_oid, sql) AS (
+            -- Deparsing locks the table, so it is limited to the expressions that can reach other code.
+            SELECT kind, name, relation_oid, pg_get_expr(tree, relation_oid) FROM expression
+            WHERE tree::text ~ '[{](SUBLINK|SQLVALUEFUNCTION :op 14) ' -- Operation 14 is CURRENT_SCHEMA.
+                OR EXISTS (SELECT FROM regexp_matches(tree::text, ':funcid (\d+)', 'g') AS call WHERE call[1]::oid >= 16384 OR call[1] IN (TABLE inspected_builtin))
+            UNION ALL
+            -- time_check_sql omits a domain that is a part of another type.
+            SELECT 'constraint', conname, 0, pg_get_expr(conbin, 0) FROM pg_constraint JOIN pg_type ON pg_type.oid = contypid
+            WHERE contypid >= 16384 AND conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [0-8] ' AND EXISTS (
+                SELECT FROM pg_depend LEFT JOIN pg_class ON (classid, objid) = (pg_class.tableoid, pg_class.oid)
+                WHERE refclassid = pg_type.tableoid AND refobjid IN (contypid, typarray) AND deptype = 'n'
+                    AND (classid = pg_type.tableoid OR relkind = 'c' OR refobjid = typarray))
+            UNION ALL
+            SELECT 'trigger', tgname, tgrelid, replace(substring(pg_get_triggerdef(oid) FROM ' FOR EACH .*'), ' EXECUTE FUNCTION ', ' ')
+            FROM pg_trigger WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^[!~]?pgrekey_'
+            UNION ALL
+            SELECT 'rule', rulename, ev_class, substring(pg_get_ruledef(oid) FROM '\sON (?:INSERT|UPDATE|DELETE) (TO .*)')
+            FROM pg_rewrite WHERE ev_type <> '1' AND ev_enabled <> 'D' AND ev_class >= 16384
+            UNION ALL
+            SELECT kind, name, 0, function_oid::regproc::text || '()'
+            FROM (SELECT 'operator', oprname, tableoid, oid, oprcode::oid FROM pg_operator
+                  UNION ALL SELECT 'cast function', proname, pg_cast.tableoid, pg_cast.oid, castfunc FROM pg_cast JOIN pg_proc ON pg_proc.oid = castfunc
+            ) AS object (kind, name, class_oid, object_oid, function_oid)
+            WHERE object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e')))
+        SELECT json_agg(json_build_object('kind', kind, 'name', name, 'table', formatted_name, 'sql', sql, 'is_deferrable',
+                kind = 'trigger' AND EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgdeferrable),
+                'is_before_row', kind = 'trigger' AND EXISTS (
+                    SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgtype & 3 = 3),
+                'events', ARRAY(
+                    SELECT write_name FROM (VALUES ('INSERT', 4, '3'), ('UPDATE', 16, '2'), ('DELETE', 8, '4')) AS write (write_name, bit, rule_type)
+                    WHERE CASE kind
+                        WHEN 'trigger' THEN (SELECT tgtype & write.bit <> 0 FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name))
+                        WHEN 'rule' THEN (SELECT ev_type::text = rule_type FROM pg_rewrite WHERE (ev_class, rulename) = (relation_oid, name))
+                        ELSE kind = 'policy' OR write_name <> 'DELETE' END),
+                'transition_tables', transition_tables
+            ) ORDER BY formatted_name, kind, name, sql COLLATE "C")
+        FROM code LEFT JOIN application_relation ON application_relation.oid = relation_oid
+        LEFT JOIN LATERAL (
+            SELECT array_remove(ARRAY[tgoldtable, tgnewtable], NULL) AS transition_tables
+            FROM pg_trigger WHERE kind = 'trigger' AND (tgrelid, tgname) = (relation_oid, name) AND coalesce(tgoldtable, tgnewtable) IS NOT NULL
+        ) AS transition ON true
+        WHERE relation_oid = 0 OR formatted_name IS NOT NULL))

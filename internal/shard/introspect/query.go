@@ -1,0 +1,48 @@
+package introspect
+
+import (
+	"context"
+	_ "embed" // Required by go:embed.
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// applicationViews are the common table expressions that Query adds to a statement.
+// formatted_name has the format of Table.FormatName.
+const applicationViews = `
+application_schema AS NOT MATERIALIZED (
+    SELECT * FROM pg_namespace
+    WHERE nspname NOT IN ('pgrekey', 'pgrekey_override', 'information_schema') AND NOT starts_with(nspname, 'pg_')
+), application_relation AS NOT MATERIALIZED (
+    SELECT pg_class.*, nspname, format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')) AS formatted_name
+    FROM pg_class JOIN application_schema ON application_schema.oid = relnamespace
+    WHERE NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = pg_class.oid AND deptype = 'e')
+)`
+
+// typeViews are two more: type_component has the types that each type directly consists of,
+// and text_format_type those of Column.UsesTextFormat.
+//
+//go:embed types.sql
+var typeViews string
+
+// QueryCatalog runs a catalog query and returns its rows. statement can read
+// application_schema and application_relation: pg_namespace and pg_class without
+// the objects of PostgreSQL, extensions and pgrekey.
+//
+// The statement runs with search_path = pg_catalog, so that deparsed names are
+// qualified, and without JIT, which costs more than any catalog query. Both
+// settings end with the transaction.
+func QueryCatalog[Row any](ctx context.Context, conn *pgx.Conn, statement string, scanRow pgx.RowToFunc[Row]) ([]Row, error) {
+	var result []Row
+	batch := &pgx.Batch{}
+	batch.Queue("SELECT pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true)")
+	// The parentheses allow statement to have its own WITH clause.
+	wrapped := "WITH RECURSIVE" + applicationViews + ", " + typeViews + " SELECT * FROM (\n" + strings.TrimSpace(statement) + "\n) AS result"
+	batch.Queue(wrapped).Query(func(rows pgx.Rows) (err error) {
+		result, err = pgx.CollectRows(rows, scanRow)
+		return err
+	})
+	err := conn.SendBatch(ctx, batch).Close()
+	return result, err
+}

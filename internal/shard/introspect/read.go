@@ -1,0 +1,37 @@
+package introspect
+
+import (
+	"context"
+	_ "embed" // Required by go:embed.
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+//go:embed tables.sql
+var tablesQuery string
+
+// ReadTables returns the application's tables, sorted by schema and name. It
+// omits the tables of extensions and the objects that pgrekey creates.
+// referenceTables has SQL names, with or without a schema.
+func ReadTables(ctx context.Context, conn *pgx.Conn, referenceTables []string) ([]catalog.Table, error) {
+	tables, err := QueryCatalog(ctx, conn, tablesQuery, pgx.RowTo[catalog.Table])
+	if err != nil {
+		return nil, fmt.Errorf("read the table definitions: %w", err)
+	}
+	for _, name := range referenceTables {
+		table, err := catalog.ResolveTable(tables, name)
+		if err != nil {
+			return nil, fmt.Errorf("reference table: %w", err)
+		}
+		if table.Root != "" {
+			return nil, fmt.Errorf("reference table %s is a partition; name %s instead", table.FormatName(), table.Root)
+		}
+		for index := range tables {
+			tables[index].IsReference = tables[index].IsReference || tables[index].GetRootName() == table.FormatName()
+		}
+	}
+	return tables, nil
+}

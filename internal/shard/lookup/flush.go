@@ -1,0 +1,145 @@
+package lookup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+)
+
+// maxRoundEntryCount bounds the entries that one round of FlushQueues holds in memory.
+const maxRoundEntryCount = 1 << 18
+
+// ShardRunner calls run on the primary of each of shards in parallel.
+type ShardRunner func(ctx context.Context, shards []string, run func(ctx context.Context, conn *pgx.Conn, shard string) error) error
+
+// queueReader pages through the queue of one shard in the order of its index, so it ends although entries keep arriving.
+type queueReader struct {
+	// page has the entries of the current round, and last the greatest one so far.
+	page lookupindex.Batch
+	last lookupindex.Entry
+}
+
+func newQueueReader() *queueReader {
+	return &queueReader{last: lookupindex.Entry{Hash: math.MinInt64, RangeIndex: -1}}
+}
+
+// AddEntries stores entries durably on the shard of conn, which must be their index shard.
+func AddEntries(ctx context.Context, conn *pgx.Conn, entries *lookupindex.Batch) error {
+	return postgres.ExecuteDurably(conn.PgConn(), func() error {
+		_, err := conn.Exec(ctx, lookupindex.AddEntriesSQL, entries.Hashes, entries.RangeIndexes)
+		return err
+	})
+}
+
+// ForwardQueue is FlushQueues for the shard of conn alone. store must make its entries durable on their index shards.
+func ForwardQueue(ctx context.Context, conn *postgres.LazyConn, store func(context.Context, *lookupindex.Batch) error) error {
+	const pageSize = 1 << 15
+	for reader := newQueueReader(); ; {
+		err := conn.Run(ctx, func(conn *pgx.Conn) error { return reader.readPage(ctx, conn, pageSize) })
+		if err != nil || len(reader.page.Hashes) == 0 {
+			return err
+		}
+		if err := store(ctx, &reader.page); err != nil {
+			return err
+		}
+		err = conn.Run(ctx, func(conn *pgx.Conn) error { return reader.removePage(ctx, conn) })
+		if err != nil || len(reader.page.Hashes) < pageSize {
+			return err
+		}
+	}
+}
+
+// FlushQueues makes every entry that shards of layout had queued before the call durable on its index shard.
+// Each round merges a page of every queue, so it costs one commit on each index shard. Concurrent calls are safe.
+func FlushQueues(ctx context.Context, runOnShards ShardRunner, layout *shardmap.Layout, shards []string) error {
+	if len(layout.Lookups) == 0 {
+		return nil
+	}
+	readers := make(map[string]*queueReader, len(shards))
+	for _, shard := range shards {
+		readers[shard] = newQueueReader()
+	}
+	for len(readers) > 0 {
+		if err := flushRound(ctx, runOnShards, layout, readers); err != nil {
+			return fmt.Errorf("update the lookup index: %w", err)
+		}
+	}
+	return nil
+}
+
+// flushRound flushes one page of each of readers, and deletes those that have reached the end.
+func flushRound(ctx context.Context, runOnShards ShardRunner, layout *shardmap.Layout, readers map[string]*queueReader) error {
+	pageSize := maxRoundEntryCount / len(readers)
+	err := runOnShards(ctx, slices.Collect(maps.Keys(readers)), func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		return readers[shard].readPage(ctx, conn, pageSize)
+	})
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(readers, func(_ string, reader *queueReader) bool { return len(reader.page.Hashes) == 0 })
+	batches := lookupindex.Batches{}
+	for _, reader := range readers {
+		for index, hash := range reader.page.Hashes {
+			batches.Add(layout, lookupindex.Entry{Hash: hash, RangeIndex: reader.page.RangeIndexes[index]})
+		}
+	}
+	err = runOnShards(ctx, slices.Collect(maps.Keys(batches)), func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		return AddEntries(ctx, conn, batches[shard])
+	})
+	if err != nil {
+		return err
+	}
+	err = runOnShards(ctx, slices.Collect(maps.Keys(readers)), func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		return readers[shard].removePage(ctx, conn)
+	})
+	maps.DeleteFunc(readers, func(_ string, reader *queueReader) bool { return len(reader.page.Hashes) < pageSize })
+	return err
+}
+
+func (r *queueReader) readPage(ctx context.Context, conn *pgx.Conn, pageSize int) error {
+	rows, _ := conn.Query(ctx, `SELECT value_hash, range_index FROM pgrekey.lookup_queue
+		WHERE (value_hash, range_index) > ($1, $2) ORDER BY value_hash, range_index LIMIT $3`, r.last.Hash, r.last.RangeIndex, pageSize)
+	r.page = lookupindex.Batch{}
+	_, err := pgx.ForEachRow(rows, []any{&r.last.Hash, &r.last.RangeIndex}, func() error {
+		r.page.Append(r.last)
+		return nil
+	})
+	return err
+}
+
+// removePage turns the page's entries into receipts. If a failover loses the commit, they are only flushed again.
+// A cut does not wait for the rows that an agent is removing.
+func (r *queueReader) removePage(ctx context.Context, conn *pgx.Conn) error {
+	batch := &pgx.Batch{}
+	batch.Queue(`SELECT set_config('synchronous_commit', 'off', true),
+		set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)`)
+	batch.Queue(`WITH removed AS (
+			DELETE FROM pgrekey.lookup_queue WHERE ctid = ANY (ARRAY(SELECT ctid FROM pgrekey.lookup_queue
+				WHERE (value_hash, range_index) IN (SELECT * FROM unnest($1::bigint[], $2::integer[])) FOR UPDATE SKIP LOCKED)) RETURNING *)
+		INSERT INTO pgrekey.lookup_receipt SELECT DISTINCT value_hash, range_index FROM removed WHERE needs_receipt`,
+		r.page.Hashes, r.page.RangeIndexes)
+	return conn.SendBatch(ctx, batch).Close()
+}
+
+// RevokeEpochs makes the index shards of layout refuse the routers whose map is older than epoch.
+// It precedes the commit of the first rollback cut after a complete cutover; see IsComplete.
+func RevokeEpochs(ctx context.Context, runOnShards ShardRunner, layout *shardmap.Layout, epoch int64) error {
+	if len(layout.Lookups) == 0 {
+		return nil
+	}
+	return runOnShards(ctx, layout.Shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		return postgres.ExecuteDurably(conn.PgConn(), func() error {
+			_, err := conn.Exec(ctx, fence.FormatMinEpoch(epoch))
+			return err
+		})
+	})
+}

@@ -1,0 +1,122 @@
+package schemacopy
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/introspect"
+)
+
+// createPreamble has the settings that pg_dump's output assumes, and serializes concurrent callers.
+const createPreamble = `
+SET LOCAL standard_conforming_strings = on;
+SET LOCAL check_function_bodies = off;
+SET LOCAL xmloption = content;
+SET LOCAL client_min_messages = warning;
+SELECT pg_advisory_xact_lock(hashtextextended('pgrekey.schemacopy', 0))`
+
+var (
+	// serverObjectPattern matches the statements about what the operator of an attached server has set up,
+	// the grants to a role that it lacks, and the settings, which copySettings handles.
+	serverObjectPattern = regexp.MustCompile(`^(ALTER (ROLE ` + namePattern + ` IN )?DATABASE ` + namePattern + ` (SET|OWNER TO) |` +
+		`COMMENT ON DATABASE |(GRANT|REVOKE) [A-Z, ]+ ON (FUNCTION|TABLE) pg_catalog\.|GRANT .* TO ` + postgres.RestrictedRole + `;$)`)
+	databaseGrantPattern = regexp.MustCompile(`^(GRANT|REVOKE) [A-Z, ]+ ON DATABASE `)
+)
+
+// CreateTables creates the roles and every object but those of schema.PostData in
+// the empty database on the server at targetAddress, in one transaction. It does
+// nothing if the database has an application relation, which after that transaction
+// means that an earlier call committed. On an attached server the roles must exist.
+func CreateTables(ctx context.Context, connector *postgres.Connector, targetAddress, database string, schema *Schema) error {
+	conn, err := connector.Connect(ctx, targetAddress, database)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	err = postgres.ExecuteDurably(conn.PgConn(), func() error {
+		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: pgx.ReadWrite},
+			func(pgx.Tx) error { return createObjects(ctx, conn, schema, connector.IsAttached()) })
+	})
+	if err != nil {
+		return fmt.Errorf("create the schema on %s: %w", targetAddress, err)
+	}
+	return nil
+}
+
+// TryCreation creates all of schema in the empty database of conn, which is on an attached server, calls inspect, and rolls back.
+func TryCreation(ctx context.Context, conn *pgx.Conn, schema *Schema, inspect func() error) error {
+	tx, err := conn.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback(ctx) //nolint:errcheck // The server also rolls back if the connection has failed.
+	if err := createObjects(ctx, conn, schema, true); err != nil {
+		return err
+	}
+	for _, statement := range schema.PostData {
+		if err := conn.PgConn().Exec(ctx, statement.SQL).Close(); err != nil {
+			return err
+		}
+	}
+	return inspect()
+}
+
+func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema, isAttached bool) error {
+	if _, err := conn.Exec(ctx, createPreamble); err != nil {
+		return err
+	}
+	relations, err := introspect.QueryCatalog(ctx, conn, "SELECT formatted_name FROM application_relation LIMIT 1", pgx.RowTo[string])
+	if err != nil || len(relations) > 0 {
+		return err
+	}
+	var script string
+	if isAttached {
+		script = formatAttachedScript(schema.preData)
+	} else {
+		if err := createRoles(ctx, conn, schema); err != nil {
+			return err
+		}
+		script = formatAdministratorScript(schema.preData...)
+	}
+	if err := conn.PgConn().Exec(ctx, script).Close(); err != nil {
+		return err
+	}
+	return copySettings(ctx, conn, schema.settings)
+}
+
+func formatAttachedScript(entries []Entry) string {
+	var lines []string
+	for _, entry := range entries {
+		lines = append(lines, entry.Lines...)
+	}
+	lines = slices.DeleteFunc(lines, serverObjectPattern.MatchString)
+	for index, line := range lines {
+		if databaseGrantPattern.MatchString(line) { // drift.CompareShards reports a skipped grant if the application uses its role.
+			lines[index] = "DO " + sqltext.QuoteLiteral("BEGIN "+line+" EXCEPTION WHEN insufficient_privilege OR undefined_object THEN END") + ";"
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+func createRoles(ctx context.Context, conn *pgx.Conn, schema *Schema) error {
+	if _, err := conn.Exec(ctx, postgres.SuppressStatementLogSQL); err != nil {
+		return err
+	}
+	var roleCreation string
+	err := conn.QueryRow(ctx, `SELECT coalesce(string_agg('CREATE ROLE ' || role_name || ';', ''), '')
+		FROM unnest($1::text[]) AS role_name WHERE to_regrole(role_name) IS NULL`, schema.roleNames).Scan(&roleCreation)
+	if err != nil {
+		return err
+	}
+	if err := conn.PgConn().Exec(ctx, roleCreation+schema.roleScript).Close(); err != nil {
+		return fmt.Errorf("copy the roles: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+-- notification.go describes these objects. Like PostgreSQL's own queue, the table does not survive a crash.
+CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.queued_notification (
+    transaction_id xid8 DEFAULT pg_catalog.pg_current_xact_id(),
+    sequence_number bigint GENERATED ALWAYS AS IDENTITY,
+    channel text NOT NULL,
+    payload text NOT NULL,
+    PRIMARY KEY (transaction_id, sequence_number)
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
+-- On PostgreSQL 15, a promotion before a restartpoint leaves a new unlogged sequence unreadable.
+ALTER SEQUENCE pgrekey.queued_notification_sequence_number_seq SET LOGGED;
+
+CREATE OR REPLACE FUNCTION pgrekey.digest_notification(channel text, payload text) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN hashtextextended(payload, hashtextextended(channel, 0));
+
+-- Returns the calling transaction's ID and the digests of its first notifications, separated by spaces, or no row if it has none.
+CREATE OR REPLACE FUNCTION pgrekey.list_notifications() RETURNS SETOF text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+    RETURN QUERY SELECT transaction_id || ' ' || string_agg(DISTINCT pgrekey.digest_notification(channel, payload)::text, ' ')
+    FROM (SELECT * FROM pgrekey.queued_notification WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT 10000) AS queued
+    GROUP BY transaction_id;
+END $$;
+
+-- Makes the notifications of a committed or of the calling transaction those of the calling one.
+CREATE OR REPLACE FUNCTION pgrekey.send_notifications(sender_id xid8, skipped_digests bigint[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+    queued pgrekey.queued_notification;
+BEGIN
+    FOR queued IN WITH deleted AS (DELETE FROM pgrekey.queued_notification WHERE transaction_id = sender_id RETURNING *)
+        SELECT * FROM deleted WHERE pgrekey.digest_notification(channel, payload) NOT IN (SELECT unnest(skipped_digests))
+        ORDER BY sequence_number
+    LOOP
+        PERFORM pg_notify(queued.channel, queued.payload);
+    END LOOP;
+END $$;

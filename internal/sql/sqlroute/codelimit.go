@@ -1,0 +1,54 @@
+package sqlroute
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+)
+
+const overrideRemedy = " without a schema, in a function whose search_path is not set or starts with pgrekey_override, pg_catalog"
+
+// CodeLimit is a reason for which routers refuse a statement or a commit that runs Code on several shards.
+type CodeLimit struct {
+	Code *CodeEffects
+	// Cause completes the sentence "it ...".
+	Cause, Remedy string
+	// FailsCommit is true if the refusal comes only at the commit.
+	FailsCommit bool
+}
+
+// ListCodeLimits returns the limits of the implicit code in a layout with tableKeys.
+func ListCodeLimits(tables []catalog.Table, definitions *catalog.Definitions, tableKeys map[string]keyspace.Key) (limits []CodeLimit) {
+	s := newSchema(tables, assumeDefaultWrappers(definitions))
+	for _, code := range AnalyzeImplicitCode(tables, definitions) {
+		if cause := code.maskCode().explainUnpreparable(); cause != "" {
+			limits = append(limits, CodeLimit{
+				&code, cause + ", which prevents two-phase commit", "remove that, or notify by pg_notify()" + overrideRemedy, true,
+			})
+		}
+		if cause := explainShardTime(s.scanOverridableEffects(code.assumeWrappers())); cause != "" {
+			limits = append(limits, CodeLimit{
+				&code, cause + ", which would differ between shards", "call now() in a function, outside of dynamic SQL", false,
+			})
+		}
+		if names := code.scanState().CarriedSettings; names != nil {
+			limits = append(limits, CodeLimit{&code, "passes setting " + names[0] + " from row to row", "set it in the application", false})
+		}
+		for _, trigger := range s.findIndivisibleTriggers(&code) {
+			if len(code.Events) > 0 && !trigger.needsAssignedKey && !trigger.groupsByKey(tableKeys[code.Table]) {
+				limits = append(limits, CodeLimit{&code, trigger.cause, "handle each row by itself, or group by the new key", false})
+				break
+			}
+		}
+	}
+	return limits
+}
+
+func explainShardTime(effects Effects) string {
+	if slices.ContainsFunc(effects.timeAssignments, func(assignment timeAssignment) bool { return assignment.isAmbiguous }) {
+		return "conditionally stores a rounded value of the current time"
+	}
+	return cmp.Or(effects.TransactionTimeRead, effects.StatementTimeRead)
+}

@@ -1,0 +1,142 @@
+package sqlroute
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// ConflictRisk says how a follower row, which may lag, can change the result of
+// a write. That takes a move, and a unique index that lacks its new key.
+type ConflictRisk int
+
+// The risks, in ascending order.
+const (
+	ConflictImpossible ConflictRisk = iota
+	// ConflictFails makes the statement fail, after which it can be repeated.
+	ConflictFails
+	// ConflictIsSilent makes the statement skip a row, or makes its commit fail.
+	ConflictIsSilent
+)
+
+// indexedWrite is a unique index that a statement may add an entry to.
+type indexedWrite struct {
+	tableName string
+	index     *catalog.UniqueIndex
+	risk      ConflictRisk
+}
+
+// addIndexedWrites records the unique indexes of table and its partitions for an INSERT or UPDATE. Either argument may be nil.
+func (a *analyzer) addIndexedWrites(table *catalog.Table, conflict *pg.OnConflictClause) {
+	if table == nil {
+		return
+	}
+	// DO UPDATE without a condition writes the other row, which the fence refuses for a follower row.
+	canSkip := conflict != nil && (conflict.Action == pg.OnConflictAction_ONCONFLICT_NOTHING || conflict.WhereClause != nil)
+	rootName := table.GetRootName()
+	for tableIndex := range a.schema.tables {
+		member := &a.schema.tables[tableIndex]
+		if member != table && (!table.IsPartitioned || member.Root != rootName) {
+			continue
+		}
+		a.addTableIndexes(member, func(index *catalog.UniqueIndex) bool { return canSkip && canBeArbiter(index, conflict.Infer) })
+	}
+}
+
+// addImplicitCode keeps the code that can write a table or supply a generated key.
+func (s *schema) addImplicitCode(definitions *catalog.Definitions) {
+	rootNames := map[string]string{}
+	for index := range s.tables {
+		rootNames[s.tables[index].FormatName()] = s.tables[index].GetRootName()
+	}
+	s.implicitCode, s.indivisibleTriggers = map[string][]CodeEffects{}, map[string][]indivisibleTrigger{}
+	codes := AnalyzeImplicitCode(s.tables, definitions)
+	s.indexEffects(definitions, codes)
+	s.addGeneratedKeys()
+	s.addCascades(rootNames)
+	for _, code := range codes {
+		code.suppliedKeys = s.listSuppliedKeys(&code, rootNames[code.Table])
+		if triggers := s.findIndivisibleTriggers(&code); triggers != nil {
+			s.indivisibleTriggers[rootNames[code.Table]] = append(s.indivisibleTriggers[rootNames[code.Table]], triggers...)
+		}
+		if code.canWrite() || code.suppliedKeys != nil {
+			s.implicitCode[rootNames[code.Table]] = append(s.implicitCode[rootNames[code.Table]], code)
+		}
+	}
+}
+
+// addImplicitWrites records the unique indexes that triggers, rules and cascades can reach from a write to table, which may be nil.
+func (a *analyzer) addImplicitWrites(table *catalog.Table) {
+	if table == nil || len(a.schema.implicitCode) == 0 {
+		return
+	}
+	// The empty name stands for the code of no table, such as an operator's.
+	reached, isWritten, risk := []string{"", table.GetRootName()}, map[string]bool{}, ConflictFails
+	addReached := func(rootName string) {
+		if !slices.Contains(reached, rootName) {
+			reached = append(reached, rootName)
+		}
+	}
+	canWriteAnyTable := false
+	for next := 0; next < len(reached); next++ { //nolint:intrange // The loop appends to reached.
+		for _, code := range a.schema.implicitCode[reached[next]] {
+			a.addCodeKeys(&code)
+			canWriteAnyTable = canWriteAnyTable || code.UnsafeCause != ""
+			if code.canIgnoreConflict || code.IsDeferrable || canWriteAnyTable {
+				risk = ConflictIsSilent
+			}
+			for _, use := range code.Uses {
+				if use.IsWrite {
+					isWritten[use.Table.GetRootName()] = true
+					addReached(use.Table.GetRootName())
+				}
+			}
+		}
+		for index := range a.schema.tables {
+			if child := &a.schema.tables[index]; slices.ContainsFunc(child.ForeignKeys, func(key catalog.ForeignKey) bool {
+				return key.ReferencedTable == reached[next]
+			}) {
+				addReached(child.GetRootName())
+			}
+		}
+	}
+	for index := range a.schema.tables {
+		if written := &a.schema.tables[index]; canWriteAnyTable || isWritten[written.GetRootName()] {
+			a.addTableIndexes(written, func(*catalog.UniqueIndex) bool { return risk == ConflictIsSilent })
+		}
+	}
+}
+
+// addTableIndexes records the unique indexes of table. isSilent reports whether the statement can ignore a conflict in one.
+func (a *analyzer) addTableIndexes(table *catalog.Table, isSilent func(*catalog.UniqueIndex) bool) {
+	for position := range table.UniqueIndexes {
+		write := indexedWrite{tableName: table.FormatName(), index: &table.UniqueIndexes[position], risk: ConflictFails}
+		if write.index.IsDeferrable || isSilent(write.index) {
+			write.risk = ConflictIsSilent
+		}
+		a.indexedWrites = append(a.indexedWrites, write)
+	}
+}
+
+// canBeArbiter is false only if the conflict target names a column that index lacks.
+func canBeArbiter(index *catalog.UniqueIndex, target *pg.InferClause) bool {
+	return !slices.ContainsFunc(target.GetIndexElems(), func(element *pg.Node) bool {
+		name := element.GetIndexElem().GetName()
+		return name != "" && !slices.Contains(index.Columns, name)
+	})
+}
+
+func (q *query) assessConflictRisk(move *shardmap.Move) (risk ConflictRisk) {
+	if !move.IsFencedByRange() {
+		return ConflictImpossible
+	}
+	for _, write := range q.indexedWrites {
+		if !write.index.CoversKey(move.Target.TableKeys[write.tableName]) {
+			risk = max(risk, write.risk)
+		}
+	}
+	return risk
+}

@@ -1,0 +1,184 @@
+package sqlroute
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+const (
+	// castOperator is the key in effectIndex.ofOperator for casts and for the defaults and constraints of domains.
+	castOperator = "::"
+	defaultKind  = "default of column"
+)
+
+// tableEvent is one kind of write to a root table or to any of its partitions.
+type tableEvent struct {
+	rootName string
+	event    catalog.Event
+}
+
+// firedCode is code that a tableEvent runs, or the action of a foreign key.
+type firedCode struct {
+	effects Effects
+	// defaultOf is the column if the code is a default.
+	defaultOf      string
+	writes         []tableEvent
+	runsForEachRow bool
+}
+
+// effectIndex has the Effects of the code that runs although no statement names it.
+type effectIndex struct {
+	definitions map[tableName]*catalog.Relation
+	ofEvent     map[tableEvent][]firedCode
+	ofOperator  map[string]Effects
+	// total also includes every function, policy and view.
+	total Effects
+	// hasUnnamedChange is true if an implicit cast, or an operator in stored code, can change the session.
+	hasUnnamedChange bool
+	// timeDomains is catalog.Definitions.TimeDomains.
+	timeDomains []string
+}
+
+// indexEffects fills s.effects. codes is the result of AnalyzeImplicitCode.
+func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffects) {
+	index, tables := &s.effects, map[string]*catalog.Table{}
+	*index = effectIndex{
+		definitions: map[tableName]*catalog.Relation{}, ofEvent: map[tableEvent][]firedCode{}, ofOperator: map[string]Effects{},
+		timeDomains: definitions.TimeDomains,
+	}
+	for position := range s.tables {
+		tables[s.tables[position].FormatName()] = &s.tables[position]
+		index.addUnmovableTable(&s.tables[position])
+	}
+	for _, relation := range definitions.Relations {
+		index.definitions[tableName{relation.Schema, relation.Name}] = &relation
+		index.addReadSettings(relation.ViewQuery + "\n" + relation.PolicySQL)
+	}
+	for position := range s.tables {
+		index.addTimeChecks(&s.tables[position], s.findDefinition(&s.tables[position]))
+	}
+	for _, function := range definitions.Functions {
+		index.addReadSettings(function.Body)
+	}
+	for _, action := range definitions.ForeignKeyActions {
+		if parent, child := tables[action.ReferencedTable], tables[action.Table]; parent != nil && child != nil {
+			cause := tableEvent{parent.GetRootName(), action.Cause}
+			index.ofEvent[cause] = append(index.ofEvent[cause], firedCode{writes: []tableEvent{{child.GetRootName(), action.Event}}})
+		}
+	}
+	for position := range codes {
+		index.addCode(&codes[position], tables[codes[position].Table], s.scanImplicitCode(&codes[position]))
+	}
+}
+
+func (i *effectIndex) addReadSettings(sql string) {
+	i.total.ReadSettings = appendDistinct(i.total.ReadSettings, scanSessionState(normalizeCode(sql)).ReadSettings...)
+}
+
+// scanState returns the effects of the code other than its reads of the time.
+func (c *CodeEffects) scanState() Effects {
+	var text strings.Builder
+	for _, reached := range c.sources {
+		text.WriteString(normalizeCode(reached.sql))
+	}
+	effects := scanSessionState(text.String())
+	for _, name := range effects.LocalSettings {
+		assignmentCount := strings.Count(text.String(), " set_config ( '"+name+"' ") + strings.Count(text.String(), " set local "+name+" ")
+		if assignmentCount == 1 && slices.Contains(effects.ReadSettings, name) {
+			effects.CarriedSettings = append(effects.CarriedSettings, name)
+		}
+	}
+	// Code that sets what it reads, such as a guard against recursion, sees an empty string in any session that has run it before.
+	effects.ReadSettings = slices.DeleteFunc(effects.ReadSettings, func(name string) bool {
+		return slices.Contains(effects.LocalSettings, name)
+	})
+	effects.HasUnknownCode = c.UnsafeCause != ""
+	return effects
+}
+
+// FindSessionChange completes the sentence "it ..." if routers refuse the statements that can run the code, or returns "".
+func (c *CodeEffects) FindSessionChange() string { return c.scanState().sessionChange }
+
+// CallsSetval reports whether the code can move a sequence out of its shard's residue class.
+func (c *CodeEffects) CallsSetval() bool {
+	return slices.ContainsFunc(c.sources, func(reached reachedSQL) bool { return strings.Contains(normalizeCode(reached.sql), " setval ( ") })
+}
+
+func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
+	subject := strings.TrimSuffix(code.Kind+" "+code.Name+" of "+code.Table, " of ")
+	fired.effects.addEffects(code.scanState(), subject)
+	fired.effects.addEffects(Effects{rowMoveObstacle: code.findRowMoveObstacle()}, subject)
+	fired.effects.addEffects(s.scanOverridableEffects(code), subject)
+	fired.runsForEachRow = code.Kind != "rule" && !code.isStatementTrigger()
+	for _, use := range code.Uses {
+		for _, event := range catalog.Events {
+			isNamed := strings.Contains(code.Text, strings.ToLower(string(event))+" ")
+			if event == catalog.EventInsert && use.IsInsert || isNamed && use.IsWrite && (!use.IsInsert || code.canIgnoreConflict) {
+				fired.writes = appendDistinct(fired.writes, tableEvent{use.Table.GetRootName(), event})
+			}
+		}
+	}
+	return fired
+}
+
+// addCode indexes fired, the result for code of table. table is nil for a view, an operator, a cast or a domain.
+func (i *effectIndex) addCode(code *CodeEffects, table *catalog.Table, fired firedCode) {
+	i.total.addEffects(fired.effects, "")
+	if code.Table == "" {
+		name := castOperator
+		if code.Kind == "operator" {
+			name = code.Name
+		}
+		fired.effects.addEffects(i.ofOperator[name], "")
+		i.ofOperator[name], i.hasUnnamedChange = fired.effects, i.hasUnnamedChange || fired.effects.sessionChange != ""
+	}
+	if table == nil {
+		return
+	}
+	if column := table.FindColumn(code.Name); code.Kind == defaultKind && column != nil && !column.IsGenerated {
+		fired.defaultOf = code.Name
+	}
+	for _, event := range code.Events {
+		key := tableEvent{table.GetRootName(), event}
+		i.ofEvent[key] = append(i.ofEvent[key], fired)
+	}
+}
+
+// listOwnEvents returns the writes of statement to its target table.
+func listOwnEvents(statement *pg.Node, table *catalog.Table) []tableEvent {
+	events := []tableEvent{{table.GetRootName(), catalog.Event(getCommandTag(statement))}}
+	if len(statement.GetInsertStmt().GetOnConflictClause().GetTargetList()) > 0 {
+		events = append(events, tableEvent{table.GetRootName(), catalog.EventUpdate})
+	}
+	return events
+}
+
+// collectWriteEffects returns the effects of the code that statement, whose target is table, can run through any chain of writes.
+func (i *effectIndex) collectWriteEffects(statement *pg.Node, table *catalog.Table) (effects Effects) {
+	reached := listOwnEvents(statement, table)
+	ownEventCount := len(reached)
+	listDefaults := sync.OnceValue(func() []string { return listDefaultedColumns(statement, table) })
+	for next := 0; next < len(reached); next++ { //nolint:intrange // The loop appends to reached.
+		effects.CanInsertRows = effects.CanInsertRows || reached[next].event == catalog.EventInsert
+		effects.CanDeleteRows = effects.CanDeleteRows || reached[next].event == catalog.EventDelete
+		for _, fired := range i.ofEvent[reached[next]] {
+			isUnusedDefault := fired.defaultOf != "" && reached[next].event != catalog.EventInsert
+			if fired.defaultOf != "" && next < ownEventCount {
+				isUnusedDefault = !slices.Contains(listDefaults(), fired.defaultOf)
+			}
+			if !isUnusedDefault {
+				effects.addEffects(fired.effects, "")
+				reached = appendDistinct(reached, fired.writes...)
+			} else if reached[next].event == catalog.EventInsert { // A * can have fewer columns than the table.
+				effects.addEffects(Effects{HasUnknownCode: fired.effects.sessionChange != "", ReadsSequenceState: fired.effects.ReadsSequenceState}, "")
+			}
+		}
+	}
+	effects.addEffects(i.ofOperator[castOperator], "")
+	return effects
+}

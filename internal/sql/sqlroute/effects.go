@@ -1,0 +1,195 @@
+package sqlroute
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+)
+
+// AnySetting stands for the name of a setting that is computed.
+const AnySetting = "*"
+
+// Effects is what a statement, with all code that it can run, reads from or leaves in the session of its
+// pooled connection. The zero value needs nothing. See journal/session-state.md and journal/transaction-time.md.
+type Effects struct {
+	// HasUnknownCode is true if the connection must be reset after the transaction.
+	HasUnknownCode bool
+	// ReadsSequenceState is true if currval or lastval can be called.
+	ReadsSequenceState bool
+	// ReadsCursorView is true if the statement reads pg_cursors.
+	ReadsCursorView bool
+	// ReadSettings has the settings that are read by name, and LocalSettings those that stored code sets for the transaction.
+	ReadSettings, LocalSettings []string
+
+	// CarriedSettings has those of LocalSettings that the code also reads and never restores, so that one row's value reaches the next row.
+	CarriedSettings []string
+	// TransactionTimeRead and StatementTimeRead describe a read that gets its shard's own time in any case, or are empty.
+	TransactionTimeRead, StatementTimeRead string
+	// ReadsTimeSetting is true if stored code has a wrapper of timewrapper.go.
+	ReadsTimeSetting bool
+	// HasOverridableTime is true if stored code gets the transaction's time only from the overrides of override.go.
+	// OverridableTimeRead is then what TransactionTimeRead would be without them.
+	HasOverridableTime  bool
+	OverridableTimeRead string
+	// SetTimeSQL is the fencesql.FormatSetTime that must precede the texts of Plan.ShareTime. It is empty if the statement needs none.
+	SetTimeSQL string
+
+	// HasOverridableNotify and HasDirectNotify are true if a notification can, or cannot, be deferred by an override.
+	HasOverridableNotify, HasDirectNotify bool
+	CanInsertRows, CanDeleteRows          bool
+
+	// sessionChange describes a change that outlasts the transaction, or is empty. Such a statement is refused.
+	sessionChange string
+	// rowMoveObstacle describes why no written row can move to another shard, or is empty.
+	rowMoveObstacle string
+	// hasTimeText is true if analyzer.shareTime can change the statement.
+	hasTimeText     bool
+	hasNowConstant  bool
+	readsDate       bool
+	timeAssignments []timeAssignment
+	// timeCheckedTables has the root tables with a check of timecheck.go.
+	timeCheckedTables []string
+	// identityCallCount counts the calls of backendIdentityFunctions, and pidComparisonCount those that isPIDComparison matches.
+	identityCallCount, pidComparisonCount int
+}
+
+var noEffects Effects
+
+// GetEffects returns the effects of the statement. The caller must not modify them.
+func (p *Plan) GetEffects() *Effects {
+	switch {
+	case p.Kind == KindShow:
+		return &Effects{ReadSettings: []string{p.Name}}
+	case p.query == nil:
+		return &noEffects
+	}
+	return &p.query.effects
+}
+
+// GetSchemaEffects returns the effects of all stored code, which a later statement of the transaction can run.
+func (p *Plan) GetSchemaEffects() *Effects {
+	if p.schema == nil {
+		return &noEffects
+	}
+	return &p.schema.effects.total
+}
+
+// CanNeedShardTime reports whether a statement that runs the code can be refused unless its shard has the transaction's time.
+func (e *Effects) CanNeedShardTime() bool {
+	return e.TransactionTimeRead != "" || e.HasTimeChecks()
+}
+
+// HasTimeChecks reports whether the code writes a table with a check constraint that reads its shard's own time.
+func (e *Effects) HasTimeChecks() bool { return e.timeCheckedTables != nil }
+
+// addEffects adds other, which is that of the code that subject names. subject is empty if other's descriptions need none.
+func (e *Effects) addEffects(other Effects, subject string) {
+	addDescription := func(description *string, added string) {
+		if *description == "" && added != "" {
+			*description = strings.TrimSpace(subject + " " + added)
+		}
+	}
+	addDescription(&e.sessionChange, other.sessionChange)
+	addDescription(&e.rowMoveObstacle, other.rowMoveObstacle)
+	addDescription(&e.TransactionTimeRead, other.TransactionTimeRead)
+	addDescription(&e.StatementTimeRead, other.StatementTimeRead)
+	addDescription(&e.OverridableTimeRead, other.OverridableTimeRead)
+	e.HasOverridableTime = e.HasOverridableTime || other.HasOverridableTime
+	e.HasOverridableNotify = e.HasOverridableNotify || other.HasOverridableNotify
+	e.HasDirectNotify = e.HasDirectNotify || other.HasDirectNotify
+	e.CanInsertRows, e.CanDeleteRows = e.CanInsertRows || other.CanInsertRows, e.CanDeleteRows || other.CanDeleteRows
+	e.HasUnknownCode = e.HasUnknownCode || other.HasUnknownCode
+	e.ReadsSequenceState = e.ReadsSequenceState || other.ReadsSequenceState
+	e.readsDate, e.ReadsTimeSetting = e.readsDate || other.readsDate, e.ReadsTimeSetting || other.ReadsTimeSetting
+	e.timeCheckedTables = appendDistinct(e.timeCheckedTables, other.timeCheckedTables...)
+	e.ReadSettings = appendDistinct(e.ReadSettings, other.ReadSettings...)
+	e.LocalSettings = appendDistinct(e.LocalSettings, other.LocalSettings...)
+	e.CarriedSettings = appendDistinct(e.CarriedSettings, other.CarriedSettings...)
+	e.timeAssignments = appendDistinct(e.timeAssignments, other.timeAssignments...)
+}
+
+func appendDistinct[Element comparable](list []Element, added ...Element) []Element {
+	for _, element := range added {
+		if !slices.Contains(list, element) {
+			list = append(list, element)
+		}
+	}
+	return list
+}
+
+// inspectEffects records the effects of one node of the statement or of a view.
+func (a *analyzer) inspectEffects(node *pg.Node) {
+	a.inspectTimeRead(node)
+	a.inspectNowText(node)
+	a.effects.inspectBackendIdentity(node)
+	if node.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA ||
+		strings.HasPrefix(getBuiltinName(node.GetFuncCall().GetFuncname()), "current_schema") {
+		a.effects.ReadSettings = appendDistinct(a.effects.ReadSettings, searchPathSetting)
+	}
+	switch typed := node.Node.(type) {
+	case *pg.Node_FuncCall:
+		if call := typed.FuncCall; getBuiltinName(call.Funcname) == "current_setting" && len(call.Args) > 0 {
+			name := call.Args[0].GetAConst().GetSval().GetSval() + call.Args[0].GetTypeCast().GetArg().GetAConst().GetSval().GetSval()
+			if name == fencesql.TransactionTimeSetting || name == fencesql.StatementTimeSetting {
+				a.effects.ReadsTimeSetting = true
+			} else {
+				a.effects.ReadSettings = appendDistinct(a.effects.ReadSettings, parseSettingName(strings.ToLower(name)))
+			}
+		}
+	case *pg.Node_AExpr:
+		a.effects.addEffects(a.schema.effects.ofOperator[getString(typed.AExpr.Name[len(typed.AExpr.Name)-1])], "")
+	case *pg.Node_TypeCast:
+		a.effects.addEffects(a.schema.effects.ofOperator[castOperator], "")
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt:
+		if table := a.findWrittenTable(node); table != nil {
+			a.inspectTimeDefaults(node, table)
+			a.effects.addEffects(a.schema.effects.collectWriteEffects(node, table), "")
+		}
+	}
+}
+
+// findWrittenTable returns the target of node, or nil unless it is an INSERT, UPDATE or DELETE of a known table.
+func (a *analyzer) findWrittenTable(node *pg.Node) *catalog.Table {
+	if reference := getWrittenRelation(node); reference != nil {
+		return a.schema.findRelation(reference, a.searchPath).table
+	}
+	return nil
+}
+
+// collectEffects returns the effects of h and of the functions that it reaches.
+func (h *hiddenSQL) collectEffects() (effects Effects) {
+	reached := []*hiddenSQL{h}
+	for next := 0; next < len(reached); next++ { //nolint:intrange // The loop appends to reached.
+		effects.addEffects(reached[next].effects, "")
+		for _, called := range reached[next].calledFunctions {
+			reached = appendDistinct(reached, &called.hiddenSQL)
+		}
+	}
+	if slices.ContainsFunc(reached, func(hidden *hiddenSQL) bool { return hidden.hasOwnSearchPath }) {
+		effects.disableOverrides()
+	}
+	return effects
+}
+
+// finishEffects completes a.effects after the analysis.
+func (a *analyzer) finishEffects() {
+	if !a.canExpandTimeViews() {
+		for _, expanded := range a.expandedViews {
+			view := a.schema.findRelation(expanded.reference, a.searchPath).view
+			a.effects.addEffects(scanTimeReads(normalizeCode(view.ViewQuery)), "view "+view.Name)
+		}
+	}
+	if a.effects.sessionChange != "" {
+		a.recordRefusal(newRefusal("Limit the change to the transaction, with SET LOCAL, set_config(..., true) or ON COMMIT DROP.",
+			"%s, which would change the session of one pooled connection", a.effects.sessionChange))
+	}
+	a.effects.HasUnknownCode = a.effects.HasUnknownCode || a.schema.effects.hasUnnamedChange
+	if a.effects.usesSearchPath() {
+		a.effects.disableOverrides()
+	}
+	a.effects.SetTimeSQL = a.effects.formatSetTime()
+}

@@ -1,0 +1,36 @@
+package sqlroute_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+func TestPlan_ReadsSequence(t *testing.T) {
+	t.Parallel()
+	shardMap, planner := createMap(t, listTestTables(), stateNoMove), sqlroute.NewPlanner()
+	planner.SetDefinitions(&catalog.Definitions{
+		Functions: []catalog.Function{
+			{Name: "get_number", Language: "sql", Body: "SELECT get_id() + 1"},
+			{Name: "get_id", Language: "plpgsql", Body: "BEGIN RETURN pg_catalog.NEXTVAL('ids'); END"},
+			{Name: "get_one", Language: "sql", Body: "SELECT 1"},
+		},
+		Relations: []catalog.Relation{{Schema: "public", Name: "next_id", ViewQuery: "SELECT nextval('ids')"}},
+	})
+	for sql, expected := range map[string]bool{
+		"SELECT nextval('ids')":                             true,
+		"SELECT get_number()":                               true,
+		"TABLE next_id":                                     true,
+		"SELECT nextval('ids') FROM invoices FOR UPDATE":    true,
+		"SELECT get_one()":                                  false,
+		"UPDATE invoices SET total = nextval('ids')::float": false,
+		"SHOW timezone":                                     false,
+	} {
+		plan, err := planner.GetPlan(shardMap, defaultSearchPath, sql)
+		require.NoError(t, err, sql)
+		require.Equal(t, expected, plan.ReadsSequence(), sql)
+	}
+}

@@ -1,0 +1,40 @@
+package sqlroute
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+// planShardCopy sets c.ShardSQL for the quoted columns of table, unless only an INSERT can give the rows one time.
+func (a *analyzer) planShardCopy(c *Copy, table *catalog.Table, columns []string) {
+	insert, err := parseStatement(c.FormatInsert(1))
+	if err != nil {
+		return
+	}
+	definition, columns := a.schema.findDefinition(table), slices.Clone(columns)
+	effects := a.schema.effects.collectWriteEffects(insert, table)
+	needsInsert := definition.HasColumnPrivileges || effects.CanNeedShardTime()
+	var values []string
+	for _, name := range a.schema.listTimeDefaults(insert, table) {
+		sql, typeName := definition.TimeDefaults[name], table.FindColumn(name).TypeName
+		if needsInsert || !timeColumnPattern.MatchString(typeName) || !a.schema.isTimeConstant(a.parseExpression(sql)) {
+			return
+		}
+		columns, values = append(columns, sqltext.Identifier{name}.Sanitize()), append(values, "("+sql+")::"+typeName)
+	}
+	c.ShardSQL, c.timeDefaults = "COPY "+table.FormatName()+" ("+strings.Join(columns, ", ")+") FROM STDIN", values
+}
+
+// FormatDefaultsQuery returns the query whose row follows the client's values in each row of ShardSQL, or "" if none do.
+func (c *Copy) FormatDefaultsQuery(isBinary bool) string {
+	if len(c.timeDefaults) == 0 {
+		return ""
+	} else if isBinary {
+		return "SELECT " + strings.Join(c.timeDefaults, ", ")
+	}
+	// The JSON form is exact under every DateStyle.
+	return "SELECT pg_catalog.to_json(" + strings.Join(c.timeDefaults, ") #>> '{}', pg_catalog.to_json(") + ") #>> '{}'"
+}

@@ -1,0 +1,182 @@
+package sqlroute
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+)
+
+// Stored code that gets the transaction's time in no other way has its reads replaced
+// by wrappers, on the shards. This file selects and rewrites that code. See journal/time-wrappers.md.
+
+// wrapperMarker is the argument of the call that stands for a wrapper in the analysis.
+const wrapperMarker = "pgrekey_time_wrapper"
+
+func maskTimeWrappers(sql string) string {
+	return fencesql.ReplaceTimeWrappers(sql, " clock_timestamp("+wrapperMarker+")")
+}
+
+// wrappedReadPattern captures the name of a function, or a keyword and its precision.
+var wrappedReadPattern = regexp.MustCompile(`(?i)^(?:(?:pg_catalog\.)?(now|transaction_timestamp|statement_timestamp)\s*\(\s*\)|` +
+	`(current_timestamp|current_time|localtimestamp|localtime)(?:\s*\(\s*(\d)\s*\))?)`)
+
+// WrapTimeReads returns the catalog.TimeReader.SQL definition with a wrapper around each read of the time. It is idempotent.
+func WrapTimeReads(definition string) string {
+	return wrapTimeReads(fencesql.RemoveTimeWrappers(definition), true)
+}
+
+// wrapTimeReads takes SQL that PostgreSQL has deparsed if isParsed, and else the quoted body of a function.
+func wrapTimeReads(sql string, isParsed bool) string {
+	var wrapped strings.Builder
+	var position expressionTracker
+	tokens, copiedLength := lexer{sql: sql}, 0
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		isExpression := position.addToken(current)
+		var original, replacement string
+		if body, isString := unquoteString(current); isString && isParsed && current.kind == tokenQuoted {
+			tag := current.text[:(len(current.text)-len(body))/2]
+			original, replacement = tag+body+tag, tag+wrapTimeReads(body, false)+tag
+		} else if isExpression && current.kind == tokenWord {
+			original, replacement = wrapTimeRead(current, sql[current.start:], isParsed)
+		}
+		if original != "" && strings.HasPrefix(sql[current.start:], original) {
+			wrapped.WriteString(sql[copiedLength:current.start] + replacement)
+			copiedLength = current.start + len(original)
+		}
+	}
+	return wrapped.String() + sql[copiedLength:]
+}
+
+// wrapTimeRead returns the read at the start of sql, whose first token is first, and its wrapper. Without one, both are empty.
+func wrapTimeRead(first token, sql string, isParsed bool) (original, wrapper string) {
+	match := wrappedReadPattern.FindStringSubmatch(sql)
+	if match == nil || !first.isWord("pg_catalog", match[1], match[2]) {
+		return "", ""
+	}
+	setting, typeName := fencesql.TransactionTimeSetting, cmp.Or(keywordTypeNames[strings.ToLower(match[2])], "timestamptz")
+	if strings.EqualFold(match[1], statementTimeName) {
+		setting = fencesql.StatementTimeSetting
+	}
+	if match[3] != "" {
+		typeName += "(" + match[3] + ")"
+	}
+	wrapper = fencesql.FormatTimeWrapper(match[0], setting, typeName, isParsed)
+	following := lexer{sql: sql[len(match[0]):]}
+	if following.readToken().isSymbol("(") || fencesql.RemoveTimeWrappers(wrapper) != match[0] {
+		return "", ""
+	}
+	return match[0], wrapper
+}
+
+// expressionTracker tells an expression from a label and from a FROM item, where a call is valid and a wrapper is not.
+type expressionTracker struct {
+	previous token
+	level    clauseState
+	// outerLevels has the state before each open parenthesis.
+	outerLevels []clauseState
+}
+
+type clauseState struct{ isInQuery, isInFromList, expectsFromItem bool }
+
+// expressionKeywords can precede an expression.
+var expressionKeywords = strings.Fields(`all and assert between by case default distinct else elseif elsif from having if not on or perform
+	return returning select symmetric then using when where while`)
+
+var fromListEndKeywords = strings.Fields("where group having window order limit returning set into loop then values")
+
+// addToken reports whether an expression can start at current.
+func (t *expressionTracker) addToken(current token) (isExpression bool) {
+	isExpression = !t.level.expectsFromItem && !t.previous.isSymbol(".") && !t.previous.isWord("as")
+	if keywordTypeNames[strings.ToLower(current.text)] != "" { // A keyword can also be a label without AS.
+		isAfterOperator := t.previous.kind == tokenSymbol && !t.previous.isSymbol(")]*")
+		isExpression = isExpression && (isAfterOperator || t.previous.kind == tokenEnd || t.previous.isWord(expressionKeywords...))
+	}
+	level, isFromItem := &t.level, t.level.expectsFromItem
+	switch level.expectsFromItem = false; {
+	case current.isSymbol("(["):
+		t.outerLevels, t.level = append(t.outerLevels, t.level), clauseState{isFromItem, isFromItem, isFromItem}
+	case current.isSymbol(")]") && len(t.outerLevels) > 0:
+		t.level, t.outerLevels = t.outerLevels[len(t.outerLevels)-1], t.outerLevels[:len(t.outerLevels)-1]
+	case current.isSymbol(";"):
+		t.level = clauseState{}
+	case current.isSymbol(","), current.isWord("join", "lateral"):
+		level.expectsFromItem = level.isInFromList
+	case current.isWord("from", "using") && level.isInQuery && !t.previous.isWord("distinct"):
+		level.isInFromList, level.expectsFromItem = true, true
+	case current.isWord("select", "update", "delete", "merge", "perform"):
+		t.level = clauseState{isInQuery: true}
+	case current.isWord(fromListEndKeywords...):
+		level.isInFromList = false
+	}
+	t.previous = current
+	return isExpression
+}
+
+func (e *Effects) readsShardTime() bool { return explainShardTime(*e) != "" }
+
+// SelectTimeReaders returns those of readers that would read a shard's own time without WrapTimeReads.
+func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions, readers []catalog.TimeReader) []catalog.TimeReader {
+	s := newSchema(tables, definitions)
+	// isSelected has the names of functions, triggers and rules, and the quoted names of the tables whose defaults are selected.
+	isSelected := map[string]bool{}
+	for index := range tables {
+		isSelected[tables[index].FormatName()] = s.findDefinition(&tables[index]).HasColumnPrivileges
+	}
+	// A statement reads its views by their names, and so with their own reads, if one of them has these properties.
+	selectsViews := slices.ContainsFunc(definitions.Relations, func(relation catalog.Relation) bool {
+		return relation.GrantsAccess || relation.HasRowSecurity
+	})
+	for _, code := range AnalyzeImplicitCode(tables, definitions) {
+		if effects := s.scanOverridableEffects(&code); effects.readsShardTime() {
+			isSelected[code.Name] = true
+			for _, reached := range code.sources[1:] {
+				isSelected[reached.functionName], selectsViews = true, selectsViews || reached.functionName == ""
+			}
+		}
+		if effects := s.scanOverridableEffects(code.assumeWrappers()); effects.readsShardTime() {
+			for _, use := range code.Uses {
+				isSelected[use.Table.FormatName()] = isSelected[use.Table.FormatName()] || use.IsWrite
+			}
+		}
+	}
+	for _, overload := range definitions.Functions {
+		function := s.functions[overload.Name]
+		isCallable := function.refusalCause == "" && !overload.IsTrigger
+		if effects := function.collectEffects(); isCallable && effects.readsShardTime() {
+			function.markReached(isSelected, map[*userFunction]bool{})
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(readers), func(reader catalog.TimeReader) bool {
+		if reader.Kind != catalog.TimeReaderPolicy && reader.Kind != catalog.TimeReaderView {
+			return !isSelected[reader.Name]
+		}
+		effects := scanCode(reader.SQL)
+		return !effects.readsShardTime() || reader.Kind == catalog.TimeReaderView && !selectsViews
+	})
+}
+
+// markReached adds the names of f and of the functions that it reaches to isReached.
+func (f *userFunction) markReached(isReached map[string]bool, isVisited map[*userFunction]bool) {
+	isReached[f.name], isVisited[f] = true, true
+	for _, called := range f.calledFunctions {
+		if !isVisited[called] {
+			called.markReached(isReached, isVisited)
+		}
+	}
+}
+
+// assumeWrappers returns the code as it is after WrapTimeReads.
+func (c *CodeEffects) assumeWrappers() *CodeEffects {
+	wrapped := *c
+	wrapped.sources = slices.Clone(c.sources)
+	for index, reached := range c.sources {
+		if index > 0 || slices.Contains([]string{catalog.TimeReaderPolicy, catalog.TimeReaderRule, catalog.TimeReaderTrigger}, c.Kind) {
+			wrapped.sources[index].sql = maskTimeWrappers(wrapTimeReads(reached.sql, false))
+		}
+	}
+	return &wrapped
+}

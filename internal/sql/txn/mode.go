@@ -1,0 +1,65 @@
+package txn
+
+import (
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// Mode says which transaction a connection runs its statement in.
+type Mode int
+
+const (
+	// ModeAutocommit is the implicit transaction of one batch.
+	ModeAutocommit Mode = iota
+	// ModeRead is a read-only transaction of one batch, on behalf of a READ COMMITTED transaction.
+	ModeRead
+	// ModeCursor is ModeRead, but stays open for a suspended portal.
+	ModeCursor
+	// ModeJoin is the client's transaction, which becomes pinned if the statement succeeds.
+	ModeJoin
+)
+
+// Statement describes one attempt of a routed statement.
+type Statement struct {
+	Kind    sqlroute.Kind
+	Targets []sqlroute.Target
+	// IsLast is true if an implicit transaction may commit with the statement.
+	IsLast      bool
+	HasRowLimit bool
+	// WasHeld is true if an earlier attempt failed.
+	WasHeld bool
+}
+
+// SelectMode decides in which transaction st runs on the shards other than the pinned ones, and whether it locks its ranges.
+func (tx *State[P]) SelectMode(st Statement) (mode Mode, takesLock bool, err error) {
+	isSingleShard, isAlone := len(st.Targets) == 1, tx.IsSingleStatement(st.IsLast)
+	takesLock = st.Kind.NeedsWriteAssertion()
+	needsSnapshot := !isAlone && tx.KeepsSnapshot() && (takesLock || st.Kind == sqlroute.KindRead)
+	switch {
+	case isAlone && (isSingleShard || !takesLock):
+		return ModeAutocommit, takesLock, nil
+	case needsSnapshot && !isSingleShard:
+		return ModeJoin, takesLock, newError(codeNotSupported, "Restrict the statement by its shard key, or use READ COMMITTED.",
+			"a %s transaction must stay on one shard, but the statement addresses %d shards", strings.ToUpper(tx.IsolationLevel),
+			len(st.Targets))
+	case needsSnapshot && tx.Pinned != nil && tx.Pinned[0].GetShard() != st.Targets[0].Shard:
+		return ModeJoin, takesLock, tx.NewSpanError(st.WasHeld, tx.Pinned[0].GetShard(), st.Targets[0].Shard)
+	case takesLock || needsSnapshot:
+		// The early lock makes a cut wait for the transaction. A later write with a stale snapshot would fail.
+		return ModeJoin, takesLock || tx.Pinned == nil && !tx.IsReadOnly, nil
+	case st.HasRowLimit && isSingleShard:
+		return ModeCursor, false, nil
+	}
+	return ModeRead, false, nil
+}
+
+// NewSpanError refuses a second shard in a transaction that keeps one snapshot. wasHeld is Statement.WasHeld.
+func (tx *State[P]) NewSpanError(wasHeld bool, firstShard, secondShard string) error {
+	if wasHeld {
+		return newError(codeSerializationFailure, "The transaction had no effect. Retry it.",
+			"a cutover moved rows while the transaction ran, so it would span shards %s and %s", firstShard, secondShard)
+	}
+	return newError(codeNotSupported, "Use READ COMMITTED, or one transaction for each shard key.",
+		"the transaction would span shards %s and %s, which %s does not allow", firstShard, secondShard, strings.ToUpper(tx.IsolationLevel))
+}

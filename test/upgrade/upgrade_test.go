@@ -1,0 +1,265 @@
+// Package upgrade_test opens clusters that release 0.1.0 left with the program of the work tree.
+package upgrade_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/internal/demo/workload"
+	"github.com/pgrekey/pgrekey/test/harness"
+)
+
+const (
+	testTimeout  = 5 * time.Minute
+	datasetBytes = 4e6
+	// soakDuration is the time under load before and after each step.
+	soakDuration = 500 * time.Millisecond
+	startMove    = "reshard start --shards 3 --key " + workload.NewKey
+)
+
+var (
+	// binaryPath is $PGREKEY_TEST_BINARY, or a build of the work tree.
+	binaryPath string
+	// clusterSlots has one element for each running cluster.
+	clusterSlots = make(chan struct{}, harness.CountConcurrentClusters())
+	testLoad     = workload.Config{WriteRate: 100, ReadRate: 200, OldKeyShare: 0.04, NewKeyShare: 0.04, NoKeyShare: 0.04}
+)
+
+func TestMain(m *testing.M) {
+	harness.RunWithBinary(context.Background(), os.Getenv("PGREKEY_TEST_BINARY"), nil, func(path string) {
+		binaryPath = path
+		m.Run()
+	})
+}
+
+// fixture is a seeded cluster under load, which release 0.1.0 runs until the call of upgradeCluster.
+type fixture struct {
+	*tempcluster.Testbed
+	t   *testing.T
+	ctx context.Context
+}
+
+func startFixture(t *testing.T, replicaCount int) *fixture {
+	t.Parallel()
+	options := tempcluster.ClusterOptions{Binary: harness.BuildFirstRelease(t), ShardCount: 2, ReplicaCount: replicaCount, RouterCount: 1}
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+	testbed, err := tempcluster.CreateTestbed(options, workload.ShapeText, datasetBytes)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(testbed.FormatLogTails())
+		}
+		require.NoError(t, testbed.Destroy())
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	require.NoError(t, testbed.Start(ctx))
+	require.NoError(t, testbed.SeedDataset(ctx))
+	require.NoError(t, testbed.StartLoad(ctx, testLoad))
+	return &fixture{Testbed: testbed, t: t, ctx: ctx}
+}
+
+func (f *fixture) runCommands(commandLines ...string) {
+	f.t.Helper()
+	for _, commandLine := range commandLines {
+		_, err := f.RunCommand(f.ctx, strings.Fields(commandLine)...)
+		require.NoError(f.t, err)
+	}
+}
+
+// upgradeCluster follows the steps in CHANGELOG.md, and returns the status of the move afterwards.
+func (f *fixture) upgradeCluster() *tempcluster.MoveStatus {
+	f.t.Helper()
+	time.Sleep(soakDuration)
+	f.StopLoad()
+	f.Cluster = f.WithBinary(binaryPath)
+	f.runCommands("cluster down", "cluster up")
+	require.NoError(f.t, f.StartLoad(f.ctx, testLoad))
+	time.Sleep(soakDuration)
+	status, err := f.GetMoveStatus(f.ctx)
+	require.NoError(f.t, err)
+	return status
+}
+
+// requireHistory requires that no request failed, that all replies of both releases were linearizable, and that the rows match them.
+func (f *fixture) requireHistory() {
+	f.t.Helper()
+	time.Sleep(soakDuration)
+	dsns, err := f.ListOwnerDSNs(f.ctx)
+	require.NoError(f.t, err)
+	report, err := f.CheckHistory(f.ctx, dsns)
+	require.NoError(f.t, err)
+	require.True(f.t, report.HasPassed(), report.String())
+	require.Zero(f.t, f.countIdentityIndexes(dsns[0]))
+}
+
+// countIdentityIndexes counts the indexes that a move of the first release builds.
+func (f *fixture) countIdentityIndexes(dsn string) int64 {
+	count, err := f.executeOnShard(dsn, "SELECT FROM pg_class WHERE starts_with(relname, 'pgrekey_identity_')")
+	require.NoError(f.t, err)
+	return count
+}
+
+// endings has the commands that end a move, by name.
+var endings = map[string][]string{"retire": {"reshard cutover", "reshard retire --yes"}, "abort": {"reshard abort"}}
+
+func TestUpgrade_DuringTheCopy(t *testing.T) {
+	t.Parallel()
+	for name, ending := range endings {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, 1)
+			f.requireRowsOnOwners(0, `CREATE FUNCTION public.read_time() RETURNS time LANGUAGE sql AS 'SELECT LOCALTIME';
+				CREATE POLICY recent ON public.invoices USING (now() > '2000-01-01')`)
+			f.runCommands("reshard throttle --min-rate 100kB/s --max-rate 100kB/s", startMove)
+			_, err := f.WaitForMoveStatus(f.ctx, func(status *tempcluster.MoveStatus) bool { return status.CopiedBytes > 0 })
+			require.NoError(t, err)
+			f.runCommands("reshard pause")
+			require.Equal(t, "copying", f.upgradeCluster().Phase)
+			if name == "retire" {
+				f.runCommands("reshard throttle --reset", "reshard resume", startMove+" --wait")
+			}
+			f.runCommands(ending...)
+			f.requireHistory()
+			f.requireRowsOnOwners(2, `SELECT FROM (SELECT qual FROM pg_policies UNION ALL SELECT prosrc FROM pg_proc WHERE proname = 'read_time'
+				) AS code WHERE qual ~ 'pgrekey.transaction_time'`)
+		})
+	}
+}
+
+func (f *fixture) requireRowsOnOwners(expectedRowCount int64, sql string) {
+	dsns, err := f.ListOwnerDSNs(f.ctx)
+	require.NoError(f.t, err)
+	for _, dsn := range dsns {
+		rowCount, err := f.executeOnShard(dsn, sql)
+		require.NoError(f.t, err)
+		require.Equal(f.t, expectedRowCount, rowCount, sql)
+	}
+}
+
+// A new shard gets the application's triggers after its copy, but its fence depends on them.
+func TestUpgrade_FencesNewShardsForDeferredTriggers(t *testing.T) {
+	f := startFixture(t, 1)
+	oldDSNs, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutCurrent)
+	require.NoError(t, err)
+	for _, dsn := range oldDSNs {
+		_, err := f.executeOnShard(dsn, `CREATE FUNCTION public.keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+			CREATE TRIGGER keep_row BEFORE INSERT ON public.invoices FOR EACH ROW EXECUTE FUNCTION public.keep_row()`)
+		require.NoError(t, err)
+	}
+	f.runCommands("reshard throttle --min-rate 100kB/s --max-rate 100kB/s", startMove)
+	_, err = f.WaitForMoveStatus(f.ctx, func(status *tempcluster.MoveStatus) bool { return status.CopiedBytes > 0 })
+	require.NoError(t, err)
+	f.runCommands("reshard pause")
+	require.Equal(t, "copying", f.upgradeCluster().Phase)
+
+	newDSNs, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutTarget)
+	require.NoError(t, err)
+	require.Len(t, newDSNs, 3)
+	for _, dsn := range append(oldDSNs, newDSNs...) {
+		triggerCount, err := f.executeOnShard(dsn,
+			"SELECT FROM pg_trigger WHERE tgrelid = 'public.invoices'::regclass AND tgname = '!pgrekey_check_row_moved'")
+		require.NoError(t, err)
+		require.EqualValues(t, 1, triggerCount)
+	}
+}
+
+func TestUpgrade_AtHalfOfTheCutover(t *testing.T) {
+	t.Parallel()
+	for name, ending := range endings {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, 3)
+			f.runCommands(startMove+" --wait", "reshard cutover --percent 50")
+			status := f.upgradeCluster()
+			require.InDelta(t, status.RangeCount/2, status.MovedRangeCount, 1)
+			f.runCommands(ending...)
+			f.requireHistory()
+		})
+	}
+}
+
+func TestUpgrade_WithoutAMove(t *testing.T) {
+	f := startFixture(t, 1)
+	paths, err := filepath.Glob(filepath.Join(f.DataDirectory, "*.yaml"))
+	require.NoError(t, err)
+	originalFiles := map[string][]byte{}
+	for _, path := range paths {
+		originalFiles[path], err = os.ReadFile(path)
+		require.NoError(t, err)
+	}
+	f.upgradeCluster()
+	f.runCommands(startMove+" --wait", "reshard cutover", "reshard retire --yes")
+	f.requireHistory()
+
+	f.runCommands("cluster down")
+	firstRelease := f.WithBinary(harness.BuildFirstRelease(t))
+	_, err = firstRelease.RunCommand(f.ctx, "cluster", "up")
+	require.ErrorContains(t, err, ".yaml has format version 2, but this pgrekey reads version 1")
+
+	// It refuses the map too.
+	for path, content := range originalFiles {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	_, err = firstRelease.RunCommand(f.ctx, "cluster", "up")
+	require.ErrorContains(t, err, "has format version 2, but this pgrekey reads version 1")
+}
+
+// executeOnShard runs sql at dsn, and returns the number of rows of its last statement.
+func (f *fixture) executeOnShard(dsn, sql string) (int64, error) {
+	conn, err := pgx.Connect(f.ctx, dsn)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(f.ctx)
+	tag, err := conn.Exec(f.ctx, sql)
+	return tag.RowsAffected(), err
+}
+
+func TestUpgrade_SurvivesACrashAndKeepsEarlierDrift(t *testing.T) {
+	f := startFixture(t, 1)
+	f.runCommands(startMove+" --wait", "reshard cutover --percent 50")
+	f.StopLoad()
+	dsns, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutCurrent)
+	require.NoError(t, err)
+	require.Positive(t, f.countIdentityIndexes(dsns[0]))
+	executeSQL := func(sql string) {
+		_, err := f.executeOnShard(dsns[0], sql)
+		require.NoError(t, err)
+	}
+	executeSQL("CREATE INDEX direct_index ON public.invoices (total)")
+	// The lock outlasts the restart, and stops the upgrade between the triggers of two tables.
+	executeSQL("BEGIN; LOCK public.invoices IN ROW SHARE MODE; PREPARE TRANSACTION 'blocker'")
+	f.Cluster = f.WithBinary(binaryPath)
+	f.runCommands("cluster down")
+	started := make(chan error, 1)
+	go func() {
+		_, err := f.RunCommand(f.ctx, "cluster", "up")
+		started <- err
+	}()
+	require.Eventually(t, func() bool {
+		rowCount, _ := f.executeOnShard(dsns[0], "SELECT FROM pgrekey.shard_state WHERE format_version = 2")
+		return rowCount == 1
+	}, testTimeout, 50*time.Millisecond)
+	status, err := f.GetClusterStatus(f.ctx)
+	require.NoError(t, err)
+	for _, controller := range status.Controllers {
+		require.NoError(t, harness.KillProcess(controller.PID))
+	}
+	executeSQL("ROLLBACK PREPARED 'blocker'")
+	t.Log("the interrupted start:", <-started)
+	f.runCommands("cluster up")
+
+	_, err = f.RunCommand(f.ctx, "reshard", "verify")
+	require.ErrorContains(t, err, `"direct_index" was created`)
+	executeSQL("DROP INDEX public.direct_index")
+	f.runCommands(endings["retire"]...)
+	f.requireHistory()
+}
