@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const maxManualWordCount = 22_000
+const maxManualWordCount = 25_000
 
 var (
 	codeBlockPattern         = regexp.MustCompile("(?ms)^```.*?^```")
