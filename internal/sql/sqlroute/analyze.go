@@ -22,6 +22,8 @@ type analyzer struct {
 	relations []*relation
 	// unreadTargets has each target with catalog.Relation.HasWriteOnlyRows of which the statement may read no column.
 	unreadTargets []*relation
+	// conflictTargets has the existing row of each ON CONFLICT DO UPDATE on a sharded table.
+	conflictTargets []*relation
 	// insertedRows has one relation for each VALUES row or query that an INSERT stores.
 	insertedRows  []*relation
 	indexedWrites []indexedWrite
@@ -192,6 +194,9 @@ func listRecursiveColumns(query *pg.SelectStmt) *source {
 }
 
 func (a *analyzer) analyzeSelect(statement *pg.SelectStmt, outer *scope) queryLevel {
+	if isViewPrivilegeCheck(statement) {
+		return queryLevel{output: &source{}}
+	}
 	if statement.IntoClause != nil {
 		a.recordRefusal(newRefusal("Use CREATE TABLE and INSERT.", "SELECT INTO is not supported: the rows would not be placed by the shard key"))
 	}

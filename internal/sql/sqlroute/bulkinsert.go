@@ -186,5 +186,8 @@ func (p *Plan) routeBulkInsert(shardMap *shardmap.Map, in inputs, route *Route) 
 	}
 	route.destinations, route.ConflictRisk = union.destinations, p.query.assessConflictRisk(shardMap.Move)
 	p.query.describeLookups(shardMap, in, route)
+	if p.hint.columns != "" {
+		return p.rewriteBulkInsert(route, false)
+	}
 	return nil
 }

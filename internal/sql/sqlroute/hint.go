@@ -3,6 +3,7 @@ package sqlroute
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
@@ -94,12 +95,13 @@ func (p *Plan) WithHint(hint Hint) (*Plan, error) {
 		for _, value := range hint {
 			if column := findHintedColumn(reference.table, value.Column); column != nil {
 				reference.addHint(column, value.Text)
-				isRestricted = isRestricted || !reference.isInserted
+				isRestricted = isRestricted || !reference.isInserted || slices.Contains(hinted.upsertedTables, reference.table)
 			}
 		}
 	}
 	if isRestricted {
 		plan.hint.encodeValues()
+		hinted.skippableColumns = hinted.hintedSkippableColumns
 	}
 	return &plan, nil
 }
@@ -145,9 +147,26 @@ func (h *appliedHint) encodeValues() {
 	h.columns, h.argument = strings.Join(columns, hintSeparator), []byte(formatTextArray(elements))
 }
 
+// inlineArgument returns sql with the hint's values in place of the parameter that follows the fence's.
+// It is for the parts of a split INSERT, which number their parameters independently.
+func (h *appliedHint) inlineArgument(sql string, firstFenceParameter int) string {
+	if h.columns == "" {
+		return sql
+	}
+	var inlined strings.Builder
+	tokens, copiedLength, parameter := lexer{sql: sql}, 0, "$"+strconv.Itoa(firstFenceParameter+3)
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		if current.text == parameter {
+			inlined.WriteString(sql[copiedLength:current.start] + sqltext.QuoteLiteral(string(h.argument)))
+			copiedLength = tokens.offset
+		}
+	}
+	return inlined.String() + sql[copiedLength:]
+}
+
 // addHintConditions restricts every relation by the hinted columns that it has. Their values are in parameter $hintParameter.
 func (a *analyzer) addHintConditions(hintColumns string, hintParameter int) {
-	for relationIndex, restricted := range a.relations {
+	for relationIndex, restricted := range slices.Concat(a.relations, a.conflictTargets) {
 		var conditions []string
 		for index, name := range strings.Split(hintColumns, hintSeparator) {
 			if column := findHintedColumn(restricted.table, name); column != nil {
@@ -156,7 +175,7 @@ func (a *analyzer) addHintConditions(hintColumns string, hintParameter int) {
 					typeName = string(column.KeyType)
 				}
 				conditions = append(conditions, fmt.Sprintf("%s OPERATOR(pg_catalog.=) ($%d::pg_catalog.text[])[%d]::pg_catalog.%s",
-					sqltext.Identifier{restricted.scopeName, restricted.findColumnAlias(name)}.Sanitize(), hintParameter, index+1, typeName))
+					a.formatQualifier(restricted)+sqltext.QuoteIdentifier(restricted.findColumnAlias(name)), hintParameter, index+1, typeName))
 			}
 		}
 		if conditions != nil {

@@ -45,7 +45,10 @@ func extractLiterals(sql string) (string, []literal) {
 		}
 		isValue := before.isSymbol(operatorCharacters) || before.isSymbol("(,") && lists.isInValueList()
 		isUnicodeString := current.kind == tokenString && before.isSymbol("&") // U&'...'
-		if !isValue || isAfterOrder || isUnicodeString || !isReplaceable(current, start != current.start, tokens) {
+		// The parser folds a sign into a constant, but not into a parameter, which would then give no shard key.
+		hasSeparateSign := current.kind == tokenNumber && before.isSymbol("-") &&
+			(beforePrevious.isSymbol("=(,[") || beforePrevious.isWord("select", "where", "on", "and", "or"))
+		if !isValue || hasSeparateSign || isAfterOrder || isUnicodeString || !isReplaceable(current, start != current.start, tokens) {
 			continue
 		}
 		if lists.addLiteral() > maxListLiteralCount && before.isSymbol(",") && skipListItems(&tokens) {
@@ -81,9 +84,13 @@ func skipListItems(tokens *lexer) (hasSkipped bool) {
 }
 
 // isSign reports whether minus is certainly the unary minus of number.
+// PostgreSQL's scanner ends an operator before a final minus, unless the operator has a character that no SQL operator has.
 func isSign(sql string, beforeMinus, minus, number token) bool {
-	return number.kind == tokenNumber && minus.isSymbol("-") && minus.start+1 == number.start &&
-		beforeMinus.isSymbol("=(,") && !strings.Contains(operatorCharacters, sql[minus.start-1:minus.start])
+	if number.kind != tokenNumber || !minus.isSymbol("-") || minus.start+1 != number.start || !beforeMinus.isSymbol("=(,") {
+		return false
+	}
+	preceding := strings.TrimRight(sql[:minus.start], "+-*/<>=")
+	return preceding == "" || !strings.Contains(operatorCharacters, preceding[len(preceding)-1:])
 }
 
 // isReplaceable reports whether a parameter parses as current does, given the tokens that follow.

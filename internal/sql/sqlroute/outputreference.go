@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -49,9 +50,13 @@ func (l queryLevel) resolveSortItem(item *pg.Node) *pg.Node {
 	return item
 }
 
+// syntaxNamePattern matches the names that PostgreSQL derives from an expression's syntax, and deriveColumnName does not.
+var syntaxNamePattern = regexp.MustCompile(
+	`^(case|array|row|exists|greatest|least|grouping|xml\w+|json(_\w+)?|current_\w+|localtime(stamp)?|(session_)?user)$`)
+
 // canBeNamed reports whether PostgreSQL could derive name from expression.
 func canBeNamed(expression *pg.Node, name string) bool {
-	isFound := expression == nil || name == "case" || name == "array" || name == "row" || name == "exists"
+	isFound := expression == nil || syntaxNamePattern.MatchString(name)
 	walkNodes(func(node *pg.Node) bool {
 		isFound = isFound || deriveColumnName(node) == name || getString(node) == name || node.GetResTarget().GetName() == name || isStar(node)
 		return !isFound

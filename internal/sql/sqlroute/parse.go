@@ -43,8 +43,17 @@ func SplitStatements(sql string) ([]string, error) {
 	if err != nil {
 		return nil, convertParserError(err)
 	}
+	_, hintTexts := cutHintComments(sql)
+	unusedHintCount := len(hintTexts)
 	for index, statement := range statements {
 		statements[index] = strings.Clone(statement) // A cached plan must not keep the whole string alive.
+		_, hintTexts = cutHintComments(statement)
+		unusedHintCount -= len(hintTexts)
+	}
+	if unusedHintCount > 0 {
+		return nil, &Error{
+			Code: codeSyntaxError, Message: "a routing hint belongs to no statement of the query", Hint: "Put it before its statement's semicolon.",
+		}
 	}
 	return statements, nil
 }

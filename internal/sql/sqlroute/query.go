@@ -37,8 +37,10 @@ type query struct {
 	fanOutRefusal *Error
 	// canSplit is true for an INSERT that avoids fanOutRefusal by giving each shard its own rows.
 	canSplit bool
-	// skippableColumns is the result of listSkippableColumns if canSplit is true.
-	skippableColumns []string
+	// skippableColumns is the result of listSkippableColumns if canSplit is true, and hintedSkippableColumns that with a hint.
+	skippableColumns, hintedSkippableColumns []string
+	// upsertedTables has the sharded target of each ON CONFLICT DO UPDATE.
+	upsertedTables []*catalog.Table
 	// insert caches the result of getInsertClauses. It is nil unless the statement is an INSERT.
 	insert *atomic.Pointer[insertClauses]
 	// parts is nil if the statement needs every shard of every reference.
@@ -133,7 +135,11 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 		p.query.canSplit, p.query.insert = a.canSplitInsert(statement), new(atomic.Pointer[insertClauses])
 	}
 	if p.query.canSplit {
-		p.query.skippableColumns = a.listSkippableColumns(statement.GetInsertStmt())
+		p.query.skippableColumns = a.listSkippableColumns(statement.GetInsertStmt(), false)
+		p.query.hintedSkippableColumns = a.listSkippableColumns(statement.GetInsertStmt(), true)
+	}
+	for _, target := range a.conflictTargets {
+		p.query.upsertedTables = append(p.query.upsertedTables, target.table)
 	}
 	p.query.addParts(a, statement, top)
 	if merge := p.query.merge; p.query.fanOutRefusal == nil && merge != nil && merge.limit != nil && !merge.isGrouped {

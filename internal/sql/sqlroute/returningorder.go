@@ -37,12 +37,12 @@ var (
 )
 
 // listSkippableColumns returns the inserted columns if insert has RETURNING and can skip a row, and otherwise nil.
-func (a *analyzer) listSkippableColumns(insert *pg.InsertStmt) []string {
+func (a *analyzer) listSkippableColumns(insert *pg.InsertStmt, hasHint bool) []string {
 	hasInsertCode := func(table *catalog.Table) bool {
 		return table.HasInsertCode && table.GetRootName() == a.writtenTable.GetRootName()
 	}
 	conflict := insert.OnConflictClause
-	skipsConflicts := conflict.GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING || conflict.GetWhereClause() != nil
+	skipsConflicts := conflict.GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING || conflict.GetWhereClause() != nil || hasHint
 	if len(insert.ReturningList) == 0 || !skipsConflicts && a.schema.listTables(hasInsertCode) == nil {
 		return nil
 	}

@@ -109,7 +109,8 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		return "", err
 	}
 	a, top := runAnalyzer(statement, p.schema, p.query.searchPath)
-	expandsViews := selected.hintColumns != "" || selected.hasAssertion && p.Kind == KindWrite || selected.sharesTime && a.canExpandTimeViews()
+	expandsViews := selected.hintColumns != "" && len(a.relations) > 0 || selected.hasAssertion && p.Kind == KindWrite ||
+		selected.sharesTime && a.canExpandTimeViews()
 	if selected.reportsCommits {
 		a.orderReferenceRows()
 		expandsViews = expandsViews || a.hasOrderDependentView()
@@ -202,12 +203,22 @@ func (a *analyzer) addFilter(filtered *relation, index int, target *shardmap.Lay
 	for keyIndex, keyColumn := range key.Columns {
 		key.Columns[keyIndex].Name = filtered.findColumnAlias(keyColumn.Name)
 	}
-	qualifier := sqltext.Identifier{filtered.scopeName}.Sanitize() + "."
+	qualifier := a.formatQualifier(filtered)
 	condition := fencesql.FormatFollowerFilter(target.ID, key, qualifier, firstFenceParameter+2)
 	if a.hasLockingClause || filtered.whereClause != nil {
 		condition = fencesql.FormatLockingFilter(target.ID, key, qualifier, firstFenceParameter)
 	}
 	a.restrictRelation(filtered, fmt.Sprintf("pgrekey_filter_%d", index), condition)
+}
+
+// formatQualifier returns the prefix of a reference to a column of qualified. One FROM list can have equally named tables of two schemas.
+func (a *analyzer) formatQualifier(qualified *relation) string {
+	for name := range a.schema.relations {
+		if qualified.isUnaliased && name.name == qualified.scopeName && name.schema != qualified.table.Schema {
+			return qualified.table.FormatName() + "."
+		}
+	}
+	return sqltext.QuoteIdentifier(qualified.scopeName) + "."
 }
 
 // findColumnAlias returns the name under which the statement refers to a column of the relation's table.

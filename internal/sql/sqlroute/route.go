@@ -60,7 +60,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 		}
 		if p.query.describeLookups(shardMap, in, route); err != nil {
 			if err == p.query.fanOutRefusal && p.query.canSplit {
-				return p.splitInsert(shardMap, in, route)
+				return p.splitInsert(shardMap, in, route, false)
 			}
 			return err
 		}

@@ -50,7 +50,7 @@ func findValuesRows(sql string, rowCount int) []textSpan {
 }
 
 // splitInsert fills route with one Target for each shard that owns a row.
-func (p *Plan) splitInsert(shardMap *shardmap.Map, in inputs, route *Route) *Error {
+func (p *Plan) splitInsert(shardMap *shardmap.Map, in inputs, route *Route, sharesTime bool) *Error {
 	references, union := p.query.references, destinationUnion{shardMap: shardMap}
 	route.RowTargets = make([]int, len(references))
 	for index := range references {
@@ -59,7 +59,15 @@ func (p *Plan) splitInsert(shardMap *shardmap.Map, in inputs, route *Route) *Err
 			return err
 		}
 	}
-	rows := findValuesRows(p.SQL, len(references))
+	sql := p.SQL
+	if selected := (variant{sharesTime: sharesTime, hintColumns: p.hint.columns}); selected != (variant{}) {
+		rewritten, err := p.getText(shardMap, selected, len(in.request.Values))
+		if err != nil {
+			return err
+		}
+		sql, route.HintArgument = p.hint.inlineArgument(rewritten, len(in.request.Values)+1), nil
+	}
+	rows := findValuesRows(sql, len(references))
 	if rows == nil {
 		return p.query.fanOutRefusal
 	}
@@ -67,14 +75,14 @@ func (p *Plan) splitInsert(shardMap *shardmap.Map, in inputs, route *Route) *Err
 	for rowIndex, targetIndex := range route.RowTargets {
 		part := &parts[targetIndex]
 		if part.sql == nil {
-			part.appendText(p.SQL[:rows[0].start])
+			part.appendText(sql[:rows[0].start])
 		} else {
 			part.sql = append(part.sql, ',')
 		}
-		part.appendText(p.SQL[rows[rowIndex].start:rows[rowIndex].end])
+		part.appendText(sql[rows[rowIndex].start:rows[rowIndex].end])
 	}
 	for index, destination := range union.destinations {
-		parts[index].appendText(p.SQL[rows[len(rows)-1].end:])
+		parts[index].appendText(sql[rows[len(rows)-1].end:])
 		route.Targets = append(route.Targets, Target{
 			Destination: destination, SQL: string(parts[index].sql), ParameterIndexes: parts[index].parameterIndexes,
 		})

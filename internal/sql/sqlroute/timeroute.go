@@ -16,9 +16,10 @@ func (p *Plan) ShareTime(shardMap *shardmap.Map, request *Request, route *Route,
 	case !effects.hasTimeText || request.IsRowList:
 		return nil
 	case p.bulk != nil:
-		err = p.shareTimeInBulkInsert(route)
+		err = p.rewriteBulkInsert(route, true)
 	case route.RowTargets != nil:
-		err = p.shareTimeInSplitInsert(shardMap, request, route)
+		route.Targets = route.Targets[:0]
+		err = p.splitInsert(shardMap, inputs{request, p.literals, route}, route, true)
 	default:
 		// A scan would parse the setting for each row, and a subquery would hide the value from the planner.
 		if len(request.Values)+2 <= MaxParameterCount {
@@ -65,22 +66,13 @@ func (p *Plan) shareTimeInTargets(shardMap *shardmap.Map, request *Request, rout
 	return err
 }
 
-func (p *Plan) shareTimeInSplitInsert(shardMap *shardmap.Map, request *Request, route *Route) *Error {
-	sql, err := p.getText(shardMap, variant{sharesTime: true}, len(request.Values))
+// rewriteBulkInsert formats each row as the rewritten row of its shape, with its own constants.
+func (p *Plan) rewriteBulkInsert(route *Route, sharesTime bool) *Error {
+	template, err := p.getRewrittenText(nil, variant{sharesTime: sharesTime, hintColumns: p.hint.columns}, len(p.bulk.literals)+1)
 	if err != nil {
 		return err
 	}
-	rewritten := *p
-	rewritten.SQL, route.Targets = sql, route.Targets[:0]
-	return rewritten.splitInsert(shardMap, inputs{request, p.literals, route}, route)
-}
-
-// shareTimeInBulkInsert formats each row as the rewritten row of its shape, with its own constants.
-func (p *Plan) shareTimeInBulkInsert(route *Route) *Error {
-	template, err := p.getRewrittenText(nil, variant{sharesTime: true}, len(p.bulk.literals)+1)
-	if err != nil {
-		return err
-	}
+	template, route.HintArgument = p.hint.inlineArgument(template, len(p.bulk.literals)+1), nil
 	var rows []textSpan
 	for scanner := newRowScanner(template); scanner.scanRow(); {
 		rows = append(rows, scanner.span)

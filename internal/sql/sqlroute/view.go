@@ -20,6 +20,8 @@ type expandedView struct {
 	item      *pg.Node
 	reference *pg.RangeVar
 	output    *source
+	// isNested is true if another view reads it, whose owner then needs the privilege.
+	isNested bool
 	// relations has the sharded tables that the view reads, also through other views.
 	relations []*relation
 	// rowWiseItems is the FROM clause of the view's query if that is row-wise.
@@ -53,7 +55,7 @@ func (a *analyzer) analyzeView(item *pg.Node, view *catalog.Relation) namespace 
 	}
 	item.Node = &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{Subquery: query, Alias: alias}}
 	viewIndex, firstRelationIndex := len(a.expandedViews), len(a.relations)
-	a.expandedViews = append(a.expandedViews, expandedView{item: item, reference: reference})
+	a.expandedViews = append(a.expandedViews, expandedView{item: item, reference: reference, isNested: a.viewDepth > 0})
 
 	walkNodes(a.inspectNode, query)
 	a.viewDepth++
@@ -133,4 +135,29 @@ func (a *analyzer) finishViews(hasInnerConditions bool) {
 	for node, reference := range a.viewReferences {
 		a.rewriteViewReference(node, reference)
 	}
+	for _, view := range a.expandedViews {
+		if !view.isNested {
+			a.addViewPrivilegeCheck(view)
+		}
+	}
+}
+
+const privilegeCheckAlias = "pgrekey_privilege_check"
+
+// addViewPrivilegeCheck keeps view in the statement's range table, so that PostgreSQL still requires SELECT on it.
+func (a *analyzer) addViewPrivilegeCheck(view expandedView) {
+	name := sqltext.Identifier{view.output.view.Schema, view.output.view.Name}.Sanitize()
+	clauses := listTopWhereClauses(view.item.GetRangeSubselect().Subquery.GetSelectStmt())
+	addConjunct(clauses[0], a.parseExpression("NOT EXISTS (SELECT FROM "+name+" AS "+privilegeCheckAlias+" WHERE false)"))
+}
+
+// isViewPrivilegeCheck reports whether statement is the subquery of addViewPrivilegeCheck, which reads no row.
+func isViewPrivilegeCheck(statement *pg.SelectStmt) bool {
+	condition := statement.WhereClause.GetAConst().GetBoolval()
+	if condition == nil || condition.Boolval || len(statement.FromClause) != 1 {
+		return false
+	}
+	return statement.FromClause[0].GetRangeVar().GetAlias().GetAliasname() == privilegeCheckAlias && statement.WithClause == nil &&
+		statement.IntoClause == nil && !containsNode(func(node *pg.Node) bool { return node.GetAConst() == nil },
+		slices.Concat(listResults(statement), statement.GroupClause, []*pg.Node{statement.LimitCount, statement.LimitOffset})...)
 }

@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -91,6 +92,11 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, outer *scope) queryLe
 
 	level := newOpaqueScope(outer)
 	conflict := statement.OnConflictClause
+	if conflict.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE && !table.IsReference {
+		target := newRelation(table)
+		target.scopeName, target.whereClause = cmp.Or(statement.Relation.Alias.GetAliasname(), table.Name), &conflict.WhereClause
+		a.conflictTargets = append(a.conflictTargets, target)
+	}
 	a.addIndexedWrites(table, conflict)
 	a.addInsertedKeys(statement, table, positions)
 	a.analyzeAssignments(level, conflict.GetTargetList())
