@@ -45,10 +45,11 @@ test-ad-analytics: postgres
 # The end-to-end and fault tests run last and alone, because they check the 2 s bound on a write's wait.
 test: export TMPDIR := $(shell scripts/find-test-directory)
 test: test-packages
-	scripts/run-with-priority go test -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults -e /test/audit)
+	scripts/run-with-priority go test -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults -e /test/audit -e /test/reproductions)
 	scripts/run-with-priority go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
 	go test -count 1 -timeout 60m $(TEST_FLAGS) ./test/faults
 	go test -count 1 -timeout 30m $(TEST_FLAGS) ./test/audit
+	go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/reproductions
 
 fuzz: export TMPDIR := $(shell scripts/find-test-directory)
 fuzz: postgres

@@ -1,0 +1,125 @@
+// Package reproductions_test runs the scripts in its subdirectories. Each shows one bug on a cluster of its own.
+package reproductions_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgrekey/pgrekey/internal/base/shorttest"
+	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
+	"github.com/pgrekey/pgrekey/test/faults"
+	"github.com/pgrekey/pgrekey/test/harness"
+)
+
+const (
+	scriptTimeout = 5 * time.Minute
+	// faultExitStatus means that an assertion failed. A failed set-up has status 2.
+	faultExitStatus = 1
+	// timeLimitMarker in a script makes it run after the others, with harness.CountConcurrentClusters at a time.
+	timeLimitMarker = "\n# Checks a time limit.\n"
+	// launcherScript gives the script its own names of network namespaces, and a TMPDIR that ends with the sandbox.
+	launcherScript = `export TMPDIR=$PGREKEY_FAULT_SANDBOX && mount -t tmpfs -o mode=755 tmpfs "$TMPDIR" &&
+		mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns || exit 2; exec env "$@"`
+)
+
+var (
+	binaryPath string
+	// interruptContext ends at Ctrl-C, which ends the sandboxes.
+	interruptContext context.Context
+)
+
+func TestMain(m *testing.M) {
+	var stop context.CancelFunc
+	interruptContext, stop = harness.NotifyInterrupt(context.Background())
+	defer stop()
+	harness.RunWithBinary(interruptContext, os.Getenv("PGREKEY_TEST_BINARY"), nil, func(path string) {
+		binaryPath = path
+		m.Run()
+	})
+}
+
+// listScripts returns the name of each script, such as history/abort-loses-row, without the extension.
+func listScripts(t *testing.T) (names []string) {
+	t.Helper()
+	paths, err := filepath.Glob("*/*.sh")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		names = append(names, strings.TrimSuffix(path, ".sh"))
+	}
+	return names
+}
+
+// runScript returns the exit status of the script and the last line of its standard output.
+func runScript(t *testing.T, name string, environment []string) (exitStatus int, verdict string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(interruptContext, scriptTimeout)
+	defer cancel()
+	path, err := filepath.Abs(name + ".sh")
+	require.NoError(t, err)
+	var output, errorOutput bytes.Buffer
+	commandLine := append(append([]string{"sh", "-c", launcherScript, "launcher"}, environment...), path)
+	err = faults.RunSandbox(ctx, &output, &errorOutput, commandLine...)
+	t.Log(errorOutput.String() + output.String())
+	require.NoError(t, ctx.Err())
+	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		exitStatus = exitError.ExitCode()
+	} else {
+		require.NoError(t, err)
+	}
+	text := strings.TrimSpace(output.String())
+	return exitStatus, text[strings.LastIndexByte(text, '\n')+1:]
+}
+
+// runScripts runs the scripts as subtests, at most jobCount at a time, and waits for them.
+func runScripts(t *testing.T, names []string, jobCount int, environment []string) {
+	t.Helper()
+	expectedFailures := readExpectedFailures(t)
+	var group errgroup.Group
+	group.SetLimit(jobCount)
+	for _, name := range names {
+		group.Go(func() error {
+			t.Run(name, func(t *testing.T) {
+				exitStatus, verdict := runScript(t, name, environment)
+				require.NoError(t, checkOutcome(expectedFailures[name], exitStatus, verdict))
+			})
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func TestReproductions(t *testing.T) {
+	shorttest.SkipServerTest(t)
+	if err := faults.CheckSandboxSupport(interruptContext); err != nil {
+		require.Empty(t, os.Getenv("CI"), err)
+		t.Skip(err)
+	}
+	environment := []string{
+		"PGREKEY=" + binaryPath, "PGREKEY_RELEASED=" + harness.BuildFirstRelease(t),
+		"POSTGRES_BIN=" + postgrestest.FindInstallation(t).BinDirectory, "PYTHONDONTWRITEBYTECODE=1",
+	}
+	var untimedNames, timedNames []string
+	for _, name := range listScripts(t) {
+		source, err := os.ReadFile(name + ".sh")
+		require.NoError(t, err)
+		if bytes.Contains(source, []byte(timeLimitMarker)) {
+			timedNames = append(timedNames, name)
+		} else {
+			untimedNames = append(untimedNames, name)
+		}
+	}
+	runScripts(t, untimedNames, max(runtime.GOMAXPROCS(0)*3/4, 1), environment)
+	runScripts(t, timedNames, harness.CountConcurrentClusters(), environment)
+}
