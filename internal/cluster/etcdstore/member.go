@@ -91,6 +91,9 @@ func (m *Member) IsLeader() bool {
 // Wait returns nil when ctx ends, or an error when the started member stops by itself.
 func (m *Member) Wait(ctx context.Context) error {
 	server := m.server.Load()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go m.limitPeerConnections(ctx)
 	select {
 	case <-ctx.Done():
 		return nil

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
+	"github.com/pgrekey/pgrekey/internal/base/tcputil"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/config"
 	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
@@ -56,7 +57,8 @@ func Open(node *config.Node, logger *slog.Logger) (*Store, error) {
 	for _, controller := range node.Controllers {
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{"https://" + controller.FormatEtcdClientAddress()}, TLS: node.Credentials.BuildClientTLSConfig(),
-			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 5 * time.Second,
+			// gRPC also makes the timeout the socket's TCP_USER_TIMEOUT, so no watch waits for a late retransmission.
+			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: tcputil.PeerTimeout,
 			MaxCallSendMsgSize: maxRequestSize, MaxUnaryRetries: 1, Logger: zap.NewNop(),
 			DialOptions: []grpc.DialOption{
 				grpc.WithConnectParams(rpc.ConnectParams), grpc.WithAuthority(auth.ServerName), grpc.WithContextDialer(rpc.DialTCP),

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
+	"github.com/pgrekey/pgrekey/internal/base/tcputil"
 )
 
 const (
@@ -42,7 +43,7 @@ var tcpDialer = &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, I
 
 // DialTCP is the argument of grpc.WithContextDialer for every connection in a cluster.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return tcpDialer.DialContext(ctx, "tcp", address)
+	return tcputil.OverlapAttempts(tcpDialer.DialContext)(ctx, "tcp", address)
 }
 
 // NewServer returns a server that accepts only clients with the cluster's certificate.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/tcputil"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/failover"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -93,6 +94,7 @@ func (p *groupProber) probeReplica(ctx context.Context, state *shardmap.State, g
 			state = newest
 		}
 		connConfig := p.connector.BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database)
+		connConfig.DialFunc = tcputil.DialWithPeerTimeout
 		connConfig.RuntimeParams["application_name"] = "pgrekey_probe"
 		connConfig.RuntimeParams["plan_cache_mode"] = "force_generic_plan"
 		if conn, err := pgx.ConnectConfig(ctx, connConfig); err == nil {

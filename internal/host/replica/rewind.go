@@ -95,6 +95,10 @@ func (w *rewinder) rewindData(ctx context.Context, group *shardmap.Group, primar
 	if err := errors.Join(linkSegments(stagingPath, walPath, forkSegment), fileutil.Sync(walPath), os.RemoveAll(stagingPath)); err != nil {
 		return err
 	}
+	// The result becomes consistent at the end of the WAL that the primary had inserted, and only flushed WAL is streamed.
+	if err := flushPrimaryWAL(ctx, primary); err != nil {
+		w.logger.Debug("cannot flush the primary's WAL after the rewind", "error", err)
+	}
 	return w.startRewound(ctx, group, primaryAddress)
 }
 

@@ -52,6 +52,12 @@ func (s *standbyRole) followPrimary(ctx context.Context, group *shardmap.Group) 
 	}
 	switch attached.RecordCheck(time.Now(), isStreaming, replayLSN) {
 	case replicastep.CaughtUp:
+		if !attached.HasCaughtUp {
+			attached.HasCaughtUp = true
+			if err := requestAcknowledgement(ctx, s.self.buildConnConfig(group.GetPrimary()), s.self.formatOwnName()); err != nil {
+				s.logger.Debug("cannot make the standby report its position", "error", err)
+			}
+		}
 		s.supervisor.server.isCaughtUp, s.supervisor.server.hasUnreportedWAL, s.supervisor.failureCount = true, false, 0
 		err = s.restarter.restartForSpareSlot(ctx, group, conn)
 		return !conn.IsClosed(), err
@@ -109,8 +115,7 @@ func (s *standbyRole) isAlreadyStreaming(ctx context.Context, primary *pgx.Conn)
 		return false
 	}
 	var isStreaming bool
-	err := primary.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = $1 AND state = 'streaming')",
-		s.self.formatOwnName()).Scan(&isStreaming)
+	err := primary.QueryRow(ctx, isStreamingQuery, s.self.formatOwnName()).Scan(&isStreaming)
 	s.supervisor.server.isConfigured = err == nil && isStreaming
 	return s.supervisor.server.isConfigured
 }

@@ -12,6 +12,8 @@ const (
 	ProbeInterval = 250 * time.Millisecond
 	// silenceTimeout, leaseWait and a promotion add up to less than 3 s.
 	silenceTimeout = 1500 * time.Millisecond
+	// minWitnessDuration lets the probes of the primary resume after a partition that also hid a standby.
+	minWitnessDuration = 3 * ProbeInterval
 	// maxProbeGap is the longest time between two answers of a responsive standby.
 	maxProbeGap = time.Second
 	// replicationStallTimeout applies to a primary that answers but reaches none of its standbys.
@@ -132,11 +134,11 @@ func (d *Decider) Decide(now time.Time, group *shardmap.Group) Decision {
 	}
 }
 
-// checkPrimary starts an election only if a quorum of standbys answered throughout the
-// silence and received no WAL. So an overloaded or partitioned controller starts none.
+// checkPrimary starts an election only if a quorum of standbys answers and has received no WAL, and one
+// of them answered throughout the silence. So an overloaded or partitioned controller starts none.
 func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
 	primary := d.replicas[group.PrimaryIndex]
-	witnessCount, laggingCount := 0, 0
+	witnessCount, laggingCount, hasSeenWholeSilence := 0, 0, false
 	for index, standby := range d.replicas {
 		if index == group.PrimaryIndex || now.Sub(standby.answerTime) > maxProbeGap {
 			continue
@@ -146,8 +148,8 @@ func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
 			d.stallTime = time.Time{}
 			return Decision{}
 		}
-		if now.Sub(standby.responsiveSince) >= silenceTimeout {
-			witnessCount++
+		if duration := now.Sub(standby.responsiveSince); duration >= minWitnessDuration {
+			witnessCount, hasSeenWholeSilence = witnessCount+1, hasSeenWholeSilence || duration >= silenceTimeout
 		}
 		if standby.progressTime.After(d.termTime) && standby.probe.FlushLSN < primary.probe.FlushLSN {
 			laggingCount++
@@ -155,7 +157,7 @@ func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
 	}
 	isSilent := now.Sub(d.termTime) > silenceTimeout && (now.Sub(primary.answerTime) > silenceTimeout || !primary.probe.IsPrimary)
 	switch quorum := countQuorum(group); {
-	case isSilent && witnessCount >= quorum:
+	case isSilent && hasSeenWholeSilence && witnessCount >= quorum:
 		return Decision{Step: StartElection(group.Term, false), Reason: "the primary is silent"}
 	case laggingCount < quorum:
 		d.stallTime = time.Time{}

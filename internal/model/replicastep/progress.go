@@ -19,7 +19,9 @@ type Attachment struct {
 	StartTime  time.Time
 	// ProgressTime is when the standby last was ready or replayed a record.
 	ProgressTime time.Time
-	replayLSN    uint64
+	// HasCaughtUp is true after the first check that returned CaughtUp.
+	HasCaughtUp bool
+	replayLSN   uint64
 }
 
 // Progress is the result of one check of an attached standby.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/base/tcputil"
 )
 
 // MaintenanceDatabase exists on every server.
@@ -89,7 +90,7 @@ func NewConnector(credentials *auth.Credentials) (*Connector, error) {
 	template.RuntimeParams["application_name"] = "pgrekey"
 	// Keepalives end the wait for a reply from a machine that has lost power.
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
-	template.DialFunc = dialer.DialContext
+	template.DialFunc = tcputil.OverlapAttempts(dialer.DialContext)
 	return &Connector{credentials: credentials, template: template}, nil
 }
 

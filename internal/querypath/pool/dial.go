@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/pgrekey/pgrekey/internal/base/tcputil"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/pg/scram"
@@ -22,7 +23,7 @@ import (
 func (r *rolePool) dialServer() (*Connection, error) {
 	ctx, cancel := context.WithTimeout(r.server.ctx, internalQueryTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", r.server.address)
+	socket, err := tcputil.OverlapAttempts(new(net.Dialer).DialContext)(ctx, "tcp", r.server.address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
