@@ -178,12 +178,37 @@ func TestUpgrade_AtHalfOfTheCutover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, 3)
 			f.runCommands(startMove+" --wait", "reshard cutover --percent 50")
+			f.markFunctions()
 			status := f.upgradeCluster()
+			f.requireNoMarkedFunction()
 			require.InDelta(t, status.RangeCount/2, status.MovedRangeCount, 1)
 			f.runCommands(ending...)
 			f.requireHistory()
 		})
 	}
+}
+
+// runOnAllShards returns the total number of rows of sql on the shards of both layouts.
+func (f *fixture) runOnAllShards(sql string) (totalRowCount int64) {
+	oldDSNs, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutCurrent)
+	require.NoError(f.t, err)
+	newDSNs, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutTarget)
+	require.NoError(f.t, err)
+	for _, dsn := range append(oldDSNs, newDSNs...) {
+		rowCount, err := f.executeOnShard(dsn, sql)
+		require.NoError(f.t, err)
+		totalRowCount += rowCount
+	}
+	return totalRowCount
+}
+
+// markFunctions gives each function of schema pgrekey a cost that CREATE OR REPLACE resets.
+func (f *fixture) markFunctions() {
+	require.Positive(f.t, f.runOnAllShards("UPDATE pg_proc SET procost = 101 WHERE pronamespace = 'pgrekey'::regnamespace"))
+}
+
+func (f *fixture) requireNoMarkedFunction() {
+	require.Zero(f.t, f.runOnAllShards("SELECT FROM pg_proc WHERE pronamespace = 'pgrekey'::regnamespace AND procost = 101"))
 }
 
 func TestUpgrade_WithoutAMove(t *testing.T) {

@@ -46,7 +46,7 @@ func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, s
 	for _, runStep := range []func() error{
 		func() error { return fence.UpgradeSchema(ctx, conn, shardMap, shard) },
 		func() error { return storedtime.InstallWrappers(ctx, conn, shardMap.Tables) },
-		func() error { return lookup.InstallSchema(ctx, conn, layout) },
+		func() error { return lookup.UpgradeSchema(ctx, conn, layout, shardMap.Tables) },
 		func() error { return applier.UpgradeSchema(ctx, conn) },
 		func() error { return releaseIntervals(ctx, conn, shardMap, shard) },
 		// This step is the last, because it records the effects of the others.

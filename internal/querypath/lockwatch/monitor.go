@@ -44,6 +44,8 @@ type Transaction interface {
 	ListSlowBackends(now time.Time) (backends []Backend, isActive bool)
 	// BreakDeadlock cancels the statements with Backend.MayDeadlock.
 	BreakDeadlock(now time.Time)
+	// ObserveLockWait follows each scan that has listed a Backend.MayDeadlock. isWaiting is true if a backend waits for a lock.
+	ObserveLockWait(now time.Time, isWaiting bool)
 }
 
 // Monitor watches the transactions of one router. It is safe for concurrent use.
@@ -94,6 +96,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			if graph.isVictim(label) {
 				transaction.BreakDeadlock(time.Now())
 			}
+			transaction.ObserveLockWait(time.Now(), len(graph[node{label: label}]) > 0)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 // This file tracks the reply to a batch. It does no I/O.
@@ -27,7 +28,9 @@ type batch struct {
 	readsSequence bool
 	// hasOwnLockTimeout is true if a lock timeout is the router's, not the client's.
 	hasOwnLockTimeout bool
-	// probesLocks is true if that timeout is probeLockTimeoutSQL.
+	// hasWatchedLockTimeout replaces it for code that could catch its error. The router then cancels the batch, which WHEN OTHERS cannot catch.
+	hasWatchedLockTimeout bool
+	// probesLocks is true if the router's lock timeout is probeLockTimeoutSQL.
 	probesLocks bool
 	isReading   bool
 	// reportsEntries is true if the client's statement can report lookup entries.
@@ -81,8 +84,12 @@ func (b *batch) recordCompletion(message pgwire.Message) (endsCommitHold bool) {
 
 // recordServerError keeps the first ErrorResponse.
 func (b *batch) recordServerError(message pgwire.Message) {
-	if b.serverError == nil {
-		b.serverError = pgwire.DecodeError(message)
+	if b.serverError != nil {
+		return
+	}
+	b.serverError = pgwire.DecodeError(message)
+	if code, isRefusal := fence.DecodeRefusal(b.serverError.ConstraintName); isRefusal {
+		b.serverError.Code, b.serverError.ConstraintName = code, ""
 	}
 }
 

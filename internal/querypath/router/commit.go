@@ -35,12 +35,16 @@ var errSuspectedDeadlock = newRetryableError(
 	"suspected deadlock across shards: the transaction waited over %s for a lock on one shard while it held locks on another",
 	minPinnedLockTimeout)
 
-func (tx *transaction) formatLockTimeout() string {
+func (tx *transaction) chooseLockTimeout() time.Duration {
 	timeout := minLockTimeout
 	if tx.Pinned != nil {
 		timeout = minPinnedLockTimeout
 	}
-	return fmt.Sprintf("SET LOCAL lock_timeout = %d", (timeout + rand.N(lockTimeoutSpread)).Milliseconds())
+	return timeout + rand.N(lockTimeoutSpread)
+}
+
+func (tx *transaction) formatLockTimeout() string {
+	return fmt.Sprintf("SET LOCAL lock_timeout = %d", tx.chooseLockTimeout().Milliseconds())
 }
 
 // commitCoordinator commits the pinned participants of a transaction atomically.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
@@ -197,16 +199,32 @@ func canInvolveFollowerRow(shardMap *shardmap.Map, err *pgwire.Error) bool {
 // reviewUnownedRow replaces the fence's transient refusal of a row that no map explains, because the attempt's own map
 // assigns the row to another shard. A few attempts remain for an ON CONFLICT DO UPDATE of a row that no trigger saw.
 func (c *conflictCheck) reviewUnownedRow(e *execution, failed *participant, err error) error {
-	rangeIndex, isFound := fence.ParseUnownedRange(failed.serverError.Code, failed.serverError.Message)
 	move := e.shardMap.Move
-	if !isFound || !move.IsFencedByRange() || rangeIndex >= move.Target.CountRanges() {
-		return err
-	}
-	isOwner := move.GetOwnedRanges(failed.shard).Contains(rangeIndex)
-	if isOwner || c.countUnexplainedAttempt(false) {
+	if !isAssignedElsewhere(move, failed) || c.countUnexplainedAttempt(false) {
 		return err
 	}
 	return pgwire.NewError(codeNotSupported, "the write would leave a row on the wrong shard: "+
 		"a trigger, a cascade or ON CONFLICT DO UPDATE wrote a row whose key (%s) belongs to another shard than the statement's",
 		strings.Join(move.Target.KeyColumns, ", ")).AddHint("Give the statement the key values that the written row has.")
+}
+
+// isAssignedElsewhere reports whether the fence of failed has refused a range that move assigns to another shard.
+func isAssignedElsewhere(move *shardmap.Move, failed *participant) bool {
+	rangeIndex, isFound := fence.ParseUnownedRange(failed.serverError.Code, failed.serverError.Message)
+	return isFound && move.IsFencedByRange() && rangeIndex < move.Target.CountRanges() &&
+		!move.GetOwnedRanges(failed.shard).Contains(rangeIndex)
+}
+
+// explainFollowerViolation replaces the error of DDL for a row of shard that can be the follower row of one that tx has changed.
+func (tx *transaction) explainFollowerViolation(move *shardmap.Move, shard string, err error) error {
+	violation, isFound := errors.AsType[*pgconn.PgError](err)
+	if !isFound || violation.Position != 0 || !strings.HasPrefix(violation.Code, "22") && !strings.HasPrefix(violation.Code, "23") ||
+		!move.IsFencedByRange() || move.GetOwnedRanges(shard).CountRanges() == move.GetAssignedRanges(shard).CountRanges() {
+		return err
+	}
+	if !slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.requestedRanges != nil }) {
+		return err
+	}
+	return pgwire.NewError(codeNotSupported, "during a move, DDL also checks the follower rows, which lack the writes of its transaction: %s",
+		violation.Message).AddHint("Commit the writes before the DDL.")
 }

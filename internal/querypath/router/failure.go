@@ -3,6 +3,8 @@ package router
 import (
 	"errors"
 	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 // A shard's error can come from a follower row or from a row move, which one PostgreSQL server would not have.
@@ -10,6 +12,9 @@ import (
 // concludeFailure undoes an attempt that ended with err. It returns the client's error, a transientError or errNeedsRowMove.
 func (x *executor) concludeFailure(e *execution, err error) error {
 	failed := e.findFailedParticipant(err)
+	if failed != nil && isTransient(err) && e.reviewUnownedNewKey(failed) {
+		_, err = failed.classifyServerError(transactionFacts{})
+	}
 	switch {
 	case failed == nil:
 	case isTransient(err):
@@ -51,4 +56,15 @@ func (e *execution) findFailedParticipant(err error) (failed *participant) {
 		}
 	}
 	return failed
+}
+
+// reviewUnownedNewKey reports whether failed has refused a new key that the attempt's own map assigns to another shard, and then
+// gives its error fence.CodeMisplacedRow. The row trigger cannot do so for a row that changes its partition, because it sees an INSERT.
+func (e *execution) reviewUnownedNewKey(failed *participant) bool {
+	isMisplaced := e.route.AssignsKey && e.portal.statement.plan.CommandTag != "INSERT" && !e.rowMove.includesShard(failed.shard) &&
+		isAssignedElsewhere(e.shardMap.Move, failed)
+	if isMisplaced {
+		failed.serverError.Code = fence.CodeMisplacedRow
+	}
+	return isMisplaced
 }

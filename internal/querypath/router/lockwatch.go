@@ -17,6 +17,17 @@ type watchedBatch struct {
 	// referenceDelay is the time after which the batch counts as waiting for the reference lock.
 	referenceDelay   time.Duration
 	isDeadlockVictim bool
+	// lockTimeout is zero unless the monitor enforces it. waitTime is the last time at which the batch waited for no lock.
+	lockTimeout time.Duration
+	waitTime    time.Time
+}
+
+// canCatchLockTimeout reports whether an exception handler can replace the error of a lock_timeout in the statement of e.
+// A later statement of the transaction can be the router's repetition of this one, which runs the same triggers.
+func (p *participant) canCatchLockTimeout(e *execution) bool {
+	effects := e.portal.statement.plan.GetEffects()
+	p.hasRunHandler = p.hasRunHandler || effects.CanCatchLockTimeout || effects.HasUnknownCode
+	return p.hasRunHandler || slices.ContainsFunc(p.shards.transaction.Pinned, func(pinned *participant) bool { return pinned.hasRunHandler })
 }
 
 // watchLocks follows the start of the batch of e, which takes locks.
@@ -26,10 +37,14 @@ func (p *participant) watchLocks(e *execution) {
 		holdsOtherShard:    len(pinned) > 1 || len(pinned) == 1 && (pinned[0] != p || len(e.route.Targets) > 1),
 		takesReferenceLock: e.route.WritesReferenceTable || e.holdsReferenceLock,
 	}
+	if p.hasWatchedLockTimeout {
+		watched.holdsOtherShard, watched.lockTimeout = true, p.shards.transaction.chooseLockTimeout()
+	}
 	if !watched.holdsOtherShard && !watched.takesReferenceLock {
 		return
 	}
 	watched.startTime = time.Now()
+	watched.waitTime = watched.startTime
 	if e.contention == contentionUnknown {
 		watched.referenceDelay = lockwatch.PublicationDelay
 	}
@@ -83,6 +98,22 @@ func (r *requestControl) BreakDeadlock(now time.Time) {
 	for _, p := range r.participants {
 		if p.mayDeadlock(now) {
 			p.watched.isDeadlockVictim = true
+			p.cancelBatch()
+		}
+	}
+}
+
+// ObserveLockWait implements lockwatch.Transaction.
+func (r *requestControl) ObserveLockWait(now time.Time, isWaiting bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, p := range r.participants {
+		switch watched := &p.watched; {
+		case watched.lockTimeout == 0 || !p.mayDeadlock(now):
+		case !isWaiting:
+			watched.waitTime = now
+		case now.Sub(watched.waitTime) >= watched.lockTimeout:
+			watched.isDeadlockVictim = true
 			p.cancelBatch()
 		}
 	}

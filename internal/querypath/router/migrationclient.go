@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"context"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -37,7 +38,9 @@ func (c transactionClient) RunOnShards(shards []string, run migration.ShardFunc)
 			return err
 		}
 	}
-	return c.runWithPgx(participants, run)
+	return c.runWithPgx(participants, func(ctx context.Context, conn *pgx.Conn, index int) error {
+		return tx.explainFollowerViolation(c.router.View.GetState().Map.Move, shards[index], run(ctx, conn, index))
+	})
 }
 
 // builderClient implements migration.Client with connections outside any transaction.

@@ -40,6 +40,8 @@ type participant struct {
 	isMigrating bool
 	// movesRows is true if the transaction has moved a row from the shard.
 	movesRows bool
+	// hasRunHandler is true once a statement could run an exception handler that catches a lock timeout.
+	hasRunHandler bool
 	relocationRole
 	notifierRole
 	// savepointCount is the number of retry savepoints so far.

@@ -101,9 +101,11 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	if !e.takesLock {
 		return
 	}
-	p.watchLocks(e)
 	locksOtherShard := isMultiShardLock || len(tx.Pinned) > 1 || len(tx.Pinned) == 1 && tx.Pinned[0] != p
-	p.hasOwnLockTimeout = locksOtherShard && !tx.Effective.HasLockTimeout
+	needsLockTimeout := locksOtherShard && !tx.Effective.HasLockTimeout
+	p.hasWatchedLockTimeout = p.canCatchLockTimeout(e) && needsLockTimeout
+	p.hasOwnLockTimeout = needsLockTimeout && !p.hasWatchedLockTimeout
+	p.watchLocks(e)
 	p.probesLocks = p.hasOwnLockTimeout && e.probesLocks(tx)
 	if p.probesLocks {
 		p.queueCommand(probeLockTimeoutSQL)

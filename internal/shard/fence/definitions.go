@@ -44,6 +44,7 @@ var postmasterSQL string
 // upgrade the schema of an earlier release, so every statement must be idempotent.
 var definitions = []string{
 	schemaSQL,
+	refusalSQL,
 	migrationSQL,
 	valueSQL,
 	gatherSQL,
@@ -123,5 +124,5 @@ func UpgradeSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, 
 			return err
 		}
 	}
-	return nil
+	return i.executeAtEpoch(ctx, lockWholeShard, formatFindRange(i.rangeLayout))
 }

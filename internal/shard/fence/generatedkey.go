@@ -138,7 +138,7 @@ const searchCaseFormat = `
                         PERFORM set_config('session_replication_role', 'replica', true);
                         %[3]s;
                         RAISE unique_violation;
-                    EXCEPTION WHEN unique_violation OR exclusion_violation OR SQLSTATE 'PR000' THEN
+                    EXCEPTION WHEN unique_violation OR exclusion_violation OR SQLSTATE 'PR000' OR assert_failure THEN
                     WHEN check_violation OR raise_exception THEN
                         PERFORM pgrekey.wait_for_table_writers(pgrekey_relation);
                     END;

@@ -127,6 +127,10 @@ func (i *installer) createRanges(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
+// refuseLayout is the last statement of a function whose parameter layout_id is not the target of the shard's move.
+const refuseLayout = "PERFORM pgrekey.raise_refusal('" + CodeNotOwner +
+	"', pg_catalog.format('no move to layout %s is running on this shard', layout_id));"
+
 // formatFindRange defines pgrekey.find_range(layout_id, id), the SQL equivalent of
 // layout.FindRange. It raises CodeNotOwner for any other layout_id, so a statement
 // that outlives its move never interprets its ranges by another move's bounds.
@@ -137,7 +141,7 @@ func formatFindRange(layout *shardmap.Layout) string {
 	}
 	return fmt.Sprintf(`CREATE OR REPLACE FUNCTION pgrekey.find_range(layout_id integer, id bigint) RETURNS integer
 		LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$ BEGIN %s
-		RAISE EXCEPTION 'no move to layout %% is running on this shard', layout_id USING ERRCODE = '%s'; END $$`, lookup, CodeNotOwner)
+		%s END $$`, lookup, refuseLayout)
 }
 
 // DeleteMisplacedRows deletes the rows that shardMap.Current assigns to other

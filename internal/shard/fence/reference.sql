@@ -3,6 +3,8 @@
 -- So defaults, sequences and the clock are evaluated once, and a new shard needs no index yet.
 -- The setting pgrekey.reference_role is 'copy' on those shards. On the leader it is 'leader' during the statement, and then 'finished'.
 
+DROP FUNCTION IF EXISTS pgrekey.begin_uncopied_reference_write;
+
 -- The lock, object -7 of the fence's lock class, orders these transactions, and
 -- lets verification find a moment at which none has committed only in part.
 CREATE OR REPLACE FUNCTION pgrekey.begin_reference_write(reference_role text) RETURNS void LANGUAGE sql AS $$
@@ -64,8 +66,9 @@ CREATE OR REPLACE FUNCTION pgrekey.report_reference_change() RETURNS trigger LAN
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_setting('pgrekey.reference_role') = 'finished' THEN
-        RAISE EXCEPTION 'reference table % is written after the end of the statement, as by a deferred trigger, so its other copies would not change', TG_RELID::regclass
-            USING ERRCODE = 'feature_not_supported', HINT = 'Run SET CONSTRAINTS ALL IMMEDIATE before the statement.';
+        PERFORM pgrekey.raise_refusal('0A000', format(
+            'reference table %s is written after the end of the statement, as by a deferred trigger, so its other copies would not change',
+            TG_RELID::regclass), 'Run SET CONSTRAINTS ALL IMMEDIATE before the statement.');
     END IF;
     PERFORM set_config('pgrekey.reference_change_count', (current_setting('pgrekey.reference_change_count')::bigint + 1)::text, true);
     IF current_setting('pgrekey.new_reference_copies', true) = 'omitted' THEN

@@ -63,7 +63,7 @@ func (i *installer) formatDeparture(tableName string) string {
         ELSIF %s THEN
             is_locked := pgrekey.lock_range(%s);
         ELSIF OLD.xmin::text <> %s THEN
-            RAISE EXCEPTION 'this shard does not own range %%', %[2]s USING ERRCODE = '`+CodeNotOwner+`';
+            PERFORM pgrekey.raise_refusal('`+CodeNotOwner+`', pg_catalog.concat('this shard does not own range ', %[2]s));
         END IF;`, i.formatStayCondition(tableName, "OLD."), i.formatRowRange(tableName, "OLD."), rowMoveXID)
 	}
 	var keyspaceIDs []string

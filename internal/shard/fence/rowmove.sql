@@ -65,7 +65,7 @@ BEGIN
     PERFORM pgrekey.emit_marker('pgrekey_parking', 'begin') FROM pgrekey.authorized_row_move
     WHERE transaction_id = pg_current_xact_id() AND (moves_inserted_rows OR operation = 'UPDATE' OR pg_trigger_depth() > 1);
     IF NOT FOUND THEN
-        RAISE EXCEPTION 'the shard key of the new row of table % belongs to another shard', relation USING ERRCODE = 'PR003';
+        PERFORM pgrekey.raise_refusal('PR003', format('the shard key of the new row of table %s belongs to another shard', relation));
     END IF;
     PERFORM set_config('session_replication_role', 'replica', true) WHERE has_delete_code;
     EXECUTE format('WITH removed AS (DELETE FROM ONLY %s AS stored WHERE ctid = $1 RETURNING pgrekey.format_value(stored.*))

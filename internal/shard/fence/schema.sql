@@ -96,7 +96,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgrekey.refuse_stale_snapshot() RETURNS void LANGUAGE plpgsql VOLATILE AS $$
 BEGIN
     IF pgrekey.is_snapshot_stale() THEN
-        RAISE EXCEPTION 'the fence of this shard has changed since the snapshot of the transaction' USING ERRCODE = 'serialization_failure';
+        PERFORM pgrekey.raise_refusal('40001', 'the fence of this shard has changed since the snapshot of the transaction');
     END IF;
 END $$;
 
@@ -111,14 +111,14 @@ DECLARE
 BEGIN
     -- Waiting here while holding row locks would block the writers of other ranges.
     IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1380339267, locked_range) THEN
-        RAISE EXCEPTION 'range % is being frozen', locked_range USING ERRCODE = 'PR002';
+        PERFORM pgrekey.raise_refusal('PR002', pg_catalog.format('range %s is being frozen', locked_range));
     END IF;
     SELECT mode, xmax INTO range_mode, row_xmax FROM pgrekey.range_state
     WHERE range_index = locked_range AND epoch <= coalesce(router_epoch, epoch);
     IF range_mode = 'frozen' THEN
-        RAISE EXCEPTION 'range % is frozen', locked_range USING ERRCODE = 'PR002';
+        PERFORM pgrekey.raise_refusal('PR002', pg_catalog.format('range %s is frozen', locked_range));
     ELSIF range_mode IS DISTINCT FROM 'serving' THEN
-        RAISE EXCEPTION 'this shard does not own range %', locked_range USING ERRCODE = unowned_sqlstate;
+        PERFORM pgrekey.raise_refusal(unowned_sqlstate, pg_catalog.format('this shard does not own range %s', locked_range));
     END IF;
     -- xmax is read from the tuple header, so it is independent of the snapshot.
     IF row_xmax <> '0'::xid THEN
@@ -179,8 +179,8 @@ CREATE OR REPLACE FUNCTION pgrekey.admit_direct_write() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF EXISTS (SELECT FROM pgrekey.range_state WHERE version % 4 <> 3) THEN
-        RAISE EXCEPTION 'this shard accepts writes only from a pgrekey router, because the cutover of a move has begun'
-            USING ERRCODE = 'PR004', HINT = 'Connect to a router.';
+        PERFORM pgrekey.raise_refusal('PR004',
+            'this shard accepts writes only from a pgrekey router, because the cutover of a move has begun', 'Connect to a router.');
     END IF;
     INSERT INTO pgrekey.direct_write
     VALUES (format('role %I with application_name %L from %s', session_user, current_setting('application_name'),
@@ -194,8 +194,8 @@ END $$;
 -- Statement trigger for operations that logical decoding does not carry to the other layout.
 CREATE OR REPLACE FUNCTION pgrekey.refuse_statement() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    RAISE EXCEPTION '% on table %.% is not allowed during a move or on a retired shard', TG_OP, TG_TABLE_SCHEMA, TG_TABLE_NAME
-        USING ERRCODE = 'PR004';
+    PERFORM pgrekey.raise_refusal('PR004',
+        pg_catalog.format('%s on table %s.%s is not allowed during a move or on a retired shard', TG_OP, TG_TABLE_SCHEMA, TG_TABLE_NAME));
 END $$;
 
 -- Row trigger for an update that changes the row identity. Logical decoding

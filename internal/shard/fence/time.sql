@@ -49,9 +49,10 @@ BEGIN
             RAISE check_violation USING SCHEMA = schema_name, TABLE = table_name, CONSTRAINT = time_check.conname,
                 MESSAGE = pg_catalog.format('new row for relation "%s" violates check constraint "%s"', table_name, time_check.conname);
         ELSIF passes_in_transaction AND NOT passes_on_shard THEN
-            RAISE feature_not_supported USING HINT = 'Keep the transaction''s uses of the time on one shard.',
-                MESSAGE = pg_catalog.format('check constraint "%s" accepts the row at the time of the transaction, '
-                    'but not at the time of one of its shards', time_check.conname);
+            PERFORM pgrekey.raise_refusal('0A000',
+                pg_catalog.format('check constraint "%s" accepts the row at the time of the transaction, '
+                    'but not at the time of one of its shards', time_check.conname),
+                'Keep the transaction''s uses of the time on one shard.');
         END IF;
     END LOOP;
 END $$;
@@ -73,9 +74,10 @@ BEGIN
         CONTINUE WHEN correction[1] = correction[2]
             OR pg_catalog.record_image_ne(NEW, pg_catalog.jsonb_populate_record(NEW, correction[1]));
         IF correction[3]::boolean THEN
-            RAISE feature_not_supported USING HINT = 'Set the column unconditionally, give it microseconds, or write on one shard.',
-                MESSAGE = pg_catalog.format('cannot determine whether a trigger of table %s has computed %s from the time of one shard',
-                    TG_ARGV[0], correction[1]);
+            PERFORM pgrekey.raise_refusal('0A000',
+                pg_catalog.format('cannot determine whether a trigger of table %s has computed %s from the time of one shard',
+                    TG_ARGV[0], correction[1]),
+                'Set the column unconditionally, give it microseconds, or write on one shard.');
         END IF;
         NEW := pg_catalog.jsonb_populate_record(NEW, correction[2]);
     END LOOP;

@@ -51,6 +51,7 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	if table.IsReference {
 		return statements[0] + ";\n" + formatReferenceTriggers(table, isInMove) + ";\n" + i.formatFollowerCode(table)
 	}
+	statements = append(statements, i.formatEarlyFilterFunction(name))
 	setTrigger(statementTriggerName, isInMove, "BEFORE TRUNCATE", "FOR EACH STATEMENT EXECUTE FUNCTION pgrekey.refuse_statement()")
 	if table.IsPartitioned { // Each partition has its own row triggers.
 		return strings.Join(statements, ";\n")
@@ -118,8 +119,8 @@ BEGIN
         END IF;
     END IF;
     IF NOT %s THEN
-        RAISE EXCEPTION 'the shard key of the new row of table %%.%% belongs to another shard', TG_TABLE_SCHEMA, TG_TABLE_NAME
-            USING ERRCODE = '%s';
+        PERFORM pgrekey.raise_refusal('%s',
+            pg_catalog.format('the shard key of the new row of table %%s.%%s belongs to another shard', TG_TABLE_SCHEMA, TG_TABLE_NAME));
     END IF;
     %s
     RETURN NULL;

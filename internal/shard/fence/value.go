@@ -74,8 +74,9 @@ func formatInputCheck(column *catalog.Column) string {
         BEGIN
             PERFORM %[1]s::%[3]s;
         EXCEPTION WHEN data_exception OR syntax_error THEN
-            RAISE EXCEPTION 'a move cannot copy the new value of column "%%" of table %%, which is not valid input for its type: %%',
-                %[4]s, TG_RELID::regclass, SQLERRM USING ERRCODE = 'feature_not_supported';
+            PERFORM pgrekey.raise_refusal('0A000', pg_catalog.format(
+                'a move cannot copy the new value of column "%%s" of table %%s, which is not valid input for its type: %%s',
+                %[4]s, TG_RELID::regclass, SQLERRM));
         END;
     END IF;`, column.FormatExactValue("NEW."+name), column.FormatExactValue("OLD."+name),
 		column.GetBaseTypeName(), sqltext.QuoteLiteral(column.Name))

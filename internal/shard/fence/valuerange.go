@@ -20,8 +20,8 @@ func (i *installer) formatRangeChecks(table *catalog.Table) string {
 	for _, column := range table.ListStoredColumns() {
 		if condition := formatRangeViolation(&column); condition != "" && i.rangeLayout != nil {
 			fmt.Fprintf(&checks, `IF %s THEN
-        RAISE EXCEPTION 'a move cannot copy the new value of column "%%" of table %%, which is not valid input for its type',
-            %s, TG_RELID::regclass USING ERRCODE = 'feature_not_supported';
+        PERFORM pgrekey.raise_refusal('0A000', pg_catalog.format(
+            'a move cannot copy the new value of column "%%s" of table %%s, which is not valid input for its type', %s, TG_RELID::regclass));
     END IF;`, condition, sqltext.QuoteLiteral(column.Name))
 		}
 	}

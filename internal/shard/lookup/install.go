@@ -31,6 +31,27 @@ func InstallSchema(ctx context.Context, conn *pgx.Conn, layout *shardmap.Layout)
 	return nil
 }
 
+// UpgradeSchema is InstallSchema, and also replaces the trigger functions that an earlier release has created.
+func UpgradeSchema(ctx context.Context, conn *pgx.Conn, layout *shardmap.Layout, tables []catalog.Table) error {
+	if err := InstallSchema(ctx, conn, layout); err != nil {
+		return err
+	}
+	for _, table := range tables {
+		name := table.FormatName()
+		indexes := listTableIndexes(layout, name)
+		if len(indexes) == 0 {
+			continue
+		}
+		// The script that a new shard has not run yet creates the function.
+		_, err := conn.Exec(ctx, "DO "+sqltext.QuoteLiteral(fmt.Sprintf("BEGIN IF to_regprocedure('%s') IS NOT NULL THEN %s; END IF; END",
+			formatFunctionName(name), formatTriggerFunction(layout, name, indexes))))
+		if err != nil {
+			return fmt.Errorf("replace the lookup trigger of table %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
 // FormatBuildScripts returns a script for each indexed table, which a shard of layout
 // runs in one transaction. It creates the triggers, and leaves the existing rows to ScannedEntries.
 func FormatBuildScripts(layout *shardmap.Layout, tables []catalog.Table) []string {
@@ -67,12 +88,13 @@ func (i tableIndex) formatEntry(layout *shardmap.Layout, tableName, qualifier st
 		fencesql.FormatRangeExpression(layout, layout.TableKeys[tableName].FormatIDExpression(qualifier)), !i.IsUnique)
 }
 
-// formatBuildScript creates an AFTER trigger, which sees the final values.
-// Its name sorts after that of the fence's, whose refusal comes first.
-// A second trigger never fires. It makes PostgreSQL refuse to drop an indexed column or to change its type, which would change the hashes.
-func formatBuildScript(layout *shardmap.Layout, tableName string, indexes []tableIndex) string {
+func formatFunctionName(tableName string) string {
+	return "pgrekey.index_row_" + sqltext.DigestName(tableName) + "()"
+}
+
+// formatTriggerFunction returns the statement that replaces the function of a table's triggers.
+func formatTriggerFunction(layout *shardmap.Layout, tableName string, indexes []tableIndex) string {
 	var checks strings.Builder
-	var indexedColumns []string
 	for _, index := range indexes {
 		condition := "TG_OP = 'INSERT'"
 		for _, column := range slices.Concat(index.TableKeys[tableName].Columns, layout.TableKeys[tableName].Columns) {
@@ -80,18 +102,26 @@ func formatBuildScript(layout *shardmap.Layout, tableName string, indexes []tabl
 		}
 		fmt.Fprintf(&checks, "IF %s THEN is_indexed := pgrekey.require_lookup_entry(%s); END IF;\n",
 			condition, index.formatEntry(layout, tableName, "NEW."))
+	}
+	return fmt.Sprintf("CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s", formatFunctionName(tableName),
+		sqltext.QuoteLiteral("DECLARE is_indexed boolean;\nBEGIN\n"+checks.String()+"RETURN NULL;\nEND"))
+}
+
+// formatBuildScript creates an AFTER trigger, which sees the final values.
+// Its name sorts after that of the fence's, whose refusal comes first.
+// A second trigger never fires. It makes PostgreSQL refuse to drop an indexed column or to change its type, which would change the hashes.
+func formatBuildScript(layout *shardmap.Layout, tableName string, indexes []tableIndex) string {
+	var indexedColumns []string
+	for _, index := range indexes {
 		for _, column := range index.TableKeys[tableName].Columns {
 			indexedColumns = append(indexedColumns, column.Name)
 		}
 	}
 	slices.Sort(indexedColumns)
-	function := "pgrekey.index_row_" + sqltext.DigestName(tableName) + "()"
 	triggers := fmt.Sprintf(`CREATE TRIGGER pgrekey_lookup AFTER INSERT OR UPDATE ON %[2]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
 		ALTER TABLE %[2]s ENABLE ALWAYS TRIGGER pgrekey_lookup;
 		CREATE TRIGGER pgrekey_lookup_columns AFTER UPDATE OF %[3]s ON %[2]s FOR EACH ROW EXECUTE FUNCTION %[1]s;
 		ALTER TABLE %[2]s DISABLE TRIGGER pgrekey_lookup_columns;`,
-		function, tableName, sqltext.FormatColumnList("", slices.Compact(indexedColumns)))
-	return fmt.Sprintf("CREATE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s; %s", function,
-		sqltext.QuoteLiteral("DECLARE is_indexed boolean;\nBEGIN\n"+checks.String()+"RETURN NULL;\nEND"),
-		postgres.FormatTableDDL(tableName, triggers))
+		formatFunctionName(tableName), tableName, sqltext.FormatColumnList("", slices.Compact(indexedColumns)))
+	return formatTriggerFunction(layout, tableName, indexes) + "; " + postgres.FormatTableDDL(tableName, triggers)
 }

@@ -39,8 +39,9 @@ BEGIN
         INSERT INTO pgrekey.lookup_queue SELECT entry_hash, entry_range, uses_receipt
         WHERE NOT EXISTS (SELECT FROM pgrekey.lookup_queue WHERE value_hash = entry_hash AND range_index = entry_range);
     ELSE
-        RAISE EXCEPTION 'the written row needs a new entry in a lookup index, which only a statement through a pgrekey router can create'
-            USING ERRCODE = 'PR010', HINT = 'Connect to a router, and do not write the row from a deferred trigger.';
+        PERFORM pgrekey.raise_refusal('PR010',
+            'the written row needs a new entry in a lookup index, which only a statement through a pgrekey router can create',
+            'Connect to a router, and do not write the row from a deferred trigger.');
     END IF;
     RETURN true;
 END $$;

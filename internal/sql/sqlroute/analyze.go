@@ -57,6 +57,8 @@ type analyzer struct {
 	// viewHasRowSecurity is true if a view reads a table that has policies.
 	viewHasRowSecurity   bool
 	viewHasLockingClause bool
+	// needsEarlyFilter is true if a rewrite must hide follower rows before the statement's own conditions see them.
+	needsEarlyFilter bool
 
 	gatherRoles
 	// trace is nil unless a gatherPlanner needs it.

@@ -20,6 +20,8 @@ type Effects struct {
 	HasUnknownCode bool
 	// ReadsSequenceState is true if currval or lastval can be called.
 	ReadsSequenceState bool
+	// CanCatchLockTimeout is true if stored code has an exception handler for SQLSTATE 55P03.
+	CanCatchLockTimeout bool
 	// ReadsCursorView is true if the statement reads pg_cursors.
 	ReadsCursorView bool
 	// ReadSettings has the settings that are read by name, and LocalSettings those that stored code sets for the transaction.
@@ -103,6 +105,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	e.HasDirectNotify = e.HasDirectNotify || other.HasDirectNotify
 	e.CanInsertRows, e.CanDeleteRows = e.CanInsertRows || other.CanInsertRows, e.CanDeleteRows || other.CanDeleteRows
 	e.HasUnknownCode = e.HasUnknownCode || other.HasUnknownCode
+	e.CanCatchLockTimeout = e.CanCatchLockTimeout || other.CanCatchLockTimeout
 	e.ReadsSequenceState = e.ReadsSequenceState || other.ReadsSequenceState
 	e.readsDate, e.ReadsTimeSetting = e.readsDate || other.readsDate, e.ReadsTimeSetting || other.ReadsTimeSetting
 	e.timeCheckedTables = appendDistinct(e.timeCheckedTables, other.timeCheckedTables...)

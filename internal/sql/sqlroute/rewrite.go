@@ -115,6 +115,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		a.orderReferenceRows()
 		expandsViews = expandsViews || a.hasOrderDependentView()
 	}
+	a.needsEarlyFilter = selected.hasFilter && (a.expandedViews != nil || hasFallibleCondition(statement))
 	var viewOutputs map[*relation]*relation
 	if selected.hasFilter && !expandsViews {
 		viewOutputs = a.listViewOutputs(shardMap.Move.Target)
@@ -205,8 +206,15 @@ func (a *analyzer) addFilter(filtered *relation, index int, target *shardmap.Lay
 	}
 	qualifier := a.formatQualifier(filtered)
 	condition := fencesql.FormatFollowerFilter(target.ID, key, qualifier, firstFenceParameter+2)
+	if a.needsEarlyFilter {
+		condition = fencesql.FormatEarlyFilter(target.ID, filtered.table.FormatName(), key, qualifier, firstFenceParameter+2)
+	}
 	if a.hasLockingClause || filtered.whereClause != nil {
-		condition = fencesql.FormatLockingFilter(target.ID, key, qualifier, firstFenceParameter)
+		lockingFilter := fencesql.FormatLockingFilter(target.ID, key, qualifier, firstFenceParameter)
+		if a.needsEarlyFilter { // It stays a separate condition, so that only matching rows lock their ranges.
+			lockingFilter = condition + " AND " + lockingFilter
+		}
+		condition = lockingFilter
 	}
 	a.restrictRelation(filtered, fmt.Sprintf("pgrekey_filter_%d", index), condition)
 }

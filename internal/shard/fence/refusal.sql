@@ -1,0 +1,20 @@
+-- Raises the error of the fence's code that can run in a trigger. An exception handler that caught it would let the statement
+-- succeed without the refused write. So if other code encloses the trigger, the SQLSTATE is assert_failure, which WHEN OTHERS
+-- does not catch. The constraint name always ends with code, which DecodeRefusal restores.
+CREATE OR REPLACE FUNCTION pgrekey.raise_refusal(code text, message text, hint text DEFAULT NULL) RETURNS void
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    constraint_name CONSTANT text := 'pgrekey_refusal_' || code;
+    call_stack text;
+BEGIN
+    GET DIAGNOSTICS call_stack = PG_CONTEXT;
+    -- The last line is the outermost call. Only its signature is independent of lc_messages.
+    IF pg_trigger_depth() > 1 OR pg_trigger_depth() = 1
+        AND split_part(call_stack, chr(10), -1) !~ '(_[0-9a-f]{16}|refuse_statement|report_reference_change|adjust_time)[(][)]' THEN
+        code := 'assert_failure';
+    END IF;
+    IF hint IS NULL THEN
+        RAISE USING ERRCODE = code, MESSAGE = message, CONSTRAINT = constraint_name;
+    END IF;
+    RAISE USING ERRCODE = code, MESSAGE = message, CONSTRAINT = constraint_name, HINT = hint;
+END $$;

@@ -1,0 +1,21 @@
+# Follower rows raised errors
+
+Found by an independent tester (a model).
+
+**How it showed.** Between cuts, `WHERE total / quantity > 10` failed with `22012` for a value that an acknowledged `UPDATE` had replaced.
+A migration that deleted a duplicate and then created a unique index failed with `23505`.
+
+**Cause.** PostgreSQL evaluates a scan's conditions in the order of their cost, so the client's preceded the follower filter. DDL sees every row, and follower rows lack uncommitted writes.
+
+**Fix.** If a condition applies a function, a cast or an arithmetic operator to a column, or the statement reads a view, the filter is one call that declares almost no cost, and so comes first.
+The violation of DDL on a shard with follower rows becomes `0A000` if its transaction has written.
+
+Waiting for the streams and repeating the statement was rejected: it cannot cover the transaction's own writes, nor a result that is partly sent.
+`CASE WHEN filter THEN condition END` would lose the indexes on expressions.
+
+**Not fixed:** DDL can still fail for a follower row whose committed change the stream has not applied yet; a retry succeeds.
+A row-level security policy, and the condition of a role that may not read the key, still see follower rows.
+
+**Cost.** Between cuts, such a statement calls a PL/pgSQL function for every scanned row instead of every matching one. Not measured.
+
+**Tests:** `deleted-follower-row-raises-error`, `unique-index-fails-on-follower-rows`, `TestRun_ConditionRaisesNoErrorForAFollowerRow`.
