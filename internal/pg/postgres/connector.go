@@ -88,6 +88,8 @@ func NewConnector(credentials *auth.Credentials) (*Connector, error) {
 	template.RuntimeParams = maps.Clone(sessionSettings)
 	maps.Copy(template.RuntimeParams, valueSettings)
 	template.RuntimeParams["application_name"] = "pgrekey"
+	// A policy that would hide rows raises an error instead, as in pg_dump. The login can lose BYPASSRLS at any time.
+	template.RuntimeParams["row_security"] = "off"
 	// Keepalives end the wait for a reply from a machine that has lost power.
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
 	template.DialFunc = tcputil.OverlapAttempts(dialer.DialContext)

@@ -11,6 +11,7 @@ SELECT concat('ANALYZE ' || analyzed_names || ';', 'DO ', quote_literal(format($
         attempted text[];
         view_name text;
     BEGIN
+        SET LOCAL row_security = on; -- The policies of a view's owner select its rows.
         WHILE remaining IS DISTINCT FROM attempted LOOP
             attempted := remaining;
             FOREACH view_name IN ARRAY attempted LOOP
