@@ -11,10 +11,10 @@ import (
 )
 
 func newResyncCommand(newCommand reshardFactory) *cobra.Command {
-	var sources []string
+	var request workflow.ResyncRequest
 	command := newCommand("resync", "Replace the follower rows by a new copy from their owners",
 		func(ctx context.Context, r *reshardInvocation) error {
-			if err := r.client.ResynchronizeRows(ctx, sources); err != nil {
+			if err := r.client.ResynchronizeRows(ctx, request); err != nil {
 				return err
 			}
 			err := r.watchStatus(ctx, func(status *workflow.Status) (bool, error) {
@@ -26,6 +26,8 @@ func newResyncCommand(newCommand reshardFactory) *cobra.Command {
 			}
 			return r.printStatus(ctx)
 		})
-	command.Flags().StringArrayVar(&sources, "source", nil, "copy only the rows that this shard owns")
+	command.Flags().StringArrayVar(&request.Sources, "source", nil, "copy only the rows that this shard owns")
+	command.Flags().BoolVar(&request.DiscardsFollowerRows, "discard-follower-rows", false,
+		"also delete the follower rows of a failed verification that may be the last copies of their writes")
 	return command
 }

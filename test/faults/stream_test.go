@@ -85,7 +85,7 @@ func TestStream_SnapshotAndVerificationWithDelayedStandbys(t *testing.T) {
 		})
 		f.waitUntilCommitWaits(observer)
 		f.runScript("verify")
-		require.NoError(t, f.client.ResynchronizeRows(f.ctx, []string{f.shardA}))
+		require.NoError(t, f.client.ResynchronizeRows(f.ctx, workflow.ResyncRequest{Sources: []string{f.shardA}}))
 		f.waitUntil("the source streams from a new snapshot", func() bool {
 			source := f.getSource(f.shardA)
 			return source.Generation > generation && source.State == workflow.StateStreaming

@@ -117,8 +117,12 @@ func describeThrottle(change workflow.ThrottleChange) string {
 	return text
 }
 
-func describeResync(sources []string) string {
-	return strings.Join(append([]string{"reshard resync"}, sources...), " --source ")
+func describeResync(request workflow.ResyncRequest) string {
+	description := strings.Join(append([]string{"reshard resync"}, request.Sources...), " --source ")
+	if request.DiscardsFollowerRows {
+		description += " --discard-follower-rows"
+	}
+	return description
 }
 
 func describeResolve(rowID string) string { return "reshard conflicts resolve --delete-row " + rowID }

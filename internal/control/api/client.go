@@ -86,8 +86,8 @@ func (c *Client) SetThrottle(ctx context.Context, change workflow.ThrottleChange
 }
 
 // ResynchronizeRows is workflow.Workflow.Resynchronize.
-func (c *Client) ResynchronizeRows(ctx context.Context, sources []string) error {
-	_, err := sendCommand[struct{}](ctx, c, resyncPath, planTimeout, sources)
+func (c *Client) ResynchronizeRows(ctx context.Context, request workflow.ResyncRequest) error {
+	_, err := sendCommand[struct{}](ctx, c, resyncPath, planTimeout, request)
 	return err
 }
 

@@ -56,8 +56,8 @@ func RegisterHandlers(mux *http.ServeMux, w *workflow.Workflow, history *latency
 	}))
 	handleCommand(mux, throttlePath, auditCommand(w, describeThrottle, w.SetThrottle))
 	handleCommand(mux, resyncPath,
-		auditCommand(w, describeResync, func(ctx context.Context, seenEpoch int64, sources []string) (struct{}, error) {
-			return struct{}{}, w.ResynchronizeRows(ctx, seenEpoch, sources)
+		auditCommand(w, describeResync, func(ctx context.Context, seenEpoch int64, request workflow.ResyncRequest) (struct{}, error) {
+			return struct{}{}, w.ResynchronizeRows(ctx, seenEpoch, request)
 		}))
 	handleCommand(mux, conflictsPath, func(ctx context.Context, _ int64, _ struct{}) ([]conflict.Conflict, error) {
 		return w.ListConflicts(ctx)

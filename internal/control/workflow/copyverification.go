@@ -3,12 +3,8 @@ package workflow
 import (
 	"context"
 	"slices"
-	"sync/atomic"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
-	"github.com/pgrekey/pgrekey/internal/datapath/applier"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -109,14 +105,6 @@ func (d *driver) canAdoptCopyVerification(ctx context.Context, shardMap *shardma
 	if err := d.probeStreams(ctx, move.Target.Shards, move.Target.ListAllRanges(), verificationProbeTimeout); err != nil {
 		return false, err
 	}
-	var hasFollowerWrite atomic.Bool
-	err := d.runProbes(ctx, shardMap.Current.Shards, verificationProbeTimeout, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-		sources, err := applier.ListFollowerWriters(ctx, conn)
-		if len(sources) > 0 {
-			d.Logger.Warn("follower rows were written directly, so the verification of the copy is repeated", "shards", sources)
-			hasFollowerWrite.Store(true)
-		}
-		return err
-	})
-	return !hasFollowerWrite.Load(), err
+	ranges, err := d.readDivergentRanges(ctx, shardMap.ListShards())
+	return len(ranges) == 0, err
 }

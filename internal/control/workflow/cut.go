@@ -139,6 +139,15 @@ func (d *driver) runCut(ctx context.Context, cluster cutover.Cluster, shardMap *
 	if err == nil {
 		err = d.probeCut(ctx, shardMap, batch)
 	}
+	if err == nil && !shardMap.Move.Request.SkipVerification {
+		var ranges []int
+		owners, followers := shardMap.ListOwnersAndFollowers(batch.Ranges, batch.IsRollback)
+		ranges, err = d.collectDivergence(ctx, shardMap, slices.Concat(owners, followers))
+		isBlocking := func(rangeIndex int) bool { return !batch.IsRollback || slices.Contains(batch.Ranges, rangeIndex) }
+		if err == nil && slices.ContainsFunc(ranges, isBlocking) {
+			return nil // The next step is a verification.
+		}
+	}
 	if err == nil {
 		err = d.prepareSequences(ctx, shardMap, batch)
 	}

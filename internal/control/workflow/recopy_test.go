@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/control/workflow"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 )
@@ -67,7 +68,8 @@ func TestWorkflow_ResyncRepairsReferenceRowsAndUnparksInBatches(t *testing.T) {
 	f.waitUntilStreaming()
 	leader := f.conns[f.layouts[0][0]]
 	f.executeSQL(leader, "SET LOCAL session_replication_role = replica; INSERT INTO reference_tags VALUES (7)")
-	require.ErrorContains(t, f.workflow.ResynchronizeRows(t.Context(), f.getMap().Epoch, nil), "differ from those of all other shards")
+	require.ErrorContains(t, f.workflow.ResynchronizeRows(t.Context(), f.getMap().Epoch, workflow.ResyncRequest{}),
+		"differ from those of all other shards")
 	f.executeSQL(leader, "SET LOCAL session_replication_role = replica; DELETE FROM reference_tags WHERE tag = 7")
 	for _, shard := range []string{f.layouts[0][1], f.layouts[1][2]} {
 		f.executeSQL(f.conns[shard], `SET LOCAL session_replication_role = replica;

@@ -16,9 +16,29 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
-// ResynchronizeRows makes each of sources, or every shard if it is empty, copy the ranges that it owns again.
-// It first repairs their reference tables.
-func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, sources []string) error {
+const protectedRowsRemedy = "a follower can have the last copy of a row, which a resync would delete; write the rows that should be kept " +
+	"through a router, then run `pgrekey reshard resync --discard-follower-rows`"
+
+// ResyncRequest has the arguments of ResynchronizeRows.
+type ResyncRequest struct {
+	// Sources has the shards that copy their ranges again. If it is empty, all do.
+	Sources []string `json:"sources,omitempty"`
+	// DiscardsFollowerRows permits the copy of shardmap.Move.ProtectedRanges.
+	DiscardsFollowerRows bool `json:"discards_follower_rows,omitempty"`
+}
+
+func (r ResyncRequest) checkProtectedRanges(move *shardmap.Move, sources []string) error {
+	ownsProtectedRange := func(shard string) bool {
+		return move.GetOwnedRanges(shard).Intersect(move.ProtectedRanges).CountRanges() > 0
+	}
+	if !r.DiscardsFollowerRows && slices.ContainsFunc(sources, ownsProtectedRange) {
+		return newRefusalError("the resync is refused, because the last %s\n%s", move.Mismatch, protectedRowsRemedy)
+	}
+	return nil
+}
+
+// ResynchronizeRows makes the sources of request copy the ranges that they own again. It first repairs their reference tables.
+func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, request ResyncRequest) error {
 	state, err := w.loadState(ctx)
 	if err != nil {
 		return err
@@ -27,7 +47,7 @@ func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, sourc
 	if move == nil || move.Phase != shardmap.PhaseStreaming {
 		return newRefusalError("only a move in phase %s can be resynchronized", shardmap.PhaseStreaming)
 	}
-	shards := state.Map.ListShards()
+	shards, sources := state.Map.ListShards(), request.Sources
 	if len(sources) == 0 {
 		sources = shards
 	}
@@ -35,6 +55,9 @@ func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, sourc
 		if !slices.Contains(shards, shard) {
 			return newRefusalError("shard %q is not in the move; `pgrekey cluster status` lists the shards", shard)
 		}
+	}
+	if err := request.checkProtectedRanges(move, sources); err != nil {
+		return err
 	}
 	if err := w.repairReferenceTables(ctx, state.Map, sources); err != nil {
 		return err
@@ -48,7 +71,7 @@ func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, sourc
 			return errNoMove
 		}
 		raiseGenerations(shardMap.Move, generations)
-		return nil
+		return request.checkProtectedRanges(shardMap.Move, sources)
 	})
 }
 

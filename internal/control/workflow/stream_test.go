@@ -71,7 +71,7 @@ func (f *fixture) readGeneration(shard string) (generation int64) {
 func (f *fixture) submitResynchronization(sources []string) {
 	f.t.Helper()
 	f.waitUntil("the resynchronization is accepted", func(*workflow.Status) bool {
-		err := f.workflow.ResynchronizeRows(f.t.Context(), f.getMap().Epoch, sources)
+		err := f.workflow.ResynchronizeRows(f.t.Context(), f.getMap().Epoch, workflow.ResyncRequest{Sources: sources})
 		if err != nil {
 			require.ErrorContains(f.t, err, "is not running")
 		}

@@ -72,6 +72,7 @@ func (d *driver) attemptUpgrade(ctx context.Context) error {
 			return errSuperseded
 		}
 		upgrade.ConvertMap(newest, catalogs)
+		upgrade.DistrustFollowerRows(newest.Move)
 		newest.Sequences = sequences
 		return nil
 	})

@@ -71,6 +71,9 @@ func (d *driver) beginVerification(ctx context.Context, shardMap *shardmap.Map, 
 	if err != nil {
 		return d.failOnDrift(ctx, shardMap, err)
 	}
+	if err := d.drainEvictions(ctx, shardMap); err != nil {
+		return err
+	}
 	// The probe passes only streams that have finished their copy.
 	owners := slices.DeleteFunc(slices.Clone(shards), func(shard string) bool {
 		return move.GetOwnedRanges(shard).Intersect(ranges).CountRanges() == 0
@@ -82,6 +85,9 @@ func (d *driver) beginVerification(ctx context.Context, shardMap *shardmap.Map, 
 		return err
 	} else if canAdopt {
 		return d.adoptCopyVerification(ctx, shardMap)
+	}
+	if _, err := d.collectDivergence(ctx, shardMap, shards); err != nil {
+		return err
 	}
 	next := shardmap.Verification{RequestID: move.Request.ID, Ranges: ranges, CatalogVersions: catalogVersions}
 	return d.storeVerification(ctx, shardMap, next)
@@ -196,10 +202,11 @@ func (d *driver) finishVerification(ctx context.Context, shardMap *shardmap.Map,
 	err = d.updateVerification(ctx, shardMap, func(newest *shardmap.Map) {
 		newest.Move.RecordComparison(running.Ranges, findings.ListRanges(move.Target), mismatch)
 		if mismatch != "" {
-			newest.Move.Request.IsDone, newest.Move.Request.Error = true, mismatch+"\n"+describeMismatchRemedy(move)
+			newest.Move.ProtectFollowerRows(findings.ListUnmatchedRanges(move.Target))
+			newest.Move.Request.IsDone, newest.Move.Request.Error = true, mismatch+"\n"+describeMismatchRemedy(newest.Move)
 			return
 		}
-		if running.Ranges.CountRanges() == move.Target.CountRanges() {
+		if running.Ranges.CountRanges() == move.Target.CountRanges() && !newest.Move.MayHaveEvictions {
 			newest.Move.IsVerified, newest.Move.VerifiedCatalogVersions = true, catalogVersions
 		}
 		onMatch(newest)
@@ -213,6 +220,9 @@ func (d *driver) finishVerification(ctx context.Context, shardMap *shardmap.Map,
 func describeMismatchRemedy(move *shardmap.Move) string {
 	if move.Request.Command == shardmap.CommandAbort && !move.HasMovedRanges() {
 		return "the old layout serves all traffic; compare the rows, then run `pgrekey reshard abort --skip-verification`"
+	}
+	if move.ProtectedRanges.CountRanges() > 0 {
+		return protectedRowsRemedy
 	}
 	return "`pgrekey reshard resync` copies every range again from its owner"
 }

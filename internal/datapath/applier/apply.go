@@ -175,20 +175,15 @@ func (t *applyTransaction) applyChanges(ctx context.Context, changes []*change.N
 // removeOwnedChanges omits the changes to owned ranges. A cut drains the stream before the
 // follower serves, so only a write that bypassed the source's fence can arrive for such a range.
 func (t *applyTransaction) removeOwnedChanges(ctx context.Context, changes []*change.NetChange) ([]*change.NetChange, error) {
-	var sources []string
+	var ranges []int
 	followed := slices.DeleteFunc(changes, func(net *change.NetChange) bool {
 		isOwned := t.owned.Contains(net.Range)
 		if isOwned {
-			sources = append(sources, net.Source)
+			ranges = append(ranges, net.Range)
 		}
 		return isOwned
 	})
-	if len(sources) == 0 {
-		return followed, nil
-	}
-	t.Logger.Warn("ignored changes to follower rows of another shard", "row_count", len(sources))
-	_, err := t.session.conn.Exec(ctx, recordFollowerWriteSQL, slices.Compact(sources))
-	return followed, err
+	return followed, t.recordDivergence(ctx, ranges, "ignored changes to follower rows of another shard")
 }
 
 // writeRows deletes first, so that a unique value is released before another row takes it.
@@ -210,6 +205,8 @@ func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetC
 	for _, net := range changes {
 		writer.queueWrite(ctx, net)
 	}
-	err = writer.flushWrites(ctx)
-	return writer.missing, err
+	if err := writer.flushWrites(ctx); err != nil {
+		return nil, err
+	}
+	return writer.missing, t.recordDivergence(ctx, writer.divergentRanges, "deletes matched no row of a table without a primary key")
 }

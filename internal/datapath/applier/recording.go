@@ -3,8 +3,6 @@ package applier
 import (
 	"context"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/pgrekey/pgrekey/internal/datapath/digest"
 	"github.com/pgrekey/pgrekey/internal/model/change"
 )
@@ -23,12 +21,4 @@ func (t *applyTransaction) recordChanges(ctx context.Context, changes []*change.
 	}
 	_, err := t.session.conn.Exec(ctx, digest.InsertStatement, parts.ListInsertArguments(t.verificationID)...)
 	return err
-}
-
-const recordFollowerWriteSQL = "UPDATE pgrekey.stream SET has_follower_write = true WHERE source = ANY ($1) AND NOT has_follower_write"
-
-// ListFollowerWriters returns the sources that have sent a change to a row which they do not own.
-func ListFollowerWriters(ctx context.Context, conn *pgx.Conn) ([]string, error) {
-	rows, _ := conn.Query(ctx, "SELECT source FROM pgrekey.stream WHERE has_follower_write")
-	return pgx.CollectRows(rows, pgx.RowTo[string])
 }

@@ -22,8 +22,9 @@ CREATE TABLE IF NOT EXISTS pgrekey.stream (
 ALTER TABLE pgrekey.stream ADD COLUMN IF NOT EXISTS start_transaction_id bigint NOT NULL DEFAULT 0;
 -- True until the rows and changes of earlier generations are deleted.
 ALTER TABLE pgrekey.stream ADD COLUMN IF NOT EXISTS is_purging boolean NOT NULL DEFAULT false;
--- True once the source has sent a change to a row that it does not own.
-ALTER TABLE pgrekey.stream ADD COLUMN IF NOT EXISTS has_follower_write boolean NOT NULL DEFAULT false;
+
+-- The ranges whose follower rows differ from their owner's, as divergence.go explains. A unique index would make the applier wait.
+CREATE TABLE IF NOT EXISTS pgrekey.divergent_range (range_index integer NOT NULL);
 
 -- The scan that deletes the rows of earlier generations. It can be older than the deletions.
 CREATE TABLE IF NOT EXISTS pgrekey.purge_progress (is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton), pass jsonb NOT NULL);

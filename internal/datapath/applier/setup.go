@@ -75,7 +75,7 @@ func UpgradeSchema(ctx context.Context, conn *pgx.Conn) error {
 func RemoveState(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 	tableNames := []string{
 		"pgrekey.stream", "pgrekey.copy_progress", "pgrekey.inbox", "pgrekey.pending_ddl", "pgrekey.verification", "pgrekey.digest_batch",
-		"pgrekey.purge_progress",
+		"pgrekey.purge_progress", "pgrekey.divergent_range",
 	}
 	for _, table := range schema.Tables {
 		tableNames = append(tableNames, table.FormatParkedName())

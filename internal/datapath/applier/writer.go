@@ -24,6 +24,8 @@ type rowWriter struct {
 	queued []rowOperation
 	// missing has the changes that lack a value and have no row to take it from.
 	missing []*change.NetChange
+	// divergentRanges has the range of each delete that found no row of a keyless table.
+	divergentRanges []int
 	// parked receives the rows that are written to parked tables.
 	parked tupleSet
 	err    error
@@ -133,5 +135,7 @@ func (w *rowWriter) handleAbsentRow(ctx context.Context, finished rowOperation) 
 		w.queueStatement(ctx, operationInsert, finished.net)
 	case isUpdate:
 		w.missing = append(w.missing, finished.net)
+	case finished.operation == operationDelete && w.schema.Tables[finished.net.TableIndex].IsKeyless():
+		w.divergentRanges = append(w.divergentRanges, finished.net.Range)
 	}
 }

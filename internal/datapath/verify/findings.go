@@ -20,6 +20,8 @@ type Findings map[string]*TableFindings
 type TableFindings struct {
 	// Ranges has each range that differs. It is empty for a reference table, which concerns all.
 	Ranges []int `json:"ranges"`
+	// UnmatchedRanges has those of Ranges for which it is not proven that the follower only lacks rows.
+	UnmatchedRanges []int `json:"unmatched_ranges,omitempty"`
 	// Rows describes up to maxListedRowCount of the rows that differ.
 	Rows []string `json:"rows"`
 }
@@ -34,6 +36,25 @@ func (f Findings) AddDifferences(table string, ranges []int, rows ...string) {
 	found.Rows = append(found.Rows, rows[:min(len(rows), maxListedRowCount-len(found.Rows))]...)
 }
 
+// addUnmatchedRanges follows AddDifferences for table and ranges.
+func (f Findings) addUnmatchedRanges(table string, ranges ...int) {
+	found := f[table]
+	for _, rangeIndex := range ranges {
+		if index, isKnown := slices.BinarySearch(found.UnmatchedRanges, rangeIndex); !isKnown {
+			found.UnmatchedRanges = slices.Insert(found.UnmatchedRanges, index, rangeIndex)
+		}
+	}
+}
+
+// ListUnmatchedRanges returns the ranges of layout that are among the UnmatchedRanges of any table.
+func (f Findings) ListUnmatchedRanges(layout *shardmap.Layout) shardmap.RangeSet {
+	var ranges []int
+	for _, found := range f {
+		ranges = append(ranges, found.UnmatchedRanges...)
+	}
+	return shardmap.NewRangeSet(layout.CountRanges(), ranges...)
+}
+
 // AddEncoded adds the Findings whose JSON is encoded, which may be empty.
 func (f Findings) AddEncoded(encoded []byte) error {
 	if len(encoded) == 0 {
@@ -43,6 +64,7 @@ func (f Findings) AddEncoded(encoded []byte) error {
 	err := json.Unmarshal(encoded, &decoded)
 	for table, found := range decoded {
 		f.AddDifferences(table, found.Ranges, found.Rows...)
+		f.addUnmatchedRanges(table, found.UnmatchedRanges...)
 	}
 	return err
 }

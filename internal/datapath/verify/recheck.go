@@ -39,6 +39,8 @@ type unmatchedRow struct {
 	identity   []byte
 	table      *change.Table
 	rangeIndex int
+	// isOnFollower is the result of the last read.
+	isOnFollower bool
 }
 
 // recheck is one call of recheckRows.
@@ -100,6 +102,9 @@ func (r *recheck) recheckBatch(ctx context.Context, owner string, rows []unmatch
 		r.mutex.Lock()
 		for index, row := range differingRows {
 			r.findings.AddDifferences(row.table.QuotedName, []int{row.rangeIndex}, descriptions[index])
+			if row.isOnFollower {
+				r.findings.addUnmatchedRanges(row.table.QuotedName, row.rangeIndex)
+			}
 		}
 		r.mutex.Unlock()
 	}
@@ -127,7 +132,13 @@ func (r *recheck) readWithoutHold(ctx context.Context, request *shufflepb.RowsRe
 // findDifferences returns those of rows for which read returns unequal sums, and a description of each.
 func (r *recheck) findDifferences(ctx context.Context, owner string, rows []unmatchedRow, read readFunc) ([]unmatchedRow, []string, error) {
 	r.mutex.Lock()
-	rows = slices.DeleteFunc(rows, func(row unmatchedRow) bool { return r.findings.isSaturated(row.table.QuotedName, row.rangeIndex) })
+	rows = slices.DeleteFunc(rows, func(row unmatchedRow) bool {
+		isSkipped := r.findings.isSaturated(row.table.QuotedName, row.rangeIndex)
+		if isSkipped {
+			r.findings.addUnmatchedRanges(row.table.QuotedName, row.rangeIndex)
+		}
+		return isSkipped
+	})
 	r.mutex.Unlock()
 	if len(rows) == 0 {
 		return nil, nil, nil
@@ -159,6 +170,7 @@ func (r *recheck) findDifferences(ctx context.Context, owner string, rows []unma
 		if owner == "" {
 			description = fmt.Sprintf("row (%s) is on %s but belongs on another shard", found.key, r.Schema.Shard)
 		}
+		row.isOnFollower = followerSum.GetRowCount() > 0
 		differingRows, descriptions = append(differingRows, row), append(descriptions, description)
 	}
 	return differingRows, descriptions, nil

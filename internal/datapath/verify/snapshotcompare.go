@@ -88,6 +88,7 @@ func (r *snapshotRun) compareTable(tableIndex int, findings Findings) error {
 		ranges = nil
 	}
 	findings.AddDifferences(table.FormatName(), ranges)
+	findings.addUnmatchedRanges(table.FormatName(), ranges...)
 	for _, row := range differences {
 		findings.AddDifferences(table.FormatName(), nil, row.describeRow())
 	}

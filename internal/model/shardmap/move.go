@@ -56,12 +56,18 @@ type Move struct {
 	VerifiedCatalogVersions []int32 `json:"verified_catalog_versions,omitempty"`
 	// Verification is nil or may have ended; see Map.GetVerification.
 	Verification *Verification `json:"verification,omitempty"`
-	// RecopyCount is the number of calls of RecordRecopy, and RecopiedRanges has their ranges that no verification has compared since.
+	// RecopyCount is the number of calls of RecordRecopy. RecopiedRanges has their
+	// ranges, and those of RequireVerification, that no verification has compared since.
 	RecopyCount    int      `json:"recopy_count,omitempty"`
 	RecopiedRanges RangeSet `json:"recopied_ranges,omitempty"`
 	// DifferingRanges has the ranges whose last verification failed, and Mismatch describes the last such failure.
 	DifferingRanges RangeSet `json:"differing_ranges,omitempty"`
 	Mismatch        string   `json:"mismatch,omitempty"`
+	// ProtectedRanges has those of DifferingRanges whose follower can have the last copy of a row.
+	ProtectedRanges RangeSet `json:"protected_ranges,omitempty"`
+	// MayHaveEvictions is true while a stream can still carry a delete by which a key update of format version 1
+	// removed its own follower row. After the next cut, such a delete would be applied. IsVerified is false meanwhile.
+	MayHaveEvictions bool `json:"may_have_evictions,omitempty"`
 	// AssumptionCheck is maintained until the first cut.
 	AssumptionCheck AssumptionCheck `json:"assumption_check,omitzero"`
 	// SchemaSum identifies the definitions that the plan checked.

@@ -129,18 +129,31 @@ func (m *Move) IsVerificationPaused() bool {
 func (m *Move) RecordRecopy(ranges RangeSet) {
 	m.RecopyCount++
 	m.IsVerified, m.Verification, m.RecopiedRanges = false, nil, m.RecopiedRanges.Union(ranges)
+	m.ProtectedRanges = omitEmpty(m.ProtectedRanges.Subtract(ranges))
+}
+
+// RequireVerification notes that the follower rows of ranges may differ from their owners'. Those known to differ need no such note.
+func (m *Move) RequireVerification(ranges RangeSet) {
+	m.IsVerified, m.Verification, m.RecopiedRanges = false, nil, omitEmpty(m.RecopiedRanges.Union(ranges.Subtract(m.DifferingRanges)))
+}
+
+// ProtectFollowerRows follows RecordComparison. The followers of unmatchedRanges have rows that their owners lack, or other
+// versions of them. Only a follower that has been the owner can have the last copy of a write.
+func (m *Move) ProtectFollowerRows(unmatchedRanges RangeSet) {
+	m.ProtectedRanges = omitEmpty(m.ProtectedRanges.Union(unmatchedRanges.Intersect(m.EverMoved)))
+}
+
+func omitEmpty(set RangeSet) RangeSet {
+	if set.isEmpty() {
+		return nil
+	}
+	return set
 }
 
 // RecordComparison ends a verification of ranges, which found that differingRanges differ as mismatch describes.
 func (m *Move) RecordComparison(ranges, differingRanges RangeSet, mismatch string) {
-	omitEmpty := func(set RangeSet) RangeSet {
-		if set.isEmpty() {
-			return nil
-		}
-		return set
-	}
 	m.Verification, m.RecopiedRanges = nil, omitEmpty(m.RecopiedRanges.Subtract(ranges))
-	m.DifferingRanges = omitEmpty(m.DifferingRanges.Subtract(ranges))
+	m.DifferingRanges, m.ProtectedRanges = omitEmpty(m.DifferingRanges.Subtract(ranges)), omitEmpty(m.ProtectedRanges.Subtract(ranges))
 	if !differingRanges.isEmpty() {
 		m.IsVerified, m.DifferingRanges, m.Mismatch = false, m.DifferingRanges.Union(differingRanges), mismatch
 	} else if m.DifferingRanges == nil {

@@ -23,7 +23,8 @@ BEGIN
                 SELECT to_regclass('pgrekey.' || name), privileges FROM (VALUES
                     ('stream', 'SELECT,UPDATE'), ('copy_progress', 'SELECT,INSERT,UPDATE,DELETE'), ('inbox', 'SELECT,INSERT,DELETE'),
                     ('inbox_id_seq', 'USAGE'), ('purge_progress', 'SELECT,UPDATE'), ('lookup_receipt', 'SELECT'),
-                    ('verification', 'SELECT'), ('digest_batch', 'INSERT'), ('reference_position', 'SELECT,UPDATE'),
+                    ('verification', 'SELECT'), ('divergent_range', 'SELECT,INSERT'),
+                    ('digest_batch', 'INSERT'), ('reference_position', 'SELECT,UPDATE'),
                     ('authorized_row_move', 'SELECT,DELETE'), ('departed_row', 'SELECT,INSERT,DELETE'),
                     ('pending_ddl', 'SELECT'), ('schema_state', 'SELECT'), ('lookup_queue', 'INSERT')) AS own (name, privileges)
             )
