@@ -47,6 +47,11 @@ func (d *driver) readCatalogVersions(ctx context.Context, shardMap *shardmap.Map
 	versions := make([]int32, len(allShards))
 	copy(versions, shardMap.Move.VerifiedCatalogVersions)
 	return versions, d.runOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) (err error) {
+		if shardMap.Migration == nil {
+			if err := drift.CheckNoUncommittedDDL(ctx, conn); err != nil {
+				return err
+			}
+		}
 		versions[slices.Index(allShards, shard)], err = drift.ReadVersion(ctx, conn)
 		return err
 	})

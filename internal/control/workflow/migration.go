@@ -4,18 +4,57 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/schema/migration"
 )
 
-// migrationReportDelay is how long a move waits for a migration before its status says so.
-const migrationReportDelay = 2 * time.Second
+const (
+	// migrationReportDelay is how long a move waits for a migration before its status says so.
+	migrationReportDelay = 2 * time.Second
+	// blockedRollbackTimeout is how long a rollback may return no range before an open migration is aborted.
+	blockedRollbackTimeout = 5 * time.Second
+)
 
 func (w *Workflow) resolveMigrations(ctx context.Context) {
 	resolver := migration.Resolver{Cluster: migration.Cluster{View: w.Shuffle.View, Store: w.Store, Connector: w.Connector}, Logger: w.Logger}
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { abortBlockingMigrations(ctx, &resolver) })
 	resolver.Run(ctx)
+}
+
+// abortBlockingMigrations ends each migration during which a rollback makes no progress. The migration's
+// locks can stop the streams for as long as its client likes. An index build takes no such lock.
+func abortBlockingMigrations(ctx context.Context, resolver *migration.Resolver) {
+	canBlockRollback := func(state *shardmap.State) bool {
+		if state.Map == nil || state.Map.Migration == nil || !isRollingBack(state.Map.Move) {
+			return false
+		}
+		running := state.Map.Migration
+		return state.Map.Move.HasMovedRanges() && !state.Map.Move.Request.IsDone && running.Proposal == nil && running.IndexBuild == nil
+	}
+	for ctx.Err() == nil {
+		seen, err := resolver.View.WaitUntil(ctx, canBlockRollback)
+		if err != nil {
+			return
+		}
+		hasProgressed := resolver.View.WaitWithTimeout(ctx, blockedRollbackTimeout, func(state *shardmap.State) bool {
+			return !canBlockRollback(state) || state.Map.Migration.ID != seen.Map.Migration.ID || !state.Map.Move.HasSameOwners(seen.Map.Move)
+		})
+		if !hasProgressed && ctx.Err() == nil {
+			err := resolver.AbortUnlessProposed(ctx, seen.Map)
+			resolver.Logger.Warn("aborting a migration that blocks a rollback", "migration", seen.Map.Migration.ID, "error", err)
+		}
+	}
+}
+
+// isRollingBack accepts a nil move.
+func isRollingBack(move *shardmap.Move) bool {
+	return move != nil && move.Request != nil && (move.Request.Command == shardmap.CommandRollback ||
+		move.Request.Command == shardmap.CommandAbort && move.HasMovedRanges())
 }
 
 // isHeldByMigration reports whether the next step of the move must wait. A cut needs no
@@ -25,9 +64,7 @@ func isHeldByMigration(shardMap *shardmap.Map) bool {
 	if shardMap.Migration == nil || move.Cut != nil {
 		return false
 	}
-	isRollingBack := move.Request != nil && (move.Request.Command == shardmap.CommandRollback ||
-		move.Request.Command == shardmap.CommandAbort && move.HasMovedRanges())
-	return !isRollingBack
+	return !isRollingBack(move)
 }
 
 // isInterruptedByMigration reports whether a step that began under seen holds up a migration, or has an outdated schema.

@@ -21,12 +21,14 @@ BEGIN
     FROM pg_namespace, unnest(ARRAY['USAGE', 'CREATE']) AS privilege
     WHERE nspname !~ '^(pg_|(information_schema|pgrekey|pgrekey_override)$)' AND (privilege = 'USAGE' OR nspname = :schema)
         AND NOT has_schema_privilege(restricted, oid, privilege);
+    -- The view has no row. To decode one, a walsender would look up its file node between two versions of the view's pg_class row,
+    -- which fails for good if an aborted subtransaction has had a row at the same address.
     -- A session keeps the plans of a dropped function, and scans them at each later catalog change. Calling an empty replacement frees them.
     EXECUTE concat(grants, format($create$
         CREATE SCHEMA %3$I;
         CREATE FUNCTION %3$I.run_script() RETURNS void LANGUAGE plpgsql AS %2$L;
         GRANT EXECUTE ON FUNCTION %3$I.run_script TO %1$s;
-        CREATE MATERIALIZED VIEW %3$I.runner AS SELECT %3$I.run_script() IS NULL WITH NO DATA;
+        CREATE MATERIALIZED VIEW %3$I.runner AS SELECT WHERE %3$I.run_script()::text = 'row' WITH NO DATA;
         ALTER MATERIALIZED VIEW %3$I.runner OWNER TO %1$s;
         REFRESH MATERIALIZED VIEW %3$I.runner;
         CREATE OR REPLACE FUNCTION %3$I.run_script() RETURNS void LANGUAGE plpgsql AS 'BEGIN END';

@@ -30,3 +30,17 @@ func TestFormatTableDDL_LeavesNoPlan(t *testing.T) {
 		require.Equal(t, 2, rowCount)
 	})
 }
+
+func TestFormatTableDDL_LogsNoRowOfItsOwn(t *testing.T) {
+	t.Parallel()
+	conn := postgrestest.StartServer(t).Connect(t)
+	executeSQL(t, conn, "CREATE ROLE table_owner", "CREATE TABLE public.items ()", "ALTER TABLE public.items OWNER TO table_owner",
+		"CREATE TABLE public.view_sizes (byte_count bigint)",
+		`CREATE FUNCTION public.record_size() RETURNS event_trigger LANGUAGE plpgsql AS
+			'BEGIN INSERT INTO public.view_sizes SELECT pg_relation_size(objid) FROM pg_event_trigger_ddl_commands(); END'`,
+		`CREATE EVENT TRIGGER record_size ON ddl_command_end WHEN TAG IN ('REFRESH MATERIALIZED VIEW') EXECUTE FUNCTION public.record_size()`,
+		"ALTER EVENT TRIGGER record_size ENABLE ALWAYS", postgres.FormatTableDDL("public.items", "SELECT"))
+	var byteCount int
+	require.NoError(t, conn.QueryRow(t.Context(), "SELECT byte_count FROM public.view_sizes").Scan(&byteCount))
+	require.Zero(t, byteCount)
+}

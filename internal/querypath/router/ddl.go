@@ -65,7 +65,7 @@ func (d *ddlRunner) beginMigration(st *statement) error {
 			return err
 		}
 		d.transaction.migration = &sessionMigration{Migration: begun, planner: sqlroute.NewPlanner()}
-	} else if len(st.plan.DDL.RetypedColumns) > 0 { // The check needs the table's present name.
+	} else if len(st.plan.DDL.RetypedColumns) > 0 || st.plan.DDL.CallsUserFunction { // The check needs the present names and definitions.
 		if err := d.transaction.migration.SynchronizeSchema(d.request.ctx, transactionClient{d.migrator}); err != nil {
 			return err
 		}

@@ -34,16 +34,15 @@ type migrator struct {
 
 // prepareMigrationFor precedes every statement of a migration.
 func (m *migrator) prepareMigrationFor(plan *sqlroute.Plan) error {
-	isRead := plan.Kind == sqlroute.KindRead || plan.Kind == sqlroute.KindAnyShard && !plan.ChangesSettings() ||
-		plan.Kind == sqlroute.KindShow
 	usesTables := plan.Kind.IsRouted() && !plan.ChangesSettings() && (plan.Kind != sqlroute.KindAnyShard || !plan.UsesCatalog) ||
-		plan.Copy != nil
+		plan.Copy != nil || plan.ReadsSequence()
+	readsOnlyCatalogs := !usesTables && (plan.Kind == sqlroute.KindAnyShard && !plan.ChangesSettings() || plan.Kind == sqlroute.KindShow)
 	if usesTables {
 		if err := m.transaction.migration.SynchronizeSchema(m.request.ctx, transactionClient{m}); err != nil {
 			return m.convertMigrationError(err)
 		}
 	}
-	if !isRead && plan.Kind != sqlroute.KindDDL && plan.Kind != sqlroute.KindCommit {
+	if !readsOnlyCatalogs && plan.Kind != sqlroute.KindDDL && plan.Kind != sqlroute.KindCommit {
 		m.transaction.migration.ForgetSteps()
 	}
 	return nil

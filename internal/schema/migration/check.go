@@ -69,9 +69,21 @@ func (d *difference) checkSequences() {
 			if present.IsSequence && earlier != nil && earlier.GuardedDefinition != present.GuardedDefinition {
 				d.addProblem("leave INCREMENT, START and CYCLE as they are, and give RESTART no value",
 					"each shard has its own values of sequence %s, which the DDL would change", present.Name)
+			} else if present.UnusedValue != nil && earlier != nil && d.next.sharesUnusedValue(shardIndex, present) &&
+				!d.previous.sharesUnusedValue(shardIndex, earlier) {
+				d.addProblem("leave out RESTART, or first give the sequence another START on each shard, directly",
+					"the DDL would restart sequence %s at %d on several shards, which would then issue the same values",
+					present.Name, *present.UnusedValue)
 			}
 		}
 	}
+}
+
+// sharesUnusedValue reports whether a shard before shardIndex has the UnusedValue that sequence has there.
+func (s *state) sharesUnusedValue(shardIndex int, sequence *relation) bool {
+	return sequence.UnusedValue != nil && slices.ContainsFunc(s.shards[:shardIndex], func(shard *inventory) bool {
+		return shard.byName[sequence.Name] != nil && reflect.DeepEqual(shard.byName[sequence.Name].UnusedValue, sequence.UnusedValue)
+	})
 }
 
 // listPinnedColumns returns the columns of a table whose values have placed its rows or their lookup entries.

@@ -31,6 +31,9 @@ func CheckStatement(shardMap *shardmap.Map, statement *sqlroute.DDL) error {
 	if shardMap.Move != nil && statement.NonAdditivePart != "" {
 		return newRefusalError(additiveRemedy, "%s is not additive, and a move is running", statement.NonAdditivePart)
 	}
+	if statement.Refusal != nil {
+		return newRefusalError(statement.Refusal.Hint, "%s", statement.Refusal.Message)
+	}
 	for _, name := range statement.RetypedColumns {
 		if slices.Contains(listPinnedColumns(shardMap, statement.Table), name) {
 			return newRefusal([]refusal.Problem{newPinnedColumnProblem(statement.Table, name)})
@@ -67,7 +70,8 @@ func (m *Migration) ExecuteStatement(ctx context.Context, client Client, stateme
 	return tag, err
 }
 
-// ForgetSteps must precede every other statement of the transaction that writes, locks, or changes a setting or a savepoint.
+// ForgetSteps must precede every other statement of the transaction that uses a table or a sequence, or changes a setting or
+// a savepoint. Its result can depend on the locks and objects of the preceding steps, which must therefore not be undone.
 func (m *Migration) ForgetSteps() { m.replayable = nil }
 
 // runStep runs step with a short lock timeout. After a timeout it releases the locks of the

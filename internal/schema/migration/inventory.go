@@ -22,6 +22,8 @@ import (
 //go:embed relations.sql
 var relationsQuery string
 
+const schemaPrivilegesQuery = "SELECT ROW(nspname, nspowner, nspacl)::text FROM application_schema ORDER BY nspname"
+
 // relation has what identifies a table or a sequence on one shard across DDL.
 type relation struct {
 	OID uint32 `json:"oid"`
@@ -35,6 +37,8 @@ type relation struct {
 	// GuardedDefinition has what only pgrekey may change: the state of its triggers, and the class of a sequence.
 	GuardedDefinition string               `json:"guarded_definition"`
 	Columns           map[string]attribute `json:"columns"`
+	// UnusedValue is the next value of a sequence that follows its attached shard's own scheme, if it is new or has been restarted.
+	UnusedValue *int64 `json:"unused_value"`
 	// Checks has the columns of each CHECK constraint, by its name.
 	Checks map[string][]string `json:"checks"`
 }
@@ -53,6 +57,8 @@ type inventory struct {
 	byOID     map[uint32]*relation
 	byName    map[string]*relation
 	schema    *preflight.ShardSchema
+	// schemaPrivileges has the names, owners and privileges of the schemas, which decide what a search_path resolves to.
+	schemaPrivileges []string
 	// timeReaders is nil at the start of the migration.
 	timeReaders []catalog.TimeReader
 	// createdSequences has the sequences that the previous inventory lacks.
@@ -87,7 +93,7 @@ func (s *state) listProblems(shardMap *shardmap.Map) []refusal.Problem {
 func (s *state) isEqual(other *state) bool {
 	for shardIndex, shard := range s.shards {
 		if earlier := other.shards[shardIndex]; shard.schema.GetSum() != earlier.schema.GetSum() ||
-			!reflect.DeepEqual(shard.relations, earlier.relations) {
+			!reflect.DeepEqual(shard.relations, earlier.relations) || !slices.Equal(shard.schemaPrivileges, earlier.schemaPrivileges) {
 			return false
 		}
 	}
@@ -99,6 +105,9 @@ func (m *Migration) readInventory(ctx context.Context, conn *pgx.Conn, shardInde
 	result := &inventory{}
 	err := result.readRelations(ctx, conn)
 	if err != nil {
+		return nil, err
+	}
+	if result.schemaPrivileges, err = introspect.QueryCatalog(ctx, conn, schemaPrivilegesQuery, pgx.RowTo[string]); err != nil {
 		return nil, err
 	}
 	var createdSequences []string

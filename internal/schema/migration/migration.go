@@ -64,7 +64,7 @@ type Migration struct {
 }
 
 // ErrAborted means that the migration lost its record in the map, so that its transaction must roll back.
-var ErrAborted = errors.New("the migration was aborted, because its connection to a shard was lost")
+var ErrAborted = errors.New("the migration was aborted, because its connection to a shard was lost or it blocked a rollback")
 
 // BusyError means that a migration cannot begin now, but can later.
 type BusyError struct{ error }

@@ -12,6 +12,10 @@ SELECT json_build_object(
         (SELECT ROW(increment, seqcycle, pgrekey.is_sequence_aligned(seqrelid), CASE WHEN stage = 'inherited'
                     THEN ROW(seqmin, CASE WHEN seqmax NOT IN (32767, 2147483647, 9223372036854775807) THEN seqmax END) END)::text
          FROM pg_sequence JOIN pgrekey.declared_sequence USING (seqrelid) WHERE seqrelid = relation.oid)),
+    'unused_value', CASE WHEN relkind = 'S' THEN CASE WHEN has_sequence_privilege(relation.oid, 'SELECT')
+            AND has_schema_privilege(relnamespace, 'USAGE')
+            AND (SELECT stage FROM pgrekey.declared_sequence WHERE seqrelid = relation.oid) = 'inherited'
+        THEN (SELECT last_value FROM pgrekey.read_sequence(relation.oid) WHERE NOT is_called) END END,
     'columns', (
         SELECT json_object_agg(attname, json_build_object(
             'identity', ROW(attnum, atttypid, atttypmod, attcollation)::text,

@@ -85,6 +85,21 @@ func (r *Resolver) runStep(ctx context.Context, shardMap *shardmap.Map) error {
 	})
 }
 
+// AbortUnlessProposed ends the migration of shardMap and its sessions, unless it may already have committed on a shard.
+func (r *Resolver) AbortUnlessProposed(ctx context.Context, shardMap *shardmap.Map) error {
+	isAborted := false
+	err := r.updateMigration(ctx, shardMap.Migration.ID, func(newest *shardmap.Map) error {
+		if isAborted = newest.Migration.Proposal == nil; isAborted {
+			abortMigration(newest)
+		}
+		return nil
+	})
+	if err == nil && isAborted {
+		r.terminateReachableSessions(context.WithoutCancel(ctx), shardMap)
+	}
+	return err
+}
+
 func abortMigration(shardMap *shardmap.Map) {
 	if shardMap.Migration.Proposal, shardMap.Migration.IsAborted = nil, true; shardMap.Migration.IndexBuild == nil {
 		shardMap.Migration = nil

@@ -19,6 +19,10 @@ type DDL struct {
 	Table string
 	// RetypedColumns names the columns of ALTER COLUMN ... TYPE.
 	RetypedColumns []string
+	// CallsUserFunction is true if the statement computes values of existing rows with a function that DDL can define.
+	CallsUserFunction bool
+	// Refusal says why the shards would compute wrong values with the planner's definition of such a function, or is nil.
+	Refusal *Error
 	// BuildsIndexConcurrently is true for CREATE INDEX CONCURRENTLY.
 	BuildsIndexConcurrently bool
 }
@@ -92,6 +96,7 @@ func (p *Plan) analyzeDDL(statement *pg.Node, isAdditive bool, searchPath Search
 		if command.Subtype == pg.AlterTableType_AT_AlterColumnType {
 			p.DDL.RetypedColumns = append(p.DDL.RetypedColumns, command.Name)
 		}
+		p.DDL.inspectCalls(p.schema, listRowExpressions(command))
 		p.DDL.NonAdditivePart = cmp.Or(p.DDL.NonAdditivePart, p.schema.findNonAdditivePart(command))
 	}
 	if statement.GetDropStmt().GetConcurrent() {
@@ -104,6 +109,49 @@ func (p *Plan) analyzeDDL(statement *pg.Node, isAdditive bool, searchPath Search
 		}
 	}
 	return nil
+}
+
+// listRowExpressions returns the expressions whose values command of ALTER TABLE stores in the existing rows.
+func listRowExpressions(command *pg.AlterTableCmd) []*pg.Node {
+	if command.Subtype == pg.AlterTableType_AT_SetExpression {
+		return []*pg.Node{command.Def}
+	}
+	column := command.Def.GetColumnDef()
+	expressions := []*pg.Node{column.GetRawDefault()} // It is the USING of ALTER COLUMN ... TYPE.
+	for _, node := range column.GetConstraints() {
+		if clause := node.GetConstraint(); clause.Contype != pg.ConstrType_CONSTR_CHECK {
+			expressions = append(expressions, clause.RawExpr)
+		}
+	}
+	return expressions
+}
+
+// inspectCalls applies the rules for a query's functions to expressions, of which the catalogs may keep no trace.
+func (d *DDL) inspectCalls(tables *schema, expressions []*pg.Node) {
+	a := &analyzer{schema: tables}
+	walkNodes(func(node *pg.Node) bool {
+		call := node.GetFuncCall()
+		if fields := node.GetColumnRef().GetFields(); len(fields) > 1 { // It can be a call in attribute notation.
+			d.CallsUserFunction = true
+			if function := tables.functions[getString(fields[len(fields)-1])]; function != nil && function.takesRow {
+				call = &pg.FuncCall{Funcname: fields[len(fields)-1:]}
+			}
+		}
+		if call == nil {
+			return true
+		}
+		name, function := getString(call.Funcname[len(call.Funcname)-1]), tables.findUserFunction(call)
+		d.CallsUserFunction = d.CallsUserFunction || function != nil || tables.classifyFunction(call) == classUnknown
+		// As in a default, an extension's compiled function is trusted to read no table.
+		if function != nil && !strings.HasSuffix(function.refusalCause, compiledFunctionCause) {
+			a.addHiddenSQL(&function.hiddenSQL, "function "+name)
+		}
+		a.recordRefusal(checkBuiltinFunction(name))
+		return true
+	}, expressions...)
+	if a.err != nil && d.Refusal == nil {
+		d.Refusal = newRefusal("add a column without that expression, and fill it by UPDATE", "%s", a.err.Message)
+	}
 }
 
 // checkDDLNames refuses temporary objects and pgrekey's own.

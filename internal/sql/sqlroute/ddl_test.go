@@ -56,3 +56,23 @@ func TestPlanner_GetPlanFindsAdvisoryCalls(t *testing.T) {
 		require.Equal(t, expected, plan.AdvisoryScope, sql)
 	}
 }
+
+func TestPlanner_GetPlanChecksTheFunctionsThatFillExistingRows(t *testing.T) {
+	t.Parallel()
+	shardMap, planner := createMap(t, listTestTables(), stateNoMove), sqlroute.NewPlanner()
+	planner.SetDefinitions(&catalog.Definitions{Functions: []catalog.Function{
+		{Name: "count_lines", Language: "sql", Body: "SELECT count(*) FROM lines", TakesRow: true},
+		{Name: "add_tax", Language: "sql", Body: "SELECT $1 * 2"}, {Name: "generate_id", Language: "c"},
+	}})
+	for clause, isRefused := range map[string]bool{
+		"ALTER total TYPE int USING abs(count_lines())": true, "ALTER total TYPE int USING invoices.count_lines": true,
+		"ADD a int DEFAULT count_lines()": true, "ADD a int GENERATED ALWAYS AS (count_lines()) STORED": true,
+		"ALTER a SET EXPRESSION AS (count_lines())": true, "ALTER total TYPE int USING add_tax(total)": false,
+		"ADD a uuid DEFAULT generate_id()": false, "ADD a int DEFAULT created_later()": false,
+	} {
+		plan, err := planner.GetPlan(shardMap, defaultSearchPath, "ALTER TABLE invoices "+clause)
+		require.NoError(t, err, clause)
+		require.True(t, plan.DDL.CallsUserFunction, clause)
+		require.Equal(t, isRefused, plan.DDL.Refusal != nil, clause)
+	}
+}

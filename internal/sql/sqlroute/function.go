@@ -24,6 +24,9 @@ var effectKeywords = strings.Fields(`alter analyze call cluster copy create deal
 var selfContainedExtensions = strings.Fields(`btree_gin btree_gist citext cube earthdistance fuzzystrmatch hstore intarray isn ltree
 	pg_trgm pgcrypto seg unaccent uuid-ossp vector`)
 
+// compiledFunctionCause ends the hiddenSQL.refusalCause of a function whose code the router cannot read.
+const compiledFunctionCause = " and not IMMUTABLE"
+
 // classOrder lists the classes of functions from the least to the most restricted.
 var classOrder = []nameClass{classUnknown, classScalar, classVolatile, classSet, classAggregate}
 
@@ -83,7 +86,7 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 		case function.ArgumentCount > 0 && slices.Contains(settingFunctions, function.Name):
 			combined.refusalCause = "changes a setting of one pooled connection"
 		case !function.IsImmutable && !slices.Contains(selfContainedExtensions, function.Extension):
-			combined.refusalCause = "is in language " + function.Language + " and not IMMUTABLE"
+			combined.refusalCause = "is in language " + function.Language + compiledFunctionCause
 		}
 	}
 	for isChanged := true; isChanged; {
