@@ -115,7 +115,7 @@ func createRoles(ctx context.Context, conn *pgx.Conn, schema *Schema) error {
 	if err != nil {
 		return err
 	}
-	if err := conn.PgConn().Exec(ctx, roleCreation+schema.roleScript).Close(); err != nil {
+	if err := conn.PgConn().Exec(ctx, roleCreation+strings.Join(schema.roleStatements, "\n")).Close(); err != nil {
 		return fmt.Errorf("copy the roles: %w", err)
 	}
 	return nil

@@ -45,8 +45,8 @@ type Schema struct {
 
 	// roleNames has SQL identifiers.
 	roleNames []string
-	// roleScript alters the roles and grants their memberships. It contains password verifiers.
-	roleScript string
+	// roleStatements alter the roles and grant their memberships. They contain password verifiers.
+	roleStatements []string
 	// preData alters the database and creates the objects that loading needs.
 	preData  []Entry
 	settings *introspect.Settings
@@ -65,6 +65,11 @@ var (
 	materializedViewPattern = regexp.MustCompile(`^CREATE MATERIALIZED VIEW (` + namePattern + `)`)
 	indexPattern            = regexp.MustCompile(`^CREATE (?:UNIQUE )?INDEX ` + namePattern + ` ON (` + namePattern + `)`)
 )
+
+// grantorPattern captures a whole GRANT without its grantor. Such a statement has quoted names, but no string.
+var grantorPattern = regexp.MustCompile(`^(GRANT (?:[^"]|"[^"]*")*) GRANTED BY ` + namePattern + `;$`)
+
+var connectionValueEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
 
 // DumpSchema returns the roles and the schema of database on the server at sourceAddress, without the objects of pgrekey.
 func DumpSchema(ctx context.Context, installation *postgres.Installation, connector *postgres.Connector, sourceAddress, database string,
@@ -97,7 +102,8 @@ func runDumpPrograms(ctx context.Context, installation *postgres.Installation, c
 	}
 	schema := &Schema{}
 	tasks.Go(func() error {
-		arguments := []string{"--roles-only", "--encoding=UTF8", "--database=" + database}
+		// libpq would parse a bare name that has an equals sign as a connection string.
+		arguments := []string{"--roles-only", "--encoding=UTF8", "--database=dbname='" + connectionValueEscaper.Replace(database) + "'"}
 		if connector.IsAttached() {
 			arguments = append(arguments, "--no-role-passwords") // Only a superuser can read them.
 		}
@@ -105,7 +111,7 @@ func runDumpPrograms(ctx context.Context, installation *postgres.Installation, c
 		if err != nil {
 			return err
 		}
-		return parseInto(script, schema.setRoles)
+		return parseInto(script, nil, schema.setRoles)
 	})
 	tasks.Go(func() error {
 		// One archive gives both sections the same snapshot.
@@ -114,18 +120,22 @@ func runDumpPrograms(ctx context.Context, installation *postgres.Installation, c
 		if err != nil {
 			return err
 		}
+		names, err := readCatalogNames(ctx, connector, sourceAddress, database)
+		if err != nil {
+			return err
+		}
 		script, err := runProgram(archive, "pg_restore", "--file=-", "--no-tablespaces", "--section=pre-data", "--create")
 		if err != nil {
 			return err
 		}
-		if err := parseInto(script, schema.setPreData); err != nil {
+		if err := parseInto(script, names, schema.setPreData); err != nil {
 			return err
 		}
 		script, err = runProgram(archive, "pg_restore", "--file=-", "--no-tablespaces", "--section=post-data")
 		if err != nil {
 			return err
 		}
-		return parseInto(script, schema.setPostData)
+		return parseInto(script, names, schema.setPostData)
 	})
 	if err := tasks.Wait(); err != nil {
 		return nil, fmt.Errorf("dump the schema of %s: %w", sourceAddress, err)
@@ -133,8 +143,12 @@ func runDumpPrograms(ctx context.Context, installation *postgres.Installation, c
 	return schema, nil
 }
 
-func parseInto(script []byte, setEntries func([]Entry)) error {
+// parseInto needs names unless the script has only roles.
+func parseInto(script []byte, names *catalogNames, setEntries func([]Entry)) error {
 	entries, err := ParseScript(string(script))
+	for index := 0; err == nil && names != nil && index < len(entries); index++ {
+		err = names.resolveHeader(&entries[index])
+	}
 	if err == nil {
 		setEntries(entries)
 	}
@@ -142,29 +156,33 @@ func parseInto(script []byte, setEntries func([]Entry)) error {
 }
 
 func (s *Schema) setRoles(entries []Entry) {
-	var lines []string
 	for _, line := range entries[0].Lines {
 		if name, isCreation := strings.CutPrefix(line, "CREATE ROLE "); isCreation {
 			s.roleNames = append(s.roleNames, strings.TrimSuffix(name, ";"))
 		} else {
-			lines = append(lines, line)
+			s.roleStatements = append(s.roleStatements, line)
 		}
 	}
-	s.roleScript = strings.Join(lines, "\n")
 }
 
 // SetPasswords prepares the roles of an attached source for managed targets. It gives each of
 // roles its password, keeps the attributes of the targets' administrator, and omits
 // the grantors of memberships, because the targets have another bootstrap superuser.
 func (s *Schema) SetPasswords(credentials *auth.Credentials, roles []auth.Role) error {
-	omitted := regexp.MustCompile(`(?m)^ALTER ROLE "?` + regexp.QuoteMeta(credentials.AdministratorUser) + `"? WITH .*$| GRANTED BY .*(;)$`)
-	s.roleScript = omitted.ReplaceAllString(s.roleScript, "$1")
+	s.roleStatements = slices.DeleteFunc(s.roleStatements, func(statement string) bool {
+		return strings.HasPrefix(statement, "ALTER ROLE "+credentials.AdministratorUser+" WITH ") ||
+			strings.HasPrefix(statement, "ALTER ROLE "+sqltext.QuoteIdentifier(credentials.AdministratorUser)+" WITH ")
+	})
+	for index, statement := range s.roleStatements {
+		s.roleStatements[index] = grantorPattern.ReplaceAllString(statement, "$1;")
+	}
 	for _, role := range roles {
 		verifier, err := postgres.BuildVerifier(credentials, role.Name, role.Password)
 		if err != nil {
 			return err
 		}
-		s.roleScript += fmt.Sprintf("\nALTER ROLE %s PASSWORD %s;", sqltext.QuoteIdentifier(role.Name), sqltext.QuoteLiteral(verifier))
+		s.roleStatements = append(s.roleStatements,
+			fmt.Sprintf("ALTER ROLE %s PASSWORD %s;", sqltext.QuoteIdentifier(role.Name), sqltext.QuoteLiteral(verifier)))
 	}
 	return nil
 }

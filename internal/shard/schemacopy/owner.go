@@ -10,7 +10,7 @@ import (
 )
 
 // The name of an object is part of its entry's header, and can imitate the other fields. So
-// any field that looks like such a type counts, and the schema and the owner are the last ones.
+// any field that looks like such a type counts. header.go finds the schema and the owner.
 var (
 	// restrictedTypePattern matches the header of an object whose definition can have an expression. Merely
 	// parsing one can run its owner's code, for example the constraint of a domain in an array constant.
@@ -18,7 +18,6 @@ var (
 	restrictedTypePattern = regexp.MustCompile(
 		`; Type: (TABLE|TABLE ATTACH|SEQUENCE|DEFAULT|DOMAIN|VIEW|MATERIALIZED VIEW|FUNCTION|PROCEDURE|AGGREGATE|` +
 			`INDEX|INDEX ATTACH|CONSTRAINT|CHECK CONSTRAINT|FK CONSTRAINT|TRIGGER|RULE|POLICY|STATISTICS); Schema: `)
-	schemaAndOwnerPattern = regexp.MustCompile(`^.*; Schema: (.*); Owner: (.*)$`)
 	// superuserFunctionPattern matches the attributes of a function that only a superuser can have defined.
 	superuserFunctionPattern = regexp.MustCompile(`^    LANGUAGE ((c|internal|pl\w+u)\b|.* LEAKPROOF\b)`)
 )
@@ -37,11 +36,10 @@ func formatAdministratorScript(entries ...Entry) string {
 	var statements []string
 	var batch ownerBatch
 	for _, entry := range entries {
-		fields := schemaAndOwnerPattern.FindStringSubmatch(entry.Header)
 		switch {
-		case fields != nil && restrictedTypePattern.MatchString(entry.Header) && !entry.isSuperuserFunction():
-			if schema, owner := fields[1], fields[2]; schema != batch.schema || owner != batch.owner {
-				statements, batch = batch.appendStatements(statements), ownerBatch{schema: schema, owner: owner}
+		case restrictedTypePattern.MatchString(entry.Header) && !entry.isSuperuserFunction():
+			if entry.schema != batch.schema || entry.owner != batch.owner {
+				statements, batch = batch.appendStatements(statements), ownerBatch{schema: entry.schema, owner: entry.owner}
 			}
 			batch.addDefinition(entry.Lines)
 		case entry.Type == "COMMENT", entry.Type == "SEQUENCE OWNED BY": // No definition depends on these.

@@ -30,6 +30,10 @@ const ownedObjectsSQL = `SET search_path = public; CREATE ROLE "Second" IN ROLE 
 	CREATE FUNCTION m(int) RETURNS int LANGUAGE internal AS 'int4abs';
 	CREATE FUNCTION n() RETURNS int LANGUAGE sql LEAKPROOF AS 'SELECT 1';
 	ALTER FUNCTION m OWNER TO app; ALTER FUNCTION n OWNER TO app; ALTER TABLE e OWNER TO "Second";
+	CREATE ROLE "x; Owner: pgrekey_admin" ROLE pgrekey_restricted; CREATE ROLE U&"two\000alines" ROLE pgrekey_restricted;
+	CREATE SCHEMA U&"o\000dp; Schema: s";
+	CREATE TABLE q (id serial PRIMARY KEY); ALTER TABLE q OWNER TO "x; Owner: pgrekey_admin";
+	CREATE TABLE U&"o\000dp; Schema: s".r (id serial PRIMARY KEY); ALTER TABLE U&"o\000dp; Schema: s".r OWNER TO U&"two\000alines";
 	REVOKE ALL ON SCHEMA public FROM PUBLIC`
 
 func TestCreateTables_ReproducesTheObjectsOfOrdinaryRoles(t *testing.T) {

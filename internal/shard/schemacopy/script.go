@@ -16,6 +16,8 @@ type Entry struct {
 	// Lines has no comment, psql meta-command or session setting. A line contains
 	// a newline only inside a quoted string or identifier.
 	Lines []string
+	// schema and owner are set by catalogNames.resolveHeader, if the object's definition can have an expression.
+	schema, owner string
 }
 
 // FormatSQL returns the statements of the entry.
