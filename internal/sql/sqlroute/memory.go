@@ -15,6 +15,8 @@ const (
 	// The merge column repeats sorted and grouped expressions.
 	mergeBytesPerToken   = 3 * rewriteBytesPerToken
 	treeBytesPerTextByte = 12
+	// maxEstimatedBytes exceeds every budget, and keeps an estimate from overflowing.
+	maxEstimatedBytes = 1 << 50
 )
 
 // The estimates of the memory that a plan retains.
@@ -44,10 +46,10 @@ func (p *Planner) reserveTrees(sql string, bytesPerToken int) (release func(), r
 		return func() {}, nil
 	}
 	byteCount := treeBytesPerTextByte * len(sql)
-	tokens := lexer{sql: sql}
-	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
-		if !current.isSymbol(",()") {
-			byteCount += bytesPerToken
+	tokens, copies := lexer{sql: sql}, newCopyCounter()
+	for current := tokens.readToken(); current.kind != tokenEnd && byteCount < maxEstimatedBytes; current = tokens.readToken() {
+		if copyCount := copies.addToken(current); !current.isSymbol(",()") {
+			byteCount += copyCount*bytesPerToken + (copyCount-1)*treeBytesPerTextByte*len(current.text)
 		}
 	}
 	if err := p.budget.Acquire(context.Background(), byteCount, 0); err != nil {

@@ -104,12 +104,51 @@ func (l *nestingLevel) addToken(current token) {
 	case current.isSymbol(",;"), current.isWord("and", "or", "when"):
 		l.maxItemDepth = max(l.maxItemDepth, l.itemTokenCount+l.itemChildDepth)
 		l.itemTokenCount, l.itemChildDepth = 0, 0
-	case current.isWord("join", "union", "intersect", "except"):
-		l.chainLength++
 	default:
 		l.isInBetween = l.isInBetween || current.isWord("between")
 		l.itemTokenCount++
 	}
+}
+
+// nestingStack has the open brackets and CASE expressions, outermost first.
+//
+// A column's label can be any keyword, also CASE. That opens a level which may never end. So a bracket
+// ends the levels of CASE inside it, and a chain, which no real CASE has, counts for the enclosing bracket.
+type nestingStack []nestingLevel
+
+func (s *nestingStack) closeLevel() {
+	levels := *s
+	*s = levels[:len(levels)-1]
+	parent := &levels[len(levels)-2]
+	parent.itemChildDepth = max(parent.itemChildDepth, levels[len(levels)-1].getDepth())
+}
+
+// addToken returns the level that current has made deeper. isName is true for a word after a dot or the keyword AS.
+func (s *nestingStack) addToken(current token, isName bool) *nestingLevel {
+	for current.isSymbol(")];") && (*s)[len(*s)-1].isCase {
+		s.closeLevel()
+	}
+	switch level := &(*s)[len(*s)-1]; {
+	case current.isWord("join", "union", "intersect", "except"):
+		bracketIndex := len(*s) - 1
+		for (*s)[bracketIndex].isCase {
+			bracketIndex--
+		}
+		(*s)[bracketIndex].chainLength++
+		return &(*s)[bracketIndex]
+	case isName:
+		level.itemTokenCount++
+	case current.isSymbol("(["), current.isWord("case"):
+		level.itemTokenCount++
+		*s = append(*s, nestingLevel{isCase: current.kind == tokenWord})
+	case len(*s) > 1 && (current.isSymbol(")]") || level.isCase && current.isWord("end")):
+		s.closeLevel()
+	case current.isSymbol(";") && len(*s) == 1:
+		*level = nestingLevel{}
+	default:
+		level.addToken(current)
+	}
+	return &(*s)[len(*s)-1]
 }
 
 // checkNesting refuses sql if an upper bound of its tree's depth exceeds MaxNestingDepth.
@@ -117,27 +156,11 @@ func checkNesting(sql string) *Error {
 	if len(sql) <= MaxNestingDepth {
 		return nil
 	}
-	tokens := lexer{sql: sql}
-	levels := []nestingLevel{{}}
-	previous := token{}
-	for current := tokens.readToken(); current.kind != tokenEnd; previous, current = current, tokens.readToken() {
-		level := &levels[len(levels)-1]
-		switch {
-		case current.kind == tokenWord && (previous.isSymbol(".") || previous.isWord("as")): // A keyword here is a name.
-			level.itemTokenCount++
-		case current.isSymbol("(["), current.isWord("case"):
-			level.itemTokenCount++
-			levels = append(levels, nestingLevel{isCase: current.kind == tokenWord})
-		case len(levels) > 1 && (current.isSymbol(")]") || level.isCase && current.isWord("end")):
-			levels = levels[:len(levels)-1]
-			parent := &levels[len(levels)-1]
-			parent.itemChildDepth = max(parent.itemChildDepth, level.getDepth())
-		case current.isSymbol(";") && len(levels) == 1:
-			*level = nestingLevel{}
-		default:
-			level.addToken(current)
-		}
-		if len(levels)+levels[len(levels)-1].getDepth() > MaxNestingDepth {
+	tokens, levels, expectsName := lexer{sql: sql}, nestingStack{{}}, false
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		isName := expectsName && current.kind == tokenWord
+		expectsName = current.isSymbol(".") || !isName && current.isWord("as")
+		if depth := levels.addToken(current, isName).getDepth(); len(levels)+depth > MaxNestingDepth {
 			return &Error{
 				Code:    codeTooComplex,
 				Message: fmt.Sprintf("the statement is nested more than %d tokens deep", MaxNestingDepth),

@@ -199,13 +199,18 @@ func (s *scope) resolveTerm(node *pg.Node) *term {
 	return column
 }
 
+// maxOutputColumnCount is PostgreSQL's limit for a select list.
+const maxOutputColumnCount = 1664
+
 // listOutput returns the columns of a select list or a RETURNING list.
 func (s *scope) listOutput(targets []*pg.Node) *source {
 	output := &source{}
 	for _, node := range targets {
 		target := node.GetResTarget()
 		if isStar(target.Val) {
-			s.expandStar(output, target.Val.GetColumnRef().GetFields())
+			if s.expandStar(output, target.Val.GetColumnRef().GetFields()); len(output.columns) > maxOutputColumnCount {
+				return &source{isIncomplete: true} // The shard refuses the statement.
+			}
 			continue
 		}
 		column := sourceColumn{name: target.Name, term: s.resolveTerm(target.Val), expression: target.Val}
@@ -236,7 +241,7 @@ func (s *scope) expandStar(output *source, fields []*pg.Node) {
 	for _, column := range item.columns {
 		nameCounts[column.name]++
 	}
-	for _, column := range item.columns {
+	for _, column := range item.columns[:min(len(item.columns), maxOutputColumnCount+1)] {
 		column.expression = nil
 		if column.name != "" && nameCounts[column.name] == 1 {
 			column.expression = pg.MakeColumnRefNode(append(slices.Clone(fields[:len(fields)-1]), pg.MakeStrNode(column.name)), 0)
