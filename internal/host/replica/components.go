@@ -14,7 +14,7 @@ func newReplica(manager *Manager, state *shardmap.State, group *shardmap.Group, 
 	r.archive = newWALArchive(r.instance, group.Name, manager.Node.Postgres.Settings)
 	r.self = &groupMember{manager: r.manager, shard: group.Name, database: state.Settings.Database, member: member, index: index}
 	r.health = &health{logger: r.logger}
-	r.files = &dataFiles{instance: r.instance}
+	r.files = &dataFiles{shard: group.Name, instance: r.instance}
 	timelines := &historyFiles{instance: r.instance}
 	r.settings = &configurator{manager: r.manager, instance: r.instance, self: r.self}
 	spareSlot := &spareSlotFile{manager: r.manager, logger: r.logger, instance: r.instance, self: r.self}

@@ -123,8 +123,14 @@ func (d *detacher) resetManualConnection(ctx context.Context) error {
 // The instance never starts as a primary, because its disk may be old and its last commits unreplicated.
 func (d *detacher) ensureStandby(ctx context.Context, group *shardmap.Group) error {
 	if d.supervisor.server.postmaster == nil || !d.instance.IsStandby() {
-		if err := d.supervisor.killServer(); err != nil {
+		if err := errors.Join(d.supervisor.killServer(), d.files.checkShard()); err != nil {
 			return err
+		}
+		if isMarked, err := d.files.markForeignWAL(); err != nil {
+			return err
+		} else if isMarked {
+			d.logger.Warn("the data ran as a primary without an election, or is of another cluster; a base backup replaces it " +
+				"unless no other replica has data")
 		}
 		if err := d.supervisor.startStandby(group, ""); err != nil {
 			return err

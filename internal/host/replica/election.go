@@ -58,6 +58,7 @@ func (v *voter) prepareVote(ctx context.Context, group *shardmap.Group) (shardma
 	}
 	vote := *v.supervisor.server.detachedVote
 	vote.IsCaughtUp, vote.HasRecordedDisk = v.supervisor.server.isCaughtUp, v.disk.hasRecordedDisk(group)
+	vote.HasForeignWAL = v.files.hasForeignWAL()
 	return vote, nil
 }
 
@@ -81,10 +82,11 @@ func (v *voter) promoteStandby(ctx context.Context, group *shardmap.Group) error
 	if err != nil {
 		return err
 	}
-	if expected := group.Election.Votes[v.self.index].Position; position != expected {
-		return fmt.Errorf("the WAL ends at %s, but the vote said %s", position, expected)
+	if vote := group.Election.Votes[v.self.index]; position != vote.Position || v.files.hasForeignWAL() && !vote.HasForeignWAL {
+		return fmt.Errorf("the WAL that ends at %s is not that of the vote, which ended at %s", position, vote.Position)
 	}
-	err = errors.Join(v.files.setMarker(promotedMarker, true), v.timelines.writePlaceholders(position.Timeline, group.LastTimeline))
+	err = errors.Join(v.files.setMarker(promotedMarker, true), v.files.adoptWAL(),
+		v.timelines.writePlaceholders(position.Timeline, group.LastTimeline))
 	if err != nil {
 		return err
 	}

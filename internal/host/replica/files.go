@@ -29,6 +29,7 @@ const (
 
 // dataFiles has the markers of a data directory, and replaces it with a copy.
 type dataFiles struct {
+	shard    string
 	instance *postgres.Instance
 }
 
@@ -51,7 +52,8 @@ func (d *dataFiles) installSyncedCopy() error {
 	if err := fileutil.RenameDurably(d.instance.GetDataPath(), d.getStagingPath()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	err := errors.Join(d.setMarker(restoringMarker, true), d.setMarker(unsyncedMarker, false), d.setMarker(rewindingMarker, false))
+	err := errors.Join(removeIfPresent(d.getSystemIDPath()),
+		d.setMarker(restoringMarker, true), d.setMarker(unsyncedMarker, false), d.setMarker(rewindingMarker, false))
 	if err != nil {
 		return err
 	}
@@ -86,5 +88,5 @@ func (d *dataFiles) isMarkedIncomplete() bool {
 }
 
 func (d *dataFiles) hasCompleteData() bool {
-	return d.instance.HasData() && !d.isMarkedIncomplete()
+	return d.instance.HasData() && !d.isMarkedIncomplete() && d.checkShard() == nil
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
 )
 
-// errorReportDelay keeps the errors of an ordinary failover out of the status.
-const errorReportDelay = 3 * time.Second
+const (
+	// errorReportDelay keeps the errors of an ordinary failover out of the status.
+	errorReportDelay = 3 * time.Second
+	// electionErrorReportDelay lets an election finish without this replica, which is then rebuilt.
+	electionErrorReportDelay = 10 * time.Second
+)
 
 // health is the result of the last reconciliations. Any goroutine may use it.
 type health struct {
@@ -34,7 +38,7 @@ func (h *health) clearReadiness() {
 	h.isReady = false
 }
 
-func (h *health) recordResult(isReady bool, err error) {
+func (h *health) recordResult(isReady, isElecting bool, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isReady = isReady
@@ -49,7 +53,11 @@ func (h *health) recordResult(isReady bool, err error) {
 	if bits.OnesCount(uint(h.errorCount)) == 1 { //nolint:gosec // It is positive.
 		h.logger.Warn("cannot reconcile the instance; retrying", "attempt", h.errorCount, "error", err)
 	}
-	if h.errorCount > 2*maxFailureCount && time.Since(h.errorSince) > errorReportDelay {
+	delay := errorReportDelay
+	if isElecting {
+		delay = electionErrorReportDelay
+	}
+	if h.errorCount > 2*maxFailureCount && time.Since(h.errorSince) > delay {
 		h.persistentError = err
 	}
 }

@@ -86,12 +86,15 @@ func (r *replica) run(ctx context.Context) {
 		isReady, err := r.reconcileInstance(termCtx, group)
 		if isReady {
 			r.supervisor.applyRetention(group)
+			if err := r.files.recordSystemID(); err != nil {
+				r.logger.Debug("cannot record the system identifier", "error", err)
+			}
 			r.disk.recordDisk(termCtx, group)
 			r.replacer.finishReplacement(termCtx, group)
 			r.checkArchive(termCtx, group)
 		}
 		if termCtx.Err() == nil {
-			r.health.recordResult(isReady, err)
+			r.health.recordResult(isReady, group.Election != nil, err)
 		}
 		cancel()
 		r.waitForChange(ctx, backoff.ChooseDelay(time.Now(), group.Term, isReady, r.supervisor.server.attachment))
@@ -152,6 +155,8 @@ func (r *replica) observeInstance() replicastep.Observation {
 
 func (r *replica) executeAction(ctx context.Context, group *shardmap.Group, action replicastep.Action) (isReady bool, err error) {
 	switch action {
+	case replicastep.Wait:
+		err = r.files.checkShard()
 	case replicastep.Follow:
 		return r.standby.followPrimary(ctx, group)
 	case replicastep.ServePrimary:

@@ -59,7 +59,7 @@ func (r *restarter) restartForSpareSlot(ctx context.Context, group *shardmap.Gro
 	}
 	r.logger.Info("restarting the standby to create the spare slot")
 	failpoint.Reach("spare-restart-allowed")
-	r.health.recordResult(false, nil)
+	r.health.recordResult(false, false, nil)
 	previous := r.supervisor.server
 	r.spareRestartTime = time.Now()
 	if err := r.supervisor.killServer(); err != nil {
@@ -96,7 +96,7 @@ func (r *restarter) restartStandby(ctx context.Context, group *shardmap.Group) e
 	if err := r.supervisor.stopServer(ctx); err != nil {
 		return err
 	}
-	r.health.recordResult(false, nil)
+	r.health.recordResult(false, false, nil)
 	r.logger.Info("stopped the standby for a restart")
 	if err := r.self.updateGroup(ctx, failover.SetRestartIndex(group.Term, nil)); err != nil {
 		return err

@@ -80,7 +80,7 @@ type supervisor struct {
 }
 
 func (s *supervisor) hasUsableData() bool {
-	return s.files.hasCompleteData() && s.failureCount < maxFailureCount
+	return s.files.hasCompleteData() && !s.files.hasForeignWAL() && s.failureCount < maxFailureCount
 }
 
 // discardFailedServer kills what is left of a postmaster that has exited, or whose data directory was replaced.

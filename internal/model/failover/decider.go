@@ -22,6 +22,8 @@ const (
 	leaseWait = shardmap.ReadLeaseDuration * 105 / 100
 	// missingVoteTimeout is the wait for the last replicas when a voter has restarted.
 	missingVoteTimeout = 5 * time.Second
+	// missingStandbyTimeout replaces it once the previous primary has voted, which wins a tie.
+	missingStandbyTimeout = 200 * time.Millisecond
 	// targetVoteTimeout is the wait for the target of a switchover when a quorum has voted without it.
 	targetVoteTimeout = 300 * time.Millisecond
 	// targetReplayTimeout replaces it once the target has voted during its replay.
@@ -181,9 +183,11 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	if sinceQuorum < getTargetTimeout(group) {
 		return Decision{}
 	}
-	winner, isFound := findWinner(group, sinceQuorum > missingVoteTimeout || d.isOnlySilentPrimaryAbsent(now, group))
+	haveAbsenteesTimedOut := sinceQuorum > missingVoteTimeout || d.isOnlySilentPrimaryAbsent(now, group) ||
+		sinceQuorum > missingStandbyTimeout && election.Votes[group.PrimaryIndex] != nil
+	winner, isFound := findWinner(group, haveAbsenteesTimedOut)
 	if !isFound {
-		return Decision{Reason: "too few voters are known to have every acknowledged commit; start the other replicas"}
+		return Decision{Reason: "too few voters are known to have every acknowledged commit; " + describeRemedy(group)}
 	}
 	position := election.Votes[winner].Position
 	if position.Compare(d.watermark) < 0 {
@@ -198,6 +202,17 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	return Decision{
 		Step: nameWinner(group.Term, winner), Reason: fmt.Sprintf("replica %d has the longest WAL, which ends at %s", winner, position),
 	}
+}
+
+// describeRemedy says what lets an election without a winner finish.
+func describeRemedy(group *shardmap.Group) string {
+	foreign := listVoters(group, func(vote *shardmap.Vote) bool { return vote.HasForeignWAL })
+	if len(foreign) == 0 || countVotes(group) < len(group.Replicas) {
+		return "start the other replicas"
+	}
+	return fmt.Sprintf("the data on host %s was started without its agent or is of another cluster; "+
+		"to use it anyway, leave it as the only data directory of the shard, on host %s",
+		group.Replicas[foreign[0]].Host, group.GetPrimary().Host)
 }
 
 // isOnlySilentPrimaryAbsent reports whether the only missing vote is that of a silent primary.
@@ -232,7 +247,7 @@ func (d *Decider) haveLeasesExpired(now time.Time, group *shardmap.Group) bool {
 	for index, vote := range group.Election.Votes {
 		replica := d.replicas[index]
 		// A replica whose disk can be old may have lost a heartbeat with it.
-		if vote == nil || !vote.IsCaughtUp && !vote.HasRecordedDisk || replica.probe.IsPrimary || now.Sub(replica.answerTime) > maxProbeGap {
+		if vote == nil || !hasProvenDisk(vote) || replica.probe.IsPrimary || now.Sub(replica.answerTime) > maxProbeGap {
 			continue
 		}
 		isObserved, changeTime := vote.Position.LSN == replica.probe.ReplayLSN, replica.changeTime

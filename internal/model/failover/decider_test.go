@@ -26,6 +26,7 @@ const tickInterval = 50 * time.Millisecond
 //	suspend DURATION                           time passes without the controller running
 //	crash                                      the primary's agent starts an election
 //	vote I TIMELINE:LSN [caught-up|same-disk]  replica I votes; 0:0 is an empty disk
+//	vote I TIMELINE:LSN foreign                replica I votes with data that was started by hand
 //	vote I 0:0 rewinding                       replica I votes during a rewind
 //	vote I TIMELINE:LSN received LSN caught-up [replaying]
 //	                                           replica I votes with more WAL than it has replayed
@@ -83,6 +84,7 @@ func (s *scenario) executeCommand(line string) {
 		require.NoError(s.t, failover.StartElection(s.group.Term, true)(s.group))
 	case "vote":
 		vote := shardmap.Vote{IsCaughtUp: hasWord("caught-up"), HasRecordedDisk: hasWord("same-disk"), IsRewinding: hasWord("rewinding")}
+		vote.HasForeignWAL = hasWord("foreign")
 		s.scan(arguments, "%d %d:%d", &index, &vote.Position.Timeline, &vote.Position.LSN)
 		if _, received, hasReceived := strings.Cut(arguments, "received "); hasReceived {
 			s.scan(received, "%d", &vote.ReceivedLSN)

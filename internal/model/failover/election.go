@@ -84,8 +84,13 @@ func nameWinner(term int64, replicaIndex int) Step {
 	return newStep(term, func(group *shardmap.Group) {
 		if group.Election.WinnerIndex == nil {
 			group.Election.WinnerIndex = &replicaIndex
-			// Only the recovery of a backup creates a timeline that the group does not know.
-			group.LastTimeline = max(group.LastTimeline, group.Election.Votes[replicaIndex].Position.Timeline) + 1
+			// The recovery of a backup creates a timeline that the group does not know, and an old copy of the group lacks some.
+			for _, vote := range group.Election.Votes {
+				if vote != nil {
+					group.LastTimeline = max(group.LastTimeline, vote.Position.Timeline)
+				}
+			}
+			group.LastTimeline++
 		}
 	})
 }
@@ -156,33 +161,42 @@ func findLongestWAL(group *shardmap.Group, voters []int) int {
 
 // findWinner returns the replica that has every acknowledged commit, if the votes identify one.
 //
-// A replica that has not caught up since it started may have an old disk, so its vote may
-// omit commits that it acknowledged. With one such disk, these sets still have every commit:
-// a quorum of replicas that have caught up, and all replicas. Any other quorum is
-// returned only after the missing replicas have timed out, and must also pass toleratesOldDisk.
+// A replica that has not caught up since it started may have an old disk, so its vote may omit commits that it
+// acknowledged. With one such disk, these sets still have every commit: a quorum of replicas that have caught up, and
+// all replicas. So has a quorum whose disks are proven, but it is chosen only after the missing replicas have timed out.
 func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
-	quorum := countQuorum(group)
+	quorum, haveAllVoted := countQuorum(group), countVotes(group) == len(group.Replicas)
 	if caughtUp := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp }); len(caughtUp) >= quorum {
 		return findLongestWAL(group, caughtUp), true
 	}
-	withData := listVoters(group, func(vote *shardmap.Vote) bool { return vote.Position.Timeline != 0 })
+	if proven := listVoters(group, hasProvenDisk); len(proven) >= quorum {
+		return findLongestWAL(group, proven), haveAllVoted || haveAbsenteesTimedOut
+	}
+	withData := listVoters(group, func(vote *shardmap.Vote) bool { return vote.HasData() && !vote.HasForeignWAL })
+	if len(withData) == 0 && haveAllVoted {
+		withData = listVoters(group, (*shardmap.Vote).HasData) // The whole shard is being restored from a backup.
+	}
 	if len(withData) == 0 {
 		return 0, false
 	}
 	winner := findLongestWAL(group, withData)
-	if countVotes(group) == len(group.Replicas) {
+	if haveAllVoted {
 		// The winner must reach the watermark, so it has every commit that a rewinding replica acknowledged.
 		rewinding := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsRewinding })
 		// The previous primary needs no quorum: its standbys may never have been created.
 		return winner, len(withData)+len(rewinding) >= quorum || winner == group.PrimaryIndex
 	}
-	return winner, len(withData) >= quorum && haveAbsenteesTimedOut
+	return winner, len(withData) >= quorum && haveAbsenteesTimedOut // The result fails toleratesOldDisk, which names the reason.
+}
+
+// hasProvenDisk reports whether the voter is known to have every commit that it acknowledged.
+func hasProvenDisk(vote *shardmap.Vote) bool {
+	return (vote.IsCaughtUp || vote.HasRecordedDisk) && !vote.HasForeignWAL
 }
 
 // toleratesOldDisk reports whether all replicas have voted, or a quorum with disks that cannot be old.
 func toleratesOldDisk(group *shardmap.Group) bool {
-	proven := listVoters(group, func(vote *shardmap.Vote) bool { return vote.IsCaughtUp || vote.HasRecordedDisk })
-	return len(proven) >= countQuorum(group) || countVotes(group) == len(group.Replicas)
+	return len(listVoters(group, hasProvenDisk)) >= countQuorum(group) || countVotes(group) == len(group.Replicas)
 }
 
 func countVotes(group *shardmap.Group) int {

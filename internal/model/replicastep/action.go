@@ -90,6 +90,8 @@ func chooseElectionAction(observed Observation, group *shardmap.Group) Action {
 		return VoteEmpty
 	case observed.HasCompleteData:
 		return Vote
+	case vote.HasData():
+		return VoteEmpty
 	default:
 		return Wait
 	}

@@ -50,17 +50,25 @@ type Vote struct {
 	// IsRewinding is true if Position is zero because of an unfinished rewind. A rewind begins only
 	// when the stored watermark is beyond the replica's WAL, and so beyond every commit that it acknowledged.
 	IsRewinding bool `json:"is_rewinding,omitempty"`
+	// HasForeignWAL is true if the data ran as a primary that no election named, or belongs to another system.
+	// Position then says nothing about the group's commits.
+	HasForeignWAL bool `json:"has_foreign_wal,omitempty"`
 }
 
 // AcceptsVote reports whether vote is the first of the replica at replicaIndex, or replaces its earlier one.
-// Until there is a winner, a replica votes again if it has finished its replay, has fetched WAL or has its proper disk again.
+// Until there is a winner, a replica votes again if it has finished its replay, has fetched WAL or has other data.
 func (e *Election) AcceptsVote(replicaIndex int, vote Vote) bool {
 	previous := e.Votes[replicaIndex]
 	if previous == nil || e.WinnerIndex != nil || vote.IsReplaying {
 		return previous == nil
 	}
-	return previous.IsReplaying || cmp.Or(vote.Position.Compare(previous.Position), cmp.Compare(vote.ReceivedLSN, previous.ReceivedLSN)) > 0
+	hasOtherData := vote.HasForeignWAL != previous.HasForeignWAL || vote.HasData() != previous.HasData()
+	return previous.IsReplaying || hasOtherData ||
+		cmp.Or(vote.Position.Compare(previous.Position), cmp.Compare(vote.ReceivedLSN, previous.ReceivedLSN)) > 0
 }
+
+// HasData reports whether Position is set.
+func (v *Vote) HasData() bool { return v.Position.Timeline != 0 }
 
 // GetReceivedEnd returns ReceivedLSN with its timeline.
 func (v *Vote) GetReceivedEnd() WALPosition {

@@ -6,7 +6,10 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 )
 
 const controlFileName = "global/pg_control"
@@ -17,6 +20,9 @@ const (
 	minChecksumOffset, maxControlBytes                     = 256, 512
 	stateInArchiveRecovery                                 = 5
 )
+
+// primaryStates are DB_SHUTDOWNED, DB_SHUTDOWNING and DB_IN_PRODUCTION.
+var primaryStates = []uint32{1, 3, 6}
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -43,12 +49,36 @@ func setRecoveryPoint(content []byte, point Position) error {
 	return nil
 }
 
-// ReadRecoveryPoint returns the position after which no WAL record has changed the files of a stopped standby.
-func (d Directory) ReadRecoveryPoint() (Position, error) {
+func (d Directory) readControlFile() ([]byte, error) {
 	content, err := os.ReadFile(d.getPath(controlFileName))
 	if err == nil {
 		_, err = findChecksumOffset(content)
 	}
+	return content, err
+}
+
+// Origin says which server wrote a data directory last.
+type Origin struct {
+	SystemID uint64
+	// WasPrimary is false for a standby, and for a base backup that has not been started.
+	WasPrimary bool
+}
+
+// ReadOrigin can fail while a server writes the control file.
+func (d Directory) ReadOrigin() (Origin, error) {
+	content, err := d.readControlFile()
+	if err != nil {
+		return Origin{}, err
+	}
+	isPrimaryState := slices.Contains(primaryStates, binary.NativeEndian.Uint32(content[stateOffset:]))
+	return Origin{
+		SystemID: binary.NativeEndian.Uint64(content), WasPrimary: isPrimaryState && !fileutil.IsPresent(d.getPath("backup_label")),
+	}, nil
+}
+
+// ReadRecoveryPoint returns the position after which no WAL record has changed the files of a stopped standby.
+func (d Directory) ReadRecoveryPoint() (Position, error) {
+	content, err := d.readControlFile()
 	if err != nil {
 		return Position{}, err
 	}
