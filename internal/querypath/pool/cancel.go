@@ -13,14 +13,21 @@ const cancelInterval = 100 * time.Millisecond
 // CancelStatement cancels the running batch, repeatedly until isFinished is
 // closed, unless the batch has passed postgres.CommitGuard. The holder must not send
 // another batch before this call returns. If a signal may still arrive after
-// that, the connection is closed.
+// that, or none can be sent, the connection is closed.
 func (c *Connection) CancelStatement(isFinished <-chan struct{}) error {
 	control, err := c.owner.dialServer()
 	if err != nil {
+		select {
+		case <-isFinished:
+		default:
+			c.Interrupt() // The server then ends the statement, but no commit.
+		}
 		return err
 	}
 	defer control.close()
-	sql := fmt.Sprintf("SELECT CASE WHEN pg_catalog.pg_try_advisory_xact_lock(%s, %d) THEN pg_catalog.pg_cancel_backend(%[2]d) END",
+	// Only the role of the login may signal its backends, and it can have another as its default.
+	sql := fmt.Sprintf("SET statement_timeout = 0; SET ROLE NONE; "+
+		"SELECT CASE WHEN pg_catalog.pg_try_advisory_xact_lock(%s, %d) THEN pg_catalog.pg_cancel_backend(%[2]d) END",
 		postgres.CommitLockClass, c.processID)
 	for delay := time.Duration(0); ; delay = cancelInterval {
 		select {

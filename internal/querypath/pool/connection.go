@@ -62,8 +62,10 @@ type Connection struct {
 	reader    *pgwire.Reader
 	batch     []byte
 	processID uint32
-	lease     *lease
-	isClosed  atomic.Bool
+	// roleVersion is roleDefinition.version before the dial.
+	roleVersion int64
+	lease       *lease
+	isClosed    atomic.Bool
 	// lacksPostmasterCheck is true if the session's statements cannot detect the death of the postmaster.
 	lacksPostmasterCheck bool
 

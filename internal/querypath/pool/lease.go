@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -192,13 +193,32 @@ func (s *server) isHeartbeatOverdue() bool {
 // renewLease sends a heartbeat on connection, or on a new one if it is nil, and returns the connection if it is still usable.
 func (s *server) renewLease(connection *Connection) (*Connection, error) {
 	if connection == nil {
-		return s.lastDialedPool.Load().openConnection()
+		connection, err := s.lastDialedPool.Load().openConnection()
+		if err != nil {
+			s.selectHeartbeatRole()
+		}
+		return connection, err
 	}
 	if err := connection.sendHeartbeat(); err != nil {
 		connection.close()
 		return nil, err
 	}
 	return connection, nil
+}
+
+// selectHeartbeatRole follows a failed dial, which can be the refusal of one role. It selects a random one that has connected before.
+func (s *server) selectHeartbeatRole() {
+	s.pool.mutex.RLock()
+	defer s.pool.mutex.RUnlock()
+	var candidates []*rolePool
+	for _, candidate := range s.pool.rolePools {
+		if candidate.server == s && candidate.openedCount.Load() > 0 {
+			candidates = append(candidates, candidate)
+		}
+	}
+	if len(candidates) > 0 {
+		s.lastDialedPool.Store(candidates[rand.IntN(len(candidates))])
+	}
 }
 
 // waitForUse returns after a request or the idle timeout. In the second case it closes connection, unless the shard is warm.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -48,6 +49,8 @@ type Request struct {
 	// SettingsSQL gives a new session the settings that the holder needs. The
 	// holder must not change a setting beyond the end of its transaction.
 	SettingsSQL string
+	// RepeatsSettings runs SettingsSQL also on a session that has it, so that the server checks the privileges for it again.
+	RepeatsSettings bool
 	// CustomSettings may be nil. Acquire does not retain it.
 	CustomSettings *CustomSettings
 	// MayHoldLocks is true if the holder can wait for a row lock or for its client.
@@ -75,10 +78,11 @@ type Pool struct {
 	ctx     context.Context
 	options Options
 
-	mutex     sync.RWMutex
-	keys      map[string]scram.Keys
-	servers   map[string]*server
-	rolePools map[Key]*rolePool
+	mutex      sync.RWMutex
+	keys       map[string]scram.Keys
+	loginTimes map[string]*atomic.Int64
+	servers    map[string]*server
+	rolePools  map[Key]*rolePool
 	// holds has the switchovers in progress, by shard.
 	holds map[string]switchoverHold
 }
@@ -86,7 +90,7 @@ type Pool struct {
 // New returns a pool that closes all its connections when ctx ends.
 func New(ctx context.Context, options Options) *Pool {
 	p := &Pool{
-		ctx: ctx, options: options,
+		ctx: ctx, options: options, loginTimes: map[string]*atomic.Int64{},
 		keys: map[string]scram.Keys{}, servers: map[string]*server{}, rolePools: map[Key]*rolePool{}, holds: map[string]switchoverHold{},
 	}
 	go p.watchState(p.closeDeposedServers)
@@ -97,11 +101,12 @@ func New(ctx context.Context, options Options) *Pool {
 	return p
 }
 
-// SetKeys sets the keys that new connections of user authenticate with.
+// SetKeys follows each login of a client. It sets the keys that new connections of user authenticate with.
 func (p *Pool) SetKeys(user string, keys scram.Keys) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.keys[user] = keys
+	p.getLoginTime(user).Store(int64(readClock()))
 }
 
 func (p *Pool) getKeys(user string) scram.Keys {
@@ -175,6 +180,7 @@ func (p *Pool) findRolePool(key Key) (*rolePool, error) {
 	}
 	if p.rolePools[key] == nil {
 		p.rolePools[key] = newRolePool(p.servers[key.shard], key.user)
+		p.rolePools[key].definition.loginTime = p.getLoginTime(key.user)
 	}
 	return p.rolePools[key], nil
 }

@@ -19,9 +19,10 @@ const (
 
 // rolePool has the connections of one role to one server.
 type rolePool struct {
-	server    *server
-	user      string
-	admission *admission
+	server     *server
+	user       string
+	definition roleDefinition
+	admission  *admission
 	// dedicatedAdmission admits the requests with Request.IsDedicated.
 	dedicatedAdmission *admission
 	isOpening          atomic.Bool
@@ -106,7 +107,7 @@ func (r *rolePool) getConnection(ctx context.Context, request *Request) (*Connec
 	now := readClock()
 	r.server.recordUse(now)
 	connection, err := r.takeConnection(ctx, request)
-	for err == nil && !connection.isReusable(now) {
+	for err == nil && (!connection.isReusable(now) || !connection.checkRole()) {
 		connection.close()
 		connection, err = r.takeConnection(ctx, request)
 	}
@@ -125,9 +126,13 @@ func (c *Connection) isReusable(now time.Duration) bool {
 
 // openConnection dials and sends the first heartbeat.
 func (r *rolePool) openConnection() (*Connection, error) {
+	roleVersion := r.definition.version.Load()
 	connection, err := r.dialServer()
 	if err != nil {
 		return nil, err
+	}
+	if connection.roleVersion = roleVersion; r.definition.expiryTime.Load() == 0 {
+		connection.readRoleDefinition()
 	}
 	if err := connection.sendHeartbeat(); err != nil {
 		connection.close()
@@ -184,7 +189,7 @@ func (r *rolePool) startDials() {
 }
 
 func (r *rolePool) openForWaiter() {
-	connection, err := r.openConnection()
+	connection, err := r.openWithCurrentKeys()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.dialCount--; err == nil {

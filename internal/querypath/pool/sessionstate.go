@@ -115,6 +115,9 @@ func (r *rolePool) prepareSession(connection *Connection, request *Request) (*Co
 		}
 		err = r.findPredefinedSettings(connection, request.getCustomSettings())
 	}
+	if request.RepeatsSettings {
+		connection.ForgetSettings()
+	}
 	if err == nil {
 		err = connection.applySettings(request.SettingsSQL)
 	}

@@ -1,8 +1,11 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
@@ -17,7 +20,11 @@ import (
 const (
 	// A waiting statement has a snapshot, for which a CREATE INDEX CONCURRENTLY of the lock's holder
 	// would wait forever. So the wait is interrupted and repeated, after the server's check for a deadlock.
-	advisoryWaitSQL = "SELECT pg_catalog.set_config('lock_timeout', '1500', true)"
+	advisoryWaitTimeout = 1500 * time.Millisecond
+	advisoryWaitSQL     = "SELECT pg_catalog.set_config('lock_timeout', $1, true)"
+	// advisorySettingsSQL keeps the server from ending the connection of the locks while the client works on another; see timeout.go.
+	advisorySettingsSQL = "SET statement_timeout = 0; SET idle_session_timeout = 0; SET " + idleInTransactionSetting + " = 0;" +
+		disableTransactionTimeoutSQL
 	// advisoryStateSQL returns whether the connection holds a lock, and whether that has one of pgrekey's classes.
 	advisoryStateSQL = `SELECT pg_catalog.count(*) > 0,
 		coalesce(pg_catalog.bool_or(objsubid = 2 AND classid BETWEEN 1380339267 AND 1380339299), false)
@@ -49,7 +56,7 @@ func (a *advisoryLocks) executeAdvisoryCall(e *execution) error {
 	if a.lockHolder == nil {
 		err := a.shards.runWithRetry(func(shardMap *shardmap.Map) error {
 			connection, err := a.shards.acquireConnection(pool.Request{
-				Shard: getLockShard(shardMap), SettingsSQL: a.transaction.Effective.SettingsSQL, IsDedicated: true,
+				Shard: getLockShard(shardMap), SettingsSQL: a.transaction.Effective.SettingsSQL + advisorySettingsSQL, IsDedicated: true,
 			})
 			if err != nil {
 				return err
@@ -85,6 +92,7 @@ func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 	if err := p.beginCancelableBatch(); err != nil {
 		return err
 	}
+	p.watchOtherConnections(e, a.request.startTime)
 	isOpen := p.connection.GetStatus() != pool.StatusIdle
 	if !isOpen && st.plan.AdvisoryScope == sqlroute.ScopeTransaction {
 		isOpen, a.savepointCount = true, 0
@@ -97,9 +105,7 @@ func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 		}
 		p.queueCommand(createSavepointSQL)
 	}
-	if !a.transaction.Effective.HasLockTimeout {
-		p.queueCommand(advisoryWaitSQL)
-	}
+	p.queueTextStep(advisoryWaitSQL, strconv.FormatInt(cmp.Or(a.transaction.Effective.LockTimeout, advisoryWaitTimeout).Milliseconds(), 10))
 	p.connection.QueueBind("", pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.getClientParameterTypes(), IsSingleUse: true},
 		&e.portal.arguments)
 	if e.needsDescription {
@@ -141,7 +147,7 @@ func (a *advisoryLocks) checkAdvisoryLocks() error {
 // endSessionWithoutLocks sends cause to the client, and returns it.
 func (a *advisoryLocks) endSessionWithoutLocks(cause error) error {
 	a.dropAdvisoryLocks()
-	a.client.sendMessage(convertError(pgwire.NewError(codeAdminShutdown, "%v", cause), pgwire.SeverityFatal))
+	a.client.sendMessage(a.request.convertFatalError(pgwire.NewError(codeAdminShutdown, "%v", cause)))
 	return errors.Join(cause, a.client.flushOutput())
 }
 

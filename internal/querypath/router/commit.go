@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -30,6 +31,8 @@ const (
 
 // disableSessionTimeoutSQL is disableTimeoutSQL for COMMIT PREPARED, which runs after every SET LOCAL has ended and allows no new one.
 const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
+
+const runDeferredTriggersSQL = "SET CONSTRAINTS ALL IMMEDIATE"
 
 var errSuspectedDeadlock = newRetryableError(
 	"suspected deadlock across shards: the transaction waited over %s for a lock on one shard while it held locks on another",
@@ -81,13 +84,12 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	p.hasRetrySavepoint = false
 	p.beginBatch()
 	p.queueCommand(disableTimeoutSQL)
+	p.statementStep, p.commitsWrite, p.seesLaterCommits = p.stepCount, true, true
+	p.queueCommand(runDeferredTriggersSQL) // They can disable synchronous_commit, which the guard restores.
 	if p.queuesNotifications {
 		p.queueCommand(twophase.SendOwnNotificationsSQL)
 	}
-	if p.isMigrating || !p.blockingTime.IsZero() { // Another process can terminate such a transaction.
-		p.queueCommand(postgres.CommitGuard)
-	}
-	p.statementStep, p.commitsWrite, p.seesLaterCommits = p.stepCount, true, true
+	p.queueCommand(postgres.CommitGuard)
 	p.queueCommand("COMMIT")
 	p.sendBatch()
 	p.relayNotices(client)
@@ -116,7 +118,7 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	participants := make([]twophase.Participant, len(tx.Pinned))
 	for index, p := range tx.Pinned {
 		participants[index] = committer{p, c.client}
-		if c.transaction.Initial.HasStatementTimeout {
+		if tx.Initial.HasStatementTimeout || tx.Initial.TransactionTimeout > 0 {
 			p.connection.ForgetSettings()
 		}
 	}
@@ -151,13 +153,16 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	return nil
 }
 
-// listCommitPrologue checks the deferred constraints, which can wait for locks. It then restores
-// the role of the connection, because only the role that prepared a transaction may commit it.
+// listCommitPrologue checks the deferred constraints, which can wait for locks. It then restores synchronous_commit,
+// which a trigger can have disabled, and the role of the connection, because only the role that prepared a transaction may commit it.
 func (c *commitCoordinator) listCommitPrologue() []string {
 	tx := c.transaction
-	prologue := []string{disableTimeoutSQL, "SET CONSTRAINTS ALL IMMEDIATE"}
+	prologue := []string{disableTimeoutSQL, runDeferredTriggersSQL, formatSynchronousCommit(tx.Initial, false)}
 	if c.transaction.Initial.HasStatementTimeout {
 		prologue[0] = disableSessionTimeoutSQL
+	}
+	if tx.Initial.TransactionTimeout > 0 || tx.Effective.TransactionTimeout > 0 {
+		prologue = append(prologue, disableTransactionTimeoutSQL)
 	}
 	if !tx.Effective.HasLockTimeout {
 		prologue = slices.Insert(prologue, 0, tx.formatLockTimeout())
@@ -165,21 +170,26 @@ func (c *commitCoordinator) listCommitPrologue() []string {
 	if tx.Effective == c.transaction.Initial {
 		return prologue
 	}
-	for _, name := range []string{"session_authorization", "role"} {
-		isNamed := func(setting sqlroute.Setting) bool { return setting.Name == name }
-		if index := slices.IndexFunc(c.transaction.Initial.Settings, isNamed); index >= 0 {
-			prologue = append(prologue, txn.FormatSetting(c.transaction.Initial.Settings[index], true))
-		} else if slices.ContainsFunc(tx.Effective.Settings, isNamed) {
-			prologue = append(prologue, txn.FormatSetting(sqlroute.Setting{Name: name, IsReset: true}, true))
-		}
+	prologue = append(prologue, formatSynchronousCommit(tx.Effective, true))
+	_, isChanged := txn.FindSetting(tx.Effective.Settings, "session_authorization")
+	if user, isSet := txn.FindSetting(tx.Initial.Settings, "session_authorization"); isSet || isChanged {
+		prologue = append(prologue, txn.FormatSetting(sqlroute.Setting{Name: "session_authorization", Value: user, IsReset: !isSet}, true))
 	}
-	return prologue
+	role, _ := txn.FindSetting(tx.Initial.Values, "role")
+	return append(prologue, txn.FormatSetting(sqlroute.Setting{Name: "role", Value: role}, true))
+}
+
+// formatSynchronousCommit returns the statement that gives synchronous_commit its value in environment.
+func formatSynchronousCommit(environment *txn.Environment, isLocal bool) string {
+	value, _ := txn.FindSetting(environment.Settings, "synchronous_commit")
+	return txn.FormatSetting(sqlroute.Setting{Name: "synchronous_commit", Value: cmp.Or(value, "on")}, isLocal)
 }
 
 // repeatFinish returns nil once shard has durably committed its part, whether by this call or by an agent.
 func (c *commitCoordinator) repeatFinish(commit *twophase.Transaction, shard string) error {
 	connection, err := c.router.pool.Acquire(c.request.routerCtx, pool.Request{
-		Shard: shard, User: c.shards.user, SettingsSQL: c.transaction.Initial.SettingsSQL + disableSessionTimeoutSQL,
+		Shard: shard, User: c.shards.user,
+		SettingsSQL: c.transaction.Initial.SettingsSQL + disableSessionTimeoutSQL + disableTransactionTimeoutSQL,
 	})
 	if err != nil {
 		return err

@@ -37,7 +37,7 @@ func (s *session) buildComponents(r *router) {
 	timeSelector := &timeSelector{router: r, transaction: s.transaction, preparer: s.preparer}
 	executor := &executor{
 		router: r, client: s.client, transaction: s.transaction, shards: s.shards, preparer: s.preparer,
-		lookups: lookups, sender: sender, relay: s.relay, observer: observer, timeSelector: timeSelector,
+		lookups: lookups, sender: sender, relay: s.relay, observer: observer, timeSelector: timeSelector, portals: s.portals,
 	}
 	copier := &copyRunner{client: s.client, request: s.request, preparer: s.preparer, relay: s.relay, executor: executor}
 	s.advisoryLocks = &advisoryLocks{

@@ -89,11 +89,25 @@ func (s *session) readClientMessage(isBetweenRequests bool) (pgwire.Message, err
 		s.idleSince.CompareAndSwap(sessionBusy, since)
 	}
 	s.client.waitForCopyReader()
+	if isBetweenRequests {
+		if err := s.waitForRequest(); err != nil {
+			return nil, err
+		}
+	}
 	message, err := s.client.reader.ReadMessage()
-	if !s.idleSince.CompareAndSwap(since, sessionBusy) {
+	reportsCommit := err == nil && message.GetType() == pgwire.TypeSync && s.request.mayHaveCommitted
+	if !s.idleSince.CompareAndSwap(since, sessionBusy) && !reportsCommit {
 		return nil, errDrained
 	}
 	return message, err
+}
+
+// convertFatalError is convertError for the error that ends the session. Clients repeat a request after 57P01.
+func (r *requestControl) convertFatalError(err error) *pgwire.Error {
+	if pgwire.GetCode(err) == codeAdminShutdown && r.mayHaveCommitted {
+		err = newOutcomeUnknownError(err)
+	}
+	return convertError(err, pgwire.SeverityFatal)
 }
 
 // answerEmptyQuery fails the check with which a pool validates a connection, if the router is draining.

@@ -21,19 +21,23 @@ const (
 	maxCachedEnvironmentCount = 4096
 	maxCachedSettingsBytes    = 8 << 10
 	maxSettingsBytes          = 1 << 20
-	// environmentLifetime bounds how long new sessions miss a changed default of the role or the server.
-	environmentLifetime = 10 * time.Second
-
-	// current_schemas omits the schemas that the role may not use, as the resolution of names does.
-	environmentSQL = `SELECT (SELECT pg_catalog.string_agg(pg_catalog.quote_ident(name), ',')
-		FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) AS name),
-		pg_catalog.current_setting('default_transaction_isolation'),
-		pg_catalog.current_setting('default_transaction_read_only'), pg_catalog.current_setting('lock_timeout'), current_user,
-		pg_catalog.current_setting('statement_timeout'),
-		pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'),
-			pg_catalog.current_setting('session_replication_role'),
-		pg_catalog.current_setting('extra_float_digits')`
+	// environmentLifetime bounds how long a login or a SET misses a changed default or privilege.
+	environmentLifetime = time.Second
 )
+
+// fixedSettingNames has the settings that the router's decisions depend on. A pooled connection has the defaults of its
+// own login, which can be older or newer than the client's. So a session applies the values that it had at its start.
+var fixedSettingNames = strings.Fields(`role search_path timezone datestyle intervalstyle extra_float_digits array_nulls transform_null_equals
+	default_transaction_isolation default_transaction_read_only lock_timeout statement_timeout ` + idleInTransactionSetting)
+
+// environmentSQL ends with the values of fixedSettingNames.
+// current_schemas omits the schemas that the role may not use, as the resolution of names does.
+var environmentSQL = `SELECT (SELECT pg_catalog.string_agg(pg_catalog.quote_ident(name), ',')
+		FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) AS name), current_user,
+	pg_catalog.has_database_privilege(session_user, pg_catalog.current_database(), 'CONNECT'),
+	pg_catalog.current_setting('session_replication_role'), pg_catalog.current_setting('idle_session_timeout'),
+	coalesce(pg_catalog.current_setting('transaction_timeout', true), '0'),
+	pg_catalog.current_setting('` + strings.Join(fixedSettingNames, "'), pg_catalog.current_setting('") + "')"
 
 type environmentKey struct{ user, settingsSQL string }
 
@@ -45,6 +49,9 @@ type sessionSettings struct {
 	shards      *shardConnector
 
 	startupSettings []sqlroute.Setting
+	// defaults has the values of fixedSettingNames at the login, and defaultsSQL applies them.
+	defaults    []sqlroute.Setting
+	defaultsSQL string
 	// reportedEnvironment is the one that the client's ParameterStatus values came from.
 	reportedEnvironment *txn.Environment
 }
@@ -57,6 +64,7 @@ func (ss *sessionSettings) resolveEnvironment(settings []sqlroute.Setting) (_ *t
 		}
 	}()
 	var sql strings.Builder
+	sql.WriteString(ss.defaultsSQL)
 	for _, setting := range settings {
 		sql.WriteString(txn.FormatSetting(setting, false))
 	}
@@ -80,7 +88,7 @@ func (ss *sessionSettings) resolveEnvironment(settings []sqlroute.Setting) (_ *t
 }
 
 func (ss *sessionSettings) readEnvironment(resolved *txn.Environment, shard string) error {
-	connection, err := ss.shards.acquireConnection(pool.Request{Shard: shard, SettingsSQL: resolved.SettingsSQL})
+	connection, err := ss.shards.acquireConnection(pool.Request{Shard: shard, SettingsSQL: resolved.SettingsSQL, RepeatsSettings: true})
 	if err != nil {
 		return err
 	}
@@ -89,20 +97,55 @@ func (ss *sessionSettings) readEnvironment(resolved *txn.Environment, shard stri
 	if err != nil {
 		return err
 	}
+	resolved.Parameters = maps.Clone(connection.Parameters)
+	return parseEnvironment(resolved, values)
+}
+
+// parseEnvironment stores values, the result of environmentSQL, in resolved.
+func parseEnvironment(resolved *txn.Environment, values []string) (err error) {
+	fixed := map[string]string{}
+	resolved.Values = nil
+	for index, name := range fixedSettingNames {
+		fixed[name] = values[len(values)-len(fixedSettingNames)+index]
+		resolved.Values = append(resolved.Values, sqlroute.Setting{Name: name, Value: fixed[name]})
+	}
 	// A default of the role, the database or the server has the same effect as a SET.
-	if err := cmp.Or(sqlroute.CheckSetting("array_nulls", values[6]), sqlroute.CheckSetting("transform_null_equals", values[7]),
-		sqlroute.CheckSetting("session_replication_role", values[8])); err != nil {
+	if err := cmp.Or(sqlroute.CheckSetting("array_nulls", fixed["array_nulls"]),
+		sqlroute.CheckSetting("transform_null_equals", fixed["transform_null_equals"]),
+		sqlroute.CheckSetting("session_replication_role", values[3])); err != nil {
 		return err
 	}
-	parameters := maps.Clone(connection.Parameters)
-	resolved.Parameters = parameters
-	resolved.SearchPath, resolved.CurrentUser = sqlroute.ParseSearchPath(values[0], values[4]), values[4]
-	resolved.IsolationLevel, resolved.IsReadOnly, resolved.HasLockTimeout = values[1], values[2] == "on", values[3] != "0"
-	resolved.HasStatementTimeout = values[5] != "0"
-	resolved.ParserSettings = strings.Join([]string{string(resolved.SearchPath), parameters["TimeZone"], parameters["DateStyle"],
-		parameters["IntervalStyle"]}, "\x00")
-	resolved.ExtraFloatDigits, err = strconv.Atoi(values[9])
+	resolved.SearchPath, resolved.CurrentUser = sqlroute.ParseSearchPath(values[0], values[1]), values[1]
+	resolved.HasConnectPrivilege = values[2] == "t"
+	resolved.IsolationLevel, resolved.IsReadOnly = fixed["default_transaction_isolation"], fixed["default_transaction_read_only"] == "on"
+	for timeout, text := range map[*time.Duration]string{
+		&resolved.LockTimeout: fixed["lock_timeout"], &resolved.StatementTimeout: fixed["statement_timeout"],
+		&resolved.IdleInTransactionTimeout: fixed[idleInTransactionSetting], &resolved.IdleSessionTimeout: values[4],
+		&resolved.TransactionTimeout: values[5],
+	} {
+		if *timeout, err = parseTimeout(text); err != nil {
+			return err
+		}
+	}
+	resolved.HasLockTimeout, resolved.HasStatementTimeout = resolved.LockTimeout > 0, resolved.StatementTimeout > 0
+	resolved.ParserSettings = strings.Join([]string{string(resolved.SearchPath), fixed["timezone"], fixed["datestyle"],
+		fixed["intervalstyle"]}, "\x00")
+	resolved.ExtraFloatDigits, err = strconv.Atoi(fixed["extra_float_digits"])
 	return err
+}
+
+// resolveLoginEnvironment returns the first environment of the session, and records its defaults.
+func (ss *sessionSettings) resolveLoginEnvironment() (*txn.Environment, error) {
+	login, err := ss.resolveEnvironment(ss.startupSettings)
+	if err != nil {
+		return nil, err
+	}
+	if !login.HasConnectPrivilege {
+		return nil, pgwire.NewError(codeInsufficientPrivilege, "permission denied for the database: role %q lacks the CONNECT privilege",
+			ss.shards.user)
+	}
+	ss.defaults, ss.defaultsSQL = login.Values, txn.FormatSettings(login.Values, false)
+	return ss.resolveEnvironment(ss.startupSettings)
 }
 
 // reportParameters sends a ParameterStatus for each value that has changed since the last call.
@@ -126,17 +169,10 @@ func (ss *sessionSettings) changeSettings(changes []sqlroute.Setting) error {
 	if err != nil {
 		return err
 	}
-	var sessionChanges []sqlroute.Setting
-	for index := range changes {
-		change := &changes[index]
-		startupIndex := slices.IndexFunc(ss.startupSettings, func(setting sqlroute.Setting) bool { return setting.Name == change.Name })
-		if change.IsReset && startupIndex >= 0 {
-			change.Value, change.IsReset = ss.startupSettings[startupIndex].Value, false
-		}
-		if !change.IsLocal {
-			sessionChanges = append(sessionChanges, *change)
-		}
+	if changes, err = ss.completeChanges(changes); err != nil {
+		return err
 	}
+	sessionChanges := slices.DeleteFunc(slices.Clone(changes), func(change sqlroute.Setting) bool { return change.IsLocal })
 	tx := ss.transaction
 	effective, err := ss.resolveEnvironment(txn.MergeSettings(tx.Effective.Settings, changes))
 	if err != nil {
@@ -150,7 +186,42 @@ func (ss *sessionSettings) changeSettings(changes []sqlroute.Setting) error {
 		tx.AfterCommit = afterCommit
 	}
 	tx.Effective = effective.WithHint(hint)
-	return tx.ApplySettings(pinnedShards{}, changes)
+	for index, change := range changes {
+		if value, isFixed := txn.FindSetting(ss.defaults, change.Name); isFixed && change.IsReset {
+			changes[index] = sqlroute.Setting{Name: change.Name, Value: value}
+		}
+	}
+	return tx.ApplySettings(pinnedShards{},
+		slices.DeleteFunc(changes, func(change sqlroute.Setting) bool { return change.Name == idleInTransactionSetting }))
+}
+
+// completeChanges returns changes in a form in which each replaces the value of one setting, and has no other effect.
+func (ss *sessionSettings) completeChanges(changes []sqlroute.Setting) (completed []sqlroute.Setting, err error) {
+	for _, change := range changes {
+		switch {
+		case change.Name == "datestyle" && !change.IsReset: // A value can set only one of its two parts.
+			combined, err := ss.resolveEnvironment(append(txn.MergeSettings(ss.transaction.Effective.Settings, completed), change))
+			if err != nil {
+				return nil, err
+			}
+			change.Value = combined.Parameters["DateStyle"]
+		case change.Name == "session_authorization":
+			completed = append(completed, ss.replaceReset(change))
+			change.Name, change.Value = "role", "none"
+		}
+		completed = append(completed, ss.replaceReset(change))
+	}
+	return completed, nil
+}
+
+// replaceReset returns change, with the value of the start of the session if it resets a startup parameter.
+func (ss *sessionSettings) replaceReset(change sqlroute.Setting) sqlroute.Setting {
+	if value, isFound := txn.FindSetting(ss.startupSettings, change.Name); isFound && change.IsReset {
+		if change.Value, change.IsReset = value, false; change.Name == "datestyle" {
+			change.Value, _ = txn.FindSetting(ss.defaults, change.Name)
+		}
+	}
+	return change
 }
 
 // resetSettings runs RESET ALL, which keeps the role unless includesRole.

@@ -22,6 +22,7 @@ type executor struct {
 	router       *router
 	client       *clientConn
 	transaction  *transaction
+	portals      *portalSet
 	shards       *shardConnector
 	preparer     *statementPreparer
 	lookups      *lookupClient
@@ -95,6 +96,9 @@ func (x *executor) finishAttempt(e *execution) {
 		if p.isSuspended() && e.mode != txn.ModeAutocommit {
 			e.portal.cursor, e.portal.cursorColumns = p, p.columns
 		} else {
+			if e.portal.cursorName != "" && len(e.participants) == 1 {
+				p.closePortalLater(e.portal.cursorName)
+			}
 			p.releaseUnlessPinned()
 		}
 	}
@@ -110,6 +114,9 @@ func (x *executor) finishRouting(e *execution) error {
 	if e.route.WritesReferenceTable {
 		return admitReferenceWrite(e)
 	}
+	if canDisableSynchronousCommit(e.portal.statement.plan.GetEffects()) {
+		e.deferCommit() // A commit at Sync would run deferred triggers after postgres.CommitGuard.
+	}
 	if e.route.ReportsCommits && e.getKind().NeedsWriteAssertion() && len(e.route.Targets) == 1 {
 		observed := x.router.commitDigests.getDigest(e.route.Targets[0].Shard)
 		e.lookups.expectedDigest = observed.digest
@@ -118,4 +125,9 @@ func (x *executor) finishRouting(e *execution) error {
 		}
 	}
 	return nil
+}
+
+func canDisableSynchronousCommit(effects *sqlroute.Effects) bool {
+	return effects.HasUnknownCode || slices.Contains(effects.LocalSettings, "synchronous_commit") ||
+		slices.Contains(effects.LocalSettings, sqlroute.AnySetting)
 }

@@ -71,9 +71,10 @@ func (e *execution) deferCommit() { e.isLast = false }
 
 // selectMode sets the fields that follow from the transaction and the route of the attempt.
 func (e *execution) selectMode(tx *transaction) (err error) {
-	e.isBuffered = e.isStep
+	e.isBuffered = e.isStep || e.isPrefetch
 	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{
 		Kind: e.getKind(), Targets: e.route.Targets, IsLast: e.isLast, HasRowLimit: e.rowLimit > 0, WasHeld: e.wasHeld,
+		ReadsReferenceTable: e.portal.statement.plan.ReadsReferenceCopy(),
 	})
 	return err
 }

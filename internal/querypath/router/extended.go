@@ -39,7 +39,8 @@ func (s *session) handleParse(body []byte) error {
 	}
 	parsed.isSingleUse = name == "" && parsed.parameterCount == 0 || hasRelativeTime(parsed.plan.SQL)
 	// If Bind follows, the execution reports any error without another round trip.
-	if !s.client.isNextMessage(pgwire.TypeBind) {
+	// A named statement is run again, and each execution must have the result type of the first.
+	if name != "" || !s.client.isNextMessage(pgwire.TypeBind) {
 		if err := s.preparer.describeStatement(parsed); err != nil {
 			return err
 		}
@@ -86,6 +87,7 @@ func (s *session) handleBind(body []byte) error {
 				AddHint("Close unused portals.")
 		}
 		s.portals.byName[string(portalName)] = bound
+		s.portals.addPending(bound)
 	}
 	s.client.memory.message.MoveTo(&bound.memory)
 	byteCount := valueCopyCount*(len(body)+valueHeaderBytes*prepared.parameterCount) + textCopyCount*len(prepared.plan.SQL)
@@ -169,6 +171,9 @@ func (s *session) handleExecute(body []byte) error {
 }
 
 func (s *session) executePortal(executed *portal, rowLimit int, needsDescription bool) error {
+	if err := s.prefetchBeforeStatement(executed.statement.plan); err != nil {
+		return err
+	}
 	s.execution = execution{
 		portal: executed, rowLimit: rowLimit, needsDescription: needsDescription, isLast: s.client.isNextMessage(pgwire.TypeSync),
 	}
@@ -182,8 +187,10 @@ func (s *session) executePortal(executed *portal, rowLimit int, needsDescription
 	switch {
 	case s.transaction.IsFailed:
 		return txn.ErrFailed
+	case executed.prefetchedReply != nil:
+		return s.sendPrefetchedReply(executed, rowLimit)
 	case executed.cursor != nil:
-		return s.relay.fetchFromCursor(&s.execution)
+		return s.runWithTimeout(plan, func() error { return s.relay.fetchFromCursor(&s.execution) })
 	case executed.bufferedReply != nil:
 		s.relay.sendBufferedRows(executed, rowLimit)
 	case plan.Kind == sqlroute.KindEmpty:

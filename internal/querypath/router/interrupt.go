@@ -28,10 +28,14 @@ func (s *session) cancelRequest(key []byte) {
 	if subtle.ConstantTimeCompare(key, s.cancelKey[:]) != 1 {
 		return
 	}
-	s.request.mutex.Lock()
-	defer s.request.mutex.Unlock()
-	s.request.cancelCtx(errCanceled)
-	for _, p := range s.request.participants {
+	s.request.cancelWithCause(errCanceled)
+}
+
+func (r *requestControl) cancelWithCause(cause error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cancelCtx(cause)
+	for _, p := range r.participants {
 		p.cancelBatch()
 	}
 }
@@ -42,6 +46,8 @@ type requestControl struct {
 	routerCtx context.Context
 	// startTime is the router's clock at the first message of the request.
 	startTime time.Duration
+	// mayHaveCommitted is true from an attempt to commit a write until the next ReadyForQuery.
+	mayHaveCommitted bool
 
 	// mutex guards the remaining fields against other goroutines.
 	mutex sync.Mutex

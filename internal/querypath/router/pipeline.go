@@ -23,6 +23,9 @@ import (
 func (x *executor) executeOnShards(e *execution) (err error) {
 	e.route = &x.route
 	isAlone := x.transaction.IsSingleStatement(e.isLast)
+	if err := x.releaseReferenceSnapshot(e); err != nil {
+		return err
+	}
 	defer func() {
 		if err == nil {
 			x.observer.observeStatement(e, isAlone)
@@ -119,6 +122,9 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	if err := x.timeSelector.selectTimeSource(e); err != nil {
 		return err
 	}
+	if e.takesLock && e.mode == txn.ModeAutocommit {
+		x.shards.request.mayHaveCommitted = true
+	}
 	e.participants = e.participantArray[:0]
 	var err error
 	switch {
@@ -134,6 +140,9 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	}
 	if err == nil {
 		err = x.transaction.clock.confirmSource(e)
+	}
+	if err == nil {
+		err = x.confirmReferenceSnapshot(e)
 	}
 	err = e.keys.verifyAttempt(x.shards, e, err)
 	if replacement := classifyMergeError(e, err); replacement != nil {
@@ -153,6 +162,8 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.Target) {
 	b.fenceArguments.encodeValues(e.shardMap.Epoch, &target.Destination)
 	b.queuePrologue(e, p, target)
+	p.watchOtherConnections(e, b.router.readClock())
+	b.transaction.queueIdleTimeout(e, p)
 	b.transaction.queueIsolation(p, e.portal.statement.plan)
 	b.transaction.clock.queueTime(e, p)
 	e.conflicts.queuePrologue(p, e.route.ConflictRisk)
@@ -177,6 +188,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	if e.takesLock && len(e.route.Targets) > 1 && !p.isPinned() {
 		p.queueEffectCheck()
 	}
+	b.transaction.queueIdleTimeoutEnd(e, p)
 	p.executeWriteCheck(e.portal.cursorName)
 	queueEpilogue(p)
 }

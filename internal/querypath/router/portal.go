@@ -23,6 +23,8 @@ type portal struct {
 	cursorColumns []resultColumn
 	// A suspended multi-shard portal has the rest of its reply in bufferedReply.
 	bufferedReply []byte
+	// prefetchedReply is the reply to an Execute of one row that the client has not sent yet.
+	prefetchedReply []byte
 }
 
 func (p *portal) buildRequest() sqlroute.Request {
@@ -33,6 +35,8 @@ func (p *portal) buildRequest() sqlroute.Request {
 type portalSet struct {
 	unnamed portal
 	byName  map[string]*portal
+	// pending has the named portals that have been bound since the last prefetch, in order.
+	pending []*portal
 }
 
 func (ps *portalSet) findPortal(name []byte) (*portal, error) {
@@ -49,7 +53,7 @@ func (ps *portalSet) findPortal(name []byte) (*portal, error) {
 // closePortal resets closed, and keeps its buffers unless they are large.
 func (ps *portalSet) closePortal(closed *portal) {
 	closed.closeCursor()
-	closed.statement, closed.isStarted, closed.bufferedReply = nil, false, nil
+	closed.statement, closed.isStarted, closed.bufferedReply, closed.prefetchedReply = nil, false, nil, nil
 	closed.replyMemory.Release()
 	closed.releaseArguments()
 }
@@ -63,6 +67,7 @@ func (p *portal) releaseArguments() {
 }
 
 func (ps *portalSet) closePortals() {
+	ps.pending = nil
 	ps.closePortal(&ps.unnamed)
 	for name, closed := range ps.byName {
 		ps.closePortal(closed)
@@ -72,8 +77,13 @@ func (ps *portalSet) closePortals() {
 
 func (p *portal) closeCursor() {
 	if p.cursor != nil {
-		p.cursor.closedPortalNames = append(p.cursor.closedPortalNames, p.cursorName, writeCheckPortal+p.cursorName)
+		p.cursor.closePortalLater(p.cursorName)
 		p.cursor.releaseUnlessPinned()
 		p.cursor = nil
 	}
+}
+
+// closePortalLater makes the next batch close the portal called cursorName, which otherwise lasts for the transaction.
+func (p *participant) closePortalLater(cursorName string) {
+	p.closedPortalNames = append(p.closedPortalNames, cursorName, writeCheckPortal+cursorName)
 }

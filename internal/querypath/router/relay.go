@@ -103,6 +103,7 @@ func (r *replyRelay) fetchFromCursor(e *execution) error {
 	if err := p.beginCancelableBatch(); err != nil {
 		return err
 	}
+	p.watchOtherConnections(e, p.shards.router.readClock())
 	p.connection.QueueExecute(e.portal.cursorName, e.rowLimit)
 	p.markStatement()
 	p.seesLaterCommits = e.getKind().NeedsWriteAssertion()

@@ -1,8 +1,10 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
@@ -65,6 +67,7 @@ func (s *session) close() {
 }
 
 func (s *session) sendReady() error {
+	s.request.mayHaveCommitted = false
 	s.settings.reportParameters()
 	s.client.output = pgwire.AppendMessage(s.client.output, pgwire.TypeReadyForQuery, s.transaction.GetStatus())
 	return s.client.flushOutput()
@@ -118,7 +121,7 @@ func (s *session) finishMessage(result error, endsRequest bool) error {
 	}
 	if result != nil {
 		clientError := convertError(result, pgwire.SeverityError)
-		if clientError == nil {
+		if clientError == nil || endsSession(result) {
 			return result
 		}
 		s.control.failTransaction()
@@ -140,6 +143,12 @@ func (s *session) finishMessage(result error, endsRequest bool) error {
 	return nil
 }
 
+// endsSession reports whether err is a FATAL error, as that of a timeout or of a shard that refuses the session's role.
+func endsSession(err error) bool {
+	wireError, isFound := errors.AsType[*pgwire.Error](err)
+	return isFound && wireError.IsFatal()
+}
+
 func (s *session) handleMessage(message pgwire.Message) error {
 	switch body := message.GetBody(); message.GetType() {
 	case pgwire.TypeQuery:
@@ -156,7 +165,12 @@ func (s *session) handleMessage(message pgwire.Message) error {
 		return s.handleClose(body)
 	case pgwire.TypeFlush:
 		return s.client.flushOutput()
-	case pgwire.TypeSync, pgwire.TypeCopyData, pgwire.TypeCopyDone, pgwire.TypeCopyFail:
+	case pgwire.TypeSync:
+		if s.transaction.IsExplicit {
+			return s.prefetchPendingPortals()
+		}
+		return nil
+	case pgwire.TypeCopyData, pgwire.TypeCopyDone, pgwire.TypeCopyFail:
 		// PostgreSQL also ignores the COPY messages that follow a refused COPY.
 		return nil
 	case pgwire.TypeFunctionCall:
@@ -189,11 +203,17 @@ func (s *session) handleQuery(body []byte) error {
 		if err != nil {
 			return err
 		}
+		if err := s.prefetchBeforeStatement(parsed.plan); err != nil {
+			return err
+		}
 		s.execution = execution{
 			portal: &portal{statement: parsed}, needsDescription: true, isSimpleQuery: true, isLast: index == len(texts)-1,
 		}
 		if err := s.executeStatement(&s.execution); err != nil {
 			return err
+		}
+		if index == len(texts)-1 && !s.transaction.IsExplicit && s.transaction.Pinned != nil {
+			return s.commitBeforeCommandTag()
 		}
 		if len(s.client.output) > flushThresholdBytes {
 			if err := s.client.flushOutput(); err != nil {
@@ -202,6 +222,29 @@ func (s *session) handleQuery(body []byte) error {
 		}
 	}
 	return nil
+}
+
+// commitBeforeCommandTag commits the implicit transaction of a simple query, whose last tag reports that commit.
+func (s *session) commitBeforeCommandTag() error {
+	var tag pgwire.Message
+	s.client.output, tag = cutCommandTag(s.client.output)
+	tag = slices.Clone(tag)
+	if err := s.control.commitTransaction(); err != nil {
+		return err
+	}
+	s.client.output = append(s.client.output, tag...)
+	return nil
+}
+
+// cutCommandTag separates the CommandComplete with which messages ends. If it ends otherwise, tag is nil.
+func cutCommandTag(messages []byte) (preceding []byte, tag pgwire.Message) {
+	for rest := messages; len(rest) > 0; {
+		tag, rest = pgwire.SplitMessage(rest)
+	}
+	if tag == nil || tag.GetType() != pgwire.TypeCommandComplete {
+		return messages, nil
+	}
+	return messages[:len(messages)-len(tag)], tag
 }
 
 // executeStatement runs one statement of either protocol and appends its reply to the output.
@@ -215,7 +258,7 @@ func (s *session) executeStatement(e *execution) error {
 	if plan.Kind == sqlroute.KindEmpty {
 		return s.answerEmptyQuery()
 	}
-	return s.dispatcher.runStatement(e)
+	return s.runWithTimeout(plan, func() error { return s.dispatcher.runStatement(e) })
 }
 
 // forgetDescribedVersion follows a sign that the result type of the running statement has changed.

@@ -56,7 +56,7 @@ func (r *router) serveClient(ctx context.Context, client net.Conn, isOverLimit b
 	if errors.Is(err, errDrained) || s.idleSince.Load() == sessionDrained {
 		err = newDrainedError()
 	}
-	if fatalError := convertError(err, pgwire.SeverityFatal); fatalError != nil {
+	if fatalError := s.request.convertFatalError(err); fatalError != nil {
 		s.client.sendMessage(fatalError)
 		_ = s.client.flushOutput() // The connection is closed in any case.
 	}
@@ -98,7 +98,7 @@ func (s *session) runStartup(isOverLimit bool) error {
 	if s.settings.startupSettings, err = parseStartupSettings(startup.Parameters); err != nil {
 		return err
 	}
-	if s.transaction.Initial, err = s.settings.resolveEnvironment(s.settings.startupSettings); err != nil {
+	if s.transaction.Initial, err = s.settings.resolveLoginEnvironment(); err != nil {
 		return err
 	}
 	if err := s.router.waitForDefinitions(); err != nil {

@@ -21,8 +21,12 @@ import (
 // fenceParameterTypes follow the client's parameter types.
 var fenceParameterTypes = [...]uint32{pgtype.Int8OID, pgtype.Int4OID, pgtype.VarbitOID}
 
-// relativeTimePattern matches the constants that PostgreSQL evaluates once, at Parse.
-var relativeTimePattern = regexp.MustCompile(`(?i)'\s*(?:now|today|tomorrow|yesterday)\b`)
+// relativeTimePattern matches the constants that PostgreSQL evaluates once, at Parse. Such a word
+// can be anywhere in a range, an array, a row or a timestamp. A match outside a constant costs only the plan's reuse.
+var relativeTimePattern = regexp.MustCompile(`(?i)[^a-z_.](?:now|today|tomorrow|yesterday)(?:[^a-z_(\s]|\s+[^(\s])`)
+
+// stringStartPattern matches the start of a string constant.
+var stringStartPattern = regexp.MustCompile(`'|\$(?:[^\d\s$][^\s$]*)?\$`)
 
 // statement is a prepared statement of the client.
 type statement struct {
@@ -99,7 +103,9 @@ func (sp *statementPreparer) createSimpleStatement(sql string) (*statement, erro
 }
 
 func hasRelativeTime(sql string) bool {
-	return strings.Contains(sql, "'") && relativeTimePattern.MatchString(sql)
+	lowerCaseSQL := strings.ToLower(sql)
+	hasWord := slices.ContainsFunc([]string{"now", "day", "tomorrow"}, func(word string) bool { return strings.Contains(lowerCaseSQL, word) })
+	return hasWord && stringStartPattern.MatchString(sql) && relativeTimePattern.MatchString(sql)
 }
 
 func (st *statement) encodeShardParameterTypes() {
@@ -126,6 +132,9 @@ func (sp *statementPreparer) refreshPlan(st *statement, shardMap *shardmap.Map) 
 		plan, err := planner.GetPlan(shardMap, searchPath, st.plan.SQL)
 		if err != nil {
 			return err
+		}
+		if st.searchPath != searchPath {
+			st.describedVersion = unknownVersion
 		}
 		st.plan, st.planner, st.searchPath = plan, planner, searchPath
 	}

@@ -21,6 +21,8 @@ type stepRunner interface {
 type stepOptions struct {
 	// isStep keeps the reply from being streamed, and the statement from being divided again.
 	isStep bool
+	// isPrefetch keeps the reply from being streamed; see prefetch.go.
+	isPrefetch bool
 	// prologueSQL runs before the statement on each shard, unless it is empty.
 	prologueSQL string
 	// rowMove is nil unless the step is a part of a row move that needs authorization.

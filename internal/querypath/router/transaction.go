@@ -10,8 +10,9 @@ import (
 // transaction is the client's transaction, with the parts that need connections.
 type transaction struct {
 	txn.State[*participant]
-	clock    transactionClock
-	identity backendIdentity
+	clock             transactionClock
+	identity          backendIdentity
+	referenceSnapshot referenceSnapshot
 	// migration is nil unless the transaction has run DDL.
 	migration *sessionMigration
 	// hasVisibleConflict is true if a statement has reported fence.CodeVisibleConflict.
@@ -47,6 +48,9 @@ func (tx *transaction) queueOpening(p *participant) {
 // queueReplay opens the transaction on p, with its settings and savepoints.
 func (tx *transaction) queueReplay(p *participant) {
 	tx.queueOpening(p)
+	if tx.Initial.IdleInTransactionTimeout > 0 {
+		p.queueCommand(disableIdleTimeoutSQL)
+	}
 	for _, replayed := range tx.Commands {
 		p.queueSingleUseCommand(replayed.SQL)
 	}

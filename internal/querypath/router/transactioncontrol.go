@@ -45,11 +45,16 @@ func (tc *transactionControl) failTransaction() {
 }
 
 func (tc *transactionControl) commitTransaction() error {
+	if err := tc.transaction.RestoreAccessMode(pinnedShards{}); err != nil {
+		tc.rollBackTransaction()
+		return err
+	}
 	if tc.transaction.migration != nil {
 		return tc.commitMigration()
 	}
 	defer tc.resetTransaction()
 	if tc.transaction.Pinned != nil {
+		tc.request.mayHaveCommitted = true
 		if err := tc.coordinator.resolveDeferredConflicts(); err != nil {
 			return err
 		}

@@ -102,8 +102,10 @@ type Plan struct {
 	Name string
 	// IsChained is true for COMMIT AND CHAIN and ROLLBACK AND CHAIN.
 	IsChained bool
-	// IsReadOnly is true for a KindBegin with READ ONLY.
+	// IsReadOnly is true for a KindBegin or KindSetTransaction whose last access mode is READ ONLY.
 	IsReadOnly bool
+	// namesAccessMode is true if it has READ ONLY or READ WRITE.
+	namesAccessMode bool
 	// IsolationLevel is the level that a KindBegin or KindSetTransaction names,
 	// in lower case as in "repeatable read", or empty.
 	IsolationLevel string

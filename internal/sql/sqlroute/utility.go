@@ -110,6 +110,11 @@ func listTransactionModes(options []*pg.Node) []Setting {
 	return modes
 }
 
+// ApplyAccessMode returns whether a transaction is read-only after the statement, if wasReadOnly before it.
+func (p *Plan) ApplyAccessMode(wasReadOnly bool) bool {
+	return p.IsReadOnly || wasReadOnly && !p.namesAccessMode
+}
+
 func (p *Plan) setTransactionModes(modes []Setting) {
 	for _, mode := range modes {
 		switch mode.Name {
@@ -117,6 +122,7 @@ func (p *Plan) setTransactionModes(modes []Setting) {
 			p.IsolationLevel = strings.ToLower(mode.Value)
 		case "transaction_read_only":
 			p.IsReadOnly = slices.Contains(trueValues, strings.ToLower(mode.Value))
+			p.namesAccessMode = !mode.IsReset
 		}
 	}
 }

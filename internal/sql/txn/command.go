@@ -3,7 +3,6 @@ package txn
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
@@ -31,6 +30,8 @@ type Command struct {
 	savepoint *savepoint
 	// resolvesNames is true if SQL can be a SET CONSTRAINTS.
 	resolvesNames bool
+	// setsReadOnly is true if the effect of SQL ends with the release of an earlier savepoint.
+	setsReadOnly bool
 }
 
 // dependsOn reports whether the effect of c can change with the setting of other.
@@ -68,14 +69,10 @@ func (tx *State[P]) RunOnPinned(shards Shards[P], sql string) (err error) {
 	return err
 }
 
-// ApplySettings makes changes local settings of the present and future participants.
+// ApplySettings makes changes local settings of the present and future participants. Each value must be complete.
 func (tx *State[P]) ApplySettings(shards Shards[P], changes []sqlroute.Setting) error {
 	for _, change := range changes {
-		next := Command{SQL: FormatSetting(change, true), key: change.Name}
-		if strings.EqualFold(change.Name, "datestyle") { // A value can set only one of its two parts.
-			next.key = next.SQL
-		}
-		if err := tx.runCommand(shards, next); err != nil {
+		if err := tx.runCommand(shards, Command{SQL: FormatSetting(change, true), key: change.Name}); err != nil {
 			return err
 		}
 	}
@@ -147,7 +144,7 @@ func (tx *State[P]) ReleaseSavepoint(shards Shards[P], plan *sqlroute.Plan) erro
 	released := slices.Clone(tx.Commands[index:])
 	tx.Commands = tx.Commands[:index]
 	for _, replayed := range released {
-		if replayed.savepoint == nil {
+		if replayed.savepoint == nil && !replayed.setsReadOnly {
 			tx.recordCommand(replayed)
 		}
 	}

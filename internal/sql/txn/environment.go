@@ -28,17 +28,46 @@ type Environment struct {
 	HasLockTimeout      bool
 	HasStatementTimeout bool
 	ExtraFloatDigits    int
+	Timeouts
+	// HasConnectPrivilege is true if the role of the login may connect to the database.
+	HasConnectPrivilege bool
+	// Values has the values of the settings that the router depends on, whether or not Settings has them.
+	Values []sqlroute.Setting
 	// Hint is set only in a transaction's own copy.
 	Hint sqlroute.Hint
 }
 
+// Timeouts has the settings with the same names. Zero disables one.
+type Timeouts struct {
+	LockTimeout, StatementTimeout, TransactionTimeout, IdleInTransactionTimeout, IdleSessionTimeout time.Duration
+}
+
 // FormatSetting returns the statement that applies setting to the session, or until the end of the transaction.
 func FormatSetting(setting sqlroute.Setting, isLocal bool) string {
-	value := "NULL"
-	if !setting.IsReset {
-		value = sqltext.QuoteLiteral(setting.Value)
+	return FormatSettings([]sqlroute.Setting{setting}, isLocal)
+}
+
+// FormatSettings is FormatSetting for several settings, in one statement.
+func FormatSettings(settings []sqlroute.Setting, isLocal bool) string {
+	calls := make([]string, len(settings))
+	for index, setting := range settings {
+		value := "NULL"
+		if !setting.IsReset {
+			value = sqltext.QuoteLiteral(setting.Value)
+		}
+		calls[index] = fmt.Sprintf("pg_catalog.set_config(%s, %s, %t)", sqltext.QuoteLiteral(setting.Name), value, isLocal)
 	}
-	return fmt.Sprintf("SELECT pg_catalog.set_config(%s, %s, %t);", sqltext.QuoteLiteral(setting.Name), value, isLocal)
+	return "SELECT " + strings.Join(calls, ", ") + ";"
+}
+
+// FindSetting returns the value of the setting called name.
+func FindSetting(settings []sqlroute.Setting, name string) (value string, isFound bool) {
+	for _, setting := range settings {
+		if setting.Name == name {
+			return setting.Value, true
+		}
+	}
+	return "", false
 }
 
 // MergeSettings returns a copy of settings with changes applied.

@@ -29,6 +29,8 @@ type Statement struct {
 	HasRowLimit bool
 	// WasHeld is true if an earlier attempt failed.
 	WasHeld bool
+	// ReadsReferenceTable is true if a KindAnyShard statement reads rows that a snapshot must keep.
+	ReadsReferenceTable bool
 }
 
 // SelectMode decides in which transaction st runs on the shards other than the pinned ones, and whether it locks its ranges.
@@ -48,6 +50,8 @@ func (tx *State[P]) SelectMode(st Statement) (mode Mode, takesLock bool, err err
 	case takesLock || needsSnapshot:
 		// The early lock makes a cut wait for the transaction. A later write with a stale snapshot would fail.
 		return ModeJoin, takesLock || tx.Pinned == nil && !tx.IsReadOnly, nil
+	case !isAlone && tx.KeepsSnapshot() && st.ReadsReferenceTable && tx.Pinned == nil:
+		return ModeJoin, false, nil
 	case st.HasRowLimit && isSingleShard:
 		return ModeCursor, false, nil
 	}

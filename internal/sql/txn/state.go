@@ -129,14 +129,39 @@ func (tx *State[P]) CanModeFail(plan *sqlroute.Plan) bool {
 // SetModes runs a BEGIN, SET TRANSACTION or SET CONSTRAINTS.
 func (tx *State[P]) SetModes(shards Shards[P], plan *sqlroute.Plan) error {
 	if tx.Pinned != nil || tx.hasSavepoint() || plan.CommandTag == sqlroute.SetConstraintsTag {
-		return tx.runCommand(shards, Command{SQL: plan.SQL, key: plan.SQL, resolvesNames: true})
+		if plan.IsReadOnly && tx.Pinned != nil && !tx.hasWritableParent() {
+			if err := tx.runCommand(shards, Command{SQL: createReadOnlySavepointSQL, key: createReadOnlySavepointSQL, setsReadOnly: true}); err != nil {
+				return err
+			}
+		}
+		return tx.runCommand(shards, Command{SQL: plan.SQL, key: plan.SQL, resolvesNames: true, setsReadOnly: plan.IsReadOnly})
 	}
 	if len(tx.Opening) == 0 && plan.Kind != sqlroute.KindBegin {
 		tx.Opening = append(tx.Opening, "BEGIN")
 	}
 	tx.Opening = append(tx.Opening, plan.SQL)
-	tx.IsolationLevel, tx.IsReadOnly = cmp.Or(plan.IsolationLevel, tx.IsolationLevel), tx.IsReadOnly || plan.IsReadOnly
+	tx.IsolationLevel, tx.IsReadOnly = cmp.Or(plan.IsolationLevel, tx.IsolationLevel), plan.ApplyAccessMode(tx.IsReadOnly)
 	return tx.checkReplayLimit()
+}
+
+// A transaction that becomes read-only after a write must still store the router's records at its commit.
+// PostgreSQL restores the access mode only at the end of a subtransaction, so the change runs in one.
+const (
+	createReadOnlySavepointSQL  = "SAVEPOINT pgrekey_read_only"
+	releaseReadOnlySavepointSQL = "RELEASE pgrekey_read_only"
+)
+
+func (tx *State[P]) hasWritableParent() bool {
+	return slices.ContainsFunc(tx.Commands, func(replayed Command) bool { return replayed.SQL == createReadOnlySavepointSQL })
+}
+
+// RestoreAccessMode precedes the commit. It undoes a SET TRANSACTION READ ONLY that followed a write.
+func (tx *State[P]) RestoreAccessMode(shards Shards[P]) error {
+	if !tx.hasWritableParent() {
+		return nil
+	}
+	tx.Commands = slices.DeleteFunc(tx.Commands, func(replayed Command) bool { return replayed.setsReadOnly })
+	return tx.RunOnPinned(shards, releaseReadOnlySavepointSQL)
 }
 
 // FindPinned returns the participant on shard, or the zero value.

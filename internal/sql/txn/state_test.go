@@ -119,7 +119,7 @@ var scenarios = map[string][]string{
 	"the replay has only the commands in effect": {
 		"BEGIN -> T", "SET m 1 -> T", "SAVEPOINT x -> T", "SET m 2 -> T", "SET m 3 -> T", "replay -> m=1, SAVEPOINT x, m=3, T",
 		"ROLLBACK_TO x -> T", "replay -> m=1, SAVEPOINT x, T", "SET m 4 -> T", "RELEASE x -> T",
-		"SET datestyle German -> T", "SET datestyle YMD -> T", "replay -> m=4, datestyle=German, datestyle=YMD, T",
+		"SET n 1 -> T", "SET n 2 -> T", "replay -> m=4, n=2, T",
 	},
 	"the replay has a limit": slices.Concat(
 		[]string{"BEGIN -> T"}, slices.Repeat([]string{"SAVEPOINT x -> T"}, 999), []string{"SAVEPOINT x -> 54000, E"}),

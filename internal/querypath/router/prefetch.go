@@ -1,0 +1,76 @@
+package router
+
+import (
+	"bytes"
+
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// A portal has the snapshot of its Bind, which reaches no shard. So if the client does not execute a read
+// before its next write or Sync, the router fetches the first row then, and keeps it for the first Execute.
+
+func (ps *portalSet) addPending(bound *portal) {
+	if count := len(ps.pending); count > 0 && (ps.pending[count-1].isStarted || ps.pending[count-1].statement == nil) {
+		ps.pending = ps.pending[:count-1]
+	}
+	ps.pending = append(ps.pending, bound)
+}
+
+func isPlainRead(plan *sqlroute.Plan) bool {
+	return (plan.Kind == sqlroute.KindRead || plan.Kind == sqlroute.KindAnyShard) && !plan.ChangesSettings() && !plan.ReadsSequence()
+}
+
+// prefetchBeforeStatement precedes each statement of the client.
+func (s *session) prefetchBeforeStatement(plan *sqlroute.Plan) error {
+	if len(s.portals.pending) == 0 || isPlainRead(plan) || plan.Kind == sqlroute.KindCommit || plan.Kind == sqlroute.KindRollback {
+		return nil
+	}
+	return s.prefetchPendingPortals()
+}
+
+func (s *session) prefetchPendingPortals() error {
+	pending := s.portals.pending
+	s.portals.pending = nil
+	for _, bound := range pending {
+		if bound.statement == nil || bound.isStarted || s.transaction.IsFailed || !isPlainRead(bound.statement.plan) {
+			continue
+		}
+		start := len(s.client.output)
+		s.execution = execution{portal: bound, rowLimit: 1, stepOptions: stepOptions{isPrefetch: true}}
+		bound.isStarted = true
+		err := s.executeStatement(&s.execution)
+		bound.prefetchedReply, s.client.output = bytes.Clone(s.client.output[start:]), s.client.output[:start]
+		if bound.releaseArguments(); err != nil {
+			s.portals.closePortal(bound)
+			return err
+		}
+		if err := s.client.memory.reserveBytes(s.request.ctx, &bound.memory, len(bound.prefetchedReply)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendPrefetchedReply answers the first Execute of a portal that has prefetchedReply.
+func (s *session) sendPrefetchedReply(executed *portal, rowLimit int) error {
+	reply := executed.prefetchedReply
+	executed.prefetchedReply = nil
+	executed.memory.Release()
+	if _, tag := cutCommandTag(reply); tag != nil || rowLimit == 1 {
+		s.client.output = append(s.client.output, reply...)
+		return nil
+	}
+	suspension := pgwire.AppendMessage(nil, pgwire.TypePortalSuspended)
+	s.client.output = append(s.client.output, bytes.TrimSuffix(reply, suspension)...)
+	isCursor := executed.cursor != nil
+	if err := s.executePortal(executed, max(0, rowLimit-1), false); err != nil || !isCursor {
+		return err
+	}
+	if preceding, tag := cutCommandTag(s.client.output); tag != nil { // The shard has counted the rows of the second fetch.
+		rowCount := parseRowCount(tag) + 1
+		s.client.output = preceding
+		s.client.sendCommandTag(formatCommandTag(selectCommandTag, rowCount))
+	}
+	return nil
+}

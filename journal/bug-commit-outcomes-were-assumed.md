@@ -1,0 +1,21 @@
+# The outcome of a commit was assumed
+
+Found by an independent tester (a model).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A trigger ran `SET LOCAL synchronous_commit = off`, and a failover lost acknowledged rows | The router set it only when it connected | The commit guard restores it, after the deferred triggers have run. A two-phase commit restores it for the session, whose value `COMMIT PREPARED` uses |
+| A draining router sent `57P01`, "had no effect", for a committed `INSERT` | The session ended between `Execute` and `Sync` | That `Sync` is answered. Any other `57P01` after an attempt to commit in the same request becomes `08007` |
+| `COMMIT` failed with `25006` after writes on two shards and `SET TRANSACTION READ ONLY` | The router writes its records in the client's transaction | The change of the mode runs in a savepoint, whose release restores the mode |
+| `statement_timeout` canceled the wait of `COMMIT PREPARED` for the standbys | A pooled connection had a default that the session lacked | A session applies the value of its own login. `transaction_timeout` is disabled too |
+| `INSERT 0 2` preceded the error of its commit | The implicit commit followed the last statement of a simple query | The tag is held back until the commit |
+
+A writable coordinator was considered for the third. It is not enough, because every participant stores tags.
+
+**Not fixed:** `pg_terminate_backend` on a backend that waits for its standbys exposes its commit for the rest of the read lease.
+Only a commit through the standbys after every read would prevent that.
+
+**Cost:** two more steps in the round trip of a `COMMIT`, and one to three in that of a two-phase commit. An autocommit write whose code can change the setting takes a second round trip. Not measured.
+
+**Tests:** `trigger-disables-synchronous-commit`, `drain-reports-57P01-for-committed-write`, `commit-fails-after-set-transaction-read-only`, `statement-timeout-exposes-commit-prepared`,
+`command-tag-precedes-failed-commit` and `router/clientsession_test.go`.

@@ -1,0 +1,19 @@
+# A session's state differed from that on one server
+
+Found by an independent tester (a model).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `SET DateStyle = ISO` reset the field order, and a wrong date was stored | The router keeps a setting's last value, which can be partial | It keeps the value that a shard reports |
+| A role outlasted `SET SESSION AUTHORIZATION DEFAULT` | Settings were treated as independent | That change includes one of `role` |
+| `BEGIN READ WRITE` stayed read-only | The flag was never cleared | The last access mode counts |
+| Two reads of a reference table at `REPEATABLE READ` differed | They took no lasting snapshot | They pin any shard provisionally. The first statement on a sharded table takes a new snapshot, and fails with `40001` if a reference table was written in between |
+
+Comparing the tables' contents in both snapshots was rejected, because it reads them whole and needs privileges on every column.
+Keeping both connections was rejected, because transactions that each wait for a second one exhaust a pool.
+
+**Not fixed:** a statement without tables, or on the catalogs, takes no lasting snapshot.
+
+**Cost:** such a transaction takes three more round trips, and fails after a write to any reference table, not only to one that it has read. Not measured.
+
+**Tests:** `datestyle-order-is-lost-and-wrong-date-stored`, `role-survives-session-authorization-reset`, `begin-read-write-stays-read-only`, `repeatable-read-*-reference-table*` and `router/clientsession_test.go`.
