@@ -1,14 +1,18 @@
 package etcdstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/config"
 )
 
@@ -19,10 +23,14 @@ import (
 const (
 	// identityFileName is an empty file beside the Raft log, which etcd ignores.
 	identityFileName = "identity"
+	// initializedFileName is an empty file beside it. It exists once the store has the settings.
+	initializedFileName = "initialized"
 	// The following files are in the node's directory.
 	diskIDFileName = "disk-id"
 	trustFileName  = "trust-disk"
 )
+
+const initializationPollInterval = 200 * time.Millisecond
 
 // TrustDisk lets the waiting controller of node vote with its disk although another member is absent. It does not affect a later process.
 func TrustDisk(node *config.Node) error {
@@ -66,6 +74,16 @@ func (m *Member) checkRecordedDisk() bool {
 	// A restore in place skips the identity file, which is unchanged, but not the last segment.
 	paths, _ := filepath.Glob(m.getLogPath("*.wal")) // Without a match, there is no proof.
 	return len(recordedID) > 0 && string(recordedID) == m.readDiskID() && len(paths) > 0 && fileutil.IsWrittenInPlace(paths[len(paths)-1])
+}
+
+// recordInitialization creates initializedFileName when the started member's own store has the settings.
+func (m *Member) recordInitialization(ctx context.Context) {
+	for ok := true; ok; ok = timeutil.Sleep(ctx, initializationPollInterval) == nil {
+		response, err := m.server.Load().Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(settingsKey), Serializable: true})
+		if err == nil && len(response.Kvs) > 0 && os.WriteFile(m.getLogPath(initializedFileName), nil, 0o600) == nil {
+			return
+		}
+	}
 }
 
 // invalidateDisk makes the next start join as a learner, which repairs a member that etcd rejects. It returns cause.

@@ -34,6 +34,7 @@ const (
 func (m *Member) GetStatus() MemberStatus {
 	status := MemberStatus{
 		Name: m.controller.Name, LogEnd: m.logEnd, HasUnreadableLog: m.hasUnreadableLog, CanForceNewCluster: m.node.CanForceNewCluster,
+		IsInitialized: fileutil.IsPresent(m.getLogPath(initializedFileName)),
 	}
 	if server := m.server.Load(); server != nil {
 		self := server.Server.Cluster().Member(server.Server.MemberID())
@@ -102,7 +103,8 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 	startTime, hasLoggedWait := time.Now(), false
 	for {
 		isDiskTrusted := fileutil.IsPresent(m.getNodePath(trustFileName))
-		switch mode := ChooseStartMode(m.GetStatus(), m.fetchOtherStatuses(ctx, client), isDiskTrusted); mode {
+		self, others := m.GetStatus(), m.fetchOtherStatuses(ctx, client)
+		switch mode := ChooseStartMode(self, others, isDiskTrusted); mode {
 		case StartFromDisk, StartAlone:
 			m.logger.Info("starting etcd from its disk", "mode", mode, "log_term", m.logEnd.Term, "log_index", m.logEnd.Index)
 			return m.startServer(m.node.Controllers, mode)
@@ -121,7 +123,7 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 			m.logger.Warn("cannot join etcd yet", "error", err)
 		case StartLater:
 			if time.Since(startTime) > waitLogDelay && !hasLoggedWait {
-				m.logger.Warn(m.describeWait())
+				m.logger.Warn(m.describeWait(self, others))
 				hasLoggedWait = true
 			}
 		}
@@ -132,7 +134,11 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 }
 
 // describeWait gives the cause of StartLater and its remedy. TrustDisk has no effect on an empty log.
-func (m *Member) describeWait() string {
+func (m *Member) describeWait(self MemberStatus, others []*MemberStatus) string {
+	if hasEmptyCluster(self, slices.DeleteFunc(others, func(other *MemberStatus) bool { return other == nil })) {
+		return "this etcd member's disk has a cluster, but the running controllers have begun an empty one, so it waits; " +
+			"restart them with their own disks, or run `pgrekey cluster restore` if those are lost"
+	}
 	if m.logEnd.isEmpty() {
 		return "this etcd member has no usable data, so it waits until the other controllers have a quorum or all of them answer without data; " +
 			"if only one controller still has its disk, restart that one once with --force-new-cluster"

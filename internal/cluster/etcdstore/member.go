@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,9 +92,12 @@ func (m *Member) IsLeader() bool {
 // Wait returns nil when ctx ends, or an error when the started member stops by itself.
 func (m *Member) Wait(ctx context.Context) error {
 	server := m.server.Load()
+	var tasks sync.WaitGroup
+	defer tasks.Wait() // Close must not overlap a read of the backend.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go m.limitPeerConnections(ctx)
+	tasks.Go(func() { m.recordInitialization(ctx) })
 	select {
 	case <-ctx.Done():
 		return nil

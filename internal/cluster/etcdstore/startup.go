@@ -28,6 +28,8 @@ type MemberStatus struct {
 	CanForceNewCluster bool `json:"can_force_new_cluster"`
 	// HasRecordedDisk is true if the member has not started yet, and its disk cannot be an old copy.
 	HasRecordedDisk bool `json:"has_recorded_disk"`
+	// IsInitialized is true if the member's store has the settings, which precede every shard.
+	IsInitialized bool `json:"is_initialized"`
 	// A running member is either voting or a learner.
 	IsVoting     bool `json:"is_voting"`
 	IsLearner    bool `json:"is_learner"`
@@ -64,6 +66,8 @@ func ChooseStartMode(self MemberStatus, others []*MemberStatus, isDiskTrusted bo
 	hasAllAnswers := !slices.Contains(others, nil)
 	answers := slices.DeleteFunc(slices.Clone(others), func(other *MemberStatus) bool { return other == nil })
 	switch {
+	case hasEmptyCluster(self, answers):
+		return StartLater
 	case slices.ContainsFunc(answers, func(other *MemberStatus) bool { return other.HasLeader }):
 		if self.HasRecordedDisk {
 			return StartFromDisk
@@ -89,6 +93,15 @@ func ChooseStartMode(self MemberStatus, others []*MemberStatus, isDiskTrusted bo
 	default:
 		return StartLater
 	}
+}
+
+// hasEmptyCluster reports whether the running members have begun a new, empty store, as after a start without their volumes.
+// Joining it would discard the disk of self, and voting in it would mix two logs.
+func hasEmptyCluster(self MemberStatus, others []*MemberStatus) bool {
+	return self.IsInitialized && !slices.ContainsFunc(others, func(other *MemberStatus) bool { return other.HasLeader && other.IsInitialized }) &&
+		slices.ContainsFunc(others, func(other *MemberStatus) bool {
+			return other.IsVoting && other.HasHadLeader && !other.IsInitialized
+		})
 }
 
 func isNeededForQuorum(self MemberStatus, others []*MemberStatus) bool {

@@ -18,6 +18,10 @@ func TestChooseStartMode(t *testing.T) {
 	leaderless := func() *status { return &status{IsVoting: true, HasHadLeader: true} }
 	forcing := func() *status { return &status{LogEnd: withLog(9).LogEnd, CanForceNewCluster: true} }
 	recorded := func(index uint64) *status { return &status{LogEnd: withLog(index).LogEnd, HasRecordedDisk: true} }
+	initialize := func(member *status) *status {
+		member.IsInitialized = true
+		return member
+	}
 	for name, test := range map[string]struct {
 		members       [3]*status // The second one starts.
 		isDiskTrusted bool
@@ -47,12 +51,15 @@ func TestChooseStartMode(t *testing.T) {
 		"a longer log is recorded":           {[3]*status{recorded(9), withLog(8), withLog(7)}, false, etcdstore.StartFromDisk},
 		"a longer log is a learner's": {[3]*status{{LogEnd: withLog(9).LogEnd, IsLearner: true}, withLog(8), withLog(9)},
 			false, etcdstore.StartFromDisk},
-		"another log is unreadable":  {[3]*status{{IsVoting: true}, empty(), {HasUnreadableLog: true}}, true, etcdstore.StartLater},
-		"unreadable beside a quorum": {[3]*status{leading(), {HasUnreadableLog: true}, nil}, false, etcdstore.StartAsLearner},
-		"forced, two disks lost":     {[3]*status{empty(), forcing(), {HasUnreadableLog: true}}, false, etcdstore.StartAlone},
-		"forced, one member absent":  {[3]*status{empty(), forcing(), nil}, true, etcdstore.StartLater},
-		"forced, another has data":   {[3]*status{empty(), forcing(), withLog(8)}, false, etcdstore.StartFromDisk},
-		"forced beside a quorum":     {[3]*status{leading(), forcing(), leading()}, false, etcdstore.StartAsLearner},
+		"initialized beside an empty cluster":   {[3]*status{leading(), initialize(recorded(9)), leading()}, true, etcdstore.StartLater},
+		"initialized beside an empty member":    {[3]*status{initialize(withLog(8)), initialize(withLog(9)), leaderless()}, true, etcdstore.StartLater},
+		"initialized beside a restored cluster": {[3]*status{initialize(leading()), initialize(withLog(9)), leading()}, false, etcdstore.StartAsLearner},
+		"another log is unreadable":             {[3]*status{{IsVoting: true}, empty(), {HasUnreadableLog: true}}, true, etcdstore.StartLater},
+		"unreadable beside a quorum":            {[3]*status{leading(), {HasUnreadableLog: true}, nil}, false, etcdstore.StartAsLearner},
+		"forced, two disks lost":                {[3]*status{empty(), forcing(), {HasUnreadableLog: true}}, false, etcdstore.StartAlone},
+		"forced, one member absent":             {[3]*status{empty(), forcing(), nil}, true, etcdstore.StartLater},
+		"forced, another has data":              {[3]*status{empty(), forcing(), withLog(8)}, false, etcdstore.StartFromDisk},
+		"forced beside a quorum":                {[3]*status{leading(), forcing(), leading()}, false, etcdstore.StartAsLearner},
 	} {
 		for index, member := range test.members {
 			if member != nil {
