@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // hasUnverifiedColumn reports whether the row hash of version 1 missed a detail of one of the table's columns.
@@ -26,6 +27,13 @@ func completeColumns(storedTables, presentTables []catalog.Table) []catalog.Tabl
 		table.Columns, table.HasTimeWriter = slices.Clone(table.Columns), presentTable.HasTimeWriter
 		table.HasUnloggedRows = presentTable.HasUnloggedRows
 		table.HasInsertCode, table.HasRestrictedWriter = presentTable.HasInsertCode, presentTable.HasRestrictedWriter
+		table.ForeignKeys = slices.Clone(table.ForeignKeys)
+		for index := range table.ForeignKeys {
+			foreignKey := &table.ForeignKeys[index]
+			foreignKey.IsUnvalidated = !slices.ContainsFunc(presentTable.ForeignKeys, func(present catalog.ForeignKey) bool {
+				return present.Name == foreignKey.Name && !present.IsUnvalidated
+			})
+		}
 		for columnIndex := range table.Columns {
 			column := &table.Columns[columnIndex]
 			if present := presentTable.FindColumn(column.Name); present != nil && present.TypeName == column.TypeName {
@@ -34,4 +42,16 @@ func completeColumns(storedTables, presentTables []catalog.Table) []catalog.Tabl
 		}
 	}
 	return tables
+}
+
+// markUncheckedKeys sets catalog.UniqueIndex.IsUnchecked in shardMap.Tables, whose elements must be copies.
+func markUncheckedKeys(shardMap *shardmap.Map) {
+	for tableIndex := range shardMap.Tables {
+		table := &shardMap.Tables[tableIndex]
+		table.UniqueIndexes = slices.Clone(table.UniqueIndexes)
+		for position := range table.UniqueIndexes {
+			index := &table.UniqueIndexes[position]
+			index.IsUnchecked = len(shardMap.Current.Shards) > 1 && !index.CoversKey(shardMap.Current.TableKeys[table.FormatName()])
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 )
 
@@ -21,7 +22,11 @@ func releaseIntervals(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Ma
 	return sequence.ReleaseIntervals(ctx, conn, shardMap.Sequences)
 }
 
-// ReadSequences returns the converted Sequences of the map of cluster.
+// readableSequencesQuery omits the sequences of other tools, which can have been created since the attachment.
+const readableSequencesQuery = `SELECT formatted_name FROM application_relation WHERE CASE WHEN relkind = 'S'
+	THEN has_schema_privilege(nspname, 'USAGE') AND has_sequence_privilege(oid, 'SELECT') END`
+
+// ReadSequences returns the converted Sequences of the map of cluster. It first advances them past the values that applications supplied.
 func ReadSequences(ctx context.Context, cluster *sequence.Cluster) ([]shardmap.Sequence, error) {
 	if cluster.Map.IsDetached {
 		return nil, nil
@@ -30,7 +35,11 @@ func ReadSequences(ctx context.Context, cluster *sequence.Cluster) ([]shardmap.S
 	shards := make([]sequence.ShardStates, len(names))
 	err := cluster.RunOnPrimaries(ctx, names, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		return postgres.RunRestricted(ctx, conn, func(restricted *pgx.Conn) error {
-			states, err := sequence.ReadStates(ctx, restricted)
+			sequenceNames, err := introspect.QueryCatalog(ctx, restricted, readableSequencesQuery, pgx.RowTo[string])
+			var states []sequence.State
+			if err == nil && len(sequenceNames) > 0 {
+				states, err = sequence.ReadStates(ctx, restricted, sequenceNames...)
+			}
 			shards[slices.Index(names, shard)] = sequence.ShardStates{Shard: shard, States: states}
 			return err
 		})
@@ -42,5 +51,19 @@ func ReadSequences(ctx context.Context, cluster *sequence.Cluster) ([]shardmap.S
 	for _, problem := range upgraded.Errors {
 		slog.Warn("the next move will be refused", "error", problem.Error())
 	}
-	return upgraded.Sequences, nil
+	return upgraded.Sequences, skipStoredValues(ctx, *cluster, upgraded.Sequences)
+}
+
+// skipStoredValues is needed because the routers of release 0.1.0 advanced no sequence. A move's first cut does the same for its new shards.
+func skipStoredValues(ctx context.Context, cluster sequence.Cluster, sequences []shardmap.Sequence) error {
+	cluster.Map = new(*cluster.Map)
+	cluster.Map.Sequences = sequences
+	shards := cluster.Map.GetServingLayout().Shards
+	if move := cluster.Map.Move; move.IsFencedByRange() && move.HasMovedRanges() {
+		shards = slices.Concat(cluster.Map.Current.Shards, move.Target.Shards)
+	}
+	if len(shards) == 1 { // The shard's own indexes refuse a duplicate.
+		return nil
+	}
+	return cluster.SkipStoredValues(ctx, shards)
 }

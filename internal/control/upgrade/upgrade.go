@@ -81,6 +81,7 @@ func ReadCatalogs(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (
 func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs) {
 	shardMap.FormatVersion = shardmap.FormatVersion
 	shardMap.Tables = completeColumns(shardMap.Tables, catalogs.tables)
+	markUncheckedKeys(shardMap)
 	if shardMap.Move != nil {
 		shardMap.Move.SchemaSum = catalogs.schemaSum
 		shardMap.Move.IsVerified = shardMap.Move.IsVerified && !slices.ContainsFunc(shardMap.Tables, hasUnverifiedColumn)

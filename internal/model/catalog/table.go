@@ -95,6 +95,8 @@ type UniqueIndex struct {
 	IsInherited bool `json:"is_inherited,omitempty"`
 	// IsAssumed is true for a generated key whose supplied values the routers do not check, because of --assume-unique.
 	IsAssumed bool `json:"is_assumed,omitempty"`
+	// IsUnchecked is true until the next plan for an index without the shard key that release 0.1.0 accepted. Two shards can have one value.
+	IsUnchecked bool `json:"is_unchecked,omitempty"`
 }
 
 // ForeignKey describes a foreign key constraint.

@@ -39,6 +39,7 @@ func (d *difference) deriveSchema() ([]string, error) {
 	d.next.schema = &shardmap.Schema{}
 	d.deriveTables()
 	d.markAssumedKeys()
+	d.markUncheckedKeys()
 	for layoutIndex, layout := range d.shardMap.WithSchema(d.previous.schema).ListLayouts() {
 		keys := shardmap.LayoutKeys{TableKeys: d.deriveKeys(layout)}
 		for _, index := range layout.Lookups {
@@ -108,6 +109,19 @@ func (d *difference) markAssumedKeys() {
 					index.IsAssumed = earlierIndex.IsAssumed
 				}
 			}
+		}
+	}
+}
+
+// markUncheckedKeys keeps catalog.UniqueIndex.IsUnchecked when an index or one of its columns is renamed.
+func (d *difference) markUncheckedKeys() {
+	for _, table := range d.next.schema.Tables {
+		earlier := d.earlierTables[table.FormatName()]
+		for position := range table.UniqueIndexes {
+			index := &table.UniqueIndexes[position]
+			index.IsUnchecked = earlier != nil && slices.ContainsFunc(earlier.UniqueIndexes, func(other catalog.UniqueIndex) bool {
+				return other.IsUnchecked && (other.Name == index.Name || slices.Equal(other.Expressions, index.Expressions))
+			})
 		}
 	}
 }

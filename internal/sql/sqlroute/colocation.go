@@ -28,7 +28,7 @@ func listLocators(tables []catalog.Table) map[*catalog.Table][]locator {
 		table := &tables[tableIndex]
 		for index, key := range table.UniqueIndexes {
 			isTotal := len(key.Columns) == len(key.Expressions) && key.Predicate == "" && key.Operators == nil
-			if isTotal && !key.IsExclusion && !key.IsDeferrable && !table.IsReference {
+			if isTotal && !key.IsExclusion && !key.IsDeferrable && !key.IsUnchecked && !table.IsReference {
 				locators[table] = append(locators[table], locator{&table.UniqueIndexes[index], key.Columns})
 			}
 		}
