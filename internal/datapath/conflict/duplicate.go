@@ -14,7 +14,11 @@ import (
 )
 
 // SaveDuplicates durably replaces the rows of the move of schema in fence.DuplicateTable with the shard's parked rows.
+// It fails, and saves nothing, while a parked row has no conflict: the applier has yet to move that row back.
 func SaveDuplicates(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	if err := checkAllConflict(ctx, conn, schema); err != nil {
+		return err
+	}
 	layoutID := schema.RangeLayout.ID
 	statements := []string{fmt.Sprintf("DELETE FROM %s WHERE layout_id = %d", fence.DuplicateTable, layoutID)}
 	for _, table := range schema.Tables {
@@ -26,4 +30,23 @@ func SaveDuplicates(ctx context.Context, conn *pgx.Conn, schema *change.Schema) 
 			fence.DuplicateTable, layoutID, sqltext.QuoteLiteral(table.QuotedName), strings.Join(pairs, ", "), table.FormatParkedName()))
 	}
 	return postgres.ExecuteDurably(conn.PgConn(), func() error { return conn.PgConn().Exec(ctx, strings.Join(statements, ";\n")).Close() })
+}
+
+func checkAllConflict(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	batch := &pgx.Batch{}
+	for _, table := range schema.Tables {
+		conditions := []string{"true"}
+		for _, index := range table.UniqueIndexes {
+			conditions = append(conditions, "NOT EXISTS (SELECT "+table.FormatConflictSource(&index, "parked.")+")")
+		}
+		query := fmt.Sprintf("SELECT EXISTS (SELECT FROM %s AS parked WHERE %s)", table.FormatParkedName(), strings.Join(conditions, " AND "))
+		batch.Queue(query).QueryRow(func(row pgx.Row) error {
+			var isWaiting bool
+			if err := row.Scan(&isWaiting); err != nil || !isWaiting {
+				return err
+			}
+			return fmt.Errorf("table %s has parked rows without a conflict, which the applier has not moved back yet", table.QuotedName)
+		})
+	}
+	return conn.SendBatch(ctx, batch).Close()
 }

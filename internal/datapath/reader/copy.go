@@ -36,10 +36,12 @@ type Backfill interface {
 type keylessSnapshot struct {
 	session    *bulkread.Session
 	visibility *bulkread.Visibility
+	// ranges has the copied ranges. A cut can give the shard others before the snapshot is taken.
+	ranges shardmap.RangeSet
 }
 
 // openKeylessSnapshot returns nil if every table has a key.
-func (r *Reader) openKeylessSnapshot(ctx context.Context) (*keylessSnapshot, error) {
+func (r *Reader) openKeylessSnapshot(ctx context.Context, ranges shardmap.RangeSet) (*keylessSnapshot, error) {
 	if !slices.ContainsFunc(r.Schema.Tables, (*change.Table).IsKeyless) {
 		return nil, nil
 	}
@@ -52,12 +54,12 @@ func (r *Reader) openKeylessSnapshot(ctx context.Context) (*keylessSnapshot, err
 		bulkread.CloseSessions(ctx, session)
 		return nil, err
 	}
-	return &keylessSnapshot{session: session, visibility: visibility}, nil
+	return &keylessSnapshot{session: session, visibility: visibility, ranges: ranges}, nil
 }
 
 // containsChange reports whether the copy has the effect of next. s may be nil.
 func (s *keylessSnapshot) containsChange(table *change.Table, transactionID uint32, next *change.Change) bool {
-	return s != nil && table.IsKeyless() && s.visibility.Contains(transactionID, next.Position.LSN)
+	return s != nil && table.IsKeyless() && s.ranges.Contains(next.Range) && s.visibility.Contains(transactionID, next.Position.LSN)
 }
 
 // checkKeylessCopy returns an error that wraps errGap if an earlier Reader left the copy of a keyless table incomplete.

@@ -182,6 +182,10 @@ func compareFirstValues(left, right *State) int {
 
 // findUnusedValue returns the lowest value above those that the shard has issued. A client may use Increment values for each of them.
 func (s *State) findUnusedValue() int64 {
+	// An exhausted shard is at the final value of its present class, and can have issued higher ones of an earlier class.
+	if s.IsCalled && s.Stage == StageInterleaved && s.LastValue > s.MaxValue-s.Stride {
+		return max(addSaturating(s.MaxValue, 1), addSaturating(s.LastValue, s.Increment))
+	}
 	if s.IsCalled {
 		return addSaturating(s.LastValue, s.Increment)
 	}
