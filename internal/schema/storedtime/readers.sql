@@ -26,7 +26,12 @@ UNION ALL
 SELECT kind, nspname, name::text, pg_get_userbyid(relowner), 'CREATE OR REPLACE' || substr(sql, length('CREATE '))
 FROM (SELECT 'rule', rulename, ev_class, pg_get_ruledef(oid) FROM pg_rewrite
       WHERE ev_class >= 16384 AND ev_type <> '1' AND concat(ev_qual, ev_action) ~ (TABLE time_node)
-      UNION ALL SELECT 'trigger', tgname, tgrelid, pg_get_triggerdef(oid) FROM pg_trigger
+      UNION ALL SELECT 'trigger', tgname, tgrelid, concat(pg_get_triggerdef(oid),
+          -- The replacement enables the trigger on every partition.
+          (SELECT string_agg(format('; ALTER TABLE ONLY %s %s TRIGGER %I', relid,
+                   CASE clone.tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE REPLICA' END, clone.tgname), '' ORDER BY relid::text)
+           FROM pg_partition_tree(pg_trigger.tgrelid) JOIN pg_trigger AS clone ON clone.tgrelid = relid
+           WHERE clone.tgname = pg_trigger.tgname AND clone.tgenabled <> 'O')) FROM pg_trigger
       WHERE tgenabled = 'O' AND tgconstraint = 0 AND tgparentid = 0 AND tgqual::text ~ (TABLE time_node)
 ) AS code (kind, name, relation_oid, sql) JOIN application_relation ON application_relation.oid = relation_oid
 ORDER BY 5
