@@ -97,14 +97,17 @@ func (m *Monitor) monitorServer(ctx context.Context, s server, database string) 
 }
 
 func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+2*commitProbeTimeout)
 	defer cancel()
-	result, err := readProbe(ctx, conn)
-	if group := m.View.GetState().Groups[s.shard]; err != nil || group == nil || !result.isNewerThan(group, s.address) {
+	readCtx, cancelRead := context.WithTimeout(ctx, probeTimeout)
+	defer cancelRead()
+	result, err := readProbe(readCtx, conn)
+	seen := m.View.GetState().Groups[s.shard]
+	if err != nil || seen == nil || !m.mustRecord(ctx, seen, s.address, &result) {
 		return err
 	}
 	group, err := m.Store.UpdateGroup(ctx, s.shard, func(group *shardmap.Group) error {
-		if !result.isNewerThan(group, s.address) {
+		if group.Term != seen.Term || !slices.Contains(group.Attachment.Addresses, s.address) {
 			return errUnchanged
 		}
 		attachment := group.Attachment
@@ -119,13 +122,21 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server) err
 	return err
 }
 
-// isNewerThan reports whether the server at address has replaced the primary of group, or is that primary with another quorum.
-func (p *probe) isNewerThan(group *shardmap.Group, address string) bool {
-	attachment := group.Attachment
+// mustRecord reports whether the server at address has replaced the primary of group, or is that primary with another quorum.
+func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address string, result *probe) bool {
+	attachment, database := group.Attachment, m.View.GetState().Settings.Database
 	index := slices.Index(attachment.Addresses, address)
-	return index >= 0 && p.SystemID == attachment.SystemID && (p.Timeline > attachment.Timeline ||
-		p.Timeline == attachment.Timeline && index == group.PrimaryIndex &&
-			p.computeRequiredStandbyCount(attachment) != attachment.SynchronousStandbyCount)
+	canCommit := func(serverIndex int) bool {
+		return canCommitThroughStandbys(ctx, m.Connector, attachment, serverIndex, database)
+	}
+	switch {
+	case index < 0 || result.SystemID != attachment.SystemID || result.Timeline < attachment.Timeline:
+		return false
+	case index == group.PrimaryIndex:
+		return result.Timeline > attachment.Timeline || result.computeRequiredStandbyCount(attachment) != attachment.SynchronousStandbyCount
+	}
+	// Two promotions can choose the same timeline. A standby that is promoted beside a working primary, as in a drill, replaces nothing.
+	return (result.Timeline > attachment.Timeline || canCommit(index)) && !canCommit(group.PrimaryIndex)
 }
 
 // computeRequiredStandbyCount keeps a primary that has become asynchronous without a waiver from releasing changes, which stops the cuts.

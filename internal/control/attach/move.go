@@ -72,6 +72,9 @@ func CheckMove(ctx context.Context, installation *postgres.Installation, connect
 			if err := i.checkPatroni(ctx, conn, targetState.Groups[shard]); err != nil {
 				return err
 			}
+			if err := i.checkNoOtherMove(ctx, conn, shard); err != nil {
+				return err
+			}
 			return i.checkTarget(ctx, conn, shard, expected)
 		})
 		if err != nil {
@@ -118,6 +121,9 @@ func (i *Inspector) checkSource(ctx context.Context, conn *pgx.Conn, state *shar
 			return err
 		}
 		i.checkFailover(group, primary)
+		if err := i.checkNoOtherMove(ctx, conn, group.Name); err != nil {
+			return err
+		}
 		probes, errs := i.probeServers(ctx, group)
 		for index, server := range probes {
 			if errs[index] == nil {
@@ -137,6 +143,18 @@ func (i *Inspector) checkSource(ctx context.Context, conn *pgx.Conn, state *shar
 	for _, name := range names {
 		i.addProblem(group.Name, fmt.Sprintf("role %q could no longer log in to a router", name),
 			"list it with its password in the roles of --targets")
+	}
+	return err
+}
+
+// checkNoOtherMove refuses a server that another cluster's move uses. Slots and replication origins belong to a server, and have equal names.
+func (i *Inspector) checkNoOtherMove(ctx context.Context, conn *pgx.Conn, shard string) error {
+	rows, _ := conn.Query(ctx, "SELECT DISTINCT database::text FROM pg_replication_slots WHERE slot_name ^@ $1 AND database <> current_database()",
+		spareslot.StreamPrefix)
+	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for _, database := range databases {
+		i.addProblem(shard, fmt.Sprintf("database %q of the same server has the replication slot of another move", database),
+			"retire or abort that move first")
 	}
 	return err
 }

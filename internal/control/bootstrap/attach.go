@@ -238,9 +238,20 @@ func (a *attachment) storeGroups(ctx context.Context) error {
 	return nil
 }
 
-// updateShards replaces what can change without moving a row. The key function may be omitted.
+// isTargetOfMove reports whether the first of servers has an address of the first attached shard of the running move.
+func isTargetOfMove(state *shardmap.State, servers *shardmap.ServerSet) bool {
+	move := state.Map.Move
+	return move != nil && state.IsAttached(move.Target) && len(servers.Attachments) > 0 &&
+		state.Groups[move.Target.Shards[0]].Attachment.SharesAddress(&servers.Attachments[0])
+}
+
+// updateShards replaces what can change without moving a row, in the current layout or in the target of a move.
+// The key function may be omitted.
 func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (err error) {
 	current, servers := stored.Map.Current, a.request.Servers
+	if isTargetOfMove(stored, servers) {
+		current = stored.Map.Move.Target
+	}
 	if !stored.IsAttached(current) || len(servers.Attachments) != len(current.Shards) || servers.Database != stored.Map.Database {
 		return ErrAlreadyInitialized
 	}
@@ -254,11 +265,14 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 	}
 	for _, group := range a.groups {
 		previous := stored.Groups[group.Name].Attachment
-		isListed := func(address string) bool { return slices.Contains(previous.Addresses, address) }
-		if group.Attachment.SystemID != previous.SystemID || group.Attachment.Timeline < previous.Timeline ||
-			!slices.ContainsFunc(group.Attachment.Addresses, isListed) {
+		if group.Attachment.SystemID != previous.SystemID || !group.Attachment.SharesAddress(previous) ||
+			group.Attachment.Timeline < previous.Timeline && !a.inspector.CanCommit(ctx, group) {
 			return fmt.Errorf("the DSN of shard %s leads to another shard or to a deposed primary; keep the order of the shards, "+
 				"and at least one of %v", group.Name, previous.Addresses)
+		}
+		if group.Attachment.Timeline > previous.Timeline && !a.inspector.CanCommit(ctx, group) && a.inspector.CanCommit(ctx, stored.Groups[group.Name]) {
+			return fmt.Errorf("server %s of shard %s was promoted beside a primary that still commits; make it a standby, or omit it",
+				group.Attachment.Addresses[group.PrimaryIndex], group.Name)
 		}
 		group.Attachment.AgentHost = previous.AgentHost
 	}

@@ -31,6 +31,11 @@ type ServerSet struct {
 	Roles       []auth.Role  `json:"roles"`
 }
 
+// SharesAddress reports whether a and other list a common server.
+func (a *Attachment) SharesAddress(other *Attachment) bool {
+	return slices.ContainsFunc(a.Addresses, func(address string) bool { return slices.Contains(other.Addresses, address) })
+}
+
 // GetLogin returns the administrator of an attached group, or nil for a managed one.
 func (g *Group) GetLogin() *auth.Login {
 	if g.Attachment == nil {

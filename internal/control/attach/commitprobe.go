@@ -1,0 +1,39 @@
+package attach
+
+import (
+	"context"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+)
+
+// commitProbeTimeout is what a silent former primary adds to the detection of a failover.
+const commitProbeTimeout = time.Second
+
+// canCommitThroughStandbys reports whether the server at serverIndex of attachment is a primary
+// whose synchronous standbys acknowledge a commit, which a deposed primary's do not.
+func canCommitThroughStandbys(ctx context.Context, connector *postgres.Connector, attachment *shardmap.Attachment, serverIndex int,
+	database string,
+) bool {
+	ctx, cancel := context.WithTimeout(ctx, commitProbeTimeout)
+	defer cancel()
+	conn, err := connector.WithLogin(&attachment.Login).Connect(ctx, attachment.Addresses[serverIndex], database)
+	if err != nil {
+		return false
+	}
+	defer conn.Close(ctx)
+	result, err := readProbe(ctx, conn)
+	if err != nil || result.Timeline == 0 || result.SystemID != attachment.SystemID || result.countSynchronousStandbys() == 0 ||
+		result.ConnectedStandbyCount < result.countSynchronousStandbys() {
+		return false
+	}
+	_, err = fence.EmitBarrier(ctx, conn)
+	return err == nil
+}
+
+// CanCommit reports whether the primary of group commits through its synchronous standbys.
+func (i *Inspector) CanCommit(ctx context.Context, group *shardmap.Group) bool {
+	return canCommitThroughStandbys(ctx, i.connector, group.Attachment, group.PrimaryIndex, i.database)
+}
