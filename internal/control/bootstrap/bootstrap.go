@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -89,7 +91,7 @@ func (s *Session) InitializeCluster(ctx context.Context, request *Request) error
 	}
 	err = s.runOnShards(ctx, layout.Shards, func(ctx context.Context, conn *pgx.Conn, _ string, shardIndex int) error {
 		if shardIndex > 0 {
-			if err := s.copyReferenceRows(ctx, conn, shardMap); err != nil {
+			if err := runWithoutReplicaTriggers(ctx, conn, func() error { return s.copyReferenceRows(ctx, conn, shardMap) }); err != nil {
 				return err
 			}
 		}
@@ -102,7 +104,7 @@ func (s *Session) InitializeCluster(ctx context.Context, request *Request) error
 		if err := storedtime.InstallWrappers(ctx, conn, shardMap.Tables); err != nil {
 			return err
 		}
-		return fence.DeleteMisplacedRows(ctx, conn, shardMap, layout.Shards[shardIndex])
+		return runWithoutReplicaTriggers(ctx, conn, func() error { return fence.DeleteMisplacedRows(ctx, conn, shardMap, layout.Shards[shardIndex]) })
 	})
 	if err != nil {
 		return err
@@ -110,7 +112,7 @@ func (s *Session) InitializeCluster(ctx context.Context, request *Request) error
 	return s.storeFirstMap(ctx, shardMap)
 }
 
-// storeFirstMap writes shardMap, and then deletes the groups of failed attempts.
+// storeFirstMap writes shardMap, and then deletes the groups and the hosts of failed attempts.
 // Agents delete no instance before there is a map, so until then those groups must keep their ports.
 func (s *Session) storeFirstMap(ctx context.Context, shardMap *shardmap.Map) error {
 	_, err := s.store.UpdateMap(ctx, func(stored *shardmap.Map) error {
@@ -123,6 +125,11 @@ func (s *Session) storeFirstMap(ctx context.Context, shardMap *shardmap.Map) err
 	for name, group := range s.View.GetState().Groups {
 		if err == nil && group.LayoutID < shardMap.Current.ID {
 			err = s.store.DeleteGroup(ctx, name)
+		}
+	}
+	for _, host := range s.listRemovedHosts(ctx) {
+		if err == nil {
+			err = s.store.DeleteHost(ctx, host)
 		}
 	}
 	if err == nil {
@@ -157,6 +164,9 @@ func (s *Session) createShards(ctx context.Context, request *Request) (*shardmap
 		return nil, err
 	}
 	layout := &shardmap.Layout{ID: 1, Hosts: request.Hosts}
+	if removedHosts := s.listRemovedHosts(ctx); len(removedHosts) > 0 && len(layout.Hosts) == 0 {
+		layout.Hosts = slices.DeleteFunc(slices.Sorted(maps.Keys(state.Hosts)), func(host string) bool { return slices.Contains(removedHosts, host) })
+	}
 	for _, group := range state.Groups {
 		layout.ID = max(layout.ID, group.LayoutID+1)
 	}

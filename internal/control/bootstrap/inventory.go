@@ -12,6 +12,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
+	"github.com/pgrekey/pgrekey/internal/cluster/config"
 	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
 	"github.com/pgrekey/pgrekey/internal/model/maprestore"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -31,6 +32,18 @@ func (s *Session) registerHosts(ctx context.Context) (*shardmap.State, error) {
 		}
 	}
 	return s.store.LoadState(ctx)
+}
+
+// listRemovedHosts returns the stored hosts that the configuration file no longer has, and whose agents do not answer.
+func (s *Session) listRemovedHosts(ctx context.Context) []string {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(s.View.GetState().Hosts)), func(name string) bool {
+		return slices.ContainsFunc(s.node.Hosts, func(host config.Host) bool { return host.Name == name })
+	})
+	if len(names) == 0 {
+		return nil
+	}
+	inventories := s.fetchInventories(ctx)
+	return slices.DeleteFunc(names, func(name string) bool { return inventories[name] != nil })
 }
 
 // fetchInventories returns the inventory of each agent that answers, by host name.

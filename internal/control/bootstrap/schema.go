@@ -3,10 +3,14 @@ package bootstrap
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/schema/storedtime"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 // grantsQuery returns the statements that give the role $1 the application's tables and sequences, and let it create schemas.
@@ -54,12 +58,34 @@ func (s *Session) applySchema(ctx context.Context, conn *pgx.Conn, address strin
 	} else if err != nil {
 		return fmt.Errorf("the schema failed (%w); correct it and run the command again: %s", err, script.formatFailure(standardError.String()))
 	}
+	if err := removeDumpedFence(ctx, conn); err != nil {
+		return err
+	}
 	for _, query := range []string{grantsQuery, ownersQuery} {
 		if err := executeGenerated(ctx, conn, query, s.node.Credentials.ApplicationUser); err != nil {
 			return fmt.Errorf("give the tables to the application role: %w", err)
 		}
 	}
 	return nil
+}
+
+// removeDumpedFence removes the schema pgrekey that the dump of a shard contains, whose epoch and ranges are another map's.
+func removeDumpedFence(ctx context.Context, conn *pgx.Conn) error {
+	epoch, hasRanges, err := fence.ReadEpoch(ctx, conn)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows): // The dump has no data.
+	case err != nil:
+		return fmt.Errorf("the schema is refused, because the name of its schema pgrekey is reserved: %w", err)
+	case hasRanges:
+		return errors.New("the schema is refused: its schema pgrekey is that of a retired shard or of one in a move, " +
+			"whose rows can be stale; dump a serving shard while no move is running")
+	case epoch == 0:
+		return nil
+	}
+	if err := storedtime.RemoveWrappers(ctx, conn); err != nil {
+		return err
+	}
+	return fence.UninstallSchema(ctx, conn)
 }
 
 // executeGenerated runs the statements that query returns, if any.

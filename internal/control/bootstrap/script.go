@@ -49,15 +49,19 @@ func ParseScript(content []byte) (*Script, error) {
 	if bytes.IndexByte(content, 0) >= 0 {
 		return nil, errors.New("it contains NUL bytes; pass an uncompressed SQL script in UTF-8")
 	}
-	script := &Script{SQL: strings.ReplaceAll(string(content), "\r\n", "\n")}
-	if strings.Trim(commentPattern.ReplaceAllString(script.SQL, ""), " \t\r\n;") == "" {
+	normalized := strings.ReplaceAll(string(content), "\r\n", "\n")
+	script := &Script{SQL: normalized}
+	if bytes.Count(content, []byte("\r\n")) < bytes.Count(content, []byte("\n")) { // The line ends are LF, so a CR can be part of a value.
+		script.SQL = string(content)
+	}
+	if strings.Trim(commentPattern.ReplaceAllString(normalized, ""), " \t\r\n;") == "" {
 		return nil, errors.New("it has no statement; pass a SQL script that creates the tables")
 	}
-	if line := connectPattern.FindString(script.SQL); line != "" {
+	if line := connectPattern.FindString(normalized); line != "" {
 		return nil, fmt.Errorf("it switches to another database with `%s`; dump one database without --create", line)
 	}
-	createdRoles := listRoles(roleCreationPattern, script.SQL)
-	usedRoles := append(listRoles(roleUsePattern, script.SQL), listRoles(defaultPrivilegesPattern, script.SQL)...)
+	createdRoles := listRoles(roleCreationPattern, normalized)
+	usedRoles := append(listRoles(roleUsePattern, normalized), listRoles(defaultPrivilegesPattern, normalized)...)
 	slices.Sort(usedRoles)
 	script.Roles = slices.DeleteFunc(slices.Compact(usedRoles), func(role string) bool {
 		return slices.Contains(createdRoles, role) || slices.Contains(roleKeywords, role)
