@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/cli/localcluster"
 	"github.com/pgrekey/pgrekey/internal/cluster/config"
 	"github.com/pgrekey/pgrekey/internal/control/api"
 	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
@@ -65,6 +66,9 @@ func (f *clientFlags) loadClient() (*config.Client, error) {
 		return nil, errors.New("name the cluster with exactly one of --data-dir, --config and --endpoints")
 	}
 	node, err := config.LoadNode(configPath, "")
+	if err == nil && f.dataDirectory != "" {
+		err = localcluster.CheckOwnership(f.dataDirectory, node.Cluster)
+	}
 	if err != nil {
 		return nil, err
 	}

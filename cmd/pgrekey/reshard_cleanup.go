@@ -11,13 +11,13 @@ func newCleanupCommand(newCommand reshardFactory) *cobra.Command {
 	var isConfirmed bool
 	command := newCommand("cleanup", "Delete the shards that a retirement or an abort has closed",
 		func(ctx context.Context, r *reshardInvocation) error {
-			shards, err := r.client.DeleteRetiredShards(ctx, true)
+			shards, err := r.client.DeleteRetiredShards(ctx, nil)
 			if err == nil && len(shards) > 0 && !isConfirmed {
 				err = r.confirmAction(ctx, fmt.Sprintf("Delete %d retired shards (%s to %s) with all their data?",
 					len(shards), shards[0], shards[len(shards)-1]))
 			}
 			if err == nil && len(shards) > 0 {
-				_, err = r.client.DeleteRetiredShards(ctx, false)
+				_, err = r.client.DeleteRetiredShards(ctx, shards)
 			}
 			switch {
 			case err != nil:

@@ -33,7 +33,7 @@ var entryNames = []string{nodesDirectoryName, logsDirectoryName, credentialsFile
 // manifest records what a local cluster was created with.
 type manifest struct {
 	FormatVersion int `yaml:"format_version"`
-	// IsInitialized is false until the first `up` has succeeded.
+	// IsInitialized is false until the first `up` has stored the map.
 	IsInitialized   bool     `yaml:"is_initialized"`
 	ShardCount      int      `yaml:"shard_count"`
 	ReplicaCount    int      `yaml:"replica_count"`

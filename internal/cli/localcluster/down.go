@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -46,11 +47,7 @@ func StopCluster(path string) error {
 
 // listProcesses returns the pids of the supervisor, its children and the postmasters.
 func (d dataDirectory) listProcesses() []int {
-	children := []child{d.getSupervisor()}
-	if node, err := d.loadNode(); err == nil {
-		children = append(children, d.listChildren(node.Cluster)...)
-	}
-	pids, _ := process.List(buildChildFilter(children)) // stopProcesses reports the same error.
+	pids, _ := process.List(d.isOwnProcess) // stopProcesses reports the same error.
 	for _, instance := range d.listInstances() {
 		if pid := instance.FindPostmasterPID(); pid != 0 {
 			pids = append(pids, pid)
@@ -59,28 +56,26 @@ func (d dataDirectory) listProcesses() []int {
 	return pids
 }
 
-func buildChildFilter(children []child) func(commandLine string) bool {
-	return func(commandLine string) bool {
-		return slices.ContainsFunc(children, func(c child) bool { return c.hasCommandLine(commandLine) })
+// isOwnProcess accepts the supervisor and every child. It does not read the configuration, which can be invalid or lack a running node.
+func (d dataDirectory) isOwnProcess(commandLine string) bool {
+	if arguments := strings.Split(commandLine, "\x00"); len(arguments) > 5 && slices.Contains(childRoles, arguments[1]) {
+		return d.getChild(arguments[1], arguments[5]).hasCommandLine(commandLine)
 	}
+	return d.getSupervisor().hasCommandLine(commandLine)
 }
 
 func (d dataDirectory) stopProcesses() error {
-	if err := stopChildren(d.getSupervisor()); err != nil {
+	if err := stopChildren(d.getSupervisor().hasCommandLine); err != nil {
 		return err
 	}
-	// Without a readable configuration, no supervisor has started anything.
-	if node, err := d.loadNode(); err == nil {
-		if err := stopChildren(d.listChildren(node.Cluster)...); err != nil {
-			return err
-		}
+	if err := stopChildren(d.isOwnProcess); err != nil {
+		return err
 	}
 	return stopInstances(d.listInstances())
 }
 
-// stopChildren returns when none of children is running.
-func stopChildren(children ...child) error {
-	isChild := buildChildFilter(children)
+// stopChildren returns when no process that isChild accepts is running.
+func stopChildren(isChild func(commandLine string) bool) error {
 	signals := []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT}
 	for startTime := time.Now(); ; signals = nil {
 		if time.Since(startTime) > childExitTimeout {

@@ -37,12 +37,17 @@ func (d dataDirectory) getSupervisor() child {
 	return child{name: supervisorName, arguments: []string{"cluster", "supervise", "--data-dir", string(d)}}
 }
 
+// childRoles has the subcommands that the supervisor runs.
+var childRoles = []string{"controller", "agent", "router"}
+
+func (d dataDirectory) getChild(role, name string) child {
+	return child{name: name, arguments: []string{role, "--config", d.getPath(config.ClusterFileName), "--name", name}}
+}
+
 // listChildren returns the processes that the supervisor runs.
 func (d dataDirectory) listChildren(cluster *config.Cluster) []child {
 	var children []child
-	add := func(role, name string) {
-		children = append(children, child{name: name, arguments: []string{role, "--config", d.getPath(config.ClusterFileName), "--name", name}})
-	}
+	add := func(role, name string) { children = append(children, d.getChild(role, name)) }
 	for _, controller := range cluster.Controllers {
 		add("controller", controller.Name)
 	}
@@ -121,7 +126,9 @@ func SuperviseProcesses(ctx context.Context, path, executable string, logger *sl
 	// PostgreSQL shuts down by itself when its data directory is gone.
 	cancel()
 	tasks.Wait()
-	return stopChildren(children...)
+	return stopChildren(func(commandLine string) bool {
+		return directory.isOwnProcess(commandLine) && !directory.getSupervisor().hasCommandLine(commandLine)
+	})
 }
 
 func (d dataDirectory) superviseChild(ctx context.Context, executable string, c child, pid int, logger *slog.Logger) {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,10 +13,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/cluster/config"
 	"github.com/pgrekey/pgrekey/internal/control/bootstrap"
+	"github.com/pgrekey/pgrekey/internal/model/placement"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
@@ -31,7 +34,7 @@ const (
 )
 
 // StartCluster creates or restarts the cluster that options names, and returns when its routers answer.
-// If it fails, it stops what it started, and it deletes a cluster that it was creating.
+// If it fails, it stops what it started, and it deletes a cluster that it was creating and that has no map yet.
 func StartCluster(ctx context.Context, options *Options) error {
 	if _, err := os.Stat(options.DataDirectory); errors.Is(err, fs.ErrNotExist) {
 		if err := options.validateOptions(); err != nil {
@@ -51,21 +54,58 @@ func StartCluster(ctx context.Context, options *Options) error {
 	}
 	defer lockFile.Close()
 	stored, err := directory.readManifest()
+	if err == nil && !stored.IsInitialized {
+		if err := directory.resolveFirstStart(ctx, options.Executable, stored); err != nil {
+			return fmt.Errorf("an earlier first start was interrupted, and may have stored data in %s; "+
+				"remove the cause or delete the directory: %w", directory, err)
+		}
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = directory.checkUnused()
 	case err == nil && stored.IsInitialized:
 		return directory.restartCluster(ctx, options, stored)
 	case err == nil:
-		err = directory.destroyCluster() // An earlier first start was killed.
+		err = directory.destroyCluster() // An earlier first start was killed before it had stored the map.
 	}
 	if err != nil {
 		return err
 	}
-	if err := directory.createCluster(ctx, options); err != nil {
-		return errors.Join(err, directory.destroyCluster())
+	created := options.buildManifest()
+	if err = directory.createCluster(ctx, options, created); err == nil {
+		return nil
+	} else if created.IsInitialized {
+		return errors.Join(err, directory.stopProcesses())
 	}
-	return nil
+	return errors.Join(err, directory.destroyCluster())
+}
+
+// resolveFirstStart starts the processes of an interrupted first start, and marks stored as initialized if they have a map.
+// Such a cluster has kept running, and can have taken writes.
+func (d dataDirectory) resolveFirstStart(ctx context.Context, executable string, stored *manifest) error {
+	if !fileutil.IsPresent(d.getPath(logsDirectoryName)) && len(d.listInstances()) == 0 { // No process has started.
+		return nil
+	}
+	node, err := d.loadNode()
+	if err != nil {
+		return err
+	}
+	errResolved := errors.New("the map was read")
+	err = d.startCluster(ctx, node, executable, func(_ context.Context, session *bootstrap.Session) error {
+		if session.View.GetState().Map == nil {
+			return errResolved
+		}
+		return cmp.Or(d.markInitialized(stored), errResolved)
+	})
+	if errors.Is(err, errResolved) {
+		return nil
+	}
+	return err
+}
+
+func (d dataDirectory) markInitialized(stored *manifest) error {
+	stored.IsInitialized = true
+	return config.WriteYAML(d.getPath(manifestFileName), stored)
 }
 
 func (d dataDirectory) destroyCluster() error {
@@ -75,7 +115,7 @@ func (d dataDirectory) destroyCluster() error {
 	return d.removeEntries()
 }
 
-func (d dataDirectory) createCluster(ctx context.Context, options *Options) error {
+func (d dataDirectory) createCluster(ctx context.Context, options *Options, created *manifest) error {
 	if err := options.validateOptions(); err != nil {
 		return err
 	}
@@ -89,18 +129,17 @@ func (d dataDirectory) createCluster(ctx context.Context, options *Options) erro
 	if err != nil {
 		return err
 	}
-	err = d.startCluster(ctx, node, options.Executable, func(ctx context.Context, session *bootstrap.Session) error {
+	return d.startCluster(ctx, node, options.Executable, func(ctx context.Context, session *bootstrap.Session) (err error) {
 		if options.Attach != nil {
-			return options.Attach(ctx, session)
+			err = options.Attach(ctx, session)
+		} else {
+			err = session.InitializeCluster(ctx, &options.Request)
 		}
-		return session.InitializeCluster(ctx, &options.Request)
+		if err != nil {
+			return err
+		}
+		return d.markInitialized(created)
 	})
-	if err != nil {
-		return err
-	}
-	created := options.buildManifest()
-	created.IsInitialized = true
-	return config.WriteYAML(d.getPath(manifestFileName), created)
 }
 
 func (d dataDirectory) restartCluster(ctx context.Context, options *Options, stored *manifest) error {
@@ -147,6 +186,10 @@ func (d dataDirectory) restartCluster(ctx context.Context, options *Options, sto
 				"or change the layout with `pgrekey reshard`",
 				d, len(current.Shards), strings.Join(current.KeyColumns, ", "))
 		}
+		// After a retirement, the flags can be those of the first layout, whose keys are not recorded.
+		if err := placement.CheckTableKeys(state.Map.Tables, options.TableKeys, current); err != nil && current.ID == 1 {
+			return fmt.Errorf("%w in %s; omit the flag, or change the layout with `pgrekey reshard`", err, d)
+		}
 		return bootstrap.WaitUntilReady(ctx, session.View, session.Connector, listServingShards(state.Map))
 	})
 	if err != nil && len(runningPIDs) == 0 {
@@ -171,6 +214,9 @@ func (d dataDirectory) startCluster(ctx context.Context, node *config.Node, exec
 	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if err := CheckOwnership(string(d), node.Cluster); err != nil {
+		return err
+	}
 	checkFailure := d.newFailureCheck(node)
 	pids, err := findPIDs(d.getSupervisor())
 	if err == nil && len(pids) == 0 {

@@ -127,8 +127,8 @@ func describeResync(request workflow.ResyncRequest) string {
 
 func describeResolve(rowID string) string { return "reshard conflicts resolve --delete-row " + rowID }
 
-func describeCleanup(isDryRun bool) string {
-	if isDryRun {
+func describeCleanup(confirmedShards []string) string {
+	if len(confirmedShards) == 0 {
 		return ""
 	}
 	return "reshard cleanup"

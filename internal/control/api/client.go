@@ -112,8 +112,8 @@ func (c *Client) ResolveConflict(ctx context.Context, rowID string) (*conflict.R
 }
 
 // DeleteRetiredShards is workflow.Workflow.DeleteRetiredShards.
-func (c *Client) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]string, error) {
-	return sendCommand[[]string](ctx, c, cleanupPath, planTimeout, isDryRun)
+func (c *Client) DeleteRetiredShards(ctx context.Context, confirmedShards []string) ([]string, error) {
+	return sendCommand[[]string](ctx, c, cleanupPath, planTimeout, confirmedShards)
 }
 
 // sendCommand reads the status first, which finds a live controller and the epoch that the command refers to.

@@ -15,16 +15,17 @@ import (
 
 // DeleteRetiredShards deletes the servers and data of every shard that no layout
 // in use has, and returns their names. The servers of an attached shard stay as they are.
-// If isDryRun is true it only returns the names.
-func (w *Workflow) DeleteRetiredShards(ctx context.Context, isDryRun bool) ([]string, error) {
+// It deletes only those in confirmedShards. If that is empty, it only returns the names of all.
+func (w *Workflow) DeleteRetiredShards(ctx context.Context, confirmedShards []string) ([]string, error) {
 	state, err := w.loadState(ctx)
 	if err != nil {
 		return nil, err
 	}
 	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool { return state.Map.FindLayout(shard) != nil })
-	if isDryRun {
-		return retired, nil
+	if err := checkNotStale(state.Map); err != nil || len(confirmedShards) == 0 {
+		return retired, err
 	}
+	retired = slices.DeleteFunc(retired, func(shard string) bool { return !slices.Contains(confirmedShards, shard) })
 	for _, shard := range retired {
 		if err := w.waitForAttachedTransactions(ctx, state, shard); err != nil {
 			return nil, fmt.Errorf("shard %s: %w", shard, err)

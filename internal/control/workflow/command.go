@@ -39,6 +39,9 @@ func (w *Workflow) recordCommand(ctx context.Context, seenEpoch int64, update fu
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	_, err := w.Store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
+		if err := checkNotStale(shardMap); err != nil {
+			return err
+		}
 		if shardMap.CommandEpoch > seenEpoch {
 			return fmt.Errorf("another command was recorded after epoch %d", seenEpoch)
 		}

@@ -108,8 +108,8 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 	}
 	if move := state.Map.Move; move != nil && !isEnding(move) &&
 		len(move.Target.Shards) == request.ShardCount && slices.Equal(move.Target.KeyColumns, request.KeyColumns) {
-		if request.Saved != nil && !request.Saved.HasRangesOf(move.Target) || !move.Target.MatchesHosts(request.Hosts) {
-			return nil, refuseSecondMove(move)
+		if err := checkRepeatedStart(state, request); err != nil {
+			return nil, newRefusalError("%w: %w", err, refuseSecondMove(move))
 		}
 		return nil, nil
 	}

@@ -60,7 +60,11 @@ func (w *Workflow) LocateTenant(ctx context.Context, value string) (*TenantLocat
 		Shards: move.Target.ListShards(ranges), IsSearched: move.Phase == shardmap.PhaseStreaming, Neighbors: []string{},
 	}
 	if location.IsSearched {
-		err = d.searchRanges(ctx, move.Target, location, ids)
+		err = d.searchRanges(ctx, move.Target, location, ids, location.Shards, d.runOnReaders)
+	}
+	// Standbys and followers lag, so only the owners can prove that the value has no row.
+	if err == nil && location.IsSearched && !location.HasRows && !location.IsSampled {
+		err = d.searchRanges(ctx, move.Target, location, ids, slices.Concat(state.Map.Current.Shards, location.Shards), d.runOnRestrictedPrimaries)
 	}
 	return location, err
 }
@@ -69,7 +73,7 @@ func (w *Workflow) LocateTenant(ctx context.Context, value string) (*TenantLocat
 func (d *driver) computeTenantInterval(ctx context.Context, shardMap *shardmap.Map, value string) (ids keyspace.Interval, _ error) {
 	var key keyspace.Key
 	for _, tableKey := range shardMap.Move.Target.TableKeys {
-		if len(tableKey.Columns) > 0 {
+		if len(tableKey.Columns) > len(key.Columns) { // A shorter key has only the first of the value's ids.
 			key = tableKey
 		}
 	}
@@ -105,14 +109,16 @@ func formatKeyType(keyType keyspace.Type) string {
 	}
 }
 
-// searchRanges sets the fields of location that describe rows. The new shards have them in either role.
-func (d *driver) searchRanges(ctx context.Context, target *shardmap.Layout, location *TenantLocation, tenantIDs keyspace.Interval) error {
+// searchRanges sets the fields of location that describe rows, from shards. The new shards have the rows in either role.
+func (d *driver) searchRanges(ctx context.Context, target *shardmap.Layout, location *TenantLocation, tenantIDs keyspace.Interval,
+	shards []string, runOnShards func(context.Context, []string, shardFunc) error,
+) error {
 	spanIDs := keyspace.Interval{
 		First: target.GetInterval(location.Span.First).First, Last: target.GetInterval(location.Span.First + location.Span.Count - 1).Last,
 	}
 	neighbors := map[string]bool{}
 	var mutex sync.Mutex
-	err := d.runOnReaders(ctx, location.Shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+	err := runOnShards(ctx, shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
 		tables, pageFraction, err := listSearchedTables(ctx, conn, target)
 		if err != nil {
 			return err
@@ -142,8 +148,12 @@ func (d *driver) searchRanges(ctx context.Context, target *shardmap.Layout, loca
 		}
 		return nil
 	})
-	location.Neighbors = append(location.Neighbors, slices.Sorted(maps.Keys(neighbors))...)
+	location.Neighbors = append([]string{}, slices.Sorted(maps.Keys(neighbors))...)
 	return err
+}
+
+func (d *driver) runOnRestrictedPrimaries(ctx context.Context, shards []string, run shardFunc) error {
+	return d.runOnPrimaries(ctx, shards, runRestricted(run))
 }
 
 // listSearchedTables returns the tables with a key column and with pages, and the fraction of their pages to read.

@@ -68,6 +68,8 @@ type driver struct {
 	passedBounds sequence.Bounds
 	parity       parityState
 	mapCopies    copyBarrier
+	// checkedShards has the shards that compareEpochs has read.
+	checkedShards map[string]bool
 }
 
 // step advances the move of a map by one unit.
@@ -85,13 +87,14 @@ type waitingError struct{ error }
 
 // Run drives moves and ends migrations until ctx ends.
 func (w *Workflow) Run(ctx context.Context) {
-	d := &driver{Workflow: w}
+	d := &driver{Workflow: w, checkedShards: map[string]bool{}}
 	d.mapCopies.primaries = w.getPrimaries(&d.connections)
 	defer d.connections.CloseConnections(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.resolveMigrations(ctx) })
 	d.upgradeFormats(ctx)
+	tasks.Go(func() { w.detectStaleMap(ctx) })
 	tasks.Go(func() { w.recordOutcomes(ctx) })
 	tasks.Go(func() { w.paceHosts(ctx) })
 	tasks.Go(func() { w.advanceCopyVerifications(ctx) })
@@ -172,7 +175,13 @@ func (d *driver) runStep(ctx context.Context, shardMap *shardmap.Map) {
 	if isHeldByMigration(shardMap) {
 		next = (*driver).waitForMigration
 	}
-	err := next(d, stepCtx, shardMap)
+	err := checkNotStale(shardMap)
+	if shardMap.Move.Cut == nil { // A cut holds writes, and the shards refuse the steps of an old one.
+		err = d.compareEpochs(stepCtx, shardMap, d.checkedShards)
+	}
+	if err == nil {
+		err = next(d, stepCtx, shardMap)
+	}
 	if stepCtx.Err() != nil {
 		return
 	}

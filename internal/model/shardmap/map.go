@@ -27,6 +27,8 @@ type Map struct {
 	Roles []auth.Role `json:"roles,omitempty"`
 	// IsDetached is true from the start of `cluster detach` of the current layout until the next `cluster attach`.
 	IsDetached bool `json:"is_detached,omitempty"`
+	// StaleReason is not empty once a shard has shown a later epoch. Only a restore replaces such a map.
+	StaleReason string `json:"stale_reason,omitempty"`
 	// SchemaVersion is the ID of the last migration that changed the schema, or 0.
 	SchemaVersion int64 `json:"schema_version,omitempty"`
 	// Migration is nil unless a migration is running.
