@@ -83,8 +83,10 @@ func (s *Session) InitializeCluster(ctx context.Context, request *Request) error
 	shardMap := &shardmap.Map{FormatVersion: shardmap.FormatVersion, Epoch: 1, Database: Database, LastLayoutID: layout.ID}
 	var sequenceScripts []string
 	err = s.runOnShards(ctx, layout.Shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string, _ int) (err error) {
-		sequenceScripts, err = completeMap(ctx, conn, shardMap, request)
-		return err
+		if sequenceScripts, err = completeMap(ctx, conn, shardMap, request); err != nil {
+			return err
+		}
+		return fence.InstallSchema(ctx, conn, shardMap, layout.Shards[0]) // copyReferenceRows reads with its functions.
 	})
 	if err != nil {
 		return err
@@ -94,9 +96,9 @@ func (s *Session) InitializeCluster(ctx context.Context, request *Request) error
 			if err := runWithoutReplicaTriggers(ctx, conn, func() error { return s.copyReferenceRows(ctx, conn, shardMap) }); err != nil {
 				return err
 			}
-		}
-		if err := fence.InstallSchema(ctx, conn, shardMap, layout.Shards[shardIndex]); err != nil {
-			return err
+			if err := fence.InstallSchema(ctx, conn, shardMap, layout.Shards[shardIndex]); err != nil {
+				return err
+			}
 		}
 		if _, err := conn.Exec(ctx, sequenceScripts[shardIndex]); err != nil {
 			return fmt.Errorf("interleave the sequences: %w", err)

@@ -6,6 +6,7 @@ const (
 	CodeReferenceChange = "PR030"
 	// CodeNewReferenceCopies marks the INFO message by which the leader includes the new shards before the map does.
 	CodeNewReferenceCopies = "PR039"
-	// ApplyReferenceChanges runs on every other shard. Its parameter is the JSON array of the changes.
-	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json)"
+	// ApplyReferenceChanges runs on every other shard. It needs the authorization of a row move.
+	// Its parameters are the JSON array of the changes, and whether the statement's triggers can use a sharded table.
+	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json, $2::boolean)"
 )

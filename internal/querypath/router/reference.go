@@ -2,6 +2,8 @@ package router
 
 import (
 	"errors"
+	"strconv"
+	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -63,10 +65,12 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 	if err := step.participants[0].runCommands(fence.FormatReferenceWriteEnd(len(changes))); err != nil || len(changes) == 0 {
 		return err
 	}
-	bound := bindInternalWrite(fencesql.ApplyReferenceChanges, changes)
-	copies := &execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute, holdsReferenceLock: true}}
-	copies.repeatsNotifications = e.portal.statement.plan.GetEffects().HasOverridableNotify
+	effects := e.portal.statement.plan.GetEffects()
+	bound := bindInternalCall(fencesql.ApplyReferenceChanges, "["+strings.Join(changes, ",")+"]", strconv.FormatBool(effects.HasShardedReferenceCode))
+	copies := &execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute, holdsReferenceLock: true, rowMove: &rowMoveStep{}}}
+	copies.repeatsNotifications = effects.HasOverridableNotify
 	_, err = w.steps.runStep(copies)
+	omitContext(err)
 	if err == nil && step.conflicts.hasParkedRows && !hasSameOwners(step.shardMap.Move, copies.shardMap.Move) {
 		return newRetryableError("a cutover changed the owner of rows that refer to the reference table while the statement ran")
 	}
@@ -75,8 +79,20 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 			"so a row cannot refer to a later one: %v", err).
 			AddHint("Put referenced rows first, or defer the constraint.")
 	}
+	if pgwire.GetCode(err) == codeInsufficientPrivilege {
+		return pgwire.NewError(codeNotSupported, "the other shards store the changed rows of reference tables with the client's privileges: %v", err).
+			AddHint("Grant the role that privilege.")
+	}
 	if violation, isFound := errors.AsType[*pgwire.Error](err); isFound && violation.DataTypeName != "" {
 		return explainCheckViolation(err)
 	}
 	return err
+}
+
+// omitContext removes the context from the error of a statement whose parameter has whole rows.
+// log_parameter_max_length_on_error puts it there, and the client may not be allowed to read every column.
+func omitContext(err error) {
+	if serverError, isFound := errors.AsType[*pgwire.Error](err); isFound {
+		serverError.Where = ""
+	}
 }

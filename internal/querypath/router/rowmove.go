@@ -154,6 +154,7 @@ func (m *rowMove) storeRows(rows []sqlroute.MovedRow) (remaining []sqlroute.Move
 	}
 	step := &execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute, rowMove: options}}
 	if _, err := m.steps.runStep(step); err != nil {
+		omitContext(err)
 		return nil, err
 	}
 	m.destinations[step.participants[0].shard] = true

@@ -243,5 +243,5 @@ func TestRun_DividedWrites(t *testing.T) {
 	require.NoError(t, copyRows("nodes", 30000, func(id int) string { return fmt.Sprint(id, 29998+id%2, c.findCustomer(id%2), 1) }))
 	requireCode(t, "23503", copyRows("nodes", 1, func(int) string { return "-1 -2 1 1" }))
 	requireCode(t, "0A000", copyRows("regions", 40000, func(id int) string { return fmt.Sprint(id, 39999) }))
-	requireCode(t, "0A000", copyRows("regions", 2, func(id int) string { return fmt.Sprint(id, 1) }))
+	require.NoError(t, copyRows("regions", 2, func(id int) string { return fmt.Sprint(id, 1) }))
 }

@@ -51,6 +51,7 @@ var definitions = []string{
 	evaluationSQL,
 	dumpSQL,
 	referenceSQL,
+	referenceCopySQL,
 	rowMoveSQL,
 	rowMoveOwnersSQL,
 	generatedKeySQL,

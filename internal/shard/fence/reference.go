@@ -16,6 +16,9 @@ import (
 //go:embed reference.sql
 var referenceSQL string
 
+//go:embed referencecopy.sql
+var referenceCopySQL string
+
 // FormatReferenceWriteStart returns the statement that precedes the client's on the leader. move may be nil.
 func FormatReferenceWriteStart(move *shardmap.Move) string {
 	if move != nil && move.Phase == shardmap.PhasePreparing {
@@ -53,11 +56,16 @@ func formatReferenceTriggers(table *catalog.Table, isInMove bool) string {
 	for _, column := range table.PrimaryKey {
 		keyColumns = append(keyColumns, sqltext.QuoteLiteral(column))
 	}
-	return statements + fmt.Sprintf(`;
-		CREATE OR REPLACE TRIGGER pgrekey_report_reference_change AFTER INSERT OR UPDATE OR DELETE ON %[1]s
-			FOR EACH ROW WHEN (%[2]s IN ('leader', 'finished')) EXECUTE FUNCTION pgrekey.report_reference_change(%[3]s);
+	for _, event := range []struct{ name, rows string }{{"insert", "NULL, NEW"}, {"update", "OLD, NEW"}, {"delete", "OLD, NULL"}} {
+		statements += fmt.Sprintf(`; CREATE OR REPLACE TRIGGER pgrekey_report_reference_%s AFTER %[1]s ON %s FOR EACH ROW
+			WHEN (CASE WHEN %s <> '' THEN pgrekey.report_reference_row(%s, ARRAY[%s]::text[], %s) END)
+			EXECUTE FUNCTION pgrekey.report_reference_change()`,
+			event.name, name, referenceRole, sqltext.QuoteLiteral(name), strings.Join(keyColumns, ", "), event.rows)
+	}
+	// Format version 1 had the dropped trigger.
+	return statements + fmt.Sprintf(`; DROP TRIGGER IF EXISTS pgrekey_report_reference_change ON %[1]s;
 		CREATE OR REPLACE TRIGGER "~pgrekey_copy_reference_row" BEFORE INSERT OR UPDATE OR DELETE ON %[1]s
-			FOR EACH ROW WHEN (%[2]s = 'copy') EXECUTE FUNCTION pgrekey.copy_reference_row()`, name, referenceRole, strings.Join(keyColumns, ", "))
+			FOR EACH ROW WHEN (%[2]s = 'copy') EXECUTE FUNCTION pgrekey.copy_reference_row()`, name, referenceRole)
 }
 
 // IsReferenceLeader reports whether the shard of conn, which is in ownLayout, is the leader during the move to rangeLayout.

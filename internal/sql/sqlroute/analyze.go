@@ -38,6 +38,7 @@ type analyzer struct {
 	readsReferenceTable  bool
 	writesReferenceTable bool
 	hasLockingClause     bool
+	locksReferenceTable  bool
 	skipsLocked          bool
 	usesCatalog          bool
 	callsNextval         bool
@@ -223,6 +224,7 @@ func (a *analyzer) analyzeSelect(statement *pg.SelectStmt, outer *scope) queryLe
 			read.enclosingWhereClause = &statement.WhereClause
 		}
 	}
+	a.inspectReferenceLocks(statement, level)
 	a.analyzeWhere(level, &statement.WhereClause)
 	grouping := slices.Concat(statement.DistinctClause, statement.GroupClause, statement.WindowClause)
 	a.analyzeExpressions(level, slices.Concat(statement.TargetList, grouping, modifiers, []*pg.Node{statement.HavingClause})...)

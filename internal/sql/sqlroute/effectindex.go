@@ -143,6 +143,8 @@ func (i *effectIndex) addCode(code *CodeEffects, table *catalog.Table, fired fir
 	if column := table.FindColumn(code.Name); code.Kind == defaultKind && column != nil && !column.IsGenerated {
 		fired.defaultOf = code.Name
 	}
+	fired.effects.HasShardedReferenceCode = table.IsReference &&
+		(code.UnsafeCause != "" || slices.ContainsFunc(code.Uses, func(use TableUse) bool { return !use.Table.IsReference }))
 	for _, event := range code.Events {
 		key := tableEvent{table.GetRootName(), event}
 		i.ofEvent[key] = append(i.ofEvent[key], fired)

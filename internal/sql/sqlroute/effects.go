@@ -22,6 +22,8 @@ type Effects struct {
 	ReadsSequenceState bool
 	// CanCatchLockTimeout is true if stored code has an exception handler for SQLSTATE 55P03.
 	CanCatchLockTimeout bool
+	// HasShardedReferenceCode is true if a trigger or rule of a reference table can use a sharded table.
+	HasShardedReferenceCode bool
 	// ReadsCursorView is true if the statement reads pg_cursors.
 	ReadsCursorView bool
 	// ReadSettings has the settings that are read by name, and LocalSettings those that stored code sets for the transaction.
@@ -106,6 +108,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	e.CanInsertRows, e.CanDeleteRows = e.CanInsertRows || other.CanInsertRows, e.CanDeleteRows || other.CanDeleteRows
 	e.HasUnknownCode = e.HasUnknownCode || other.HasUnknownCode
 	e.CanCatchLockTimeout = e.CanCatchLockTimeout || other.CanCatchLockTimeout
+	e.HasShardedReferenceCode = e.HasShardedReferenceCode || other.HasShardedReferenceCode
 	e.ReadsSequenceState = e.ReadsSequenceState || other.ReadsSequenceState
 	e.readsDate, e.ReadsTimeSetting = e.readsDate || other.readsDate, e.ReadsTimeSetting || other.ReadsTimeSetting
 	e.timeCheckedTables = appendDistinct(e.timeCheckedTables, other.timeCheckedTables...)

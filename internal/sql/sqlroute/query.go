@@ -106,6 +106,8 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	switch {
 	case a.writesReferenceTable:
 		return p.analyzeReferenceWrite(a)
+	case a.locksReferenceTable:
+		return newRefusal("Use FOR SHARE, or update the row.", "a row lock on a reference table would exist on only one shard")
 	case a.writeCount > 0:
 		p.Kind, p.query.suppliedKeys = KindWrite, a.suppliedKeys
 		p.query.addAssignments(statement, a)
