@@ -5,6 +5,7 @@ Found by an independent tester (a model).
 | How it showed | Cause | Fix |
 |---|---|---|
 | JDBC read 0 after `ALTER COLUMN TYPE bigint` | `Parse` followed by `Bind` stored no description to compare with | Every named statement is described at `Parse` |
+| After a move, JDBC's `updateRow` wrote another column | The new shards lacked the dropped columns, and so numbered the others differently | They create and drop those columns |
 | A cached `SELECT *` swapped two columns after `SET search_path` | The description was compared only at a new schema version | It is also compared after a new search path |
 | A cursor returned its transaction's later writes | `Bind` reaches no shard | The router fetches the first row before the next write or `Sync` |
 | A backend grew by 50 kB for each read with a row limit, and `ALTER TABLE` failed with `55006` | Only suspended portals were closed | Completed ones are closed too |
@@ -14,8 +15,9 @@ Found by an independent tester (a model).
 Pinning a cursor's connection was rejected. asyncpg's `fetchrow` leaves a suspended portal, so its plain reads would cause two-phase commits and lock timeouts.
 
 **Not fixed:** a portal that locks rows or calls `nextval` takes its snapshot at its first `Execute`.
+Attached shards, and those that an earlier version created, can still number their columns differently. Translating the numbers would miss the clients' catalog queries.
 
 **Cost:** one round trip for each named statement that is prepared and bound together, and for a portal that is bound ahead. Not measured.
 
-**Tests:** `jdbc-reads-zero-after-column-type-change`, `prepared-statement-swaps-columns-after-search-path-change`, `cursor-*`, `row-limit-portals-leak-on-shard`,
+**Tests:** `jdbc-*`, `TestCreateTables_KeepsColumnNumbers`, `prepared-statement-swaps-columns-after-search-path-change`, `cursor-*`, `row-limit-portals-leak-on-shard`,
 `finished-portal-blocks-alter-table`, `now-in-range-constant-is-frozen` and `router/clientsession_test.go`.

@@ -25,9 +25,9 @@ const (
 	// advisorySettingsSQL keeps the server from ending the connection of the locks while the client works on another; see timeout.go.
 	advisorySettingsSQL = "SET statement_timeout = 0; SET idle_session_timeout = 0; SET " + idleInTransactionSetting + " = 0;" +
 		disableTransactionTimeoutSQL
-	// advisoryStateSQL returns whether the connection holds a lock, and whether that has one of pgrekey's classes.
+	// advisoryStateSQL returns whether the connection holds a lock, whether that has one of pgrekey's classes, and mirrorKeysSQL.
 	advisoryStateSQL = `SELECT pg_catalog.count(*) > 0,
-		coalesce(pg_catalog.bool_or(objsubid = 2 AND classid BETWEEN 1380339267 AND 1380339299), false)
+		coalesce(pg_catalog.bool_or(objsubid = 2 AND classid BETWEEN 1380339267 AND 1380339299), false), ` + mirrorKeysSQL + `
 		FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()`
 )
 
@@ -49,6 +49,8 @@ type advisoryLocks struct {
 	lockHolder *participant
 	// savepointCount is the number of the client's open savepoints that the transaction of lockHolder has too.
 	savepointCount int
+	// heldKeys has the last result of mirrorKeysSQL.
+	heldKeys map[string]bool
 }
 
 // executeAdvisoryCall runs a statement with Plan.AdvisoryScope.
@@ -75,7 +77,7 @@ func (a *advisoryLocks) executeAdvisoryCall(e *execution) error {
 	for ; pgwire.GetCode(err) == codeLockNotAvailable && !a.transaction.Effective.HasLockTimeout; err = a.attemptAdvisoryCall(e) {
 		a.client.output = a.client.output[:outputStart]
 	}
-	if stateErr := a.releaseUnusedLockHolder(); stateErr != nil {
+	if stateErr := a.releaseUnusedLockHolder(e.portal.statement.plan.AdvisoryScope); stateErr != nil {
 		a.client.output = a.client.output[:outputStart]
 		return stateErr
 	}
@@ -122,8 +124,8 @@ func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 	return err
 }
 
-// releaseUnusedLockHolder returns the connection of the advisory locks to the pool if it holds none.
-func (a *advisoryLocks) releaseUnusedLockHolder() error {
+// releaseUnusedLockHolder returns the connection of the advisory locks to the pool if it holds none after a call of scope.
+func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope) error {
 	values, err := a.lockHolder.connection.Query(advisoryStateSQL)
 	switch {
 	case err != nil:
@@ -133,6 +135,7 @@ func (a *advisoryLocks) releaseUnusedLockHolder() error {
 	case values[0] == "f":
 		a.releaseHolder()
 	}
+	a.recordHeldLocks(values[2], scope == sqlroute.ScopeTransaction)
 	return nil
 }
 
@@ -180,7 +183,11 @@ func (a *advisoryLocks) rollBackLocks() {
 
 // releaseLocks runs sql, and returns the connection to the pool if no lock remains.
 func (a *advisoryLocks) releaseLocks(sql string) {
-	if values, err := a.lockHolder.connection.Query(sql + "; " + advisoryStateSQL); err == nil && values[0] == "f" {
+	values, err := a.lockHolder.connection.Query(sql + "; " + advisoryStateSQL)
+	if err != nil {
+		return
+	}
+	if a.recordHeldLocks(values[2], false); values[0] == "f" {
 		a.releaseHolder()
 	}
 }
@@ -195,5 +202,5 @@ func (a *advisoryLocks) dropAdvisoryLocks() {
 
 func (a *advisoryLocks) releaseHolder() {
 	a.lockHolder.releaseConnection()
-	a.lockHolder, a.shards.advisoryLockShard = nil, ""
+	a.lockHolder, a.shards.advisoryLockShard, a.heldKeys = nil, "", nil
 }

@@ -163,6 +163,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	b.fenceArguments.encodeValues(e.shardMap.Epoch, &target.Destination)
 	b.queuePrologue(e, p, target)
 	p.watchOtherConnections(e, b.router.readClock())
+	b.transaction.queueLockMirrors(p)
 	b.transaction.queueIdleTimeout(e, p)
 	b.transaction.queueIsolation(p, e.portal.statement.plan)
 	b.transaction.clock.queueTime(e, p)

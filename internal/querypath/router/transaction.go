@@ -13,6 +13,8 @@ type transaction struct {
 	clock             transactionClock
 	identity          backendIdentity
 	referenceSnapshot referenceSnapshot
+	// mirrorKeys has the transaction-level advisory locks, oldest first; see advisorymirror.go.
+	mirrorKeys []string
 	// migration is nil unless the transaction has run DDL.
 	migration *sessionMigration
 	// hasVisibleConflict is true if a statement has reported fence.CodeVisibleConflict.

@@ -30,6 +30,9 @@ func (s *Schema) addOmittedState(ctx context.Context, conn *pgx.Conn) (err error
 	for _, statement := range statements {
 		s.PostData = append(s.PostData, Statement{Kind: KindOther, SQL: statement})
 	}
+	if err := s.addDroppedColumns(ctx, conn); err != nil {
+		return err
+	}
 	var versions map[string]string
 	err = conn.QueryRow(ctx, "SELECT json_object_agg(extname, extversion) FROM pg_extension").Scan(&versions)
 	s.setExtensionVersions(versions)
