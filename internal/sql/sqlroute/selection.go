@@ -129,6 +129,7 @@ func (a *analyzer) rewriteForSelection(statement *pg.Node, top *scope, merge *me
 		isConstant := func(item *pg.Node) bool { return item.GetSortBy().Node.GetAConst() != nil }
 		selection.TargetList, selection.SortClause = nil, slices.DeleteFunc(selection.SortClause, isConstant)
 		walkNodes(removeLockingClause, statement)
+		walkNodes(removeViewPrivilegeCheck, statement)
 	}
 	identity := pg.MakeResTargetNodeWithNameAndVal("pgrekey_row", a.parseExpression(step.identitySQL), 0)
 	selection.TargetList = append(selection.TargetList, identity)

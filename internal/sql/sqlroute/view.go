@@ -151,6 +151,14 @@ func (a *analyzer) addViewPrivilegeCheck(view expandedView) {
 	addConjunct(clauses[0], a.parseExpression("NOT EXISTS (SELECT FROM "+name+" AS "+privilegeCheckAlias+" WHERE false)"))
 }
 
+// removeViewPrivilegeCheck is the visitor for a statement that must not lock, because the check has the locking clause of its view.
+func removeViewPrivilegeCheck(node *pg.Node) bool {
+	if statement := node.GetSelectStmt(); statement != nil && isViewPrivilegeCheck(statement) {
+		statement.FromClause = nil
+	}
+	return true
+}
+
 // isViewPrivilegeCheck reports whether statement is the subquery of addViewPrivilegeCheck, which reads no row.
 func isViewPrivilegeCheck(statement *pg.SelectStmt) bool {
 	condition := statement.WhereClause.GetAConst().GetBoolval()
