@@ -7,12 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/control/workflow"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
-	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
@@ -241,7 +241,10 @@ func TestWorkflow_TriggerCannotWriteAFollowerRow(t *testing.T) {
 	f.runRequest(shardmap.CommandVerify, 0)
 	_, err := f.conns[f.layouts[0][0]].Exec(t.Context(), fmt.Sprintf("INSERT INTO invoices VALUES (-1, %d, %d, %d)",
 		customerID, unmoved, moved))
-	require.Equal(t, fence.CodeNotOwner, postgres.GetSQLState(err))
+	var refusal *pgconn.PgError
+	require.ErrorAs(t, err, &refusal)
+	sqlState, _ := fence.DecodeRefusal(refusal.ConstraintName)
+	require.Equal(t, fence.CodeNotOwner, sqlState)
 	f.requireLayoutsEqualOracle()
 }
 
