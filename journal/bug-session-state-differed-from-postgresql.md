@@ -7,6 +7,7 @@ Found by an independent tester (a model).
 | `SET DateStyle = ISO` reset the field order, and a wrong date was stored | The router keeps a setting's last value, which can be partial | It keeps the value that a shard reports |
 | A role outlasted `SET SESSION AUTHORIZATION DEFAULT` | Settings were treated as independent | That change includes one of `role` |
 | `BEGIN READ WRITE` stayed read-only | The flag was never cleared | The last access mode counts |
+| Sequelize could not connect | `SET TIME ZONE INTERVAL` was refused | An offset in hours and minutes is passed on |
 | Two reads of a reference table at `REPEATABLE READ` differed | They took no lasting snapshot | They pin any shard provisionally. The first statement on a sharded table takes a new snapshot, and fails with `40001` if a reference table was written in between |
 
 Comparing the tables' contents in both snapshots was rejected, because it reads them whole and needs privileges on every column.

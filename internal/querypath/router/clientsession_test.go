@@ -50,6 +50,7 @@ func buildSessionScripts(first, second int64) map[string]script {
 		"DateStyle keeps its other part": buildQueries("SET DateStyle = 'SQL, DMY'", "SET DateStyle = ISO", "SELECT '01/02/2024'::date",
 			"BEGIN", formatAddition(first, 1), "SET LOCAL DateStyle = YMD", "SET DateStyle = Postgres", "COMMIT", "SHOW DateStyle",
 			"RESET DateStyle"),
+		"a time zone as an interval": buildQueries("SET TIME ZONE INTERVAL '-02:30' HOUR TO MINUTE", "SELECT '2020-01-01 00:00Z'::timestamptz"),
 		"the session's authorization resets its role": buildQueries("SET ROLE clerk", "SET SESSION AUTHORIZATION DEFAULT",
 			"SELECT current_user"),
 		"a pinned transaction shows its idle timeout": buildQueries("SET idle_in_transaction_session_timeout = '1d'", "BEGIN",

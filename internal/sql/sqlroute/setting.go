@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -119,6 +120,9 @@ func (p *Plan) classifyTransactionSet(statement *pg.VariableSetStmt) *Error {
 // formatSettingValue joins the arguments of SET as PostgreSQL's flatten_set_variable_args does.
 func formatSettingValue(name string, arguments []*pg.Node) (string, bool) {
 	isIdentifierList := name == "search_path" || name == "temp_tablespaces" || strings.HasSuffix(name, "_preload_libraries")
+	if name == "timezone" && len(arguments) == 1 && arguments[0].GetTypeCast() != nil {
+		return formatZoneInterval(arguments[0].GetTypeCast())
+	}
 	items := make([]string, len(arguments))
 	for index, argument := range arguments {
 		switch constant := argument.GetAConst().GetVal().(type) {
@@ -136,6 +140,16 @@ func formatSettingValue(name string, arguments []*pg.Node) (string, bool) {
 		}
 	}
 	return strings.Join(items, ", "), len(items) > 0
+}
+
+var zoneOffsetPattern = regexp.MustCompile(`^[+-]?\d+:\d+$`)
+
+// formatZoneInterval accepts the SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE with which Sequelize starts a session.
+func formatZoneInterval(interval *pg.TypeCast) (string, bool) {
+	const hourToMinuteMask = 1<<10 | 1<<11
+	offset, modifiers := interval.Arg.GetAConst().GetSval().GetSval(), interval.TypeName.GetTypmods()
+	keepsMinutes := len(modifiers) == 0 || modifiers[0].GetAConst().GetIval().GetIval() == hourToMinuteMask
+	return "INTERVAL '" + offset + "'", keepsMinutes && zoneOffsetPattern.MatchString(offset)
 }
 
 func isPlainIdentifier(name string) bool {
