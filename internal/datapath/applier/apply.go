@@ -188,8 +188,9 @@ func (t *applyTransaction) removeOwnedChanges(ctx context.Context, changes []*ch
 
 // writeRows deletes first, so that a unique value is released before another row takes it.
 func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetChange) (missing []*change.NetChange, err error) {
+	removals := changes
 	if !t.isParking && !t.Schema.Tables[changes[0].TableIndex].IsKeyless() {
-		if changes, missing, err = t.applyInParallel(ctx, changes); err != nil {
+		if removals, changes, missing, err = t.applyInParallel(ctx, changes); err != nil {
 			return nil, err
 		}
 	}
@@ -199,7 +200,7 @@ func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetC
 		}
 	}
 	writer := &rowWriter{schema: t.Schema, session: t.session, isParking: t.isParking, missing: missing, parked: t.parked}
-	for _, net := range changes {
+	for _, net := range removals {
 		writer.queueRemoval(ctx, net)
 	}
 	for _, net := range changes {

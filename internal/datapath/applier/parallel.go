@@ -28,23 +28,25 @@ import (
 const minChangesPerWorker = 128
 
 // applyInParallel applies what it can of changes, whose tables have a key, on workers.
-// It returns the changes that are left for the transaction's own session, and rowWriter.missing.
+// It returns the changes whose removals and writes are left for the transaction's own session, and rowWriter.missing.
+// A removal is not repeated after a worker's write, which it could undo.
 func (t *applyTransaction) applyInParallel(ctx context.Context, changes []*change.NetChange,
-) (left, missing []*change.NetChange, err error) {
+) (removals, writes, missing []*change.NetChange, err error) {
 	workerCount := min(len(changes)/minChangesPerWorker, maxWorkerCount)
 	if workerCount < 2 {
-		return changes, nil, nil
+		return changes, changes, nil, nil
 	}
 	workers, err := t.sessions.takeWorkers(ctx, workerCount)
 	defer t.sessions.releaseSessions(ctx, workers...)
 	if err != nil || len(workers) < 2 {
-		return changes, nil, err
+		return changes, changes, nil, err
 	}
 	failed, _, err := t.runWorkers(ctx, workers, changes, (*rowWriter).queueRemoval)
 	if err != nil || len(failed) > 0 {
-		return changes, nil, err
+		return changes, changes, nil, err
 	}
-	return t.runWorkers(ctx, workers, changes, (*rowWriter).queueWrite)
+	writes, missing, err = t.runWorkers(ctx, workers, changes, (*rowWriter).queueWrite)
+	return nil, writes, missing, err
 }
 
 // runWorkers divides changes among workers. failed has the changes of the workers whose transaction the server rolled back.

@@ -36,6 +36,8 @@ type session struct {
 	conn *pgx.Conn
 	// statementNames has the name of each prepared row statement.
 	statementNames map[rowStatement]string
+	// updateCounts has the number of those that are updates.
+	updateCounts map[*change.Table]int
 	// isWorker is true while the session has workerSettings.
 	isWorker bool
 }
@@ -117,7 +119,7 @@ func connectSession(ctx context.Context, adminConfig *pgx.ConnConfig, origin str
 		_ = conn.Close(ctx) // err is the cause.
 		return nil, fmt.Errorf("acquire replication origin %s: %w", origin, err)
 	}
-	return &session{conn: conn, statementNames: map[rowStatement]string{}}, nil
+	return &session{conn: conn, statementNames: map[rowStatement]string{}, updateCounts: map[*change.Table]int{}}, nil
 }
 
 // RunWithOrigin calls write with a session like an Applier's, for a shard whose Applier has not started.

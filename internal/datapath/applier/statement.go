@@ -99,11 +99,20 @@ func (s rowStatement) formatUpdate(relation string) string {
 	return fmt.Sprintf("UPDATE ONLY %s SET %s WHERE %s", relation, strings.Join(assignments, ", "), condition)
 }
 
-// prepareRowStatement returns the name of statement, which it prepares on first use.
+// maxPreparedUpdateCount bounds the updates of one table that a session prepares. Each row can omit other out-of-line values.
+const maxPreparedUpdateCount = 64
+
+// prepareRowStatement returns the name of statement, which it prepares on first use, or "" if it must run unprepared.
 func (s *session) prepareRowStatement(ctx context.Context, statement rowStatement) (string, error) {
 	name, isPrepared := s.statementNames[statement]
 	if isPrepared {
 		return name, nil
+	}
+	if statement.operation == operationUpdate {
+		if s.updateCounts[statement.table] == maxPreparedUpdateCount {
+			return "", nil
+		}
+		s.updateCounts[statement.table]++
 	}
 	name = fmt.Sprintf("row_%d", len(s.statementNames))
 	if _, err := s.conn.PgConn().Prepare(ctx, name, statement.formatSQL(), nil); err != nil {

@@ -36,6 +36,8 @@ type rowOperation struct {
 	operation operation
 	net       *change.NetChange
 	isParked  bool
+	// isRepeated is true for the second attempt of a delete.
+	isRepeated bool
 }
 
 // queueWrite queues the insert or update of net.
@@ -89,7 +91,11 @@ func (w *rowWriter) queueOperation(ctx context.Context, next rowOperation) {
 		return
 	}
 	parameters, formatCodes := change.BindValues(values)
-	w.batch.ExecPrepared(name, parameters, formatCodes, binaryFormat)
+	if name == "" {
+		w.batch.ExecParams(statement.formatSQL(), parameters, nil, formatCodes, binaryFormat)
+	} else {
+		w.batch.ExecPrepared(name, parameters, formatCodes, binaryFormat)
+	}
 	w.queued = append(w.queued, next)
 }
 
@@ -125,7 +131,7 @@ func (w *rowWriter) recordParkedRows(tableIndex int, rows [][][]byte) {
 // handleAbsentRow repeats on the parked table what found no live row, because a writer may have parked it (fence/follower.sql).
 // The statement on the live table has waited for that writer.
 func (w *rowWriter) handleAbsentRow(ctx context.Context, finished rowOperation) {
-	isUpdate := finished.operation == operationUpdate
+	table, isUpdate := w.schema.Tables[finished.net.TableIndex], finished.operation == operationUpdate
 	switch {
 	case !finished.isParked && (isUpdate || finished.operation == operationDelete):
 		finished.isParked = true
@@ -135,7 +141,11 @@ func (w *rowWriter) handleAbsentRow(ctx context.Context, finished rowOperation) 
 		w.queueStatement(ctx, operationInsert, finished.net)
 	case isUpdate:
 		w.missing = append(w.missing, finished.net)
-	case finished.operation == operationDelete && w.schema.Tables[finished.net.TableIndex].IsKeyless():
+	case finished.operation != operationDelete || !table.IsKeyless():
+	case !finished.isRepeated && table.HasAmbiguousAddedValue(): // The Coalescer did not recognize the insert of the row, which has now run.
+		finished.isParked, finished.isRepeated = w.isParking, true
+		w.queueOperation(ctx, finished)
+	default:
 		w.divergentRanges = append(w.divergentRanges, finished.net.Range)
 	}
 }

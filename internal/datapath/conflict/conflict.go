@@ -84,7 +84,7 @@ func formatRowObject(shardMap *shardmap.Map, table *change.Table, alias string) 
 	}
 	var identity []string
 	for _, name := range table.ListIdentityNames() {
-		identity = append(identity, alias+"."+sqltext.QuoteIdentifier(name)+"::text")
+		identity = append(identity, "pgrekey.format_value("+alias+"."+sqltext.QuoteIdentifier(name)+")")
 	}
 	return fmt.Sprintf("json_build_object('OldRange', %s, 'Range', %s, 'Identity', ARRAY[%s], 'Values', to_json(%s.*))",
 		formatRange(shardMap.Current), formatRange(shardMap.Move.Target), strings.Join(identity, ", "), alias)

@@ -21,20 +21,11 @@ func formatRowHash(table *catalog.Table, relation string, verification *shardmap
 		case column.IsGenerated && relation != table.FormatName(): // A parked row gets this value when it returns to the table.
 			operand = "(" + column.GenerationSQL + ")::" + column.TypeName
 		}
-		fields = append(fields, formatHashedField(&column, operand))
+		fields = append(fields, column.FormatCanonicalValue(operand))
 	}
 	record := "record_send(ROW(" + strings.Join(fields, ", ") + "))"
 	if verification.OldestServerVersion >= 18 {
 		return "hashbyteaextended(" + record + ", 0)"
 	}
 	return "hash_array_extended(ARRAY[" + record + "], 0)" // SQL cannot call the hash function of bytea directly.
-}
-
-// formatHashedField leaves a value in binary format only if its type is built in and that format
-// determines its text, which TestWorkflow_PreservesEveryType checks. Any other value is hashed as text.
-func formatHashedField(column *catalog.Column, operand string) string {
-	if column.BuiltInTypeOID == 0 && !column.UsesTextFormat {
-		return "ROW(" + operand + ")::text" // The type's output function. A user's cast could hide a difference.
-	}
-	return column.FormatExactValue(operand)
 }

@@ -208,34 +208,52 @@ func (t *Table) FormatParkedDefinition() string {
 // FormatIdentityCondition returns the SQL condition that selects the row of relation, which is the table or
 // its parked table, whose identity equals the parameters from $1. Of identical rows it selects one.
 func (t *Table) FormatIdentityCondition(relation string) string {
-	var terms, storedValues, parameters []string
+	parameters := make([]string, len(t.Identity))
 	for identityIndex, columnIndex := range t.Identity {
-		column := &t.Columns[columnIndex]
 		// The row can violate a constraint of the column's domain.
-		cast := "::" + column.GetBaseTypeName()
-		name, parameter := sqltext.QuoteIdentifier(column.Name), fmt.Sprint("$", identityIndex+1, cast)
-		storedValues = append(storedValues, column.FormatExactValue(name+cast))
-		parameters = append(parameters, column.FormatExactValue(parameter))
-		// In a keyless table these terms only let the statement use an index.
-		if !t.IsKeyless() || column.KeyType != "" {
-			terms = append(terms, column.FormatEquality(name, parameter))
-		}
+		parameters[identityIndex] = fmt.Sprint("$", identityIndex+1, "::", t.Columns[columnIndex].GetBaseTypeName())
 	}
+	condition := t.formatIdentityEquality("", parameters)
 	if !t.IsKeyless() {
-		return strings.Join(terms, " AND ")
+		return condition
 	}
-	// The binary forms also compare types without an equality operator, and keep 1.0 and 1.00 apart.
-	terms = append(terms, fmt.Sprintf("record_send(ROW(%s)) = record_send(ROW(%s))",
-		strings.Join(storedValues, ", "), strings.Join(parameters, ", ")))
-	return fmt.Sprintf("ctid = (SELECT ctid FROM ONLY %s WHERE %s LIMIT 1)", relation, strings.Join(terms, " AND "))
+	return fmt.Sprintf("ctid = (SELECT ctid FROM ONLY %s WHERE %s LIMIT 1)", relation, condition)
 }
 
 // FormatIdentityJoin returns the SQL condition that the rows with the given table aliases have the same identity. The table is not keyless.
 func (t *Table) FormatIdentityJoin(leftAlias, rightAlias string) string {
-	terms := make([]string, len(t.Identity))
+	operands := t.ListIdentityNames()
+	for identityIndex, name := range operands {
+		operands[identityIndex] = rightAlias + "." + sqltext.QuoteIdentifier(name)
+	}
+	return t.formatIdentityEquality(leftAlias+".", operands)
+}
+
+// formatIdentityEquality compares the identity of the row with qualifier to operands. Like AppendIdentity and the verification, it
+// keeps 1.0 and 1.00 apart, or 'Bob' and 'bob' of citext. The types' own operators, which not all have, let a statement use an index.
+func (t *Table) formatIdentityEquality(qualifier string, operands []string) string {
+	var terms, storedValues, otherValues []string
 	for identityIndex, columnIndex := range t.Identity {
-		name := "." + sqltext.QuoteIdentifier(t.Columns[columnIndex].Name)
-		terms[identityIndex] = t.Columns[columnIndex].FormatEquality(leftAlias+name, rightAlias+name)
+		column := &t.Columns[columnIndex]
+		name, operand := qualifier+sqltext.QuoteIdentifier(column.Name), operands[identityIndex]
+		if !t.IsKeyless() || column.KeyType != "" {
+			terms = append(terms, column.FormatEquality(name, operand))
+		}
+		if cast := "::" + column.GetBaseTypeName(); !column.HasExactEquality() {
+			storedValues = append(storedValues, column.FormatCanonicalValue(name+cast))
+			otherValues = append(otherValues, column.FormatCanonicalValue(operand+cast))
+		}
+	}
+	if len(storedValues) > 0 {
+		terms = append(terms, fmt.Sprintf("record_send(ROW(%s)) = record_send(ROW(%s))",
+			strings.Join(storedValues, ", "), strings.Join(otherValues, ", ")))
 	}
 	return strings.Join(terms, " AND ")
+}
+
+// HasAmbiguousAddedValue reports whether the result of FillAddedValues can have other bytes than the later changes of that row.
+func (t *Table) HasAmbiguousAddedValue() bool {
+	return slices.ContainsFunc(t.Columns, func(column catalog.Column) bool {
+		return column.InitialValue != nil && !column.HasCanonicalBinaryFormat()
+	})
 }
