@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
 )
 
@@ -51,8 +52,18 @@ func (m *meter) measureProgress(now time.Time) *Progress {
 	return progress
 }
 
+// GetDelivery returns the end of the log that every destination has, and whether that is known
+// to be all of it. It works after Run has returned, and returns zero values if the stream never opened.
+func (r *Reader) GetDelivery() (delivered walpos.LSN, isComplete bool) {
+	t := r.tail.Load()
+	if t == nil {
+		return 0, false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, delivered = t.buffer.findSlowestQueue()
+	return delivered, t.meter.logEnd != 0 && delivered >= t.meter.logEnd
+}
+
 // IsBeginningGeneration reports whether the Reader is creating a slot, or waits for the transactions that were running then.
 func (r *Reader) IsBeginningGeneration() bool { return r.isBeginningGeneration.Load() }
-
-// HasOpened reports whether the stream is or was open.
-func (r *Reader) HasOpened() bool { return r.tail.Load() != nil }

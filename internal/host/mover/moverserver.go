@@ -44,11 +44,15 @@ func (w *shardWorkers) getProgress() *moverpb.ShardProgress {
 	addError("applier", w.applierWorker.getError())
 	addError("verifier", w.verifierWorker.getError())
 	if reader := w.reader.Load(); reader != nil {
+		lastDelivery := w.lastDelivery.Load()
 		if stream := reader.GetProgress(); stream != nil {
+			if _, hasProgressed := lastDelivery.compareWithReader(reader); !hasProgressed {
+				stream.Lag = max(stream.Lag, time.Since(lastDelivery.time))
+			}
 			progress.Reader = encodeReaderProgress(stream)
 			progress.Reader.ReadBytes = w.readBytes.Load()
 		} else {
-			progress.ReaderDowntimeNanoseconds = int64(time.Since(*w.readerSeenTime.Load()))
+			progress.ReaderDowntimeNanoseconds = int64(time.Since(lastDelivery.time))
 		}
 	}
 	if applier := w.applier.Load(); applier != nil {

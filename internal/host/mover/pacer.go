@@ -193,11 +193,15 @@ func (p *backfillPacer) WaitForBytes(ctx context.Context, byteCount int) error {
 	return p.access.mover.pacer.waitForBytes(ctx, p.access, byteCount)
 }
 
-// WaitUntilResumed never holds a reverse copy, because a rollback waits for it.
+// WaitUntilResumed never holds a reverse copy, because a rollback waits for it. The verification of an abort waits for a forward one.
 func (p *backfillPacer) WaitUntilResumed(ctx context.Context) error {
 	_, err := p.access.mover.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
 		move := state.Map.Move
-		return !p.isForward || move == nil || !move.IsPaused && move.GetDiskLevel() == shardmap.DiskNormal
+		if !p.isForward || move == nil {
+			return true
+		}
+		isAborting := move.Request != nil && !move.Request.IsDone && move.Request.Command == shardmap.CommandAbort
+		return (!move.IsPaused || isAborting) && move.GetDiskLevel() == shardmap.DiskNormal
 	})
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/cluster/moverpb"
 	"github.com/pgrekey/pgrekey/internal/datapath/applier"
 	"github.com/pgrekey/pgrekey/internal/datapath/reader"
@@ -52,8 +53,8 @@ type shardWorkers struct {
 
 	reader  atomic.Pointer[reader.Reader]
 	applier atomic.Pointer[applier.Applier]
-	// readerSeenTime is when the outgoing stream was last known to be open, or was first required.
-	readerSeenTime atomic.Pointer[time.Time]
+	// lastDelivery is from the end of the last reader that made progress, or from when the stream was first required.
+	lastDelivery atomic.Pointer[delivery]
 	// slotStatus is the watchdog's last reading, or nil.
 	slotStatus atomic.Pointer[reader.SlotStatus]
 	// readBytes is the COPY data that has been read since the reader started.
@@ -94,7 +95,7 @@ func (w *shardWorkers) startAssigned(ctx context.Context, next assignment, shard
 	}
 	if next.hasReader {
 		w.minGeneration = next.minGeneration
-		w.readerSeenTime.CompareAndSwap(nil, new(time.Now()))
+		w.lastDelivery.CompareAndSwap(nil, &delivery{time: time.Now()})
 		w.readerWorker.startTask(ctx, w.logger.With("worker", "reader"), func(ctx context.Context) error {
 			return w.runReader(ctx, next.minGeneration, max(tailBudgetBytes/int64(shardCount), minTailBudgetBytes))
 		})
@@ -132,10 +133,21 @@ func (w *shardWorkers) runReader(ctx context.Context, minGeneration, tailBudgetB
 	w.readBytes.Store(0)
 	w.reader.Store(reader)
 	err = reader.Run(ctx)
-	if reader.HasOpened() {
-		w.readerSeenTime.Store(new(time.Now()))
+	if position, hasProgressed := w.lastDelivery.Load().compareWithReader(reader); hasProgressed {
+		w.lastDelivery.Store(&delivery{position: position, time: time.Now()})
 	}
 	return err
+}
+
+// delivery states that the destinations had the log up to position at time. It carries the lag over restarts of the reader.
+type delivery struct {
+	position walpos.LSN
+	time     time.Time
+}
+
+func (d *delivery) compareWithReader(current *reader.Reader) (position walpos.LSN, hasProgressed bool) {
+	position, isComplete := current.GetDelivery()
+	return position, isComplete || position > d.position
 }
 
 func (w *shardWorkers) recordRecopy(ctx context.Context, ranges shardmap.RangeSet) error {
