@@ -22,11 +22,19 @@ const (
 	// A table with indexes can have writers.
 	beginIndexedLoadSQL = beginLoadSQL + "; SET LOCAL lock_timeout = '" + applyLockTimeout + "'"
 
+	// $7 and $8 are the block of some items, or the items of some blocks. Blocks without rows replace their items.
 	claimSQL = `INSERT INTO pgrekey.copy_progress AS loaded VALUES ($1, $2, $3, int8multirange(int8range($4, $5)), $6)
 		ON CONFLICT (source, table_index) DO UPDATE
-		SET blocks = loaded.blocks + excluded.blocks, byte_count = loaded.byte_count + excluded.byte_count
-		WHERE NOT loaded.blocks && excluded.blocks AND loaded.file_node = excluded.file_node`
-	isLoadedQuery = "SELECT file_node = $3 AND blocks @> int8range($4, $5) FROM pgrekey.copy_progress WHERE source = $1 AND table_index = $2"
+		SET blocks = loaded.blocks + excluded.blocks - int8multirange(int8range($7, $8)),
+			byte_count = loaded.byte_count + excluded.byte_count
+		WHERE NOT loaded.blocks && excluded.blocks AND loaded.file_node = excluded.file_node
+			AND (NOT loaded.blocks && int8range($7, $8) OR $4 >= 0 AND $6 = 0)`
+	// completeBlockSQL replaces the items from $3 to $4 with their block $5, if all are loaded.
+	completeBlockSQL = `UPDATE pgrekey.copy_progress
+		SET blocks = blocks - int8multirange(int8range($3, $4)) + int8multirange(int8range($5, $5, '[]'))
+		WHERE source = $1 AND table_index = $2 AND blocks @> int8range($3, $4)`
+	isLoadedQuery = `SELECT file_node = $3 AND (blocks @> int8range($4, $5) OR $4 < 0 AND blocks @> $6::bigint)
+		FROM pgrekey.copy_progress WHERE source = $1 AND table_index = $2`
 )
 
 var errAlreadyLoaded = errors.New("the batch has blocks that are already loaded")
@@ -123,16 +131,25 @@ func (b *loadBatch) claimBlocks(ctx context.Context) error {
 	for _, next := range b.requests {
 		request, blocks := next.request, next.request.GetBlocks()
 		arguments := []any{request.GetStream().GetSource(), request.GetTableIndex(), request.GetFileNode(), blocks.GetFirst(), blocks.GetEnd()}
-		statements.Queue(claimSQL, append(arguments, request.CountRowBytes())...).Exec(func(tag pgconn.CommandTag) error {
+		counterpart := blocks.GetItems()
+		if blocks.IsItems() {
+			counterpart = blocks.GetBlock()
+		}
+		claimArguments := append(slices.Clone(arguments), request.CountRowBytes(), counterpart.GetFirst(), counterpart.GetEnd())
+		statements.Queue(claimSQL, claimArguments...).Exec(func(tag pgconn.CommandTag) error {
 			if tag.RowsAffected() == 1 {
 				b.claimed = append(b.claimed, request)
 			}
 			return nil
 		})
+		if blocks.IsItems() {
+			items := counterpart.GetItems()
+			statements.Queue(completeBlockSQL, arguments[0], arguments[1], items.GetFirst(), items.GetEnd(), counterpart.GetFirst())
+		}
 		if !b.claimsFirst {
 			continue
 		}
-		statements.Queue(isLoadedQuery, arguments...).QueryRow(func(row pgx.Row) error {
+		statements.Queue(isLoadedQuery, append(arguments, counterpart.GetFirst())...).QueryRow(func(row pgx.Row) error {
 			var isLoaded bool
 			err := row.Scan(&isLoaded)
 			if !isLoaded {

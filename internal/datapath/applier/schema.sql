@@ -30,7 +30,7 @@ CREATE TABLE IF NOT EXISTS pgrekey.divergent_range (range_index integer NOT NULL
 CREATE TABLE IF NOT EXISTS pgrekey.purge_progress (is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton), pass jsonb NOT NULL);
 INSERT INTO pgrekey.purge_progress (pass) VALUES ('{}') ON CONFLICT DO NOTHING;
 
--- The heap blocks of each source table whose rows are loaded.
+-- The heap blocks of each source table whose rows are loaded. Negative numbers stand for parts of a block (shufflepb/items.go).
 CREATE TABLE IF NOT EXISTS pgrekey.copy_progress (
     source text,
     table_index integer,

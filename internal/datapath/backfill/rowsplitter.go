@@ -58,7 +58,7 @@ func newRowSplitter(c *tableCopy, blocks bulkread.Chunk, isNeeded []bool) *rowSp
 }
 
 func (s *rowSplitter) isOversized() bool {
-	return s.byteCount > oversizedChunkBytes && s.blocks.CountBlocks() > 1
+	return s.byteCount > oversizedChunkBytes && (s.blocks.CountBlocks() > 1 || !getInterval(s.blocks).IsItems())
 }
 
 // addRow is the bulkread.RowFunc of formatSelectList.
@@ -77,8 +77,9 @@ func (s *rowSplitter) addRow(row []byte) error {
 	case err != nil:
 		return err
 	case location.IsMisplaced:
+		blocks := resolveItems(s.blocks)
 		return fmt.Errorf("a row in blocks %d to %d has a shard key that belongs to another shard; move it there or delete it",
-			s.blocks.FirstBlock, s.blocks.EndBlock)
+			blocks.FirstBlock, blocks.EndBlock)
 	case !s.ranges.Contains(location.Range) || !s.isNeeded[location.PeerIndex]:
 		return nil
 	}

@@ -18,7 +18,7 @@ const (
 	// becomes a burst of WAL that the application's commits queue behind.
 	batchBytes                   = 256 << 10
 	minChunkBytes, maxChunkBytes = 1 << 20, 16 << 20
-	// oversizedChunkBytes is the size from which a chunk of several blocks is read again in halves.
+	// oversizedChunkBytes is the size from which a chunk is read again in parts, unless it is one row.
 	oversizedChunkBytes = 2 * maxChunkBytes
 	// destinationBudgetBytes bounds the rows that all sources together have in flight to one destination, which holds them in memory.
 	destinationBudgetBytes = 24 << 20
@@ -85,7 +85,7 @@ func (c *tableCopy) copyChunks(ctx context.Context, session *bulkread.Session, d
 			}
 			blocks := bulkread.Chunk{Relation: c.table.QuotedName, FileNode: c.fileNode, FirstBlock: next.firstBlock, EndBlock: next.endBlock}
 			return bulkread.SplitUntilRead(blocks, func(blocks bulkread.Chunk) error {
-				return c.copyChunk(ctx, session, deliveries, newRowSplitter(c, blocks, next.isNeeded))
+				return c.copyBlocks(ctx, session, deliveries, blocks, next.isNeeded)
 			})
 		})
 		if err != nil {
@@ -102,7 +102,7 @@ func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, de
 		return err
 	}
 	selectList := formatSelectList(c.table, c.copier.generationState.Load().GetStartTransactionId())
-	err := session.ReadChunk(ctx, splitter.blocks, selectList, splitter.addRow)
+	err := session.ReadChunk(ctx, resolveItems(splitter.blocks), selectList, splitter.addRow)
 	c.copier.ReadBytes.Add(splitter.byteCount)
 	c.planner.recordSize(splitter.blocks.CountBlocks(), splitter.byteCount)
 	if err == nil && splitter.isOversized() {
@@ -114,14 +114,20 @@ func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, de
 		budget.Release(chunkBytes)
 		return err
 	}
-	return c.deliverBatches(ctx, deliveries, splitter)
+	if splitter.byteCount > 2*chunkBytes { // Waiting with a part of the budget could deadlock.
+		budget.Release(chunkBytes)
+		chunkBytes = min(splitter.byteCount, BudgetBytes)
+		if err := budget.Acquire(ctx, chunkBytes); err != nil {
+			return err
+		}
+	}
+	return c.deliverBatches(ctx, deliveries, splitter, chunkBytes)
 }
 
 // deliverBatches starts the deliveries of a chunk at the permitted rate. It takes
-// over the chunk's budget, of which each delivery returns its share.
-func (c *tableCopy) deliverBatches(ctx context.Context, deliveries *sync.WaitGroup, splitter *rowSplitter) error {
-	budget, chunkBytes := c.copier.Budget, c.planner.targetBytes
-	unusedBytes := chunkBytes
+// over the chunk's chunkBytes of the budget, of which each delivery returns its share.
+func (c *tableCopy) deliverBatches(ctx context.Context, deliveries *sync.WaitGroup, splitter *rowSplitter, chunkBytes int64) error {
+	budget, unusedBytes := c.copier.Budget, chunkBytes
 	defer func() { budget.Release(unusedBytes) }()
 	c.schedule.deliveryMutex.Lock()
 	defer c.schedule.deliveryMutex.Unlock()
