@@ -137,6 +137,10 @@ func (o *Operator) checkReplacementStep(ctx context.Context, group *shardmap.Gro
 		} else if failure := report.Replicas[group.Name].Error; failure != "" {
 			return fmt.Errorf("host %s cannot build its replica: %s", replacement.Replica.Host, failure)
 		}
+		if _, isLearner := group.GetLearner(); isLearner && replacement.HasCaughtUp {
+			return fmt.Errorf("the agent of host %s must run, and host %s must receive its primary's WAL without a lag",
+				group.GetPrimary().Host, replacement.Replica.Host)
+		}
 		return fmt.Errorf("host %s is copying the primary", replacement.Replica.Host)
 	}
 	return nil

@@ -2,12 +2,9 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 )
 
 // While all commits wait for one standby, the primary writes no WAL, so nothing prompts that standby to continue.
@@ -37,14 +34,8 @@ func requestAcknowledgement(ctx context.Context, primaryConfig *pgx.ConnConfig, 
 		return err
 	}
 	defer primary.Close(ctx)
-	for {
-		var isStreaming bool
-		err := primary.QueryRow(ctx, isStreamingQuery, standbyName).Scan(&isStreaming)
-		if isStreaming {
-			return flushPrimaryWAL(ctx, primary)
-		}
-		if err := errors.Join(err, timeutil.Sleep(ctx, pollInterval)); err != nil {
-			return err
-		}
+	if err := waitUntilTrue(ctx, primary, isStreamingQuery, standbyName); err != nil {
+		return err
 	}
+	return flushPrimaryWAL(ctx, primary)
 }

@@ -160,6 +160,9 @@ func (r *replica) executeAction(ctx context.Context, group *shardmap.Group, acti
 	case replicastep.Follow:
 		return r.standby.followPrimary(ctx, group)
 	case replicastep.ServePrimary:
+		if err := r.replacer.promoteLearner(ctx, group); err != nil {
+			r.logger.Debug("cannot make the new replica a voter yet", "error", err)
+		}
 		return true, r.primary.servePrimary(ctx, group)
 	case replicastep.StartOnlyReplica:
 		if err = r.primary.ensurePrimary(ctx, group); err == nil {

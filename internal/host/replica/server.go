@@ -58,6 +58,8 @@ type server struct {
 	// slotHolds is the result of slotHoldsQuery at slotCheckTime.
 	slotHolds     map[string]slotHold
 	slotCheckTime time.Time
+	// excludedName is a standby whose acknowledgements the primary does not count, because it is being replaced, or "".
+	excludedName string
 	// attachment is nil unless the standby is configured to stream.
 	attachment *replicastep.Attachment
 	// conn is a cached connection to the instance, or nil.
@@ -116,7 +118,7 @@ func (s *supervisor) resetServer() { s.server = server{} }
 // writeConfiguration keeps an incomplete copy out of the commit quorum, because it votes without its WAL.
 func (s *supervisor) writeConfiguration(group *shardmap.Group, primaryAddress string) error {
 	limits := s.settings.computeLimits(group)
-	settings := s.settings.buildSettings(group, limits, primaryAddress)
+	settings := s.settings.buildSettings(group, limits, primaryAddress, s.server.excludedName)
 	if primaryAddress != "" && s.files.isMarkedIncomplete() {
 		name := s.self.formatOwnName() + incompleteNameSuffix
 		settings["primary_conninfo"] = s.instance.FormatPrimaryConnection(primaryAddress, s.self.database, name)

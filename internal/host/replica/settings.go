@@ -38,7 +38,8 @@ type configurator struct {
 }
 
 // buildSettings returns the content of postgresql.conf. A non-empty primaryAddress makes a standby stream from there.
-func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limits, primaryAddress string) map[string]string {
+// excludedName is server.excludedName.
+func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limits, primaryAddress, excludedName string) map[string]string {
 	installation := c.manager.Installation
 	settings := installation.BuildDefaultSettings(limits)
 	if primaryAddress != "" {
@@ -55,7 +56,11 @@ func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limi
 	}
 	// A standby has the setting too, so that no commit after its promotion is acknowledged without a quorum.
 	if count := group.CountSynchronousStandbys(); count > 0 {
-		settings["synchronous_standby_names"] = fmt.Sprintf("ANY %d (%s)", count, strings.Join(c.self.listPeerNames(group), ", "))
+		names := c.self.listPeerNames(group)
+		if index := slices.Index(names, excludedName); index >= 0 {
+			names[index] += excludedNameSuffix
+		}
+		settings["synchronous_standby_names"] = fmt.Sprintf("ANY %d (%s)", count, strings.Join(names, ", "))
 	}
 	settings["primary_conninfo"], settings["update_process_title"] = "", "on" // readStartupTitle needs the title.
 	if primaryAddress != "" {

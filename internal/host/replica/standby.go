@@ -190,10 +190,10 @@ func (s *standbyRole) restartWithoutSlots(ctx context.Context, group *shardmap.G
 	return s.supervisor.waitUntilAccepting(ctx)
 }
 
-// followAsLearner builds the replica, and makes it a voter when it has caught up.
+// followAsLearner builds the replica, and reports when it has caught up.
 func (s *standbyRole) followAsLearner(ctx context.Context, group *shardmap.Group) error {
-	if isReady, err := s.followPrimary(ctx, group); !isReady {
+	if isReady, err := s.followPrimary(ctx, group); !isReady || group.Replacement.HasCaughtUp {
 		return err
 	}
-	return s.self.updateGroup(ctx, failover.PromoteLearner(group.Term, s.self.member))
+	return s.self.updateGroup(ctx, failover.ReportLearnerCaughtUp(group.Term, s.self.member))
 }

@@ -10,8 +10,9 @@ import (
 // A replica is replaced without a new term, because that would end every session of the shard:
 //
 //  1. BeginReplacement adds a learner, which copies the primary. The quorums are unchanged.
-//  2. PromoteLearner gives it the old replica's index. It has not caught up as a voter, so an election treats it as an old disk.
-//  3. It catches up only after the primary has stopped counting the old replica, so it then has every commit that one acknowledged.
+//  2. After ReportLearnerCaughtUp, the primary's agent stops counting the old replica's acknowledgements,
+//     and waits until the learner has all WAL up to then. So the learner has every commit that the old replica acknowledged.
+//  3. That agent's PromoteLearner gives it the old replica's index. An election treats it as an old disk until it has caught up again.
 //  4. FinishReplacement releases the old replica's data.
 
 // newStepWithPrimary is newStep for a change that an election makes obsolete, and that can refuse.
@@ -79,11 +80,27 @@ func BeginReplacement(term int64, replicaIndex int, successor shardmap.Replica) 
 	})
 }
 
-// PromoteLearner makes learner a voter, unless the replica that it replaces is the primary or is about to be.
+// ReportLearnerCaughtUp sets Replacement.HasCaughtUp.
+func ReportLearnerCaughtUp(term int64, learner shardmap.Replica) Step {
+	return newStepWithPrimary(term, func(group *shardmap.Group) error {
+		if current, exists := group.GetLearner(); !exists || current != learner {
+			return ErrObsolete
+		}
+		group.Replacement.HasCaughtUp = true
+		return nil
+	})
+}
+
+// FindPromotableLearner returns the learner, unless the replica that it replaces is the primary or is about to be.
+func FindPromotableLearner(group *shardmap.Group) (shardmap.Replica, bool) {
+	learner, exists := group.GetLearner()
+	return learner, exists && group.Replacement.Index != group.PrimaryIndex && group.GetSwitchoverID() == ""
+}
+
+// PromoteLearner makes learner a voter, if FindPromotableLearner returns it.
 func PromoteLearner(term int64, learner shardmap.Replica) Step {
 	return newStepWithPrimary(term, func(group *shardmap.Group) error {
-		current, exists := group.GetLearner()
-		if !exists || current != learner || group.Replacement.Index == group.PrimaryIndex || group.GetSwitchoverID() != "" {
+		if current, isPromotable := FindPromotableLearner(group); !isPromotable || current != learner {
 			return ErrObsolete
 		}
 		replacement := group.Replacement

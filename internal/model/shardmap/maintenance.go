@@ -38,6 +38,8 @@ func (g *Group) GetSwitchoverID() string {
 type Replacement struct {
 	Index   int     `json:"index"`
 	Replica Replica `json:"replica"`
+	// HasCaughtUp asks the primary's agent to make the learner a voter.
+	HasCaughtUp bool `json:"has_caught_up,omitempty"`
 	// ObsoleteHosts keep their data until Replica has caught up as a voter.
 	ObsoleteHosts []string `json:"obsolete_hosts,omitempty"`
 }

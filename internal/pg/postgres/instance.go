@@ -24,6 +24,8 @@ import (
 const (
 	DataDirectoryName = "data"
 	LogFileName       = "postgres.log"
+	// passwordFileName is outside the data directory, so that a backup of a standby cannot connect under that standby's name.
+	passwordFileName = "pgpass"
 )
 
 // StandbySignalName is the file in a data directory that makes the server start as a standby.
@@ -176,20 +178,25 @@ func (i *Instance) WriteConfiguration(settings map[string]string) error {
 		i.WriteDataFile("server.crt", i.Credentials.Certificate),
 		i.WriteDataFile("server.key", i.Credentials.Key),
 		i.WriteDataFile("ca.crt", i.Credentials.CACertificate),
-		i.WriteDataFile("pgpass", passwords),
+		i.writeFile(passwordFileName, passwords),
+		os.RemoveAll(i.GetDataPath(passwordFileName)), // Release 0.1 wrote it there.
 		i.WriteDataFile("pg_hba.conf", hostBasedAuthentication),
 		i.WriteDataFile("postgresql.conf", content.String()))
 }
 
 // WriteDataFile atomically replaces the file at the relative path name in the data directory, unless it already has content.
 func (i *Instance) WriteDataFile(name, content string) error {
+	return i.writeFile(filepath.Join(DataDirectoryName, name), content)
+}
+
+// writeFile is WriteDataFile for a path that is relative to Directory.
+func (i *Instance) writeFile(path, content string) error {
 	// The root keeps a symbolic link that the OS user created from redirecting the write.
 	root, err := os.OpenRoot(i.Directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	path := filepath.Join(DataDirectoryName, name)
 	if existing, err := root.ReadFile(path); err == nil && string(existing) == content {
 		return nil
 	}
@@ -208,7 +215,7 @@ func (i *Instance) WriteDataFile(name, content string) error {
 func (i *Instance) FormatPrimaryConnection(address, database, applicationName string) string {
 	host, port := splitAddress(address)
 	escape := strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace
-	return fmt.Sprintf("host='%s' port=%d user='%s' dbname='%s' application_name='%s' passfile=pgpass "+
+	return fmt.Sprintf("host='%s' port=%d user='%s' dbname='%s' application_name='%s' passfile=../"+passwordFileName+" "+
 		"sslmode=verify-ca sslrootcert=ca.crt sslcert=/nonexistent gssencmode=disable",
 		escape(host), port, escape(i.Credentials.AdministratorUser), escape(database), escape(applicationName))
 }

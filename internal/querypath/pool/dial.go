@@ -73,7 +73,10 @@ func (c *Connection) startSession() error {
 		return err
 	}
 	c.processID = keyData.ProcessID
-	return c.readStartupMessage(pgwire.TypeReadyForQuery, &pgproto3.ReadyForQuery{})
+	if err := c.readStartupMessage(pgwire.TypeReadyForQuery, &pgproto3.ReadyForQuery{}); err != nil {
+		return err
+	}
+	return c.checkShardName()
 }
 
 func (c *Connection) startTLS() error {

@@ -1,0 +1,29 @@
+package pool
+
+import (
+	"fmt"
+	"regexp"
+
+	"github.com/pgrekey/pgrekey/internal/base/auth"
+)
+
+// clusterNamePattern captures the shard in the cluster_name of a managed instance.
+var clusterNamePattern = regexp.MustCompile(`^(shard\d+_\d+)-[0-9a-f]{16}$`)
+
+// checkShardName fails if the server is a managed instance of another shard, as after a change of a host's address.
+// All instances have the same certificate and roles, and the fence of a query does not name its shard.
+func (c *Connection) checkShardName() error {
+	server := c.owner.server
+	if server.login != (auth.Login{}) {
+		return nil
+	}
+	values, err := c.queryWithTimeout("SELECT pg_catalog.current_setting('cluster_name')")
+	if err != nil {
+		return c.markLost(err)
+	}
+	if match := clusterNamePattern.FindStringSubmatch(values[0]); match != nil && match[1] != server.shard {
+		return fmt.Errorf("%w: the address %s of shard %s reaches shard %s; start the agent of each host whose address has changed",
+			ErrUnavailable, server.address, server.shard, match[1])
+	}
+	return nil
+}
