@@ -34,6 +34,9 @@ var (
 var managedSettings = []string{
 	"listen_addresses", "port", "ssl", "cluster_name", "data_directory", "wal_level", "hot_standby", "restart_after_crash",
 	"synchronous_commit", "synchronous_standby_names", "primary_conninfo", "primary_slot_name", "wal_retrieve_retry_interval",
+	// Every instance starts as a standby, which must get WAL only from its primary, replay all of it, and wait for an election.
+	"restore_command", "recovery_min_apply_delay", "promote_trigger_file", "recovery_target", "recovery_target_lsn", "recovery_target_name",
+	"recovery_target_time", "recovery_target_timeline", "recovery_target_xid",
 }
 
 // Cluster is the configuration file. Every machine of a cluster has the same one.

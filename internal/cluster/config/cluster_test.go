@@ -58,6 +58,7 @@ func TestLoadCluster_NamesCause(t *testing.T) {
 		{"hosts:", "monitoring_addresses: {host: 7404}\nhosts:", `monitoring_addresses has "host": "7404"`},
 		{"jit", `"a b"`, "not the name of a PostgreSQL setting"},
 		{"jit", "Synchronous_Standby_Names", "is managed by pgrekey"},
+		{"jit", "restore_command", "is managed by pgrekey"},
 	} {
 		_, err := loadCluster(t, t.TempDir(), strings.Replace(validCluster, test.old, test.replacement, 1))
 		require.ErrorContains(t, err, test.expected)

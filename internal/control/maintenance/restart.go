@@ -3,9 +3,12 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/model/failover"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/physical"
 )
 
 // RestartInstances restarts the PostgreSQL instances of host, or of all hosts if it is empty.
@@ -29,6 +32,9 @@ func (o *Operator) restartReplicas(ctx context.Context, shard string, isSelected
 		return err
 	}
 	primary := group.GetPrimary()
+	if err := o.checkLimits(ctx, group); err != nil {
+		return err
+	}
 	if isSelected(primary) {
 		if err := o.checkSwitchable(ctx, shard); err != nil {
 			return err
@@ -48,6 +54,21 @@ func (o *Operator) restartReplicas(ctx context.Context, shard string, isSelected
 		return err
 	}
 	return o.switchPrimary(ctx, shard, primary.Host)
+}
+
+// checkLimits fails if the configuration lowers a limit that a standby needs. Each primary starts as a standby, so it keeps that limit too.
+func (o *Operator) checkLimits(ctx context.Context, group *shardmap.Group) error {
+	if len(group.Replicas) == 1 {
+		return nil
+	}
+	lowered, err := queryColumn[string](ctx, o, group.GetPrimary(), `SELECT name || ': ' || current_setting(name)
+		FROM (SELECT DISTINCT ON (name) name, setting FROM pg_file_settings WHERE name = ANY ($1) ORDER BY name, seqno DESC) AS configured
+		WHERE substring(setting FROM '^[1-9]\d*$')::bigint < current_setting(name)::bigint`, physical.StandbyLimitNames)
+	if err == nil && len(lowered) > 0 {
+		return fmt.Errorf("a limit of a replicated shard cannot be lowered; put %s in postgres.settings, and restart the agents",
+			strings.Join(lowered, ", "))
+	}
+	return err
 }
 
 func (o *Operator) restartStandby(ctx context.Context, group *shardmap.Group, replicaIndex int) error {

@@ -48,7 +48,7 @@ func Run(ctx context.Context, node *config.Node, logger *slog.Logger, endpoint *
 	defer listener.Close()
 	a := &agent{node: node, logger: logger, dialer: rpc.NewDialer(node.Credentials), monitoring: endpoint}
 	defer a.dialer.Close()
-	if a.installation, err = postgres.OpenInstallation(node.Postgres.BinDirectory); err != nil {
+	if a.installation, err = replica.SelectInstallation(ctx, node); err != nil {
 		return err
 	}
 	if a.connector, err = postgres.NewConnector(node.Credentials); err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/model/sizing"
+	"github.com/pgrekey/pgrekey/internal/pg/physical"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
@@ -48,6 +50,9 @@ func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limi
 	for name, value := range c.manager.Node.Postgres.Settings {
 		settings[strings.ToLower(name)] = value
 	}
+	if c.instance.IsStandby() {
+		raiseStandbyLimits(settings, physical.Directory(c.instance.GetDataPath()))
+	}
 	if command := settings["archive_command"]; command != "" {
 		settings["archive_command"] = formatArchiveCommand(c.self.shard, command)
 	}
@@ -71,6 +76,16 @@ func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limi
 		}
 	}
 	return settings
+}
+
+// raiseStandbyLimits raises each limit in settings with which the standby in directory would refuse to start.
+func raiseStandbyLimits(settings map[string]string, directory physical.Directory) {
+	limits, _ := directory.ReadStandbyLimits() // They matter only at a start, when no process writes the control file.
+	for name, limit := range limits {
+		if value, err := strconv.ParseInt(cmp.Or(settings[name], "0"), 0, 64); err == nil && value < limit {
+			settings[name] = strconv.FormatInt(limit, 10)
+		}
+	}
 }
 
 func (c *configurator) computeLimits(group *shardmap.Group) postgres.Limits {

@@ -17,9 +17,15 @@ const controlFileName = "global/pg_control"
 // The offsets of the fields of ControlFileData, in versions 15 to 18. That of the checksum differs between them.
 const (
 	stateOffset, recoveryLSNOffset, recoveryTimelineOffset = 16, 136, 144
+	standbyLimitsOffset                                    = 180
 	minChecksumOffset, maxControlBytes                     = 256, 512
 	stateInArchiveRecovery                                 = 5
 )
+
+// StandbyLimitNames are the settings that must not be lower on a standby than in its control file, in that file's order.
+var StandbyLimitNames = []string{
+	"max_connections", "max_worker_processes", "max_wal_senders", "max_prepared_transactions", "max_locks_per_transaction",
+}
 
 // primaryStates are DB_SHUTDOWNED, DB_SHUTDOWNING and DB_IN_PRODUCTION.
 var primaryStates = []uint32{1, 3, 6}
@@ -74,6 +80,19 @@ func (d Directory) ReadOrigin() (Origin, error) {
 	return Origin{
 		SystemID: binary.NativeEndian.Uint64(content), WasPrimary: isPrimaryState && !fileutil.IsPresent(d.getPath("backup_label")),
 	}, nil
+}
+
+// ReadStandbyLimits returns the value of each of StandbyLimitNames on the primary whose WAL the directory has replayed.
+func (d Directory) ReadStandbyLimits() (map[string]int64, error) {
+	content, err := d.readControlFile()
+	if err != nil {
+		return nil, err
+	}
+	limits := map[string]int64{}
+	for index, name := range StandbyLimitNames {
+		limits[name] = int64(binary.NativeEndian.Uint32(content[standbyLimitsOffset+4*index:]))
+	}
+	return limits, nil
 }
 
 // ReadRecoveryPoint returns the position after which no WAL record has changed the files of a stopped standby.

@@ -2,6 +2,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 )
 
@@ -23,6 +25,9 @@ const (
 const BinDirectoryVariable = "PGREKEY_POSTGRES_BIN"
 
 var versionPattern = regexp.MustCompile(`\(PostgreSQL\) ((\d+)\S*)`)
+
+// settingErrorPattern captures a complaint about one setting, without the position in the temporary file.
+var settingErrorPattern = regexp.MustCompile(`(?m)(?:LOG|DETAIL|HINT):  (.*?)(?: in file ".*)?$`)
 
 // Installation is a directory with the PostgreSQL server and client programs.
 type Installation struct {
@@ -85,6 +90,32 @@ func OpenInstallation(binDirectory string) (*Installation, error) {
 			binDirectory, match[1], update)
 	}
 	return installation, nil
+}
+
+// FindInstallationOfVersion returns the first installation of majorVersion in the usual directories, or nil.
+func FindInstallationOfVersion(majorVersion int) *Installation {
+	for _, directory := range listCandidateDirectories() {
+		if installation, err := OpenInstallation(directory); err == nil && installation.MajorVersion == majorVersion {
+			return installation
+		}
+	}
+	return nil
+}
+
+// CheckSettings fails with PostgreSQL's own message if settings has an unknown name or an invalid value.
+func (i *Installation) CheckSettings(ctx context.Context, settings map[string]string) error {
+	// With -C first, the program only reads the file, so it needs no data directory and also runs as root.
+	command := exec.CommandContext(ctx, i.GetProgramPath("postgres"), "-C", "port", "-D", "/")
+	command.Env = buildEnvironment()
+	command.Args = append(command.Args, "--config-file="+passContent(command, formatConfiguration(settings)))
+	if output, err := command.CombinedOutput(); err != nil {
+		var messages []string
+		for _, match := range settingErrorPattern.FindAllSubmatch(output, -1) {
+			messages = append(messages, string(match[1]))
+		}
+		return errors.New(cmp.Or(strings.Join(messages, "; "), fmt.Sprintf("%s: %s", err, output)))
+	}
+	return nil
 }
 
 func listCandidateDirectories() []string {

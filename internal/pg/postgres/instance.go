@@ -164,11 +164,6 @@ func (i *Instance) WriteConfiguration(settings map[string]string) error {
 	maps.Copy(settings, map[string]string{
 		"listen_addresses": host, "port": strconv.Itoa(int(port)), "unix_socket_directories": formatSocketDirectory(host), "ssl": "on",
 	})
-	var content strings.Builder
-	content.WriteString("# pgrekey overwrites this file.\n")
-	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		content.WriteString(name + " = " + quoteString(settings[name]) + "\n")
-	}
 	escapePassword := strings.NewReplacer(`\`, `\\`, `:`, `\:`).Replace
 	passwords := "*:*:*:*:" + escapePassword(i.Credentials.AdministratorPassword) + "\n"
 	if connection, isSet := settings["primary_conninfo"]; isSet && connection == "" {
@@ -181,7 +176,16 @@ func (i *Instance) WriteConfiguration(settings map[string]string) error {
 		i.writeFile(passwordFileName, passwords),
 		os.RemoveAll(i.GetDataPath(passwordFileName)), // Release 0.1 wrote it there.
 		i.WriteDataFile("pg_hba.conf", hostBasedAuthentication),
-		i.WriteDataFile("postgresql.conf", content.String()))
+		i.WriteDataFile("postgresql.conf", formatConfiguration(settings)))
+}
+
+func formatConfiguration(settings map[string]string) string {
+	var content strings.Builder
+	content.WriteString("# pgrekey overwrites this file.\n")
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		content.WriteString(name + " = " + quoteString(settings[name]) + "\n")
+	}
+	return content.String()
 }
 
 // WriteDataFile atomically replaces the file at the relative path name in the data directory, unless it already has content.
