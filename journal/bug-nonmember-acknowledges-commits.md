@@ -14,4 +14,5 @@ Checking the primary's agent before the handover would leave the race. Letting t
 
 **Cost:** `replace-host` waits for the primary's agent. During the handover a shard has one acknowledging standby fewer. Each new connection of a router takes one more round trip. Not measured.
 
-**Tests:** the scripts `replace-host-loses-commit-of-replaced-standby`, which passes because the replacement waits, `restored-standby-backup-acknowledges-commits` and `swapped-host-address-answers-from-other-shard`.
+**Tests:** the scripts `replace-host-loses-commit-of-replaced-standby`, which passes because the replacement waits, `restored-standby-backup-acknowledges-commits` and `swapped-host-address-answers-from-other-shard`;
+`TestReplaceHost_OfTheOnlyStandby`.

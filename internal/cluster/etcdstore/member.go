@@ -51,6 +51,8 @@ type Member struct {
 	// routerHandler is nil until SetRouterHandler is called.
 	routerHandler atomic.Pointer[routerHandler]
 	hasHadLeader  atomic.Bool
+	// deposedTerm is the last Raft term in which detectSuccessor found another leader, or 0.
+	deposedTerm atomic.Uint64
 	// isJoining is true from the removal of the log until the promotion of the learner.
 	// The server itself knows that it is a learner only after it has replayed the log.
 	isJoining    atomic.Bool
@@ -83,10 +85,10 @@ func NewMember(node *config.Node, logger *slog.Logger) (*Member, error) {
 // GetStore returns the store, which Close closes.
 func (m *Member) GetStore() *Store { return m.store }
 
-// IsLeader reports whether the member believes that it is the leader.
+// IsLeader reports whether the member believes that it is the leader, and knows of no successor.
 func (m *Member) IsLeader() bool {
 	server := m.server.Load()
-	return server != nil && server.Server.Leader() == server.Server.MemberID()
+	return server != nil && server.Server.Leader() == server.Server.MemberID() && server.Server.Term() > m.deposedTerm.Load()
 }
 
 // Wait returns nil when ctx ends, or an error when the started member stops by itself.

@@ -29,7 +29,9 @@ const probeQuery = `
 SELECT true, (pg_current_wal_flush_lsn() - '0/0')::bigint,
        coalesce((SELECT (replay_lsn - '0/0')::bigint FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND replay_lsn <= sent_lsn
                  ORDER BY replay_lsn DESC NULLS LAST OFFSET $1 - 1 LIMIT 1), 0),
-       ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint, false
+       ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint,
+       pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn()
+           AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event ~* '^wal(init)?(write|sync)$')
 WHERE NOT pg_is_in_recovery()
 UNION ALL
 SELECT false, coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint, 0,

@@ -75,6 +75,9 @@ func (d *detacher) detachStandby(ctx context.Context, group *shardmap.Group) (sh
 }
 
 func (d *detacher) stopReceiving(ctx context.Context, group *shardmap.Group) (vote shardmap.Vote, err error) {
+	if d.supervisor.server.lacksSnapshot {
+		return d.readPositionWithoutSQL(ctx, group)
+	}
 	d.supervisor.server.attachment = nil
 	if err := d.resetManualConnection(ctx); err != nil {
 		return vote, err
@@ -119,7 +122,7 @@ func (d *detacher) resetManualConnection(ctx context.Context) error {
 	return err
 }
 
-// ensureStandby leaves a standby that accepts connections. One that it has to start is detached.
+// ensureStandby leaves a standby that accepts connections, or lacks only a snapshot for that. One that it has to start is detached.
 // The instance never starts as a primary, because its disk may be old and its last commits unreplicated.
 func (d *detacher) ensureStandby(ctx context.Context, group *shardmap.Group) error {
 	if d.supervisor.server.postmaster == nil || !d.instance.IsStandby() {
@@ -136,7 +139,20 @@ func (d *detacher) ensureStandby(ctx context.Context, group *shardmap.Group) err
 			return err
 		}
 	}
-	err := d.supervisor.waitForConsistency(ctx, walEndedMessage, func() error { return d.fetcher.receiveDuringReplay(ctx, group) })
+	return d.waitForStandby(ctx, func() error { return d.fetcher.receiveDuringReplay(ctx, group) })
+}
+
+// waitForStandby is supervisor.waitForConsistency for ensureStandby.
+func (d *detacher) waitForStandby(ctx context.Context, onDelay func() error) error {
+	server := &d.supervisor.server
+	if server.lacksSnapshot = server.lacksSnapshot && !d.instance.IsReady(server.postmaster); server.lacksSnapshot {
+		return nil
+	}
+	err := d.supervisor.waitForConsistency(ctx, walEndedMessage, onDelay)
+	if errors.Is(err, errLacksWAL) && d.supervisor.hasLoggedConsistency() {
+		server.lacksSnapshot = true
+		return nil
+	}
 	if err != nil && ctx.Err() == nil {
 		d.supervisor.failureCount++
 		return errors.Join(fmt.Errorf("start the standby: %w", err), d.supervisor.killServer())

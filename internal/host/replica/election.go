@@ -90,12 +90,27 @@ func (v *voter) promoteStandby(ctx context.Context, group *shardmap.Group) error
 	if err != nil {
 		return err
 	}
+	// Without a snapshot, the slots are created after the promotion. No standby attaches before the primary is published.
+	lacksSnapshot := v.supervisor.server.lacksSnapshot
+	if lacksSnapshot {
+		if err := v.supervisor.promoteWithoutSQL(ctx); err != nil {
+			return err
+		}
+	}
 	conn, err := v.supervisor.getConnection(ctx)
 	if err != nil {
 		return err
 	}
 	if err := v.slots.createPeerSlots(ctx, group, conn); err != nil {
 		v.logger.Warn("cannot retain WAL for the other replicas", "error", err)
+	}
+	if lacksSnapshot {
+		v.supervisor.server.detachedVote, v.supervisor.failureCount = nil, 0
+		if v.archive.isEnabled {
+			v.logger.Warn("the archive can lack WAL of the previous primary; take a new base backup")
+		}
+		_, err = readPrimaryLSN(ctx, conn, group.LastTimeline)
+		return err
 	}
 	if err := v.archive.preparePromotion(ctx, conn, position); err != nil {
 		v.logger.Warn("cannot archive the WAL of the previous primary; take a new base backup", "error", err)

@@ -15,6 +15,8 @@ import (
 const (
 	// errorReportDelay keeps the errors of an ordinary failover out of the status.
 	errorReportDelay = 3 * time.Second
+	// readinessTimeout ends the readiness of a replica whose reconciliation is blocked, as by a frozen instance or disk.
+	readinessTimeout = 15 * time.Second
 	// electionErrorReportDelay lets an election finish without this replica, which is then rebuilt.
 	electionErrorReportDelay = 10 * time.Second
 )
@@ -25,6 +27,8 @@ type health struct {
 
 	mutex   sync.Mutex
 	isReady bool
+	// resultTime is the end of the last reconciliation.
+	resultTime time.Time
 	// errorCount is the number of consecutive failed reconciliations, which began at errorSince.
 	errorCount int
 	errorSince time.Time
@@ -41,7 +45,7 @@ func (h *health) clearReadiness() {
 func (h *health) recordResult(isReady, isElecting bool, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.isReady = isReady
+	h.isReady, h.resultTime = isReady, time.Now()
 	if err == nil {
 		h.errorCount, h.persistentError = 0, nil
 		return
@@ -66,7 +70,7 @@ func (h *health) recordResult(isReady, isElecting bool, err error) {
 func (h *health) completeReport(report clusterstatus.ReplicaReport) clusterstatus.ReplicaReport {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	report.IsReady = h.isReady && report.PID != 0
+	report.IsReady = h.isReady && report.PID != 0 && time.Since(h.resultTime) < readinessTimeout
 	if h.persistentError != nil {
 		report.Error = h.persistentError.Error()
 		_, report.IsWaitingForPeer = errors.AsType[*pgconn.ConnectError](h.persistentError)

@@ -71,6 +71,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { m.runCleanup(ctx) })
+	tasks.Go(func() { m.endDeadClients(ctx) })
 	tasks.Go(func() { m.limitDiskUsage(ctx) })
 	tasks.Go(func() { m.evictBackfilledPages(ctx) })
 	tasks.Go(func() { m.inventory.writeChanges(ctx) })

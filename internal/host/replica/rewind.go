@@ -113,12 +113,14 @@ func (w *rewinder) stopForRewind(ctx context.Context, group *shardmap.Group, pri
 	if err != nil {
 		return err
 	}
-	conn, err := w.supervisor.getConnection(ctx)
-	if err == nil {
-		_, err = conn.Exec(ctx, "CHECKPOINT")
-	}
-	if err != nil {
-		return err
+	if !w.supervisor.server.lacksSnapshot { // Its last restart has created the restart point.
+		conn, err := w.supervisor.getConnection(ctx)
+		if err == nil {
+			_, err = conn.Exec(ctx, "CHECKPOINT")
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return errors.Join(w.supervisor.stopServer(ctx), ctx.Err())
 }

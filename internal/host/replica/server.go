@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -38,6 +37,8 @@ const (
 	walRemovedMessage = "has already been removed"
 )
 
+var errLacksWAL = errors.New("it lacks the WAL to reach a consistent state")
+
 // server is the knowledge about one postmaster. It is reset when the postmaster exits.
 type server struct {
 	// postmaster is nil if none is running.
@@ -45,6 +46,10 @@ type server struct {
 	isAccepting  bool
 	isConfigured bool
 	pausedSince  time.Time
+	// lacksSnapshot is true for a consistent standby that accepts no connection. See snapshot.go.
+	lacksSnapshot bool
+	// logOffset is the size of the log before the postmaster started, or nil if an earlier agent started it.
+	logOffset *int64
 	// retentionBytes is the max_slot_wal_keep_size in postgresql.conf.
 	retentionBytes int64
 	// promotedTerm is the term in which this agent promoted the postmaster, or 0.
@@ -135,7 +140,7 @@ func (s *supervisor) startServer(group *shardmap.Group, primaryAddress string) (
 	if err := s.writeConfiguration(group, primaryAddress); err != nil {
 		return err
 	}
-	s.server = server{isConfigured: true}
+	s.server = server{isConfigured: true, logOffset: new(s.measureLog())}
 	s.server.postmaster, err = s.instance.Start()
 	return err
 }
@@ -185,7 +190,7 @@ func (s *supervisor) waitForConsistency(ctx context.Context, missingWALMessage s
 		}
 		isWaiting := s.hasRecentlyLogged(missingWALMessage)
 		if isWaiting && wasWaiting {
-			return errors.New("it lacks the WAL to reach a consistent state")
+			return errLacksWAL
 		}
 		wasWaiting = isWaiting
 	}
@@ -204,7 +209,7 @@ func (s *supervisor) readStartupTitle() (title string) {
 
 // hasRecentlyLogged reads the log, because a server that is not consistent answers no query.
 func (s *supervisor) hasRecentlyLogged(message string) bool {
-	runs := strings.Split(postgres.ReadLogTail(filepath.Join(s.instance.Directory, postgres.LogFileName)), "starting PostgreSQL")
+	runs := strings.Split(postgres.ReadLogTail(s.getLogPath()), "starting PostgreSQL")
 	return strings.Contains(runs[len(runs)-1], message)
 }
 

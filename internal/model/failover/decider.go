@@ -18,6 +18,8 @@ const (
 	maxProbeGap = time.Second
 	// replicationStallTimeout applies to a primary that answers but reaches none of its standbys.
 	replicationStallTimeout = 5 * time.Second
+	// diskStallTimeout applies to a primary that answers but cannot flush its WAL. It is long, because replicas can share a slow disk.
+	diskStallTimeout = 10 * time.Second
 	// leaseWait allows for a drift of 5% between the monotonic clocks of a router and a controller.
 	leaseWait = shardmap.ReadLeaseDuration * 105 / 100
 	// missingVoteTimeout is the wait for the last replicas when a voter has restarted.
@@ -42,7 +44,7 @@ type Probe struct {
 	ReplayLSN uint64
 	// Timeline is set on a primary.
 	Timeline uint32
-	// IsWaitingForDisk is true for a standby that is writing received WAL. Its lag is then not the primary's fault.
+	// IsWaitingForDisk is true for a replica that is writing WAL. The lag of such a standby is not the primary's fault.
 	IsWaitingForDisk bool
 }
 
@@ -58,8 +60,12 @@ type replicaHistory struct {
 	answerTime time.Time
 	// responsiveSince is the start of the run of answers that are at most maxProbeGap apart.
 	responsiveSince time.Time
-	// progressTime is when the replica's WAL last grew within that run, or zero.
+	// growthTime is when the replica's flushed WAL last grew within that run, or zero.
+	growthTime time.Time
+	// progressTime is the same, but also counts WAL that was being written.
 	progressTime time.Time
+	// diskWaitSince is the start of the answers that show one unfinished write, or zero.
+	diskWaitSince time.Time
 	// changeTime is the same for any change of probe. The replay of a backlog is no sign of a live primary.
 	changeTime time.Time
 }
@@ -98,10 +104,18 @@ func (d *Decider) GetAnswerTime(replicaIndex int) time.Time {
 // RecordProbe records an answer of the replica at replicaIndex.
 func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex int, probe Probe) {
 	history := &d.replicas[replicaIndex]
-	if now.Sub(history.answerTime) > maxProbeGap || probe.IsPrimary != history.probe.IsPrimary {
-		history.responsiveSince, history.progressTime, history.changeTime = now, time.Time{}, time.Time{}
-	} else if probe.FlushLSN != history.probe.FlushLSN || probe.IsWaitingForDisk || history.probe.IsWaitingForDisk {
+	switch {
+	case now.Sub(history.answerTime) > maxProbeGap || probe.IsPrimary != history.probe.IsPrimary:
+		*history = replicaHistory{probe: history.probe, responsiveSince: now}
+	case probe.FlushLSN != history.probe.FlushLSN:
+		history.growthTime, history.progressTime, history.changeTime, history.diskWaitSince = now, now, now, time.Time{}
+	case probe.IsWaitingForDisk || history.probe.IsWaitingForDisk:
 		history.progressTime, history.changeTime = now, now
+	}
+	if !probe.IsWaitingForDisk {
+		history.diskWaitSince = time.Time{}
+	} else if history.diskWaitSince.IsZero() {
+		history.diskWaitSince = now
 	}
 	if probe != history.probe {
 		history.changeTime = now
@@ -146,21 +160,31 @@ func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
 			continue
 		}
 		// A probe can report WAL that arrived one interval earlier.
-		if now.Sub(standby.progressTime) < silenceTimeout-2*ProbeInterval {
+		const recentDuration = silenceTimeout - 2*ProbeInterval
+		if now.Sub(standby.growthTime) < recentDuration {
 			d.stallTime = time.Time{}
 			return Decision{}
+		}
+		if now.Sub(standby.progressTime) < recentDuration {
+			continue // A standby that waits for its disk shows nothing about the primary.
 		}
 		if duration := now.Sub(standby.responsiveSince); duration >= minWitnessDuration {
 			witnessCount, hasSeenWholeSilence = witnessCount+1, hasSeenWholeSilence || duration >= silenceTimeout
 		}
-		if standby.progressTime.After(d.termTime) && standby.probe.FlushLSN < primary.probe.FlushLSN {
+		// A standby that has not streamed in this term is still being attached. Its WAL can have arrived before this decider's probes.
+		hasStreamed := standby.progressTime.After(d.termTime) || standby.probe.FlushLSN > max(group.TimelineStart.LSN, group.ParentEnd.LSN)
+		if hasStreamed && standby.probe.FlushLSN < primary.probe.FlushLSN {
 			laggingCount++
 		}
 	}
 	isSilent := now.Sub(d.termTime) > silenceTimeout && (now.Sub(primary.answerTime) > silenceTimeout || !primary.probe.IsPrimary)
+	isDiskStalled := !primary.diskWaitSince.IsZero() && primary.answerTime.Sub(primary.diskWaitSince) > diskStallTimeout &&
+		now.Sub(d.termTime) > diskStallTimeout
 	switch quorum := countQuorum(group); {
 	case isSilent && hasSeenWholeSilence && witnessCount >= quorum:
 		return Decision{Step: StartElection(group.Term, false), Reason: "the primary is silent"}
+	case isDiskStalled && witnessCount >= quorum:
+		return Decision{Step: StartElection(group.Term, false), Reason: "the primary cannot write its WAL"}
 	case laggingCount < quorum:
 		d.stallTime = time.Time{}
 	case measureSince(now, &d.stallTime) > replicationStallTimeout:

@@ -21,6 +21,7 @@ const tickInterval = 50 * time.Millisecond
 //
 //	answer I [primary|standby] LSN [growing|writing|replaying]
 //	                                           replica I answers each probe from now on
+//	replicas N                                 the group has N replicas, at most 5
 //	silence I                                  replica I stops answering
 //	run DURATION                               time passes, with probes and decisions
 //	suspend DURATION                           time passes without the controller running
@@ -39,9 +40,9 @@ type scenario struct {
 	tickCount   int
 	group       *shardmap.Group
 	decider     *failover.Decider
-	answers     [3]*failover.Probe
-	isGrowing   [3]bool
-	isReplaying [3]bool
+	answers     [5]*failover.Probe
+	isGrowing   [5]bool
+	isReplaying [5]bool
 	reason      string
 }
 
@@ -71,6 +72,9 @@ func (s *scenario) executeCommand(line string) {
 		probe := &failover.Probe{IsPrimary: hasWord("primary"), IsWaitingForDisk: hasWord("writing")}
 		s.scan(arguments, "%d %s %d", &index, new(string), &probe.FlushLSN)
 		s.answers[index], s.isGrowing[index], s.isReplaying[index] = probe, hasWord("growing"), hasWord("replaying")
+	case "replicas":
+		s.scan(arguments, "%d", &index)
+		s.group, s.decider = newGroup(index), failover.NewDecider(index)
 	case "silence":
 		s.scan(arguments, "%d", &index)
 		s.answers[index] = nil

@@ -3,6 +3,7 @@ package physical
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
@@ -19,7 +20,7 @@ const (
 	stateOffset, recoveryLSNOffset, recoveryTimelineOffset = 16, 136, 144
 	standbyLimitsOffset                                    = 180
 	minChecksumOffset, maxControlBytes                     = 256, 512
-	stateInArchiveRecovery                                 = 5
+	stateShutDownInRecovery, stateInArchiveRecovery        = 2, 5
 )
 
 // StandbyLimitNames are the settings that must not be lower on a standby than in its control file, in that file's order.
@@ -103,6 +104,18 @@ func (d Directory) ReadRecoveryPoint() (Position, error) {
 	}
 	order := binary.NativeEndian
 	return Position{Timeline: order.Uint32(content[recoveryTimelineOffset:]), LSN: order.Uint64(content[recoveryLSNOffset:])}, nil
+}
+
+// ReadShutdownPoint is ReadRecoveryPoint, but fails unless the standby was shut down cleanly.
+func (d Directory) ReadShutdownPoint() (Position, error) {
+	content, err := d.readControlFile()
+	if err != nil {
+		return Position{}, err
+	}
+	if state := binary.NativeEndian.Uint32(content[stateOffset:]); state != stateShutDownInRecovery {
+		return Position{}, fmt.Errorf("the standby was not shut down cleanly; %s has the state %d", controlFileName, state)
+	}
+	return d.ReadRecoveryPoint()
 }
 
 // AssignSystemID gives a stopped copy of a template its own system identifier. Like initdb's, it begins with the time.

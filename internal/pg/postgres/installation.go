@@ -111,7 +111,9 @@ func (i *Installation) CheckSettings(ctx context.Context, settings map[string]st
 	if output, err := command.CombinedOutput(); err != nil {
 		var messages []string
 		for _, match := range settingErrorPattern.FindAllSubmatch(output, -1) {
-			messages = append(messages, string(match[1]))
+			if !strings.Contains(string(match[1]), "postgresql.auto.conf") { // There is none, which PostgreSQL mentions too.
+				messages = append(messages, string(match[1]))
+			}
 		}
 		return errors.New(cmp.Or(strings.Join(messages, "; "), fmt.Sprintf("%s: %s", err, output)))
 	}

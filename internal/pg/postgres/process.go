@@ -91,9 +91,14 @@ func (i *Instance) readPIDFileLine(index int) string {
 	return ""
 }
 
+// IsReady reports whether postmaster accepts connections.
+func (i *Instance) IsReady(postmaster *process.Process) bool {
+	return i.readPIDFileLine(statusLine) == "ready" && i.IsLockedBy(postmaster)
+}
+
 // WaitUntilReady returns when postmaster accepts connections. If it exits, the error has the end of its log.
 func (i *Instance) WaitUntilReady(ctx context.Context, postmaster *process.Process) error {
-	for i.readPIDFileLine(statusLine) != "ready" || !i.IsLockedBy(postmaster) {
+	for !i.IsReady(postmaster) {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
