@@ -55,10 +55,11 @@ type copyRunner struct {
 
 // executeCopy runs a COPY of a simple query and returns its command tag.
 func (r *copyRunner) executeCopy(plan *sqlroute.Plan, isLast bool) (tag string, err error) {
+	plan, err = r.preparer.refreshCopyPlan(plan)
 	operation := &copyOperation{Copy: plan.Copy, writer: copyformat.Writer{Options: plan.Copy.Options}}
-	if plan.Kind == sqlroute.KindCopyIn {
+	if err == nil && plan.Kind == sqlroute.KindCopyIn {
 		err = r.receiveCopyRows(operation, isLast)
-	} else {
+	} else if err == nil {
 		err = r.sendCopyRows(operation, isLast)
 	}
 	if converted := convertError(err, pgwire.SeverityError); converted != nil {

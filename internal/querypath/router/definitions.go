@@ -22,19 +22,41 @@ const (
 func (r *router) runDefinitionsRefresh(ctx context.Context) {
 	markLoaded := sync.OnceFunc(func() { close(r.hasDefinitions) })
 	for ctx.Err() == nil {
-		shardMap := r.View.GetState().Map
-		if shardMap == nil || r.refreshDefinitions(ctx) != nil {
+		state, replaced := r.View.WatchState()
+		if state.Map == nil || r.refreshDefinitions(ctx, state.Map.SchemaVersion) != nil {
 			_ = timeutil.Sleep(ctx, definitionsRetryDelay)
 			continue
 		}
-		if shardMap.SchemaVersion != r.definitionsVersion.Load() {
-			r.oidMaps.Clear()
-			r.definitionsVersion.Store(shardMap.SchemaVersion)
-		}
 		markLoaded()
-		r.View.WaitWithTimeout(ctx, definitionsInterval, func(state *shardmap.State) bool {
-			return state.Map.SchemaVersion != shardMap.SchemaVersion
-		})
+		r.waitForSchemaChange(ctx, state.Map.SchemaVersion, replaced)
+	}
+}
+
+// waitForSchemaChange returns when the map or a shard has another schema than mapVersion, or after definitionsInterval.
+func (r *router) waitForSchemaChange(ctx context.Context, mapVersion int64, replaced <-chan struct{}) {
+	timeout := time.After(definitionsInterval)
+	for {
+		select {
+		case <-replaced:
+			var state *shardmap.State
+			if state, replaced = r.View.WatchState(); state.Map.SchemaVersion == mapVersion {
+				continue
+			}
+		case <-r.definitionsRequests:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+// requestDefinitions makes the router read the definitions at once, unless it has those of shardVersion.
+func (r *router) requestDefinitions(shardVersion int64) {
+	if shardVersion > r.definitionsVersion.Load() {
+		select {
+		case r.definitionsRequests <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -52,7 +74,8 @@ func (r *router) waitForSchema(ctx context.Context) {
 	}
 }
 
-func (r *router) refreshDefinitions(ctx context.Context) (err error) {
+// refreshDefinitions must follow the read of mapVersion. A new shard has that schema, but no version of its own.
+func (r *router) refreshDefinitions(ctx context.Context, mapVersion int64) (err error) {
 	defer func() {
 		if err != nil {
 			r.Logger.Debug("cannot read the views and functions", "error", err)
@@ -67,10 +90,18 @@ func (r *router) refreshDefinitions(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, definitionsReadTimeout)
 	defer cancel()
 	result, err := r.queryAsAdministrator(ctx, adminquery.Request{Kind: adminquery.KindDefinitions})
-	if err == nil {
-		r.planner.SetDefinitions(result.Definitions)
+	if err != nil {
+		return err
 	}
-	return err
+	// The stored version must never exceed that of the planner's definitions. A shard that is about to commit has earlier ones.
+	version, previousVersion := max(mapVersion, result.SchemaVersion), r.definitionsVersion.Load()
+	r.definitionsVersion.Store(min(version, previousVersion))
+	r.planner.SetDefinitions(result.Definitions)
+	if version != previousVersion {
+		r.oidMaps.Clear()
+	}
+	r.definitionsVersion.Store(version)
+	return nil
 }
 
 // waitForDefinitions delays a login until the first read has ended.

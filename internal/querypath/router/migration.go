@@ -30,6 +30,7 @@ type migrator struct {
 	request     *requestControl
 	transaction *transaction
 	shards      *shardConnector
+	searchPath  resolvedSearchPath
 }
 
 // prepareMigrationFor precedes every statement of a migration.
@@ -72,14 +73,21 @@ func (m *migrator) planStatement(searchPath sqlroute.SearchPath, sql string) (*s
 	wasCurrent := m.router.hasCurrentSchema(seen)
 	plan, err := m.getPlanner().GetPlan(m.transaction.applyMigration(seen), searchPath, sql)
 	switch {
-	case !sqlroute.IsUnknownObject(err), m.transaction.IsFailed, m.transaction.migration == nil && wasCurrent:
+	case !sqlroute.IsUnknownObject(err), m.transaction.IsFailed:
 		return plan, err
+	case m.transaction.migration == nil && wasCurrent:
 	case m.transaction.migration == nil:
 		m.router.waitForSchema(m.request.ctx)
 	default:
 		if err := m.transaction.migration.SynchronizeSchema(m.request.ctx, transactionClient{m}); err != nil {
 			return nil, m.convertMigrationError(err)
 		}
+	}
+	if err := m.shards.runWithRetry(func(shardMap *shardmap.Map) (err error) {
+		searchPath, err = m.resolveSearchPath(shardMap)
+		return err
+	}); err != nil {
+		return nil, err
 	}
 	return m.getPlanner().GetPlan(m.transaction.applyMigration(m.router.View.GetState().Map), searchPath, sql)
 }

@@ -37,7 +37,7 @@ func (x *executor) executeOnShards(e *execution) (err error) {
 		if err == nil {
 			return nil
 		}
-		e.wasHeld, err = true, x.transaction.repeatUnlessBlocking(err)
+		e.wasHeld, err = true, x.transaction.repeatUnlessBlocking(x.reviewSchema(e, err))
 		// The description and the notices that precede a shard's own error belong to the reply.
 		if err = e.explainReadOnlyError(x.transaction, err); len(e.participants) != 1 || !errors.Is(err, e.participants[0].serverError) {
 			x.client.output = x.client.output[:e.outputStart]

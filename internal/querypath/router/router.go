@@ -111,6 +111,9 @@ type router struct {
 	hasDefinitions chan struct{}
 	// definitionsVersion is the shardmap.Map.SchemaVersion that they have at least.
 	definitionsVersion atomic.Int64
+	// definitionsRequests has an element if a shard has reported a later version.
+	definitionsRequests chan struct{}
+	schemaChange        atomic.Pointer[schemaChange]
 	// oidMaps has a *cachedOIDMap for each shard.
 	oidMaps    sync.Map
 	readQueues readQueues
@@ -207,16 +210,17 @@ func newRouter(ctx context.Context, options Options) *router {
 		contentionLock: make(chan struct{}, 1),
 		lockMonitor:    &lockwatch.Monitor{RunQuery: options.queryAsAdministrator, Logger: options.Logger},
 
-		Options:        options,
-		startTime:      time.Now(),
-		metrics:        &requestMetrics{},
-		planner:        sqlroute.NewLimitedPlanner(halfBudgetBytes, memoryTimeout),
-		plans:          planLedger{budget: memory.NewBudget(halfBudgetBytes, memoryTimeout), useCounts: map[*sqlroute.Plan]int{}},
-		recorder:       shadow.NewRecorder(),
-		verifiers:      newVerifierCache(options),
-		tlsConfig:      options.buildClientFacingTLSConfig(),
-		hasDefinitions: make(chan struct{}),
-		sessions:       map[uint32]*session{},
+		Options:             options,
+		startTime:           time.Now(),
+		metrics:             &requestMetrics{},
+		planner:             sqlroute.NewLimitedPlanner(halfBudgetBytes, memoryTimeout),
+		plans:               planLedger{budget: memory.NewBudget(halfBudgetBytes, memoryTimeout), useCounts: map[*sqlroute.Plan]int{}},
+		recorder:            shadow.NewRecorder(),
+		verifiers:           newVerifierCache(options),
+		tlsConfig:           options.buildClientFacingTLSConfig(),
+		hasDefinitions:      make(chan struct{}),
+		definitionsRequests: make(chan struct{}, 1),
+		sessions:            map[uint32]*session{},
 		pool: pool.New(ctx, pool.Options{
 			View: options.View, Logger: options.Logger,
 			BuildTLSConfig:     func(address string) *tls.Config { return options.Connector.BuildConfig(address, "").TLSConfig },

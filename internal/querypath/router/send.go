@@ -84,7 +84,7 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	case p.isPinned():
 		// A snapshot that was refused stays stale, so a retry after a refusal is exact only at READ COMMITTED.
 		canBeRefused := isMultiShardLock || e.route.AssignsKey || e.route.CanMissMovingRow || !p.holdsLock(target) ||
-			e.takesLock && b.router.rowReturnHistory.hasRecentReturn() || canRepeatLockWait(e, p)
+			e.takesLock && b.router.rowReturnHistory.hasRecentReturn() || canRepeatLockWait(e, p) || b.canRefuseSchema(e)
 		if canBeRefused && !tx.KeepsSnapshot() && e.getKind() != sqlroute.KindShow || e.canConflict() {
 			p.queueCommand(createSavepointSQL)
 			p.hasRetrySavepoint = true
@@ -150,6 +150,7 @@ func (b *batchSender) queueStatement(e *execution, p *participant, target *sqlro
 	p.connection.QueueBind(portalName, p.oids.translateStatement(st, shardStatement), arguments)
 	arguments.Reset()
 	p.queueHoldRelease()
+	p.queueSchemaAssertion(e)
 	if p.hidesDescription = !e.needsDescription || len(e.participants) > 1; !p.hidesDescription || e.portal.canReturnOIDs() {
 		p.connection.QueueDescribe(pgwire.ObjectPortal, portalName)
 	}

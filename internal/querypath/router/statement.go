@@ -45,6 +45,8 @@ type statement struct {
 	isSingleUse bool
 	// parameterDescription and rowDescription are complete messages, or nil until describeStatement.
 	parameterDescription, rowDescription pgwire.Message
+	// definitionsVersion is a schema version that the definitions of plan include. refreshPlan sets it.
+	definitionsVersion int64
 	// describedVersion is the shardmap.Map.SchemaVersion at which rowDescription was last right, or unknownVersion.
 	describedVersion int64
 	// canReturnEmbeddedOIDs is true if a binary value of a column of rowDescription can contain an OID.
@@ -127,7 +129,12 @@ func (st *statement) getClientParameterTypes() string {
 
 // refreshPlan plans the statement again if the tables or the search path have changed.
 func (sp *statementPreparer) refreshPlan(st *statement, shardMap *shardmap.Map) error {
-	planner, searchPath := sp.migrator.getPlanner(), sp.transaction.Effective.SearchPath
+	searchPath, err := sp.migrator.resolveSearchPath(shardMap)
+	if err != nil {
+		return err
+	}
+	planner := sp.migrator.getPlanner()
+	st.definitionsVersion = sp.migrator.router.definitionsVersion.Load()
 	if st.planner != planner || st.searchPath != searchPath || !st.plan.IsCurrent(shardMap) {
 		plan, err := planner.GetPlan(shardMap, searchPath, st.plan.SQL)
 		if err != nil {

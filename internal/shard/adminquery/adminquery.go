@@ -49,6 +49,8 @@ type Request struct {
 // Result is the response to a Request.
 type Result struct {
 	Definitions *catalog.Definitions `json:"definitions,omitempty"`
+	// SchemaVersion is the ID of a migration that Definitions include.
+	SchemaVersion int64 `json:"schema_version,omitempty"`
 	// Verifier is empty if the role cannot log in to the router.
 	Verifier     string           `json:"verifier,omitempty"`
 	RouterSecret string           `json:"router_secret,omitempty"`
@@ -96,7 +98,9 @@ func (r Runner) RunQuery(ctx context.Context, request Request) (Result, error) {
 func (r Runner) readResult(ctx context.Context, conn *pgx.Conn, request Request) (result Result, err error) {
 	switch request.Kind {
 	case KindDefinitions:
-		result.Definitions, err = introspect.ReadDefinitions(ctx, conn)
+		if result.SchemaVersion, err = fence.ReadSchemaVersion(ctx, conn); err == nil {
+			result.Definitions, err = introspect.ReadDefinitions(ctx, conn)
+		}
 	case KindRouterSecret:
 		result.RouterSecret, err = fence.ReadRouterSecret(ctx, conn)
 	case KindVerifier:

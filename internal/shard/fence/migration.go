@@ -26,6 +26,16 @@ var migrationSQL string
 // RunApprovedScript is the statement that runs the script of ApproveScript.
 const RunApprovedScript = "SELECT pgrekey.run_approved_script()"
 
+const (
+	// SchemaVersionQuery returns the ID of the last migration that committed on the shard, to any role.
+	SchemaVersionQuery = "SELECT pgrekey.read_schema_version()"
+	// SchemaVersionAssertion raises CodeFrozen with the table name SchemaStateTable if the session has seen a migration after $1.
+	// The error's detail is the version that the session has seen.
+	SchemaVersionAssertion = "SELECT pgrekey.assert_schema_version($1::bigint)"
+	// SchemaStateTable identifies the error of SchemaVersionAssertion.
+	SchemaStateTable = "schema_state"
+)
+
 // ErrSchemaOutdated means that a migration has committed which the caller's map does not have yet.
 var ErrSchemaOutdated = errors.New("waiting for the map of a migration")
 
@@ -46,7 +56,7 @@ func IsScriptUnapproved(err error) bool {
 
 // FormatSchemaVersion returns the statement of a script that sets the shard's schema version.
 func FormatSchemaVersion(version int64) string {
-	return fmt.Sprintf("UPDATE pgrekey.schema_state SET version = %d", version)
+	return fmt.Sprintf("UPDATE pgrekey.schema_state SET version = %d; SELECT pgrekey.publish_schema_version()", version)
 }
 
 // FormatMinEpoch returns the statement of a script that makes a shard outside a move refuse routers with a map before epoch.

@@ -4,6 +4,30 @@
 CREATE TABLE IF NOT EXISTS pgrekey.schema_state (version bigint NOT NULL);
 INSERT INTO pgrekey.schema_state SELECT 0 WHERE NOT EXISTS (SELECT FROM pgrekey.schema_state);
 
+-- Stores the version of schema_state as a constant of a function. A session reads that from the same
+-- state of the catalogs as the definitions of views and functions, whatever the snapshot of its transaction.
+CREATE OR REPLACE FUNCTION pgrekey.publish_schema_version() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION pgrekey.get_catalog_version() RETURNS bigint LANGUAGE sql STABLE RETURN %s::bigint',
+        (SELECT version FROM pgrekey.schema_state));
+END $$;
+REVOKE EXECUTE ON FUNCTION pgrekey.publish_schema_version FROM PUBLIC;
+SELECT pgrekey.publish_schema_version();
+
+-- A transaction that takes no new lock keeps its state of the catalogs, so this also reads the table.
+CREATE OR REPLACE FUNCTION pgrekey.read_schema_version() RETURNS bigint
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN greatest(pgrekey.get_catalog_version(), (SELECT version FROM pgrekey.schema_state));
+
+-- Raises if the session has seen a migration after known_version. The error's detail is the shard's version.
+CREATE OR REPLACE FUNCTION pgrekey.assert_schema_version(known_version bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF pgrekey.get_catalog_version() OPERATOR(pg_catalog.>) known_version THEN
+        RAISE EXCEPTION 'the router lacks the schema of the latest migration'
+            USING ERRCODE = 'PR002', TABLE = 'schema_state', DETAIL = pgrekey.get_catalog_version();
+    END IF;
+END $$;
+
 -- The administrator's statements that one transaction of another role may run.
 CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.approved_script (transaction_id xid8 NOT NULL, script text NOT NULL, run_number bigint NOT NULL);
 -- Limits a script to one run, even after ROLLBACK TO. In a second run its names could belong to other objects.

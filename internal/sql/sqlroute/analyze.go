@@ -33,6 +33,7 @@ type analyzer struct {
 	// shardedWhereClauses has the WHERE clause of each query level that has a sharded table.
 	shardedWhereClauses  []**pg.Node
 	fromItemCount        int
+	starColumnCount      int
 	parameterCount       int
 	writeCount           int
 	readsReferenceTable  bool
@@ -62,6 +63,7 @@ type analyzer struct {
 	needsEarlyFilter bool
 
 	gatherRoles
+	dependence schemaDependence
 	// trace is nil unless a gatherPlanner needs it.
 	trace *nameTrace
 }
@@ -112,6 +114,7 @@ func (a *analyzer) recordRefusal(err *Error) {
 // inspectNode does the checks that need no scope.
 func (a *analyzer) inspectNode(node *pg.Node) bool {
 	a.inspectEffects(node)
+	a.inspectSchemaDependence(node)
 	switch typed := node.Node.(type) {
 	case *pg.Node_ParamRef:
 		number := typed.ParamRef.Number
@@ -230,7 +233,7 @@ func (a *analyzer) analyzeSelect(statement *pg.SelectStmt, outer *scope) queryLe
 	a.analyzeExpressions(level, slices.Concat(statement.TargetList, grouping, modifiers, []*pg.Node{statement.HavingClause})...)
 	a.keepOutputNames(statement)
 	analyzed := queryLevel{
-		output: level.listOutput(statement.TargetList),
+		output: a.listLimitedOutput(level, statement.TargetList),
 		scope:  level,
 		isRowWise: len(grouping)+len(statement.SortClause) == 0 && statement.HavingClause == nil &&
 			statement.LimitCount == nil && statement.LimitOffset == nil && !a.schema.containsAggregate(statement.TargetList...),

@@ -44,3 +44,10 @@ func TestPlanner_GetPlan_CountsTheCopiesOfAnAssignmentSource(t *testing.T) {
 		"UPDATE invoices SET (id, total) = (1, 2) WHERE true"+strings.Repeat(" OR (id, total) = (1, 2)", 1000))
 	require.NoError(t, err)
 }
+
+func TestPlanner_GetPlan_LimitsTheColumnsOfAllStars(t *testing.T) {
+	t.Parallel()
+	sql := "WITH wide AS (SELECT 1" + strings.Repeat(", 1 a", 1500) + ") SELECT 1" + strings.Repeat(", EXISTS (TABLE wide)", 200)
+	_, err := routeStatement(createMap(t, listTestTables(), stateNoMove), sql, sqlroute.Request{})
+	requireRefusal(t, err, "54001", "columns")
+}

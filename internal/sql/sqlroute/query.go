@@ -22,6 +22,7 @@ type query struct {
 	callsNextval        bool
 	hasSequenceView     bool
 	effects             Effects
+	dependence          schemaDependence
 	// writesReferenceTable implies that there are no references.
 	writesReferenceTable bool
 	// assignedColumns is nil unless the statement is an UPDATE or has ON CONFLICT DO UPDATE.
@@ -101,7 +102,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount, texts: new(atomic.Pointer[[]rewrittenText]), effects: a.effects,
 		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause, callsNextval: a.callsNextval,
 		indexedWrites:   a.indexedWrites,
-		hasSequenceView: a.hasSequenceView,
+		hasSequenceView: a.hasSequenceView, dependence: a.dependence,
 	}
 	switch {
 	case a.writesReferenceTable:

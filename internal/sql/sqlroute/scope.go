@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -201,6 +202,23 @@ func (s *scope) resolveTerm(node *pg.Node) *term {
 
 // maxOutputColumnCount is PostgreSQL's limit for a select list.
 const maxOutputColumnCount = 1664
+
+// maxStarColumnCount bounds the columns that every * of one statement adds together.
+const maxStarColumnCount = 100 * maxOutputColumnCount
+
+// listLimitedOutput is scope.listOutput, and refuses the statement beyond maxStarColumnCount.
+func (a *analyzer) listLimitedOutput(level *scope, targets []*pg.Node) *source {
+	if a.starColumnCount > maxStarColumnCount {
+		a.recordRefusal(&Error{
+			Code: codeTooComplex, Message: fmt.Sprintf("the statement's * stand for more than %d columns", maxStarColumnCount),
+			Hint: "List the columns that the statement needs.",
+		})
+		return &source{isIncomplete: true}
+	}
+	output := level.listOutput(targets)
+	a.starColumnCount += max(len(output.columns)-len(targets), 0)
+	return output
+}
 
 // listOutput returns the columns of a select list or a RETURNING list.
 func (s *scope) listOutput(targets []*pg.Node) *source {

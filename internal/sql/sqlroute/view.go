@@ -54,6 +54,7 @@ func (a *analyzer) analyzeView(item *pg.Node, view *catalog.Relation) namespace 
 		alias.Colnames = append(alias.Colnames, pg.MakeStrNode(name))
 	}
 	item.Node = &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{Subquery: query, Alias: alias}}
+	a.dependence.usesDefinitions = true
 	viewIndex, firstRelationIndex := len(a.expandedViews), len(a.relations)
 	a.expandedViews = append(a.expandedViews, expandedView{item: item, reference: reference, isNested: a.viewDepth > 0})
 
