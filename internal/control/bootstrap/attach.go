@@ -155,12 +155,18 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 		if err := fence.InstallSchema(ctx, conn, shardMap, a.groups[shardIndex].Name); err != nil {
 			return err
 		}
+		// A direct client can have committed a row of another shard since the first check, which had to precede the fence.
+		if err := a.checkRows(ctx, conn, shardIndex, false); err != nil {
+			return err
+		}
 		if err := storedtime.InstallWrappers(ctx, conn, shardMap.Tables); err != nil {
 			return err
 		}
 		return sequence.RecordIntervalEnds(ctx, conn, intervalEnds[shardIndex])
 	})
-	if err == nil {
+	if refusal := a.inspector.GetRefusal(); err == nil && refusal != nil {
+		return nil, refusal
+	} else if err == nil {
 		err = a.skipStoredValues(ctx)
 	}
 	if err != nil {
@@ -186,14 +192,8 @@ func (a *attachment) checkShards(ctx context.Context) (int64, error) {
 			return err
 		}
 		epochs[shardIndex] = max(epochs[shardIndex], header.Epoch)
-		group, rule := a.groups[shardIndex], a.request.Rule
-		reader, err := shardconn.OpenReader(ctx, conn, shardconn.ListStandbys(a.Connector, a.state, group))
-		if err != nil {
-			return err
-		}
-		defer reader.Close(ctx)
-		isBucketCountImplied := len(rule.Buckets) == 0 && rule.Function != keyspace.FunctionRange
-		return a.inspector.CheckRows(ctx, reader, a.state.Map.Current, group.Name, isBucketCountImplied)
+		rule := a.request.Rule
+		return a.checkRows(ctx, conn, shardIndex, len(rule.Buckets) == 0 && rule.Function != keyspace.FunctionRange)
 	})
 	if err == nil {
 		err = a.inspector.CheckGeneratedKeys(ctx, a.state, a.groups)
@@ -202,6 +202,16 @@ func (a *attachment) checkShards(ctx context.Context) (int64, error) {
 		return 0, err
 	}
 	return slices.Max(epochs), a.inspector.GetRefusal()
+}
+
+func (a *attachment) checkRows(ctx context.Context, conn *pgx.Conn, shardIndex int, isBucketCountImplied bool) error {
+	group := a.groups[shardIndex]
+	reader, err := shardconn.OpenReader(ctx, conn, shardconn.ListStandbys(a.Connector, a.state, group))
+	if err != nil {
+		return err
+	}
+	defer reader.Close(ctx)
+	return a.inspector.CheckRows(ctx, reader, a.state.Map.Current, group.Name, isBucketCountImplied)
 }
 
 func (a *attachment) storeState(ctx context.Context) error {

@@ -41,7 +41,8 @@ func (t *tail) decodeLog(ctx context.Context) error {
 		return err
 	}
 	arguments := []string{"proto_version '1'", "publication_names '" + change.PublicationName + "'", "binary 'true'", "messages 'true'"}
-	if postgres.GetMajorVersion(conn) >= 16 {
+	// The option omits every origin, and a direct client of an attached shard can have its own.
+	if postgres.GetMajorVersion(conn) >= 16 && !t.reader.IsAttached {
 		arguments = append(arguments, "origin 'none'")
 	}
 	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}

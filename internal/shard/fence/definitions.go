@@ -52,6 +52,7 @@ var definitions = []string{
 	dumpSQL,
 	referenceSQL,
 	referenceCopySQL,
+	newPartitionSQL,
 	rowMoveSQL,
 	rowMoveOwnersSQL,
 	generatedKeySQL,

@@ -16,7 +16,7 @@ const dropDetachedFunctionsSQL = `DO $$ DECLARE detached regprocedure; BEGIN
 
 // formatFunctionDetachment returns the statement that drops the move's conditional triggers of table, and renames their functions.
 func formatFunctionDetachment(table *catalog.Table) string {
-	pattern := "^(check_follower_rows|check_new_key|skip_follower_row|log_text)_" + sqltext.DigestName(table.FormatName()) + "$"
+	pattern := "^(check_follower_rows|check_new_key|skip_follower_row|log_text_values)_" + sqltext.DigestName(table.FormatName()) + "$"
 	return "DO " + sqltext.QuoteLiteral(fmt.Sprintf(`DECLARE detached oid; trigger_name name; BEGIN
 		FOR detached IN SELECT oid FROM pg_proc WHERE pronamespace = 'pgrekey'::regnamespace AND proname ~ %s LOOP
 			FOR trigger_name IN SELECT tgname FROM pg_trigger WHERE tgrelid = %[2]s::regclass AND tgfoid = detached LOOP

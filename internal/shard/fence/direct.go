@@ -3,16 +3,33 @@ package fence
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // admitClient is the first statement of a row trigger during a move.
 const admitClient = "IF pg_catalog.current_setting('" + postgres.RoutedSetting + "', true) IS DISTINCT FROM 'on' " +
+	"AND pg_catalog.current_setting('pgrekey.admission_time', true) IS DISTINCT FROM pgrekey.format_admission_time() " +
 	"THEN is_locked := pgrekey.admit_direct_write(); END IF;"
+
+// formatReplicaTrigger returns the statements that replace or drop the copy of a trigger of table which fires for a direct client with
+// session_replication_role = replica. The administrator is exempt, for repairs. trigger is its quoted name, and level is ROW or STATEMENT.
+func formatReplicaTrigger(table *catalog.Table, trigger string, isNeeded bool, events, level, function string) string {
+	name := sqltext.QuoteIdentifier(strings.Trim(trigger, `"`) + "_replica")
+	if !isNeeded {
+		return fmt.Sprintf("DROP TRIGGER IF EXISTS %s ON %s", name, table.FormatName())
+	}
+	return fmt.Sprintf(`CREATE OR REPLACE TRIGGER %s %s ON %s FOR EACH %s
+		WHEN (pg_catalog.current_setting('%s', true) IS DISTINCT FROM 'on' AND SESSION_USER <> pgrekey.get_administrator())
+		EXECUTE FUNCTION %s; ALTER TABLE ONLY %[3]s ENABLE REPLICA TRIGGER %[1]s`,
+		name, events, table.FormatName(), level, postgres.RoutedSetting, function)
+}
 
 // DirectWriter is a client that has written to a shard without a router during the running move.
 type DirectWriter struct {
@@ -21,12 +38,25 @@ type DirectWriter struct {
 	TransactionCount int64
 }
 
-// ListDirectWriters returns the direct writers whose last write is more recent than maxAge.
+// ListDirectWriters returns the direct writers that have an open transaction, or whose last write is more recent than maxAge.
 func ListDirectWriters(ctx context.Context, conn *pgx.Conn, maxAge time.Duration) ([]DirectWriter, error) {
-	rows, _ := conn.Query(ctx, `SELECT client, sum(transaction_count)::bigint FROM pgrekey.direct_write
+	// The locks are read first, so that a transaction that commits meanwhile is in one of the results.
+	rows, _ := conn.Query(ctx, `SELECT coalesce('role ' || quote_ident(usename) || ' with application_name ' || quote_literal(application_name),
+			'a prepared transaction'), 1::bigint
+		FROM pg_locks LEFT JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory' AND (classid, objsubid) = (1380339269, 2)
+			AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`)
+	openWriters, err := pgx.CollectRows(rows, pgx.RowToStructByPos[DirectWriter])
+	if err != nil {
+		return nil, err
+	}
+	rows, _ = conn.Query(ctx, `SELECT client, sum(transaction_count)::bigint FROM pgrekey.direct_write
 		GROUP BY client HAVING bool_or(last_time BETWEEN clock_timestamp() - $1::interval AND clock_timestamp() + $1::interval)
 		ORDER BY client`, maxAge) // A backward step of the wall clock must not make a write recent for hours.
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[DirectWriter])
+	writers, err := pgx.CollectRows(rows, pgx.RowToStructByPos[DirectWriter])
+	if len(writers) == 0 {
+		writers = openWriters
+	}
+	return writers, err
 }
 
 // ReadEpoch returns the map epoch of the fence on conn, or 0 if there is none, and whether it has the ranges of a move.

@@ -49,6 +49,8 @@ func formatReferenceTriggers(table *catalog.Table, isInMove bool) string {
 		statements = fmt.Sprintf(`CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
 			FOR EACH STATEMENT WHEN (coalesce(%s, '') = '') EXECUTE FUNCTION pgrekey.refuse_statement()`, statementTriggerName, name, referenceRole)
 	}
+	statements += ";" + formatReplicaTrigger(table, statementTriggerName, isInMove,
+		"BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE", "STATEMENT", "pgrekey.refuse_statement()")
 	if table.IsPartitioned {
 		return statements
 	}

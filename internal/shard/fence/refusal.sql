@@ -10,7 +10,7 @@ BEGIN
     GET DIAGNOSTICS call_stack = PG_CONTEXT;
     -- The last line is the outermost call. Only its signature is independent of lc_messages.
     IF pg_trigger_depth() > 1 OR pg_trigger_depth() = 1
-        AND split_part(call_stack, chr(10), -1) !~ '(_[0-9a-f]{16}|refuse_statement|adjust_time)[(][)]' THEN
+        AND split_part(call_stack, chr(10), -1) !~ '(_[0-9a-f]{16}|refuse_statement|adjust_time|check_new_partition)[(][)]' THEN
         code := 'assert_failure';
     END IF;
     IF hint IS NULL THEN

@@ -163,8 +163,8 @@ BEGIN
     RETURN true;
 END $$;
 
--- The write transactions of the running move that bypassed the routers. Each
--- session has its own row, so that no writer waits for another.
+-- The write transactions of the running move that bypassed the routers. Each has its own row, so that no writer waits for another.
+-- process_id is also the object of its lock in class 1380339269, which shows the transaction before its commit.
 CREATE TABLE IF NOT EXISTS pgrekey.direct_write (
     client text,
     process_id integer,
@@ -173,23 +173,36 @@ CREATE TABLE IF NOT EXISTS pgrekey.direct_write (
     PRIMARY KEY (client, process_id)
 ) WITH (fillfactor = 30);
 
--- Counts the transaction of a client that bypasses the routers and returns true, or
--- raises if a cut has begun: from then on the client cannot know the owner of a row.
+-- Records the write of a client that bypasses the routers and returns true, or raises if a cut has begun: from then on
+-- the client cannot know the owner of a row. The range locks alone protect the later rows of an admitted transaction.
 CREATE OR REPLACE FUNCTION pgrekey.admit_direct_write() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    process_id_limit CONSTANT integer := 1 << 22;
+    is_first_write CONSTANT boolean := coalesce(current_setting('pgrekey.admission_time', true), '') = '';
+    lock_object integer := pg_backend_pid();
 BEGIN
-    IF EXISTS (SELECT FROM pgrekey.range_state WHERE version % 4 <> 3) THEN
+    IF is_first_write AND EXISTS (SELECT FROM pgrekey.range_state WHERE version % 4 <> 3) THEN
         PERFORM pgrekey.raise_refusal('PR004',
             'this shard accepts writes only from a pgrekey router, because the cutover of a move has begun', 'Connect to a router.');
     END IF;
+    -- A transaction that the session has prepared keeps its lock and its row.
+    WHILE NOT pg_try_advisory_xact_lock(1380339269, lock_object) LOOP
+        lock_object := lock_object + process_id_limit;
+    END LOOP;
     INSERT INTO pgrekey.direct_write
     VALUES (format('role %I with application_name %L from %s', session_user, current_setting('application_name'),
-                   coalesce(host(inet_client_addr()), 'a Unix socket')), pg_backend_pid(), 1, clock_timestamp())
-    ON CONFLICT (client, process_id) DO UPDATE SET transaction_count = direct_write.transaction_count + 1, last_time = excluded.last_time;
-    -- The range locks alone protect the transaction's other rows.
-    PERFORM set_config('pgrekey.is_routed', 'on', true);
-    RETURN true;
+                   coalesce(host(inet_client_addr()), 'a Unix socket')), lock_object, 1, clock_timestamp())
+    ON CONFLICT (client, process_id)
+    DO UPDATE SET transaction_count = direct_write.transaction_count + is_first_write::integer, last_time = excluded.last_time;
+    RETURN set_config('pgrekey.admission_time', pgrekey.format_admission_time(), true) IS NOT NULL;
 END $$;
+
+-- A transaction is recorded again when this value has changed, which is once in a second.
+CREATE OR REPLACE FUNCTION pgrekey.format_admission_time() RETURNS text LANGUAGE sql
+RETURN pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::bigint::text;
+
+CREATE OR REPLACE FUNCTION pgrekey.get_administrator() RETURNS name LANGUAGE sql STABLE SECURITY DEFINER RETURN current_user;
 
 -- Statement trigger for operations that logical decoding does not carry to the other layout.
 CREATE OR REPLACE FUNCTION pgrekey.refuse_statement() RETURNS trigger LANGUAGE plpgsql AS $$

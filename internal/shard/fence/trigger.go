@@ -39,7 +39,7 @@ func (i *installer) replaceTriggers(ctx context.Context, table *catalog.Table) e
 // formatTriggers returns the statements that replace the fence triggers of table.
 func (i *installer) formatTriggers(table *catalog.Table) string {
 	name := table.FormatName()
-	statements := []string{formatTimeTrigger(table)}
+	statements := []string{formatTimeTrigger(table) + ";\n" + i.formatNewPartitionTrigger(table)}
 	setTrigger := func(trigger string, isNeeded bool, events, action string) {
 		if isNeeded {
 			statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER %s %s ON %s %s", trigger, events, name, action))
@@ -53,6 +53,8 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	}
 	statements = append(statements, i.formatEarlyFilterFunction(name))
 	setTrigger(statementTriggerName, isInMove, "BEFORE TRUNCATE", "FOR EACH STATEMENT EXECUTE FUNCTION pgrekey.refuse_statement()")
+	statements = append(statements,
+		formatReplicaTrigger(table, statementTriggerName, isInMove, "BEFORE TRUNCATE", "STATEMENT", "pgrekey.refuse_statement()"))
 	if table.IsPartitioned { // Each partition has its own row triggers.
 		return strings.Join(statements, ";\n")
 	}
@@ -66,6 +68,7 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 		rowEvents += " OR DELETE"
 	}
 	setTrigger(rowTriggerName, true, rowEvents, "FOR EACH ROW EXECUTE FUNCTION "+function)
+	statements = append(statements, formatReplicaTrigger(table, rowTriggerName, true, rowEvents, "ROW", function))
 	setTrigger("pgrekey_check_row", false, "", "") // Format version 1 used this name.
 	statements = append(statements, formatMovedRowTrigger(table, rowTriggerName, "AFTER", function))
 
@@ -74,7 +77,10 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 
 	identity := table.ListIdentityColumns(i.listKeys(name)...)
 	hasToastableColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsToastable })
-	setTrigger(inlineTriggerName, isInMove && hasToastableColumn && !table.IsKeyless(), "BEFORE UPDATE",
+	inlinesValues := isInMove && hasToastableColumn && !table.IsKeyless()
+	statements = append(statements,
+		formatReplicaTrigger(table, inlineTriggerName, inlinesValues, "BEFORE UPDATE", "ROW", "pgrekey.inline_toasted_values()"))
+	setTrigger(inlineTriggerName, inlinesValues, "BEFORE UPDATE",
 		fmt.Sprintf("FOR EACH ROW WHEN (pg_catalog.record_image_ne(ROW(%s), ROW(%s))) EXECUTE FUNCTION pgrekey.inline_toasted_values()",
 			sqltext.FormatColumnList("OLD.", identity), sqltext.FormatColumnList("NEW.", identity)))
 	return strings.Join(statements, ";\n")

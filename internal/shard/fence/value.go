@@ -52,7 +52,8 @@ END`, strings.Join(inputChecks, "\n    "), change.TextMessagePrefix, strings.Joi
 		SET TimeZone = 'UTC' SET lc_monetary = 'C' SET xmloption = content SET array_nulls = on SET client_min_messages = error AS %s;
 		CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %[1]s`,
 		function, sqltext.QuoteLiteral(body), textTriggerName, name) + ";" +
-		formatMovedRowTrigger(table, textTriggerName, "BEFORE", function)
+		formatMovedRowTrigger(table, textTriggerName, "BEFORE", function) + ";" +
+		formatReplicaTrigger(table, textTriggerName, true, "BEFORE INSERT OR UPDATE OR DELETE", "ROW", function)
 }
 
 // formatColumnText returns the SQL for a change.ColumnText. xml_send alters only the start of a document, so the rest is not logged twice.
