@@ -31,8 +31,7 @@ Only the last option was built. The others were rejected by reasoning.
   After three extra reads it drops the lists, because concurrent inserts could extend them forever.
 - **Reference tables are gathered too,** from the first shard. The final statement's shard has them, but in a later snapshot.
 - **Writes.** Gathering only the subquery is wrong: `DELETE ... WHERE NOT EXISTS (lines)` would delete an invoice that was inserted with its lines between the two steps.
-  So the read also returns the matching primary keys, and the write checks the condition again on the newest version, as PostgreSQL does.
-  Only the primary key of the target starts a semi-join, because that second check can need a new value of any other column.
+  So the read also returns the matching primary keys, and those rows are [locked in the version of the read](bug-gathered-write-combines-snapshots.md).
   The first version left co-located subqueries in the write. They then had the later snapshot, so the statement could see a part of a transaction.
 - **`plan` warns, and does not refuse,** if a statement begins to need a gather. It cannot know whether the rows fit.
 

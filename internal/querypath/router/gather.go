@@ -13,7 +13,11 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
-const codeInsufficientPrivilege = "42501"
+const (
+	codeInsufficientPrivilege = "42501"
+	// maxLockAttemptCount limits the reads of a write after each of which a matching row changes before it is locked.
+	maxLockAttemptCount = 64
+)
 
 // gatherer runs an execution as the statements of a sqlroute.Gather.
 type gatherer struct {
@@ -39,7 +43,7 @@ func (g *gatherer) runStatement(refusal error) (err error) {
 		if err := g.preparer.describeStatement(st); err != nil {
 			return err
 		}
-		err = g.readRows()
+		err = g.readAndLockRows()
 		isDivided = !sqlroute.AllowsGather(err) || e.shardMap.Epoch == shardMap.Epoch // A cut can separate the tables of a fragment.
 	}
 	if err == nil {
@@ -63,6 +67,37 @@ func (g *gatherer) bindStatement(sql string, values [][]byte) (*statement, pgwir
 		st.isSingleUse = client.statement.isSingleUse || values != nil // Only a custom plan knows the sizes of the arrays.
 	}
 	return st, arguments, err
+}
+
+// readAndLockRows is readRows, repeated until the matching rows of a write are locked in the versions that it has returned.
+func (g *gatherer) readAndLockRows() error {
+	outputLength := len(g.client.output)
+	for range maxLockAttemptCount {
+		g.client.output = g.client.output[:outputLength]
+		if err := g.readRows(); err != nil || !g.gather.NeedsLock() {
+			return err
+		}
+		if err := g.lockRows(); err != nil || g.gather.FinishLock() {
+			return err
+		}
+	}
+	return newRetryableError("concurrent transactions keep changing the rows that the statement selects")
+}
+
+func (g *gatherer) lockRows() error {
+	st, arguments, err := g.bindStatement(g.gather.FormatLock())
+	if err != nil {
+		return err
+	}
+	reply, err := g.runStep(&execution{portal: &portal{statement: st, arguments: arguments}, isGatherStep: true})
+	var row pgproto3.DataRow
+	for _, message := range reply {
+		if err == nil && message.GetType() == pgwire.TypeDataRow {
+			err = row.Decode(message.GetBody())
+			g.gather.AddLockedRow(row.Values)
+		}
+	}
+	return err
 }
 
 // readRows repeats the read until its rows are complete. It passes on the notices of the last one.

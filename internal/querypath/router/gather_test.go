@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
@@ -27,6 +28,13 @@ const gatherSchemaSQL = `CREATE DOMAIN label AS text NOT NULL;
 	ALTER TABLE parts ENABLE ROW LEVEL SECURITY;
 	CREATE POLICY even ON parts USING (id % 2 = 0);
 	CREATE VIEW sample_titles AS SELECT id, title FROM samples;
+	CREATE TABLE tokens (id bigint, customer_id bigint, tenant_id bigint DEFAULT 1, total bigint DEFAULT 0, PRIMARY KEY (customer_id, id));
+	CREATE TABLE expiries (LIKE tokens INCLUDING ALL);
+	ALTER TABLE tokens ENABLE ROW LEVEL SECURITY;
+	CREATE POLICY readable ON tokens FOR SELECT USING (true);
+	CREATE POLICY removable ON tokens FOR DELETE USING (true);
+	CREATE POLICY writable ON tokens FOR UPDATE USING (id = 1);
+	GRANT ALL ON tokens, expiries TO PUBLIC;
 	COMMENT ON TABLE parts IS 'of samples';
 	GRANT SELECT (id, ratio) ON samples TO PUBLIC;
 	GRANT SELECT ON parts, sample_titles TO PUBLIC`
@@ -74,6 +82,7 @@ func TestRun_GatherCursorsAndDump(t *testing.T) {
 		t.Run("values are exact under any settings", f.checkExactValues)
 		t.Run("privileges and policies", f.checkPrivileges)
 		t.Run("foreign key", f.checkForeignKey)
+		t.Run("concurrent writes", f.checkConcurrentWrites)
 		t.Run("limits", f.checkLimits)
 		t.Run("pg_dump", f.checkDump)
 	})
@@ -116,6 +125,53 @@ func (f gatherFixture) checkForeignKey(t *testing.T) {
 	f.requireSameAnswer(t, "SELECT id FROM samples WHERE id NOT IN (SELECT sample_id FROM parts WHERE id = 4)", "")
 	requireCode(t, "0A000", tryExecute(t, f.openConnection(), "SELECT FROM samples s JOIN parts p ON p.id = s.id FOR SHARE"))
 	requireCode(t, "0A000", tryExecute(t, f.openConnection(), "SELECT FROM samples s JOIN orphans ON sample_id = s.id FOR SHARE"))
+}
+
+func (f gatherFixture) checkConcurrentWrites(t *testing.T) {
+	conn, other := f.openConnection(), f.openConnection()
+	const deleteSQL = "DELETE FROM tokens WHERE id IN (SELECT id FROM expiries)"
+	const copySQL = "UPDATE tokens t SET total = e.total + 1 FROM expiries e WHERE e.id = t.id"
+	resetRows := func() {
+		for _, table := range []string{"tokens", "expiries"} {
+			executeSQL(t, conn, "DELETE FROM "+table)
+			executeSQL(t, conn, "INSERT INTO "+table+" VALUES (1, $1), (2, $2)", f.findCustomer(0), f.findCustomer(1))
+		}
+	}
+	for _, testCase := range []struct{ concurrentScript, sql, expectedRows string }{
+		{"DELETE FROM tokens WHERE id = 2; INSERT INTO tokens VALUES (2, :b); DELETE FROM expiries WHERE id = 2", deleteSQL, "[2:0]"},
+		{"UPDATE tokens SET customer_id = :a WHERE id = 2", deleteSQL, "[]"},
+		{"UPDATE tokens SET id = 3 WHERE id = 2; UPDATE expiries SET id = 3, total = 6 WHERE id = 2", copySQL, "[1:1 3:7]"},
+		{"UPDATE tokens SET id = 3 - id; UPDATE expiries SET total = id * 10", copySQL, "[1:11 2:21]"},
+	} {
+		resetRows()
+		_, err := f.runScript(other, pgx.QueryExecModeSimpleProtocol, "BEGIN;"+testCase.concurrentScript)
+		require.NoError(t, err)
+		result := executeAsync(t, conn, testCase.sql)
+		requireHeld(t, result)
+		executeSQL(t, other, "COMMIT")
+		require.NoError(t, <-result)
+		actualRows := queryColumn[string](t, conn, "SELECT id || ':' || total FROM tokens ORDER BY id")
+		require.Equal(t, testCase.expectedRows, fmt.Sprint(actualRows), testCase.concurrentScript)
+	}
+
+	resetRows()
+	const workerCount, updateCount = 4, 10
+	var workers errgroup.Group
+	for range workerCount {
+		worker := f.openConnection()
+		workers.Go(func() (err error) {
+			for index := 0; err == nil && index < updateCount; index++ {
+				err = tryExecute(t, worker, "UPDATE tokens SET total = total + 1 WHERE id = (SELECT min(id) FROM expiries)")
+			}
+			return err
+		})
+	}
+	require.NoError(t, workers.Wait())
+	require.Equal(t, []int{workerCount * updateCount, 0}, queryColumn[int](t, conn, "SELECT total FROM tokens ORDER BY id"))
+
+	executeSQL(t, conn, "SET ROLE guest")
+	require.Equal(t, []int{1}, queryColumn[int](t, conn, copySQL+" RETURNING t.id"), "a policy hides the other row")
+	requireCode(t, "0A000", tryExecute(t, conn, deleteSQL))
 }
 
 func (f gatherFixture) checkLimits(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 // minSkippedCandidateCount is the number of candidates that the first list for SKIP LOCKED has beyond the LIMIT.
 const minSkippedCandidateCount = 16
 
+// maxSelectionAttemptCount limits the selections of a read without locks whose candidates change before they are fetched.
+const maxSelectionAttemptCount = 16
+
 // errNeedsRowSelection ends an execution that must be repeated by a rowSelector.
 var errNeedsRowSelection = errors.New("the statement must select its rows before it locks or computes them")
 
@@ -70,7 +73,63 @@ func (r *rowSelector) selectRows() error {
 	if err == nil && st.parameterCount > 0 {
 		err = r.preparer.describeStatement(st) // The list of candidates may not imply the type of every parameter.
 	}
-	r.RowSelection, r.isTried = selection, map[string]bool{}
+	if err != nil {
+		return err
+	}
+	r.RowSelection = selection
+	for range maxSelectionAttemptCount {
+		if err := r.fetchCandidates(); err != nil {
+			return err
+		}
+		switch isMissing, err := r.findMissingRow(); {
+		case err != nil:
+			return err
+		case !isMissing:
+			return r.sendReply()
+		case e.getKind() == sqlroute.KindLockingRead:
+			return r.runUndivided()
+		}
+	}
+	return newRetryableError("concurrent transactions keep changing the rows that the statement selects")
+}
+
+// findMissingRow reports whether a row that was no candidate now belongs to the result. The snapshot of the fetch can then
+// have had that row, and the other changes of its transaction. PostgreSQL shows such changes only in the rows that it locks.
+func (r *rowSelector) findMissingRow() (isMissing bool, err error) {
+	if !r.ReadsUnlockedRows || len(r.fetched) == 0 || !r.IsOrdered && len(r.fetched) >= r.RowCount {
+		return false, nil
+	}
+	identities, err := r.readCandidates(max(r.listedCount, len(r.isTried)+1))
+	isFetched, fetchedCount := map[string]bool{}, 0
+	for _, identity := range r.fetched {
+		isFetched[identity] = true
+	}
+	for _, identity := range identities {
+		if fetchedCount >= r.RowCount {
+			break
+		}
+		if !r.isTried[identity] {
+			return true, err
+		}
+		if isFetched[identity] {
+			fetchedCount++
+		}
+	}
+	return false, err
+}
+
+// runUndivided runs the client's statement, which has one snapshot, although each shard then locks up to LIMIT rows.
+func (r *rowSelector) runUndivided() error {
+	reply, err := r.steps.runStep(r.execution.deriveStep(stepOptions{}))
+	for _, message := range reply {
+		r.client.output = append(r.client.output, message...)
+	}
+	return err
+}
+
+// fetchCandidates sets r.reply.
+func (r *rowSelector) fetchCandidates() (err error) {
+	r.candidates, r.isComplete, r.isTried, r.listedCount, r.reply, r.fetched = nil, false, map[string]bool{}, 0, nil, nil
 	for err == nil && len(r.fetched) < r.RowCount && (len(r.candidates) > 0 || !r.isComplete) {
 		if len(r.candidates) == 0 {
 			err = r.listCandidates()
@@ -81,10 +140,7 @@ func (r *rowSelector) selectRows() error {
 	if err == nil && r.reply == nil {
 		err = r.fetchRows(nil) // It has the description, and any error of the select list.
 	}
-	if err != nil {
-		return err
-	}
-	return r.sendReply()
+	return err
 }
 
 func (r *rowSelector) listCandidates() error {
@@ -92,14 +148,18 @@ func (r *rowSelector) listCandidates() error {
 	if r.SkipsLocked {
 		r.listedCount += minSkippedCandidateCount
 	}
-	sql, values, err := r.FormatCandidates(r.listedCount)
-	if err != nil {
-		return err
-	}
-	_, identities, err := r.runStep(&execution{}, sql, values, nil)
+	identities, err := r.readCandidates(r.listedCount)
 	r.isComplete = len(identities) < r.listedCount
 	r.candidates = slices.DeleteFunc(identities, func(identity string) bool { return r.isTried[identity] })
 	return err
+}
+
+func (r *rowSelector) readCandidates(rowCount int) (identities []string, err error) {
+	sql, values, err := r.FormatCandidates(rowCount)
+	if err == nil {
+		_, identities, err = r.runStep(&execution{}, sql, values, nil)
+	}
+	return identities, err
 }
 
 // takeCandidates removes as many candidates as can be locked without exceeding the LIMIT.

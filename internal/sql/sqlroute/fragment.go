@@ -164,6 +164,9 @@ func (g *gatherPlanner) formatPlan(final *pg.Node, key gatherKey) (*gatherPlan, 
 		plan.firstColumns = append(plan.firstColumns, plan.firstColumns[index]+len(gathered.columns))
 	}
 	plan.finalSQL, plan.completeReadSQL = prependCommonTables(g.formatTree(final), strings.Join(tables, ", ")), g.formatRead()
+	if g.targetLock != nil {
+		plan.lockSQL = prependCommonTables(g.formatTree(wrapSelect(g.targetLock)), strings.Join(tables, ", "))
+	}
 	for index, join := range g.listSemiJoins() {
 		g.addSemiJoin(join, key.firstParameter+index)
 		plan.semiJoins = append(plan.semiJoins, plan.firstColumns[slices.Index(g.fragments, join.source)]+join.sourceColumn)

@@ -259,7 +259,7 @@ func (a *analyzer) findShardDependence(statement *pg.Node) (feature string) {
 				return feature == "" && !isTypeSource(inner)
 			}, node)
 		}
-		return feature == "" && !isTypeSource(node) && !isLockTest(node.GetFuncCall())
+		return feature == "" && !isTypeSource(node) && !isLockTest(node.GetFuncCall()) && listVersionColumns(node) == nil
 	}, statement)
 	return feature
 }

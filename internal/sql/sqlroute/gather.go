@@ -48,6 +48,8 @@ type gatherPlan struct {
 	readSQL, completeReadSQL string
 	// finalSQL has one parameter for each column of each fragment.
 	finalSQL string
+	// lockSQL has the same parameters. It is empty unless the statement is a write, whose last fragment has the matching rows.
+	lockSQL string
 	// firstColumns has the index of each fragment's first column among those parameters, and then their count.
 	firstColumns []int
 	// semiJoins has, for each one, the index of the column whose values restrict another fragment.
@@ -62,9 +64,10 @@ type gatherKey struct {
 }
 
 // Gather is the state of one execution. The caller runs FormatRead and passes its rows to AddRow until FinishRead is true,
-// and then runs FormatFinal. Both statements have the client's parameters, followed by the returned values in text format.
+// then FormatLock if NeedsLock, and then FormatFinal. All statements have the client's parameters, followed by the returned values in text format.
 type Gather struct {
 	*gatherPlan
+	targetLocks
 
 	plan       *Plan
 	valueCount int
@@ -98,6 +101,9 @@ func (p *Plan) NewGather(shardMap *shardmap.Map, valueCount int) (*Gather, error
 		p.query.gather.Store(divided)
 	}
 	gather := &Gather{gatherPlan: divided, plan: p, valueCount: valueCount}
+	if divided.lockSQL != "" {
+		gather.isLocked = map[string]bool{}
+	}
 	for range divided.semiJoins {
 		gather.joinValues = append(gather.joinValues, map[string]bool{})
 	}
@@ -122,6 +128,7 @@ func (g *Gather) DisableSemiJoins() { g.joinValues = nil }
 // FormatRead returns the next read, and discards the rows of the previous one.
 func (g *Gather) FormatRead() (sql string, values [][]byte) {
 	g.arrays, g.byteCount, g.hasNewJoinValue = make([][]byte, g.firstColumns[len(g.firstColumns)-1]), 0, false
+	g.unlockedKeys = nil
 	for index := range g.arrays {
 		g.arrays[index] = []byte{'{'}
 	}
@@ -141,6 +148,12 @@ func (g *Gather) AddRow(row [][]byte) error {
 		return errMalformedRow
 	}
 	first, end := g.firstColumns[fragmentIndex], g.firstColumns[fragmentIndex+1]
+	if g.lockSQL != "" && end == len(g.arrays) {
+		if isWritable, err := g.addTargetRow(row[1 : 1+end-first]); !isWritable {
+			return err
+		}
+		end-- // No statement reads the version.
+	}
 	for index := first; index < end; index++ {
 		previousLength := len(g.arrays[index])
 		g.arrays[index] = appendArrayElement(g.arrays[index], row[1+index-first])
@@ -186,10 +199,14 @@ func (g *Gather) HasColumnCount(count int) bool { return g.outputCount < 0 || g.
 
 // FormatFinal returns the statement whose rows and command tag are the client's. Its description can differ from the client's.
 func (g *Gather) FormatFinal() (sql string, values [][]byte) {
+	return g.formatSQL(g.finalSQL), g.formatArrays()
+}
+
+func (g *Gather) formatArrays() (values [][]byte) {
 	for _, array := range g.arrays {
 		values = append(values, append(array, '}'))
 	}
-	return g.formatSQL(g.finalSQL), values
+	return values
 }
 
 func (g *Gather) formatSQL(template string) string {

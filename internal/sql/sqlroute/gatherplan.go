@@ -23,17 +23,31 @@ type gatherPlanner struct {
 	sharedWith *pg.WithClause
 	// needsViewExpansion is true if the shards cannot compute a view independently.
 	needsViewExpansion bool
+	// volatileViews has the FROM items that name a view with a volatile function.
+	volatileViews []*pg.Node
+	// rowVersions has the call of formatRowVersion for each table that has one.
+	rowVersions map[*source]*pg.Node
+	// targetLock is nil unless the statement is a write.
+	targetLock *pg.SelectStmt
 }
 
 // newGatherPlanner analyzes statement. Its views keep their names, and so their owners' privileges, unless expandsViews is true.
 func (p *Plan) newGatherPlanner(statement *pg.Node, layouts []*shardmap.Layout, expandsViews bool) *gatherPlanner {
 	normalizeMessage(statement.ProtoReflect())
 	a, top := runTracingAnalyzer(statement, p.schema, p.query.searchPath, newNameTrace())
+	g := &gatherPlanner{analyzer: a, top: top, rowTypeNames: map[*source]string{}, rowVersions: map[*source]*pg.Node{}}
+	for _, view := range a.expandedViews {
+		if a.isVolatile(view.item) {
+			g.volatileViews = append(g.volatileViews, view.item)
+		}
+	}
 	a.finishViews(expandsViews)
+	g.detachRowVersions(statement)
 	facts := &query{locators: p.schema.locators}
 	facts.addReferences(a.relations, false)
 	facts.addImplications(a.relations)
-	return &gatherPlanner{analyzer: a, top: top, proof: newColocationProof(facts, layouts, inputs{}), rowTypeNames: map[*source]string{}}
+	g.proof = newColocationProof(facts, layouts, inputs{})
+	return g
 }
 
 func (p *Plan) planGather(layouts []*shardmap.Layout, key gatherKey) (*gatherPlan, *Error) {

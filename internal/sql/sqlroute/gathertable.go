@@ -88,6 +88,12 @@ func (g *gatherPlanner) pushTable(item *pg.Node, conjuncts []*pg.Node, joinColum
 		pushed.appendColumn(reference, fragmentColumn{term: column.term})
 		names.Colnames = append(names.Colnames, pg.MakeStrNode(column.name))
 	}
+	if version := g.rowVersions[columns]; version != nil {
+		name := pg.MakeStrNode("pgrekey_version")
+		pushed.appendColumn(version, fragmentColumn{})
+		names.Colnames = append(names.Colnames, name)
+		version.Node = pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(columns.name), name}, 0).Node
+	}
 	item.Node = pushed.makeItem(names).Node
 	switch {
 	case traced.isCommonTable:

@@ -7,10 +7,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 )
 
-// As in PostgreSQL, an UPDATE or DELETE changes the rows that match its condition in its snapshot, which is that of the read,
-// and whose newest version still does. So the read also returns the primary keys of the matching rows.
+// An UPDATE or DELETE changes the rows that match its condition in the snapshot of the read.
+// So the read also returns the primary keys of those rows, and gatherlock.go keeps them unchanged.
 //
 // Several shards evaluate the final statement, but an uncorrelated subquery must have one result. So it is a fragment
 // whatever it contains, and the read is an ordinary query, which can need a Gather of its own.
@@ -31,8 +33,16 @@ func getWriteClauses(statement *pg.Node) writeClauses {
 	return writeClauses{deletion.Relation, &deletion.WithClause, &deletion.WhereClause, deletion.UsingClause, nil, deletion.ReturningList}
 }
 
-func (w writeClauses) makeTargetItem() *pg.Node {
-	return &pg.Node{Node: &pg.Node_RangeVar{RangeVar: w.target}}
+// makeTargetItem returns the target as a FROM item. It has a schema, because a common table would hide the name there.
+func (g *gatherPlanner) makeTargetItem(write writeClauses) *pg.Node {
+	item := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: proto.CloneOf(write.target)}}
+	item.GetRangeVar().Schemaname = g.top.scope.relations[0].table.Schema
+	g.trace.items[item] = tracedItem{namespace: newNamespace(g.top.scope.sources[0])}
+	return item
+}
+
+func (g *gatherPlanner) formatTargetVersion() string {
+	return formatRowVersion(sqltext.QuoteIdentifier(g.top.scope.sources[0].name))
 }
 
 // moveToWith makes query a common table with columnNames, which may be empty, and returns the query of selectList from that table.
@@ -56,23 +66,24 @@ func (g *gatherPlanner) prepareWrite(statement *pg.Node) {
 	write, target := getWriteClauses(statement), g.top.scope.relations[0]
 	walkNodes(func(node *pg.Node) bool { return !g.moveUncorrelatedQuery(write, node) },
 		slices.Concat(write.fromItems, write.assignments, []*pg.Node{*write.where})...)
-	fromItems := append([]*pg.Node{write.makeTargetItem()}, write.fromItems...)
-	g.trace.items[fromItems[0]] = tracedItem{namespace: newNamespace(g.top.scope.sources[0])}
+	fromItems := append([]*pg.Node{g.makeTargetItem(write)}, write.fromItems...)
 	switch {
 	case target.table.IsKeyless():
 		g.recordRefusal(refuseFanOut("this join or subquery in a write to a table without a primary key"))
 		return
 	case containsNode(func(node *pg.Node) bool { return node.GetSubLink() != nil }, write.returning...):
 		g.recordRefusal(refuseFanOut("this subquery in RETURNING"))
-	case !g.isSelfContained(append(slices.Clone(fromItems), *write.where)...):
+	case !g.isSelfContained(append(slices.Clone(fromItems), *write.where)...),
+		containsNode(func(node *pg.Node) bool { return slices.Contains(g.volatileViews, node) },
+			slices.Concat(write.fromItems, write.assignments, []*pg.Node{*write.where})...):
 		g.recordRefusal(refuseFanOut("a volatile function in this condition"))
 	}
 	g.checkSelectPolicies(target)
 	key := strings.Join(g.top.scope.listPrimaryKey(target), ", ")
-	condition := g.parseExpression(fmt.Sprintf("(%s) IN (SELECT %[1]s)", key))
+	condition := g.parseExpression(fmt.Sprintf("(%s) IN (SELECT %[1]s, %s)", key, g.formatTargetVersion()))
 	link, names := condition.GetSubLink(), listColumnNames(len(target.table.PrimaryKey))
 	link.Subselect.GetSelectStmt().FromClause, link.Subselect.GetSelectStmt().WhereClause = fromItems, *write.where
-	link.Subselect = g.moveToWith(write, proto.CloneOf(link.Subselect), names, strings.Join(names, ", "))
+	link.Subselect = g.moveToWith(write, proto.CloneOf(link.Subselect), listColumnNames(len(names)+1), strings.Join(names, ", "))
 	addConjunct(write.where, condition)
 }
 
@@ -105,11 +116,13 @@ func (g *gatherPlanner) moveUncorrelatedQuery(write writeClauses, node *pg.Node)
 func (g *gatherPlanner) divideWrite(statement *pg.Node) {
 	write, conjuncts := getWriteClauses(statement), listConjuncts(*getWriteClauses(statement).where)
 	g.sharedWith, *write.with = *write.with, nil
+	g.targetLock = g.planTargetLock(statement, conjuncts)
 	for _, item := range write.fromItems {
 		g.pushTables(item, conjuncts, nil)
 	}
 	g.divideQueries(slices.Concat(write.fromItems, write.assignments, conjuncts)...)
-	// The last conjunct has the matching primary keys. Unlike the target's other columns, they are equal in a row's newest version.
+	// The last conjunct has the matching primary keys.
+	addConjunct(&g.targetLock.WhereClause, conjuncts[len(conjuncts)-1])
 	matched, target := g.fragments[len(g.fragments)-1], g.top.scope.relations[0]
 	matched.columns, matched.hasTargetKeys = nil, true
 	for index, column := range target.table.Columns {
@@ -117,4 +130,5 @@ func (g *gatherPlanner) divideWrite(statement *pg.Node) {
 			matched.columns = append(matched.columns, fragmentColumn{term: &target.terms[index]})
 		}
 	}
+	matched.appendColumn(g.parseExpression(formatColumnName(len(matched.columns))), fragmentColumn{})
 }

@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -90,12 +91,15 @@ func (c *insertClauses) addSource(a *analyzer, insert *pg.InsertStmt, hasLiteral
 		}
 	}
 	c.sourceSQL, c.untypedConstants = a.formatTree(insert.SelectStmt), map[int]string{}
-	if slices.ContainsFunc(source.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil }) &&
-		containsNode(func(node *pg.Node) bool { return node.GetAConst() != nil }, source.GroupClause...) {
-		return // A constant is NULL in the rows of a grouping set that omits it.
-	}
+	hasGroupingSets := slices.ContainsFunc(source.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil })
 	for index, target := range source.TargetList {
-		value := getItemValue(target)
+		value, label := getItemValue(target), cmp.Or(target.GetResTarget().GetName(), "?column?")
+		canNameTarget := func(node *pg.Node) bool {
+			return node.GetAConst() != nil || node.GetParamRef() != nil || getBareName(node) == label
+		}
+		if hasGroupingSets && containsNode(canNameTarget, source.GroupClause...) {
+			continue // A constant is NULL in the rows of a grouping set that omits it.
+		}
 		if value.GetAConst().GetSval() != nil || value.GetAConst().GetIsnull() || hasLiterals && value.GetParamRef() != nil {
 			columnIndex := findOutputIndex(source.TargetList, index, len(c.columnNames))
 			c.untypedConstants[columnIndex] = strings.Trim(a.formatExpression(value), "()")

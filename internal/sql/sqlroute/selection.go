@@ -27,6 +27,10 @@ type rowIdentity struct {
 	// routingColumns are the columns of table, the driver's, that a shard key can have.
 	table          *catalog.Table
 	routingColumns []visibleColumn
+	// hasSeveralTables is true if the statement names a table more than once, or several.
+	hasSeveralTables bool
+	// isOrdered is false if any rows up to the LIMIT are a valid result.
+	isOrdered bool
 	// refusal is nil if the statement can run in two steps.
 	refusal *Error
 }
@@ -37,7 +41,7 @@ type visibleColumn struct{ name, sql string }
 // planRowIdentity requires a SELECT that has a driver.
 func planRowIdentity(statement *pg.SelectStmt, top *scope) *rowIdentity {
 	driver := selectLockedDriver(statement, top)
-	identity := &rowIdentity{table: driver.table}
+	identity := &rowIdentity{table: driver.table, hasSeveralTables: countTableReferences(statement) > 1}
 	for index, column := range driver.table.Columns {
 		if column.KeyType != "" {
 			sql := top.formatReference(&driver.terms[index])
@@ -60,10 +64,22 @@ func planRowIdentity(statement *pg.SelectStmt, top *scope) *rowIdentity {
 			}
 		}
 	}
-	if containsCall(func(call *pg.FuncCall) bool { return getBuiltinName(call.Funcname) == "random" }, statement.WhereClause) {
+	isRandom := func(call *pg.FuncCall) bool { return getBuiltinName(call.Funcname) == "random" }
+	identity.isOrdered = len(statement.SortClause) > 0 && !containsCall(isRandom, statement.SortClause...)
+	if containsCall(isRandom, statement.WhereClause) {
 		identity.refusal = refuseFanOut("this use of LIMIT with a random condition")
 	}
 	return identity
+}
+
+func countTableReferences(statement *pg.SelectStmt) (count int) {
+	walkNodes(func(node *pg.Node) bool {
+		if node.GetRangeVar() != nil {
+			count++
+		}
+		return node.GetLockingClause() == nil
+	}, wrapSelect(statement))
+	return count
 }
 
 // selectLockedDriver returns the driver that the locking clause names, or else the first.
@@ -142,8 +158,10 @@ func (a *analyzer) rewriteForSelection(statement *pg.Node, top *scope, merge *me
 type RowSelection struct {
 	// Offset is the number of rows that the caller discards, and RowCount the sum of that and the LIMIT.
 	Offset, RowCount int
-	// SkipsLocked is true for SKIP LOCKED.
-	SkipsLocked bool
+	// SkipsLocked is true for SKIP LOCKED, and IsOrdered for an ORDER BY that is not random.
+	SkipsLocked, IsOrdered bool
+	// ReadsUnlockedRows is true if a fetch can return values of rows that it does not lock, which must fit its set of rows.
+	ReadsUnlockedRows bool
 
 	plan       *Plan
 	valueCount int
@@ -183,6 +201,7 @@ func (p *Plan) NewRowSelection(shardMap *shardmap.Map, route *Route, valueCount 
 	remaining := slices.DeleteFunc(slices.Clone(identity.expressions), func(sql string) bool { return slices.Contains(indexed, sql) })
 	return &RowSelection{
 		Offset: offset, RowCount: offset + int(route.limit), SkipsLocked: p.query.skipsLocked,
+		ReadsUnlockedRows: p.Kind != KindLockingRead || identity.hasSeveralTables || p.ReadsReferenceCopy(), IsOrdered: identity.isOrdered,
 		plan: p, valueCount: valueCount, indexedColumns: indexed, keyColumnCount: len(keyColumns), omitsKeyColumn: omitsKeyColumn,
 		identitySQL: "pg_catalog.to_json(ROW(" + strings.Join(slices.Concat(indexed, remaining), ", ") + "))::pg_catalog.text",
 	}, nil

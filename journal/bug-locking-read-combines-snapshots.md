@@ -1,0 +1,17 @@
+# A locking read with LIMIT saw a part of a transaction
+
+**Found by** an independent tester (a model), before the release.
+
+**How it showed.** A transaction inserted a job and counted it in another table, while a join of both with `LIMIT` and `FOR UPDATE` waited. The result had the new count without the new job.
+
+**Cause.** The candidates came from one snapshot, and the values of the unlocked tables from the later one of the fetch.
+
+**Fix.** A statement that reads more than the table that it locks lists its candidates again after the last fetch. If a row that was never tried now belongs to the result,
+the client's statement runs undivided, in one snapshot. A read without locks starts over instead, at most 16 times before `40001`.
+Repeating the selection of a locking read was rejected by reasoning: under steady inserts, `ORDER BY created DESC` would never finish.
+
+**Not covered.** A row that enters the result after the list and leaves it again before the second list is missed, although the fetch between them can show its transaction's other changes.
+
+**Cost** (not measured). One more round trip for such statements. After a detected change, each shard locks up to `LIMIT` rows.
+
+**Test.** `test/reproductions/clients/locking-read-with-limit-sees-half-of-transaction.sh`.
