@@ -7,6 +7,7 @@ Found by an independent tester (a model).
 **Cause.** Only the plan checked the attribute. Afterwards the policy filtered every read of the move in the same way, so the layouts appeared equal.
 
 **Fix.** Every session of the administrator and of the restricted role starts with `row_security = off`, which turns a filter into an error. The move waits until the attribute is back.
+The functions that remove a moved row from its shard have it too.
 Client programs do not get the setting: `pg_dump` chooses it itself, and a schema file expects the server's. The refresh of materialized views turns it on again, because their owners' policies define their rows.
 
 **Rejected.** The same setting on the triggers that look for conflicting follower rows. It would fail every write of the application, and the router already detects a conflict that those triggers did not see.

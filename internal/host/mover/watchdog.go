@@ -47,7 +47,7 @@ func (m *Mover) abortOverdueCuts(ctx context.Context) {
 		state, err := view.WaitUntil(ctx, func(state *shardmap.State) bool {
 			return getCut(state) != nil && getCut(state).Decision == shardmap.DecisionPending
 		})
-		if err != nil {
+		if err != nil || ctx.Err() != nil { // The view stops with ctx, so its cut can stay pending.
 			return
 		}
 		cutID := getCut(state).ID
@@ -77,6 +77,7 @@ type watchdog struct {
 	frozenTime              time.Time
 	canAdvanceRestartPoints bool
 	housekeepingTime        time.Time
+	copies                  copyActivity
 }
 
 func (w *shardWorkers) runWatchdog(ctx context.Context) error {
@@ -180,15 +181,19 @@ func (d *watchdog) terminateReplacedWorkers(ctx context.Context) error {
 // waits for and whose client has long been silent, as behind a paused router.
 // After a backward step of the wall clock, the silence seems to begin in the future.
 func (d *watchdog) terminateIdleBlockers(ctx context.Context) error {
+	copyingPIDs, err := d.copies.listActiveProcesses(ctx, d.conn)
+	if err != nil {
+		return err
+	}
 	rows, _ := d.conn.Query(ctx, `WITH activity AS MATERIALIZED (SELECT * FROM pg_stat_activity),
 		blocker AS MATERIALIZED (
 			SELECT pid FROM activity
-			WHERE usename NOT IN (current_user, $2) AND wait_event IN ('ClientRead', 'ClientWrite')
+			WHERE usename NOT IN (current_user, $2) AND wait_event IN ('ClientRead', 'ClientWrite') AND pid <> ALL ($3)
 			AND state_change NOT BETWEEN clock_timestamp() - $1::interval AND clock_timestamp() + $1::interval
 			AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM activity
 			            WHERE wait_event_type = 'Lock' AND usename IN (current_user, $2) AND application_name LIKE 'pgrekey%'))
 		SELECT pid FROM blocker WHERE pg_terminate_backend(pid)`,
-		maxBlockerIdleDuration, postgres.RestrictedRole)
+		maxBlockerIdleDuration, postgres.RestrictedRole, copyingPIDs)
 	pids, err := pgx.CollectRows(rows, pgx.RowTo[int32])
 	if len(pids) > 0 {
 		d.logger.Warn("terminated idle transactions that blocked the move", "pids", pids)

@@ -20,6 +20,10 @@ BEGIN
             ), required (relation_oid, privileges) AS (
                 SELECT oid, CASE relkind WHEN 'S' THEN 'SELECT,USAGE' ELSE 'SELECT,INSERT,UPDATE,DELETE,REFERENCES' END FROM relation
                 UNION ALL
+                -- The operator can have revoked a catalog from PUBLIC.
+                SELECT objoid, 'SELECT' FROM pg_init_privs, aclexplode(initprivs)
+                WHERE (classoid, objsubid, privtype, grantee, privilege_type) = ('pg_class'::regclass, 0, 'i', 0, 'SELECT')
+                UNION ALL
                 SELECT to_regclass('pgrekey.' || name), privileges FROM (VALUES
                     ('stream', 'SELECT,UPDATE'), ('copy_progress', 'SELECT,INSERT,UPDATE,DELETE'), ('inbox', 'SELECT,INSERT,DELETE'),
                     ('inbox_id_seq', 'USAGE'), ('purge_progress', 'SELECT,UPDATE'), ('lookup_receipt', 'SELECT'),

@@ -24,6 +24,12 @@ FROM (
         'GRANT ' || replace(relowner::regrole::text, '%', '%%') || ' TO %s'
     FROM application_relation WHERE relkind IN ('r', 'p', 'S') GROUP BY relowner
     UNION ALL
+    -- An owner can have revoked its own privileges.
+    SELECT true, format('cannot copy and apply the rows of table %s', formatted_name),
+        replace(format('GRANT %s ON %s', string_agg(privilege, ', ' ORDER BY privilege), formatted_name), '%', '%%') || ' TO %s'
+    FROM application_relation, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS privilege
+    WHERE relkind = 'r' AND pg_has_role(relowner, 'USAGE') AND NOT has_table_privilege(oid, privilege) GROUP BY formatted_name
+    UNION ALL
     SELECT DISTINCT NOT (has_schema_privilege(relnamespace, 'USAGE') AND has_schema_privilege(relnamespace, 'CREATE')),
         format('cannot create an index in schema %I', nspname), 'GRANT USAGE, CREATE ON SCHEMA ' || replace(quote_ident(nspname), '%', '%%') || ' TO %s'
     FROM application_relation WHERE relkind IN ('r', 'p')

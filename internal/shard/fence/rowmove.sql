@@ -56,7 +56,7 @@ END $$;
 
 -- If the statement has updated tuple again, the call for the later version moves the row.
 CREATE OR REPLACE FUNCTION pgrekey.depart_row(relation regclass, tuple tid, operation text, keyspace_ids json) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
     -- Each change of session_replication_role discards the session's plans.
     has_delete_code CONSTANT boolean := EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation)
@@ -132,7 +132,8 @@ END $$;
 
 -- Returns each departed row as a sqlroute.MovedRow.
 CREATE OR REPLACE FUNCTION pgrekey.end_departures() RETURNS SETOF json
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET xmloption = content SET array_nulls = on AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off
+SET jit = off SET xmloption = content SET array_nulls = on AS $$
 BEGIN
     DELETE FROM pgrekey.authorized_row_move WHERE transaction_id = pg_current_xact_id();
     PERFORM pgrekey.require_authorization(FOUND);
