@@ -81,6 +81,21 @@ func (s *Shard) OpenSnapshotSession(ctx context.Context) (*Session, error) {
 	}
 }
 
+// OpenCurrentSession is OpenSnapshotSession, but it opens the primary if the standby needs over maxLag to replay what is visible there.
+func (s *Shard) OpenCurrentSession(ctx context.Context, maxLag time.Duration) (*Session, error) {
+	session, err := s.OpenSnapshotSession(ctx)
+	if err != nil || !session.Server.IsStandby {
+		return session, err
+	}
+	replayCtx, cancel := context.WithTimeout(ctx, maxLag)
+	defer cancel()
+	if waitUntilCurrent(replayCtx, session) == nil {
+		return session, nil
+	}
+	CloseSessions(ctx, session)
+	return s.OpenSession(ctx, s.Primary)
+}
+
 // prepareSnapshot ends the previous snapshot, and waits until the next one has what is visible on the primary.
 func (s *Session) prepareSnapshot(ctx context.Context) error {
 	if s.hasSnapshot {

@@ -138,15 +138,19 @@ func (s *snapshotSession) takeKeylessSnapshots(ctx context.Context, reader *read
 	return reader.HoldAtSnapshot(ctx, owner, s.Schema.PeerLayout.Shards, takeFollowerSnapshot)
 }
 
+// maxReferenceLag is half of the time for which the leader holds the reference writes.
+const maxReferenceLag = 600 * time.Millisecond
+
 // takeReferenceSnapshot finds no write to a reference table half committed, because the leader holds them first.
 func (s *snapshotSession) takeReferenceSnapshot(ctx context.Context, byteCount int64) error {
 	if err := s.WaitForBytes(ctx, byteCount); err != nil {
 		return err
 	}
-	session, err := s.openSession(ctx, s.Verification.Ranges)
+	session, err := s.Servers.OpenCurrentSession(ctx, maxReferenceLag)
 	if err != nil {
 		return err
 	}
+	s.snapshots[session] = s.Verification.Ranges
 	conn, err := pgx.ConnectConfig(ctx, s.Servers.Primary.Config)
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 const (
 	archiveCheckInterval = 5 * time.Second
 	archiveCheckTimeout  = time.Second
+	archiveSlotSuffix    = "_archive"
 	archiveStatusPrefix  = "pg_wal/archive_status/"
 	// archiveErrorFileName is a file in the data directory. Base backups and pg_rewind omit files with its prefix.
 	archiveErrorFileName = "pgsql_tmp.archive_stderr"
@@ -61,7 +62,7 @@ type walArchive struct {
 }
 
 func newWALArchive(instance *postgres.Instance, shard string, settings map[string]string) *walArchive {
-	archive := &walArchive{instance: instance, slotName: shard + "_archive"}
+	archive := &walArchive{instance: instance, slotName: shard + archiveSlotSuffix}
 	for name, value := range settings {
 		if strings.EqualFold(name, "archive_mode") {
 			archive.isEnabled = !slices.Contains([]string{"off", "false", "no", "0"}, strings.ToLower(value))
@@ -139,12 +140,12 @@ func (a *walArchive) setStatus(name string, isInherited bool) error {
 
 // finishPromotion queues the history files before timeline once its own is archived.
 // A recovery stops its search for the latest timeline at the first missing one, which may be a placeholder.
-func (a *walArchive) finishPromotion(ctx context.Context, primary *pgx.Conn, timeline uint32) error {
-	err := a.dropSlot(ctx, primary)
+func (a *walArchive) finishPromotion(timeline uint32) error {
 	if a.completedTimeline == timeline ||
 		!fileutil.IsPresent(a.instance.GetDataPath(archiveStatusPrefix+physical.FormatHistoryName(timeline)+".done")) {
-		return err
+		return nil
 	}
+	var err error
 	timelines, listErr := physical.Directory(a.instance.GetDataPath()).ListTimelines()
 	for _, earlier := range slices.DeleteFunc(timelines, func(other uint32) bool { return other >= timeline }) {
 		err = errors.Join(err, a.setStatus(physical.FormatHistoryName(earlier), true))
@@ -165,7 +166,8 @@ func (a *walArchive) runCheck(ctx context.Context, ownConfig, primaryConfig *pgx
 	}
 	defer conn.Close(ctx)
 	if primaryConfig == nil {
-		return a.finishPromotion(ctx, conn, timeline)
+		// A primary keeps the slot too, because as a standby it would delete its unarchived segments before it could create one.
+		return errors.Join(a.retainPending(ctx, conn, ownConfig), a.finishPromotion(timeline))
 	}
 	return a.retainPending(ctx, conn, primaryConfig)
 }

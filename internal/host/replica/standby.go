@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -178,7 +180,8 @@ func (s *standbyRole) restartWithoutSlots(ctx context.Context, group *shardmap.G
 		return err
 	}
 	slots, err := os.ReadDir(s.instance.GetDataPath("pg_replslot"))
-	for _, slot := range slots {
+	isArchiveSlot := func(slot os.DirEntry) bool { return strings.HasSuffix(slot.Name(), archiveSlotSuffix) } // A standby advances that one.
+	for _, slot := range slices.DeleteFunc(slots, isArchiveSlot) {
 		err = errors.Join(err, os.RemoveAll(s.instance.GetDataPath("pg_replslot", slot.Name())))
 	}
 	if err != nil {

@@ -236,7 +236,11 @@ func (t *Table) formatIdentityEquality(qualifier string, operands []string) stri
 	for identityIndex, columnIndex := range t.Identity {
 		column := &t.Columns[columnIndex]
 		name, operand := qualifier+sqltext.QuoteIdentifier(column.Name), operands[identityIndex]
-		if !t.IsKeyless() || column.KeyType != "" {
+		switch {
+		case !t.IsKeyless() && !slices.Contains(t.PrimaryKey, column.Name):
+			// No index can serve this form. One on the shard keys would read a whole tenant for each row.
+			terms = append(terms, "("+column.FormatEquality(name, operand)+") IS TRUE")
+		case !t.IsKeyless() || column.KeyType != "":
 			terms = append(terms, column.FormatEquality(name, operand))
 		}
 		if cast := "::" + column.GetBaseTypeName(); !column.HasExactEquality() {
