@@ -9,6 +9,7 @@ Found by an independent tester (a model).
 | New sessions lacked a new default, and a role got the connections of a renamed one | A server reads both only at a login | After a client's login each pool reads its role's OID and defaults, and replaces its connections if they changed. An open session applies its own values of the settings that the router depends on |
 | A cancellation was lost for a login with a default role | That role may not signal the login's backends | `SET ROLE NONE` precedes the signal. If no connection can be opened for it, the statement's is closed |
 | A locked-out role stalled the others for 10 s | Heartbeats logged in only as the last role | After a failure they try another |
+| A move to managed shards restored the passwords that a second `cluster attach` had replaced or removed | The new shards got them only when they were created | That command sets them there too. It refuses a change of the roles until the move is copying |
 | Open sessions failed after a change of the password | The router has only the keys of the last login | Partly: requests wait for the connections in use. Without any, the session ends, so that its pool logs in again |
 
 The administrator's query for the verifier was not extended, because it does not run for attached shards.
@@ -19,4 +20,4 @@ An open session of a renamed role continues as the new role of that name, once t
 **Cost:** while clients log in, one catalog query each second for each role and shard. A connection that changes its settings applies 13 more. Not measured.
 
 **Tests:** `set-role-succeeds-after-revoke`, `login-succeeds-after-revoke-connect`, `role-default-is-ignored-by-new-sessions`, `renamed-role-passes-its-privileges-to-successor`,
-`cancel-is-lost-for-login-with-default-role`, `locked-out-role-stalls-other-roles` and `router/clientsession_test.go`.
+`repeated-attach-is-undone-by-move`, `cancel-is-lost-for-login-with-default-role`, `locked-out-role-stalls-other-roles` and `router/clientsession_test.go`.

@@ -286,6 +286,9 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 		}
 		group.Attachment.AgentHost = previous.AgentHost
 	}
+	if err := a.updateTargetPasswords(ctx, stored); err != nil {
+		return err
+	}
 	if err := a.storeGroups(ctx); err != nil {
 		return err
 	}
