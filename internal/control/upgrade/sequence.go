@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -48,10 +49,40 @@ func ReadSequences(ctx context.Context, cluster *sequence.Cluster) ([]shardmap.S
 		return nil, err
 	}
 	upgraded := sequence.UpgradeRecords(cluster.Map, shards)
+	if len(cluster.Map.Sequences) == 0 {
+		if err := readDeclaredMaxValues(ctx, cluster, upgraded.Sequences); err != nil {
+			return nil, err
+		}
+	}
 	for _, problem := range upgraded.Errors {
 		slog.Warn("the next move will be refused", "error", problem.Error())
 	}
 	return upgraded.Sequences, skipStoredValues(ctx, *cluster, upgraded.Sequences)
+}
+
+// readDeclaredMaxValues lowers the MaxValue of the sequences of an attachment to the one that all shards have declared.
+func readDeclaredMaxValues(ctx context.Context, cluster *sequence.Cluster, sequences []shardmap.Sequence) error {
+	const query = "SELECT formatted_name, max_value FROM pgrekey.declared_sequence JOIN application_relation ON oid = seqrelid"
+	var mutex sync.Mutex
+	maxValues := map[string][]int64{}
+	err := cluster.RunOnPrimaries(ctx, cluster.Map.GetServingLayout().Shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		_, err := introspect.QueryCatalog(ctx, conn, query, func(row pgx.CollectableRow) (name string, _ error) {
+			var maxValue int64
+			err := row.Scan(&name, &maxValue)
+			mutex.Lock()
+			defer mutex.Unlock()
+			maxValues[name] = append(maxValues[name], maxValue)
+			return name, err
+		})
+		return err
+	})
+	for index := range sequences {
+		// Unequal values are the ends of the shards' intervals, and no limit of the application.
+		if values := slices.Compact(maxValues[sequences[index].Name]); len(values) == 1 {
+			sequences[index].MaxValue = min(sequences[index].MaxValue, values[0])
+		}
+	}
+	return err
 }
 
 // skipStoredValues is needed because the routers of release 0.1.0 advanced no sequence. A move's first cut does the same for its new shards.

@@ -58,9 +58,16 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 }
 
 // dropIdentityIndex drops the index that a move of format version 1 has built, if there is one.
+// If a foreign key or a partitioned index has come to depend on it, it becomes an index of the application.
 func dropIdentityIndex(ctx context.Context, conn *pgx.Conn, table *change.Table) error {
-	name := pgx.Identifier{table.Schema, "pgrekey_identity_" + sqltext.DigestName(table.QuotedName)}.Sanitize()
-	return postgres.ExecuteConcurrentDDL(ctx, conn, "DROP INDEX CONCURRENTLY IF EXISTS "+name)
+	const codeDependentObjects = "2BP01"
+	digest := sqltext.DigestName(table.QuotedName)
+	name := pgx.Identifier{table.Schema, "pgrekey_identity_" + digest}.Sanitize()
+	err := postgres.ExecuteConcurrentDDL(ctx, conn, "DROP INDEX CONCURRENTLY IF EXISTS "+name)
+	if postgres.GetSQLState(err) == codeDependentObjects {
+		_, err = conn.Exec(ctx, "ALTER INDEX "+name+" RENAME TO "+pgx.Identifier{"former_identity_" + digest}.Sanitize())
+	}
+	return err
 }
 
 // RemoveStream drops the shard's slots and publication, and restores the replica

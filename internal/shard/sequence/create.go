@@ -81,7 +81,7 @@ func ReleaseIntervals(ctx context.Context, conn *pgx.Conn, sequences []shardmap.
 	positions, err := readPositions(ctx, conn)
 	for _, sequence := range sequences {
 		if state := positions[sequence.Name]; err == nil && state != nil && state.MinValue > 1 {
-			_, err = conn.Exec(ctx, "ALTER SEQUENCE "+state.Name+" MINVALUE 1 START 1")
+			_, err = conn.Exec(ctx, "ALTER SEQUENCE "+state.Name+" MINVALUE 1 START 1 RESTART")
 		}
 	}
 	if err != nil {
