@@ -165,7 +165,7 @@ func TestDump_ReportsProgramError(t *testing.T) {
 	t.Parallel()
 	server := postgrestest.StartServer(t)
 	_, err := schemacopy.DumpSchema(t.Context(), server.Installation, server.Connector, server.Address, "missing")
-	require.Regexp(t, `pg_dump(all)?: error: .*database "missing"`, err) // The two programs run in parallel.
+	require.Regexp(t, `pg_dump(all)?: error: .*database "(dbname=')?missing`, err) // The two programs run in parallel.
 }
 
 func TestCopyReferenceTables(t *testing.T) {
