@@ -10,7 +10,7 @@
 | Put the overrides after the application's schemas, to keep `current_schema` | Not built. `pg_catalog` must follow them, so a table called `path` would hide the type. |
 | **A schema with four functions, first in `search_path` for one statement** | Built. |
 
-The overrides miss `CURRENT_TIMESTAMP`, `NOTIFY`, qualified calls, parsed expressions and functions with `SET search_path`. So the corrections stay for `updated_at := CURRENT_TIMESTAMP`,
+The overrides miss `CURRENT_TIMESTAMP`, `NOTIFY`, qualified calls, parsed expressions and functions with `SET search_path`. [Wrappers](time-wrappers.md) cover the reads of the time among those,
 and `plan` names the rest by the routers' own analysis. They are off for a statement that reads `current_schema`, which they would change.
 
 **Notifications.** The coordinator is never prepared, so the first shard that notifies becomes the coordinator and runs unchanged. The others store theirs in a table.

@@ -17,7 +17,7 @@ and differed between the rows of one `INSERT`.
 A transaction whose first read of the time pins one shard within 10 ms of `BEGIN` adopts that shard's time, and runs there unchanged.
 Without the 10 ms, it also does so if stored code needs the shard's own time. Any other uses the router's time of `BEGIN`.
 
-For a trigger's `NEW.column := expression`, the router has the shard evaluate the expression with both times. A last `BEFORE` trigger replaces the one value
+The corrections [remain only for `moddatetime`](bug-time-corrections-store-wrong-values.md). At first, for a trigger's `NEW.column := expression`, the router had the shard evaluate the expression with both times. A last `BEFORE` trigger replaces the one value
 with the other. If the assignment is conditional, a client's value can be equal by chance. With microseconds that needs a clock that is ahead of the shard's, and the exact microsecond;
 with less precision the write is refused. Only tables that such code writes have the trigger.
 

@@ -68,6 +68,7 @@ type Relation struct {
 
 // Function describes one overload of a function, procedure or aggregate that is not built in.
 type Function struct {
+	Schema   string `json:"schema"`
 	Name     string `json:"name"`
 	Language string `json:"language"`
 	// Extension is empty for a function of the application.

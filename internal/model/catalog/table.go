@@ -27,7 +27,7 @@ type Table struct {
 	HasInsertCode bool `json:"has_insert_code,omitempty"`
 	// HasRestrictedWriter is true if a role may update or delete rows of its partition tree without SELECT on the whole table.
 	HasRestrictedWriter bool `json:"has_restricted_writer,omitempty"`
-	// HasTimeWriter is true if a trigger or a rule may store now() or the like in the table, or a check reads it.
+	// HasTimeWriter is true if the table has a trigger that calls moddatetime, or a check that reads the time.
 	HasTimeWriter bool `json:"has_time_writer,omitempty"`
 	// Columns is in attribute order and omits dropped columns.
 	Columns []Column `json:"columns"`

@@ -16,4 +16,6 @@ type TimeReader struct {
 	Kind, Schema, Name, Owner string
 	// SQL is the statement that replaces the object's definition with the present one.
 	SQL string
+	// KeepsUnqualifiedCalls is true if such a call of now(), or the like, can be of the application's own function.
+	KeepsUnqualifiedCalls bool `db:"-"`
 }

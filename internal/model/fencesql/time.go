@@ -8,13 +8,10 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
 
-// TimeCorrection makes a row whose Column has the value of ShardSQL get that of SharedSQL. Table must have HasTimeWriter.
+// TimeCorrection gives an updated row whose Column has the shard's time that of the transaction. Table must have HasTimeWriter.
 type TimeCorrection struct {
-	Table               *catalog.Table
-	Column              *catalog.Column
-	ShardSQL, SharedSQL string
-	// IsAmbiguous makes the write fail instead.
-	IsAmbiguous bool
+	Table  *catalog.Table
+	Column *catalog.Column
 }
 
 // FormatSetTime returns the statement that sets the results of pgrekey.now() and pgrekey.statement_timestamp()
@@ -34,8 +31,8 @@ func FormatSetTime(corrections []TimeCorrection, checkedTables []string, checksD
 			return fmt.Sprintf("pg_catalog.json_build_object(%s, %s::%s)",
 				sqltext.QuoteLiteral(correction.Column.Name), value, correction.Column.TypeName)
 		}
-		elements[index] = fmt.Sprintf("pg_catalog.json_build_array(%s, %s, %s, %t)", sqltext.QuoteLiteral(correction.Table.GetRootName()),
-			formatRow(correction.ShardSQL), formatRow(correction.SharedSQL), correction.IsAmbiguous)
+		elements[index] = fmt.Sprintf("pg_catalog.json_build_array(%s, %s, %s)", sqltext.QuoteLiteral(correction.Table.GetRootName()),
+			formatRow("pg_catalog.now()"), formatRow("pgrekey.now()"))
 	}
 	for _, table := range checkedTables {
 		elements = append(elements, "pg_catalog.json_build_array("+sqltext.QuoteLiteral(table)+")")

@@ -45,12 +45,24 @@ func (d *ddlRunner) executeDDL(st *statement, isLast bool) (tag string, err erro
 	if st.plan.DDL.BuildsIndexConcurrently {
 		tag, err = "CREATE INDEX", d.buildIndex(st.plan.DDL)
 	} else {
-		tag, err = d.transaction.migration.ExecuteStatement(d.request.ctx, transactionClient{d.migrator}, st.plan.DDL)
+		tag, err = d.executeOnShards(st.plan.DDL)
 	}
 	if err == nil && isLast && !tx.IsExplicit { // A refusal must precede the command tag.
 		return tag, d.control.commitTransaction()
 	}
 	return tag, d.migrator.convertMigrationError(err)
+}
+
+func (d *ddlRunner) executeOnShards(statement *sqlroute.DDL) (tag string, err error) {
+	// During a move, the migration refuses a column whose initial value is the time.
+	if clock := &d.transaction.clock; statement.StoresTime() && d.router.View.GetState().Map.Move == nil {
+		clock.forgetUndoneOwner()
+		if err := clock.readValue(d.router); err != nil {
+			return "", err
+		}
+		statement = statement.ShareTime(string(clock.value), string(clock.formatStatementTime(d.router, d.request.startTime)))
+	}
+	return d.transaction.migration.ExecuteStatement(d.request.ctx, transactionClient{d.migrator}, statement)
 }
 
 // beginMigration makes the transaction a migration if it is none yet, and checks st against the migration's schema.

@@ -46,6 +46,21 @@ type transactionClock struct {
 
 func (c *transactionClock) isDecided() bool { return c.owner != nil || c.value != nil }
 
+// forgetUndoneOwner removes an owner whose attempt was undone.
+func (c *transactionClock) forgetUndoneOwner() {
+	if c.owner != nil && !c.owner.isPinned() {
+		c.owner = nil
+	}
+}
+
+// formatStatementTime returns statement_timestamp() for a request that began at requestStartTime. It follows readValue.
+func (c *transactionClock) formatStatementTime(r *router, requestStartTime time.Duration) []byte {
+	if requestStartTime == c.startTime {
+		return c.value
+	}
+	return r.formatClock(requestStartTime)
+}
+
 // statementClock is the part of an execution that concerns the time.
 type statementClock struct {
 	timeSource txn.TimeSource
@@ -69,9 +84,7 @@ type timeSelector struct {
 // selectTimeSource sets e.timeSource. It follows selectMode, and can change e.mode.
 func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 	c := &t.transaction.clock
-	if c.owner != nil && !c.owner.isPinned() { // Its attempt was undone.
-		c.owner = nil
-	}
+	c.forgetUndoneOwner()
 	plan, targets := e.portal.statement.plan, e.route.Targets
 	effects, isAlone := plan.GetEffects(), t.transaction.IsSingleStatement(e.isLast)
 	e.timeSource = txn.TimeUnused
@@ -166,10 +179,8 @@ func (c *transactionClock) queueTime(e *execution, p *participant) {
 	if e.timeSource != txn.TimeShared || !e.route.NeedsTimeSetting || sql == "" {
 		return
 	}
-	if e.statementTime == nil && p.shards.request.startTime == c.startTime {
-		e.statementTime = c.value
-	} else if e.statementTime == nil {
-		e.statementTime = p.shards.router.formatClock(p.shards.request.startTime)
+	if e.statementTime == nil {
+		e.statementTime = c.formatStatementTime(p.shards.router, p.shards.request.startTime)
 	}
 	p.queueTextStep(sql, string(c.value), string(e.statementTime))
 }

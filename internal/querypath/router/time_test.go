@@ -11,11 +11,13 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
+	"github.com/pgrekey/pgrekey/internal/schema/storedtime"
 )
 
 // timeTriggers has, by table, the body of a BEFORE trigger on INSERT and UPDATE.
 var timeTriggers = map[string]string{
-	"assigned":    "NEW.at := now(); NEW.rounded = CURRENT_TIMESTAMP",
+	"assigned":    "NEW.at := now(); NEW.rounded = transaction_timestamp()",
+	"keyword":     "NEW.at := now(); NEW.rounded = CURRENT_TIMESTAMP",
 	"conditional": "IF NEW.at IS NULL OR NEW.at < now() THEN NEW.at = CURRENT_TIMESTAMP; END IF",
 	"coalesced":   "NEW.at := coalesce(NEW.at, now())",
 	"computed":    "NEW.at := now(); NEW.later := now() + interval '1 hour'; NEW.note := to_char(now(), 'YYYY')",
@@ -145,15 +147,13 @@ func listOneTimeScripts() []string {
 			"('USD') ON CONFLICT DO NOTHING RETURNING code; ROLLBACK",
 	}
 	for _, table := range strings.Fields(
-		"defaulted domained assigned conditional coalesced computed declared overridden mixed dynamic called variable chained") {
+		"defaulted domained assigned coalesced computed declared overridden dynamic called variable chained") {
 		insert := "INSERT INTO " + table + " VALUES "
 		scripts = append(scripts, insert+"(:a, 1), (:b, 1)"+returnTimes,
 			"BEGIN;"+insert+"(:a, 1)"+returnTimes+";"+insert+"(:b, 1)"+returnTimes+";"+insert+"(:a, 1)"+returnTimes+"; SELECT now(); END")
 	}
-	return append(scripts, "UPDATE conditional SET note = 'all'"+returnTimes,
-		"BEGIN; INSERT INTO archived VALUES (:a, 1), (:b, 1); SELECT now(), archived_at FROM archive; ROLLBACK",
-		"SELECT now() FROM (SELECT lower(body) AS word, body FROM items) s WHERE (word ILIKE 'now' OR word || 'now' = 'now') IS NULL",
-		"BEGIN; DELETE FROM defaulted; INSERT INTO audited VALUES (:a, 1), (:b, 1); SELECT now(), "+timeColumns+" FROM defaulted; END")
+	return append(scripts,
+		"SELECT now() FROM (SELECT lower(body) AS word, body FROM items) s WHERE (word ILIKE 'now' OR word || 'now' = 'now') IS NULL")
 }
 
 func requireOneValue(t *testing.T, values []string, description string) {
@@ -177,6 +177,7 @@ func TestRun_TransactionHasOneTime(t *testing.T) {
 		}
 		for _, script := range []string{
 			"INSERT INTO opaque VALUES (:a, 2), (:b, 2)",
+			"INSERT INTO keyword VALUES (:a, 2), (:b, 2)",
 			"INSERT INTO checked VALUES (:a, 2), (:b, 2)",
 			"INSERT INTO selected VALUES (:a, 2), (:b, 2)",
 			"INSERT INTO compared VALUES (:a, 2, now()), (:b, 2, now())",
@@ -261,5 +262,31 @@ func TestRun_BothLayoutsHaveOneTime(t *testing.T) {
 		values, err := c.runScript(conn, pgx.QueryExecModeCacheStatement, script)
 		require.NoError(t, err)
 		requireOneValue(t, values, script)
+	}
+}
+
+func TestRun_ApplicationDefinesNow(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, buildTimeSchema()+`;
+		CREATE SCHEMA frozen;
+		CREATE FUNCTION frozen.now() RETURNS timestamptz STABLE RETURN timestamptz '2001-06-01Z'`)
+	shardMap := c.view.GetState().Map
+	for _, shard := range shardMap.Current.Shards {
+		require.NoError(t, storedtime.InstallWrappers(t.Context(), c.admins[shard], shardMap.Tables))
+	}
+	conn := c.connectTo(c.startRouter(c.view, router.Options{}))
+	executeSQL(t, conn, "INSERT INTO items VALUES (1, $1, 1), (2, $2, 1)", c.findCustomer(0), c.findCustomer(1))
+	const freezeSQL, rows = "BEGIN; SET LOCAL search_path = frozen, pg_catalog, public;", " VALUES (:a, 1), (:b, 1)"
+	for _, mode := range scriptModes {
+		for _, script := range []string{
+			freezeSQL + "INSERT INTO coalesced" + rows + " RETURNING at, now(); SELECT frozen.now(); ROLLBACK",
+			freezeSQL + "INSERT INTO keyword" + rows + " RETURNING at; SELECT frozen.now(); ROLLBACK",
+			freezeSQL + "INSERT INTO defaulted" + rows + " RETURNING at; SELECT at FROM clock; SELECT CURRENT_TIMESTAMP; ROLLBACK",
+			"INSERT INTO keyword" + rows + returnTimes + ", now()",
+		} {
+			values, err := c.runScript(conn, mode, script)
+			require.NoError(t, err, script)
+			requireOneValue(t, values, script)
+		}
 	}
 }

@@ -68,11 +68,14 @@ func listWrappedScripts() []string {
 		"INSERT INTO restricted VALUES (:a, 1), (:b, 1) RETURNING now(), at",
 		"BEGIN; INSERT INTO ruled VALUES (:a, 1), (:b, 1); SELECT count(*) FROM actions WHERE at = now(); SELECT 4; ROLLBACK",
 		"INSERT INTO compared VALUES (:a, 2, now()), (:b, 2, now()) RETURNING now(), at",
+		"BEGIN; INSERT INTO conditional VALUES (:a, 1), (:b, 1); UPDATE conditional SET note = 'all'" + returnTimes + "; ROLLBACK",
+		"BEGIN; INSERT INTO archived VALUES (:a, 1), (:b, 1); SELECT now(), archived_at FROM archive; ROLLBACK",
+		"BEGIN; DELETE FROM defaulted; INSERT INTO audited VALUES (:a, 1), (:b, 1); SELECT now(), " + timeColumns + " FROM defaulted; END",
 		// The shard that has the transaction's time must not keep the time of an earlier statement.
 		"BEGIN; INSERT INTO checked VALUES (:a, 1); INSERT INTO logged VALUES (:a, 1), (:b, 1); INSERT INTO logged VALUES (:a, 1);" +
 			"SELECT count(DISTINCT statement_at) FROM actions WHERE customer_id = :a; SELECT 2; ROLLBACK",
 	}
-	for _, table := range strings.Fields("opaque chained_keyword copied ambiguous own_path") {
+	for _, table := range strings.Fields("keyword conditional mixed opaque chained_keyword copied ambiguous own_path") {
 		scripts = append(scripts, "BEGIN; SELECT now(), pg_sleep(0.002); INSERT INTO "+table+" VALUES (:a, 3), (:b, 3)"+returnTimes+
 			", now(), nullif(rounded, now()::timestamp(3)); END")
 	}

@@ -45,12 +45,12 @@ func FormatInstallation(tables []catalog.Table, definitions *catalog.Definitions
 	if len(readers) == 0 {
 		return nil
 	}
-	return formatReplacements(sqlroute.SelectTimeReaders(tables, definitions, readers), sqlroute.WrapTimeReads)
+	return formatReplacements(sqlroute.SelectTimeReaders(tables, definitions, readers), sqlroute.WrapTimeReader)
 }
 
-func formatReplacements(readers []catalog.TimeReader, rewriteSQL func(string) string) (statements []string) {
+func formatReplacements(readers []catalog.TimeReader, rewriteSQL func(catalog.TimeReader) string) (statements []string) {
 	for _, reader := range readers {
-		if sql := rewriteSQL(reader.SQL); sql != reader.SQL {
+		if sql := rewriteSQL(reader); sql != reader.SQL {
 			ddl := sqltext.QuoteLiteral(postgres.FormatOwnerDDL(reader.Owner, reader.Schema, sql))
 			statements = append(statements, "DO "+sqltext.QuoteLiteral(fmt.Sprintf(replacementTemplate, ddl)))
 		}
@@ -77,7 +77,8 @@ func RemoveWrappers(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	return executeStatements(ctx, conn, formatReplacements(readers, fencesql.RemoveTimeWrappers))
+	removeWrappers := func(reader catalog.TimeReader) string { return fencesql.RemoveTimeWrappers(reader.SQL) }
+	return executeStatements(ctx, conn, formatReplacements(readers, removeWrappers))
 }
 
 // executeStatements uses one transaction for each, so that it never holds one relation's lock while it waits for another's.

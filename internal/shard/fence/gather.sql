@@ -9,7 +9,7 @@ $$;
 
 -- The assignment of a cstring calls the input function of the result's type, and never a user's cast.
 CREATE OR REPLACE FUNCTION pgrekey.parse_value(typed_null anyelement, value_text text, OUT result anyelement)
-LANGUAGE plpgsql STABLE AS $$
+LANGUAGE plpgsql STABLE SET xmloption = content AS $$
 BEGIN
     result := pg_catalog.textout(value_text);
 END $$;

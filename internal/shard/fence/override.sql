@@ -34,8 +34,10 @@ RETURN ARRAY[
     set_config('pgrekey.shares_time', shares_time::text, true),
     set_config('pgrekey.notify_mode', notify_mode, true),
     set_config('pgrekey.client_search_path', current_setting('search_path'), true),
-    set_config('search_path', concat_ws(', ', 'pgrekey_override',
-        CASE WHEN 'pg_catalog' <> ALL (current_schemas(false)) THEN 'pg_catalog' END, nullif(current_setting('search_path'), '')), true)];
+    set_config('search_path', CASE WHEN 'pg_catalog' = ANY (current_schemas(false))
+        -- The functions of the schemas before pg_catalog keep their precedence.
+        THEN regexp_replace(current_setting('search_path'), '(?<=^|,)(?=[[:space:]]*"?pg_catalog"?[[:space:]]*(?:,|$))', 'pgrekey_override,', 'i')
+        ELSE concat_ws(', ', 'pgrekey_override, pg_catalog', nullif(current_setting('search_path'), '')) END, true)];
 
 CREATE OR REPLACE FUNCTION pgrekey.disable_overrides() RETURNS text[] LANGUAGE sql
 RETURN ARRAY[

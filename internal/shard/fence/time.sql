@@ -57,7 +57,7 @@ BEGIN
     END LOOP;
 END $$;
 
--- Replaces the values that the application's triggers have computed from the shard's own time.
+-- Runs check_time, and replaces the shard's own time that moddatetime has stored.
 -- The argument is the name of the root table. FormatSetTime describes the setting.
 CREATE OR REPLACE FUNCTION pgrekey.adjust_time() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
@@ -71,14 +71,8 @@ BEGIN
             PERFORM pgrekey.check_time(TG_RELID, TG_TABLE_SCHEMA, TG_TABLE_NAME, NEW);
             CONTINUE;
         END IF;
-        CONTINUE WHEN correction[1] = correction[2]
+        CONTINUE WHEN TG_OP <> 'UPDATE' OR correction[1] = correction[2]
             OR pg_catalog.record_image_ne(NEW, pg_catalog.jsonb_populate_record(NEW, correction[1]));
-        IF correction[3]::boolean THEN
-            PERFORM pgrekey.raise_refusal('0A000',
-                pg_catalog.format('cannot determine whether a trigger of table %s has computed %s from the time of one shard',
-                    TG_ARGV[0], correction[1]),
-                'Set the column unconditionally, give it microseconds, or write on one shard.');
-        END IF;
         NEW := pg_catalog.jsonb_populate_record(NEW, correction[2]);
     END LOOP;
     RETURN NEW;

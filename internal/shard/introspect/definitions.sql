@@ -54,6 +54,7 @@ SELECT json_build_object(
         FROM application_relation AS relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f')),
     'functions', (
         SELECT json_agg(json_build_object(
+            'schema', nspname,
             'name', proname,
             'language', CASE prokind WHEN 'a' THEN 'sql' ELSE lanname END,
             'extension', (

@@ -15,15 +15,6 @@ WITH RECURSIVE domain_ancestor (domain_oid, base_oid) AS (
     SELECT pg_opclass.oid AS class_oid, opcintype, opcdefault, amopopr
     FROM pg_opclass JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
     WHERE opcmethod = 403 AND amopstrategy = 3
-), time_read (pattern) AS (
-    VALUES ('\m(now|transaction_timestamp|current_time(stamp)?|localtime(stamp)?|current_date|moddatetime)\M')
-), stored_code AS MATERIALIZED (
-    SELECT oid, sql, sql ~* (TABLE time_read) AS reads_time
-    FROM (SELECT oid, concat(prosrc, pg_get_function_sqlbody(oid)) FROM pg_proc WHERE pronamespace IN (SELECT oid FROM application_schema)
-          UNION ALL SELECT 0, pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_type <> '1' AND ev_class >= 16384) AS code (oid, sql)
-), stored_write (table_name, reads_time) AS MATERIALIZED (
-    SELECT DISTINCT coalesce(name[1], lower(name[2])), reads_time
-    FROM stored_code, regexp_matches(sql, '\m(?:insert\s+into|update)\s+(?:only\s+)?(?:(?:"[^"]+"|\w+)\.)?(?:"([^"]+)"|(\w+))', 'gi') AS name
 )
 SELECT json_build_object(
     'schema', relation.nspname,
@@ -42,17 +33,12 @@ SELECT json_build_object(
         WHERE oid >= 16384 AND privilege_type IN ('UPDATE', 'DELETE') AND NOT has_table_privilege(grantee, oid, 'SELECT'))),
     'has_time_writer', EXISTS (
         -- Type 3 is BEFORE and FOR EACH ROW.
-        SELECT FROM pg_trigger WHERE tgrelid = relation.oid AND tgtype & 3 = 3 AND tgfoid IN (SELECT oid FROM stored_code WHERE reads_time)
+        SELECT FROM pg_trigger WHERE tgrelid = relation.oid AND tgtype & 3 = 3 AND tgfoid IN (SELECT oid FROM pg_proc WHERE proname = 'moddatetime')
     ) OR EXISTS (
         -- The pattern is that of pgrekey.check_time.
         SELECT FROM pg_constraint WHERE conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [1-8] ' AND (conrelid = relation.oid
             OR contypid = ANY (ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = relation.oid AND atttypid >= 16384)))
-    ) OR EXISTS (
-        SELECT FROM stored_write
-        WHERE table_name IN (relation.relname, (SELECT relname FROM pg_class WHERE oid = pg_partition_root(relation.oid)))
-            AND (reads_time OR EXISTS (
-                SELECT FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
-                WHERE adrelid = relation.oid AND CASE WHEN attgenerated = '' THEN pg_get_expr(adbin, 0) END ~* (TABLE time_read)))),
+    ),
     'root', CASE WHEN relation.relispartition THEN (SELECT formatted_name FROM application_relation WHERE oid = pg_partition_root(relation.oid)) END,
     'columns', (
         SELECT json_agg(json_build_object(

@@ -2,7 +2,6 @@ package sqlroute
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
@@ -47,8 +46,5 @@ func ListCodeLimits(tables []catalog.Table, definitions *catalog.Definitions, ta
 }
 
 func explainShardTime(effects Effects) string {
-	if slices.ContainsFunc(effects.timeAssignments, func(assignment timeAssignment) bool { return assignment.isAmbiguous }) {
-		return "conditionally stores a rounded value of the current time"
-	}
 	return cmp.Or(effects.TransactionTimeRead, effects.StatementTimeRead)
 }

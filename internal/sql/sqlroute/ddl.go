@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
 
 // DDL describes a statement of KindDDL. It has what the text alone tells; the catalogs tell the rest after the statement has run.
@@ -19,12 +21,16 @@ type DDL struct {
 	Table string
 	// RetypedColumns names the columns of ALTER COLUMN ... TYPE.
 	RetypedColumns []string
-	// CallsUserFunction is true if the statement computes values of existing rows with a function that DDL can define.
+	// CallsUserFunction is true if the statement computes values of existing rows with a function that DDL can define,
+	// or with the time if a column is missing. Its plan then depends on the preceding DDL.
 	CallsUserFunction bool
 	// Refusal says why the shards would compute wrong values with the planner's definition of such a function, or is nil.
 	Refusal *Error
 	// BuildsIndexConcurrently is true for CREATE INDEX CONCURRENTLY.
 	BuildsIndexConcurrently bool
+
+	// timeTemplate is empty, or SQL with the times of the transaction and of the statement as $1 and $2.
+	timeTemplate string
 }
 
 // IsUnknownObject reports whether err is about a table or a function that the planner's schema lacks.
@@ -83,8 +89,9 @@ func (p *Plan) analyzeDDL(statement *pg.Node, isAdditive bool, searchPath Search
 	if !isAdditive {
 		p.DDL.NonAdditivePart = "this " + p.CommandTag + " statement"
 	}
+	var table *catalog.Table
 	if reference := cmp.Or(statement.GetAlterTableStmt().GetRelation(), statement.GetIndexStmt().GetRelation()); reference != nil {
-		if table := p.schema.findRelation(reference, searchPath).table; table != nil {
+		if table = p.schema.findRelation(reference, searchPath).table; table != nil {
 			p.DDL.Table = table.FormatName()
 		} else if statement.GetIndexStmt().GetConcurrent() {
 			return &Error{Code: codeUndefinedTable, Message: `relation "` + reference.Relname + `" does not exist in the shard map`}
@@ -108,7 +115,7 @@ func (p *Plan) analyzeDDL(statement *pg.Node, isAdditive bool, searchPath Search
 			}
 		}
 	}
-	return nil
+	return p.DDL.planSharedTime(&analyzer{schema: p.schema, searchPath: searchPath}, statement, table)
 }
 
 // listRowExpressions returns the expressions whose values command of ALTER TABLE stores in the existing rows.

@@ -54,7 +54,7 @@ type Effects struct {
 	hasTimeText     bool
 	hasNowConstant  bool
 	readsDate       bool
-	timeAssignments []timeAssignment
+	timeAssignments []fencesql.TimeCorrection
 	// timeCheckedTables has the root tables with a check of timecheck.go.
 	timeCheckedTables []string
 	// identityCallCount counts the calls of backendIdentityFunctions, and pidComparisonCount those that isPIDComparison matches.

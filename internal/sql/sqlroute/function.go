@@ -50,6 +50,8 @@ type userFunction struct {
 	takesRow      bool
 	takesTime     bool
 	resultColumns []string
+	// nullarySchemas has the schemas of the overloads without arguments.
+	nullarySchemas []string
 	// canOverrideAggregate is true if a call with at most one argument can resolve to a function with unknown merge semantics.
 	canOverrideAggregate bool
 }
@@ -67,6 +69,9 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 			if isMember {
 				combined.class = getStricterClass(combined.class, class)
 			}
+		}
+		if function.ArgumentCount == 0 {
+			combined.nullarySchemas = append(combined.nullarySchemas, function.Schema)
 		}
 		combined.takesRow = combined.takesRow || function.TakesRow
 		combined.takesTime = combined.takesTime || function.TakesTime

@@ -42,12 +42,8 @@ func (e *Effects) disableOverrides() {
 // selectTimeEffects returns the effects of code with overrides, which are maskedEffects, unless the code has the right time without.
 func selectTimeEffects(plainEffects, maskedEffects Effects) Effects {
 	shardRead := cmp.Or(plainEffects.TransactionTimeRead, plainEffects.StatementTimeRead)
-	isAmbiguous := func(assignment timeAssignment) bool { return assignment.isAmbiguous }
-	if shardRead == "" && !slices.ContainsFunc(plainEffects.timeAssignments, isAmbiguous) {
+	if shardRead == "" {
 		return plainEffects
-	}
-	if plainEffects.timeAssignments != nil {
-		shardRead = cmp.Or(shardRead, "stores now()")
 	}
 	maskedEffects.HasOverridableTime, maskedEffects.OverridableTimeRead = true, shardRead
 	return maskedEffects
@@ -93,7 +89,7 @@ func (s *schema) scanOverridableEffects(code *CodeEffects) Effects {
 }
 
 // propagateSearchPaths sets hasOwnSearchPath for code that uses search_path, for the other code
-// of its table, and for the code that a write under another search_path can fire.
+// of its table, and for the code that a write under another search_path, or after its statement, can fire.
 func propagateSearchPaths(codes []CodeEffects, tables []catalog.Table, actions []catalog.ForeignKeyAction) {
 	rootNames, isAffected := map[string]string{}, map[string]bool{}
 	for index := range tables {
@@ -110,7 +106,7 @@ func propagateSearchPaths(codes []CodeEffects, tables []catalog.Table, actions [
 			code := &codes[index]
 			code.hasOwnSearchPath = code.hasOwnSearchPath || isAffected[rootNames[code.Table]]
 			for _, use := range code.Uses {
-				if code.hasOwnSearchPath && use.IsWrite {
+				if (code.hasOwnSearchPath || code.IsDeferrable) && use.IsWrite {
 					isAffected[use.Table.GetRootName()] = true
 				}
 			}

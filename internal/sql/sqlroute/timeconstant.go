@@ -214,3 +214,21 @@ func (a *analyzer) inspectStarDefaults(insert *pg.InsertStmt, table *catalog.Tab
 
 // isFieldExpansion reports whether node is (value).*, whose number of columns is unknown.
 func isFieldExpansion(node *pg.Node) bool { return node.GetAIndirection() != nil && isStar(node) }
+
+// listAlternatives returns the expressions of which value returns one.
+func listAlternatives(value *pg.Node) (alternatives []*pg.Node) {
+	branches := slices.Concat(value.GetCoalesceExpr().GetArgs(), value.GetMinMaxExpr().GetArgs())
+	for _, branch := range value.GetCaseExpr().GetArgs() {
+		branches = append(branches, branch.GetCaseWhen().GetResult())
+	}
+	if otherwise := value.GetCaseExpr().GetDefresult(); otherwise != nil {
+		branches = append(branches, otherwise)
+	}
+	if len(branches) == 0 {
+		return []*pg.Node{value}
+	}
+	for _, branch := range branches {
+		alternatives = append(alternatives, listAlternatives(branch)...)
+	}
+	return alternatives
+}

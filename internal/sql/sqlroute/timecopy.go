@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
@@ -37,4 +39,17 @@ func (c *Copy) FormatDefaultsQuery(isBinary bool) string {
 	}
 	// The JSON form is exact under every DateStyle.
 	return "SELECT pg_catalog.to_json(" + strings.Join(c.timeDefaults, ") #>> '{}', pg_catalog.to_json(") + ") #>> '{}'"
+}
+
+// isTimeConstant reports whether value depends on the transaction's time and on nothing else.
+func (s *schema) isTimeConstant(value *pg.Node) bool {
+	isVariable := func(node *pg.Node) bool {
+		if call := node.GetFuncCall(); call != nil {
+			name := getBuiltinName(call.Funcname)
+			return s.classifyFunction(call) != classScalar || s.findUserFunction(call) != nil ||
+				name == statementTimeName || name == "current_setting"
+		}
+		return node.GetColumnRef() != nil || node.GetParamRef() != nil || node.GetSubLink() != nil
+	}
+	return containsNode(isTimeRead, value) && !containsNode(isVariable, value)
 }

@@ -74,8 +74,28 @@ func isNowCast(node *pg.Node) bool {
 
 func isTimeRead(node *pg.Node) bool { return isNowCast(node) || formatSharedTime(node) != "" }
 
+// resolveTimeFunction is a visitor that adds the schema to a call of the application's own now(), or the like,
+// if search_path prefers it to the built-in one.
+func (a *analyzer) resolveTimeFunction(node *pg.Node) bool {
+	call := node.GetFuncCall()
+	if len(call.GetFuncname()) != 1 || formatSharedTime(node) == "" || a.schema.findUserFunction(call) == nil {
+		return true
+	}
+	schemas := strings.Split(string(a.searchPath), searchPathSeparator)
+	for _, name := range schemas[:max(0, slices.Index(schemas, "pg_catalog"))] {
+		if slices.Contains(a.schema.findUserFunction(call).nullarySchemas, name) {
+			call.Funcname = slices.Insert(call.Funcname, 0, pg.MakeStrNode(name))
+			break
+		}
+	}
+	return true
+}
+
 // inspectTimeRead records how node, which is in the statement or in a view, reads the time.
 func (a *analyzer) inspectTimeRead(node *pg.Node) {
+	if a.expandedViews == nil { // The query of a view has the schema of every such function.
+		a.resolveTimeFunction(node)
+	}
 	// A transaction that has seen the clock must not start later than that.
 	name := getBuiltinName(node.GetFuncCall().GetFuncname())
 	if isNowConstant(node) || formatSharedTime(node) != "" || name == "clock_timestamp" || name == "timeofday" {
@@ -222,12 +242,5 @@ func (e *Effects) formatSetTime() string {
 	if !e.hasTimeText && !e.needsTimeSetting() {
 		return ""
 	}
-	corrections := make([]fencesql.TimeCorrection, len(e.timeAssignments))
-	for index, assignment := range e.timeAssignments {
-		corrections[index] = fencesql.TimeCorrection{
-			Table: assignment.table, Column: assignment.column,
-			ShardSQL: assignment.shardSQL, SharedSQL: assignment.sharedSQL, IsAmbiguous: assignment.isAmbiguous,
-		}
-	}
-	return fencesql.FormatSetTime(corrections, e.timeCheckedTables, e.readsDate)
+	return fencesql.FormatSetTime(e.timeAssignments, e.timeCheckedTables, e.readsDate)
 }

@@ -8,7 +8,7 @@ import (
 // Stored code reads the start time of its own shard's transaction. This file classifies those reads:
 //
 //   - The date is right unless midnight is between the two start times, which the shard checks.
-//   - A value that goes straight into a column is a timeAssignment, which a trigger of the fence corrects.
+//   - The value of moddatetime is corrected by a trigger of the fence.
 //   - A read in a wrapper of timewrapper.go is right on any shard that has the setting.
 //   - Any other read is right only on the shard whose start time is the transaction's.
 
@@ -28,12 +28,8 @@ var (
 		timeText + `(?: \))* (?:: :|as) date|` +
 		`(?:date \(|(?:date_trunc|date_part|extract) \( ` + dateUnitText + ` (?:: : text )?(?:,|from)) ` + timeText + ` \)|` +
 		`to_char \( ` + timeText + ` , '[ymdqw_./-]+')`)
-	messagePattern     = regexp.MustCompile(` raise [^;]*`)
-	labelPattern       = regexp.MustCompile(` as (?:current_|local)time(?:stamp)? `)
-	conditionPattern   = regexp.MustCompile(` (?:if|case|when|while|exception) `)
-	moddatetimePattern = regexp.MustCompile(`\bmoddatetime\('([^']+)'\)$`)
-	// microsecondTimePattern matches an expression that keeps all digits of the time.
-	microsecondTimePattern = regexp.MustCompile(`^ ; (?:\( )*` + timeText + `(?: \))*(?: [+-] \S+ : : interval)?(?: \))* ;`)
+	messagePattern = regexp.MustCompile(` raise [^;]*`)
+	labelPattern   = regexp.MustCompile(` as (?:current_|local)time(?:stamp)? `)
 )
 
 func scanTimeReads(text string) (effects Effects) {

@@ -26,11 +26,16 @@ var wrappedReadPattern = regexp.MustCompile(`(?i)^(?:(?:pg_catalog\.)?(now|trans
 
 // WrapTimeReads returns the catalog.TimeReader.SQL definition with a wrapper around each read of the time. It is idempotent.
 func WrapTimeReads(definition string) string {
-	return wrapTimeReads(fencesql.RemoveTimeWrappers(definition), true)
+	return WrapTimeReader(catalog.TimeReader{SQL: definition})
+}
+
+// WrapTimeReader is WrapTimeReads for a result of SelectTimeReaders.
+func WrapTimeReader(reader catalog.TimeReader) string {
+	return wrapTimeReads(fencesql.RemoveTimeWrappers(reader.SQL), true, reader.KeepsUnqualifiedCalls)
 }
 
 // wrapTimeReads takes SQL that PostgreSQL has deparsed if isParsed, and else the quoted body of a function.
-func wrapTimeReads(sql string, isParsed bool) string {
+func wrapTimeReads(sql string, isParsed, keepsUnqualifiedCalls bool) string {
 	var wrapped strings.Builder
 	var position expressionTracker
 	tokens, copiedLength := lexer{sql: sql}, 0
@@ -39,8 +44,8 @@ func wrapTimeReads(sql string, isParsed bool) string {
 		var original, replacement string
 		if body, isString := unquoteString(current); isString && isParsed && current.kind == tokenQuoted {
 			tag := current.text[:(len(current.text)-len(body))/2]
-			original, replacement = tag+body+tag, tag+wrapTimeReads(body, false)+tag
-		} else if isExpression && current.kind == tokenWord {
+			original, replacement = tag+body+tag, tag+wrapTimeReads(body, false, keepsUnqualifiedCalls)+tag
+		} else if isExpression && current.kind == tokenWord && (isParsed || !keepsUnqualifiedCalls || !current.isWord(timeFunctionNames...)) {
 			original, replacement = wrapTimeRead(current, sql[current.start:], isParsed)
 		}
 		if original != "" && strings.HasPrefix(sql[current.start:], original) {
@@ -150,12 +155,32 @@ func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions,
 			function.markReached(isSelected, map[*userFunction]bool{})
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(readers), func(reader catalog.TimeReader) bool {
+	readers = slices.Clone(readers)
+	for index := range readers {
+		readers[index].KeepsUnqualifiedCalls = s.canCallOwnTimeFunction(readers[index].SQL)
+	}
+	return slices.DeleteFunc(readers, func(reader catalog.TimeReader) bool {
 		if reader.Kind != catalog.TimeReaderPolicy && reader.Kind != catalog.TimeReaderView {
 			return !isSelected[reader.Name]
 		}
 		effects := scanCode(reader.SQL)
 		return !effects.readsShardTime() || reader.Kind == catalog.TimeReaderView && !selectsViews
+	})
+}
+
+// ownSearchPathPattern captures the search_path in the definition of a function.
+var ownSearchPathPattern = regexp.MustCompile(`(?m)^ SET search_path TO (.*)$`)
+
+// canCallOwnTimeFunction reports whether an unqualified call in the definition of a function can resolve
+// to the application's own now(), or the like, whose value a wrapper would replace.
+func (s *schema) canCallOwnTimeFunction(definition string) bool {
+	path := ownSearchPathPattern.FindStringSubmatch(definition)
+	if !strings.HasPrefix(definition, "CREATE OR REPLACE FUNCTION") || path != nil && !strings.Contains(path[1], ", 'pg_catalog'") {
+		return false
+	}
+	return slices.ContainsFunc(overridableCallPattern.FindAllStringSubmatch(definition, -1), func(call []string) bool {
+		function := s.functions[strings.ToLower(call[2])]
+		return call[1] == "" && function != nil && function.nullarySchemas != nil
 	})
 }
 
@@ -175,7 +200,7 @@ func (c *CodeEffects) assumeWrappers() *CodeEffects {
 	wrapped.sources = slices.Clone(c.sources)
 	for index, reached := range c.sources {
 		if index > 0 || slices.Contains([]string{catalog.TimeReaderPolicy, catalog.TimeReaderRule, catalog.TimeReaderTrigger}, c.Kind) {
-			wrapped.sources[index].sql = maskTimeWrappers(wrapTimeReads(reached.sql, false))
+			wrapped.sources[index].sql = maskTimeWrappers(wrapTimeReads(reached.sql, false, false))
 		}
 	}
 	return &wrapped

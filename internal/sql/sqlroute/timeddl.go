@@ -1,0 +1,70 @@
+package sqlroute
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+// ALTER TABLE computes the default of an added column, and the USING of a new type, for the existing rows.
+// Those expressions get the transaction's time as a constant. A second command then gives the column the client's default.
+
+// planSharedTime sets d.timeTemplate if statement stores the time in existing rows. table is nil if the map lacks it.
+func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Table) *Error {
+	alteration := statement.GetAlterTableStmt()
+	if alteration == nil {
+		return nil
+	}
+	var commands []*pg.Node
+	isChanged := false
+	for _, node := range alteration.Cmds {
+		command := node.GetAlterTableCmd()
+		commands = append(commands, node)
+		expression, name := findStoredExpression(command), command.Def.GetColumnDef().GetColname()
+		walkNodes(a.resolveTimeFunction, expression)
+		if !containsNode(isTimeRead, expression) {
+			continue
+		}
+		if command.Subtype == pg.AlterTableType_AT_AddColumn {
+			if d.CallsUserFunction = d.CallsUserFunction || command.MissingOk; table != nil && table.FindColumn(name) != nil && command.MissingOk {
+				continue
+			}
+			commands = append(commands, &pg.Node{Node: &pg.Node_AlterTableCmd{AlterTableCmd: &pg.AlterTableCmd{
+				Subtype: pg.AlterTableType_AT_ColumnDefault, Name: name, Def: proto.CloneOf(expression), Behavior: command.Behavior,
+			}}})
+		}
+		a.replaceTimeReads(expression, 1)
+		isChanged = true
+	}
+	if isChanged {
+		alteration.Cmds = commands
+		d.timeTemplate = strings.ReplaceAll(a.formatTree(statement), "pgrekey."+statementTimeName+"()", "pgrekey.now($2)")
+	}
+	return a.err
+}
+
+// findStoredExpression returns the default of ADD COLUMN or the USING of ALTER COLUMN ... TYPE, or nil.
+func findStoredExpression(command *pg.AlterTableCmd) *pg.Node {
+	column := command.Def.GetColumnDef()
+	isDefault := func(node *pg.Node) bool { return node.GetConstraint().GetContype() == pg.ConstrType_CONSTR_DEFAULT }
+	if index := slices.IndexFunc(column.GetConstraints(), isDefault); index >= 0 {
+		return column.Constraints[index].GetConstraint().RawExpr
+	}
+	return column.GetRawDefault()
+}
+
+// StoresTime reports whether the shards must run the result of ShareTime.
+func (d *DDL) StoresTime() bool { return d.timeTemplate != "" }
+
+// ShareTime returns the statement that stores the given texts in place of now() and statement_timestamp().
+func (d *DDL) ShareTime(transactionTime, statementTime string) *DDL {
+	shared := *d
+	shared.SQL = insertLiterals(d.timeTemplate,
+		[]literal{literal(sqltext.QuoteLiteral(transactionTime)), literal(sqltext.QuoteLiteral(statementTime))}, 1)
+	return &shared
+}

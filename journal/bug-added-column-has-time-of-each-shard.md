@@ -1,0 +1,12 @@
+# An added column had the time of each shard
+
+**Found by** an independent tester (a model), before the release.
+
+**How it showed.** `ADD COLUMN ... DEFAULT now()` and `ALTER COLUMN ... TYPE ... USING now()` stored another value on each shard.
+
+**Cause.** The shards received DDL unchanged.
+
+**Fix.** Those expressions get the transaction's time as a constant, and a `SET DEFAULT` in the same statement restores the client's default. It has no cost.
+During a move, such a column is still refused. A function that the expression calls, and the default of a domain, still read their shard's time.
+
+**Test.** `test/reproductions/clients/added-column-stores-time-of-each-shard.sh`, and in that directory `altered-columns-store-time-of-each-shard.sh`.
