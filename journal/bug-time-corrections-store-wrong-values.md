@@ -9,6 +9,7 @@
 **Fix.** SQL and PL/pgSQL code gets the right time at the read, from an [override](function-overrides.md) or a [wrapper](time-wrappers.md), and the analysis of assignments is deleted.
 The correction remains only for the compiled `moddatetime`, on `UPDATE`. A later `BEFORE` trigger that uses its column or the whole row needs one shard.
 The code that a deferrable trigger fires gets wrappers, because the overrides end with the statement.
+That exposed a second fault: a wrapper around `DEFAULT CURRENT_TIMESTAMP` changed the digest of its table, because the text of a row quotes only the longer form. `TestRun_TransactionHasOneTime` shows it.
 
 **Cost** (not measured). More definitions get a wrapper: an `updated_at` trigger that uses `CURRENT_TIMESTAMP`, and the defaults of a table that a trigger inserts into. Without it, their use on several shards is refused.
 

@@ -43,7 +43,7 @@ func (c *comparison) compareMigrations(phase string) {
 		renamed.name = "re" + renamed.name
 	}
 	c.compareDDL(fmt.Sprintf("ALTER TABLE currencies ADD %s integer DEFAULT 1", added.name))
-	_, err := c.router.executeSQL(c.t.Context(), &statement{sql: "ALTER TABLE currencies ADD created timestamptz DEFAULT clock_timestamp()"})
+	_, err := c.router.executeSQL(c.t.Context(), &statement{sql: "ALTER TABLE currencies ADD created timestamptz DEFAULT pg_postmaster_start_time()"})
 	require.ErrorContains(c.t, err, `the rows of reference table "public"."currencies" differ`)
 	if g.IntN(2) == 0 {
 		c.compareTableCreation()

@@ -50,9 +50,11 @@ var (
 
 // ignoreTimeWrappers makes query hash each definition as it was before the changes of package storedtime.
 func ignoreTimeWrappers(query string) string {
-	return strings.Replace(query, `string_agg(definition, ';' ORDER BY definition COLLATE "C")`,
-		`regexp_replace(string_agg(definition, ';' ORDER BY definition COLLATE "C"), `+
-			sqltext.QuoteLiteral(fencesql.TimeWrapperPattern)+`, '\1\2', 'g')`, 1)
+	// The text of a row quotes a default with a wrapper, but not a plain CURRENT_TIMESTAMP.
+	for _, sql := range []string{`pg_get_expr(adbin, adrelid)`, `string_agg(definition, ';' ORDER BY definition COLLATE "C")`} {
+		query = strings.Replace(query, sql, "regexp_replace("+sql+", "+sqltext.QuoteLiteral(fencesql.TimeWrapperPattern)+`, '\1\2', 'g')`, 1)
+	}
+	return query
 }
 
 // Digests has a hash of each object's definition, by the object's description.
