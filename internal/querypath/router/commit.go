@@ -34,6 +34,9 @@ const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
 
 const runDeferredTriggersSQL = "SET CONSTRAINTS ALL IMMEDIATE"
 
+// deferredHandlerTimeoutSQL replaces the lock timeout for deferred triggers that could catch its error. It also limits their work.
+const deferredHandlerTimeoutSQL = "SET LOCAL statement_timeout = '1min'"
+
 var errSuspectedDeadlock = newRetryableError(
 	"suspected deadlock across shards: the transaction waited over %s for a lock on one shard while it held locks on another",
 	minPinnedLockTimeout)
@@ -164,7 +167,11 @@ func (c *commitCoordinator) listCommitPrologue() []string {
 	if tx.Initial.TransactionTimeout > 0 || tx.Effective.TransactionTimeout > 0 {
 		prologue = append(prologue, disableTransactionTimeoutSQL)
 	}
-	if !tx.Effective.HasLockTimeout {
+	switch {
+	case tx.Effective.HasLockTimeout:
+	case slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.hasDeferredHandler }):
+		prologue = slices.Insert(prologue, 0, deferredHandlerTimeoutSQL, runDeferredTriggersSQL)
+	default:
 		prologue = slices.Insert(prologue, 0, tx.formatLockTimeout())
 	}
 	if tx.Effective == c.transaction.Initial {

@@ -15,7 +15,9 @@ const handlerSchemaSQL = `CREATE TABLE payments (customer_id bigint, tenant_id b
 		INSERT INTO reviews (customer_id, tenant_id) VALUES (NEW.payer_id, NEW.tenant_id);
 		RETURN NULL;
 	EXCEPTION WHEN division_by_zero THEN RETURN NULL; WHEN OTHERS THEN RETURN NULL; END $$;
-	CREATE TRIGGER count_payment AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION count_payment()`
+	CREATE TRIGGER count_payment AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION count_payment();
+	CREATE TABLE refunds (LIKE payments);
+	CREATE CONSTRAINT TRIGGER count_refund AFTER INSERT ON refunds INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION count_payment()`
 
 func TestRun_ExceptionHandlerCatchesNoErrorOfTheRouter(t *testing.T) {
 	t.Parallel()
@@ -55,4 +57,20 @@ func TestRun_ExceptionHandlerCatchesNoErrorOfTheRouter(t *testing.T) {
 		require.NoError(t, <-result)
 		require.Equal(t, []int64{expectedTotal}, queryColumn[int64](t, conn, "SELECT sum(total)::bigint FROM items"))
 	})
+}
+
+func TestRun_DeferredExceptionHandlerCatchesNoLockTimeout(t *testing.T) {
+	t.Parallel()
+	const maxLockTimeout = 3 * time.Second
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, handlerSchemaSQL)
+	conn, holder, first, second := c.openConnection(), c.openConnection(), c.findCustomer(0), c.findCustomer(1)
+	executeSQL(t, conn, "INSERT INTO items VALUES (1, $1, 1), (1, $2, 1)", first, second)
+	executeSQL(t, holder, "BEGIN")
+	executeSQL(t, holder, incrementSQL, 1, second, 1)
+	result := executeAsync(t, conn, "INSERT INTO refunds VALUES ($1, 1, 1, $1), ($2, 1, 1, $2)", first, second)
+	c.waitForBackend(c.view.GetState().Map.Current.Shards[1], "wait_event_type = 'Lock'")
+	time.Sleep(maxLockTimeout)
+	executeSQL(t, holder, "COMMIT")
+	require.NoError(t, <-result)
+	require.Equal(t, []int64{1, 2}, queryColumn[int64](t, conn, "SELECT total FROM items ORDER BY total"))
 }

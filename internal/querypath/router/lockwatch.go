@@ -26,6 +26,7 @@ type watchedBatch struct {
 // A later statement of the transaction can be the router's repetition of this one, which runs the same triggers.
 func (p *participant) canCatchLockTimeout(e *execution) bool {
 	effects := e.portal.statement.plan.GetEffects()
+	p.hasDeferredHandler = p.hasDeferredHandler || e.portal.statement.plan.CanRunDeferredHandler()
 	p.hasRunHandler = p.hasRunHandler || effects.CanCatchLockTimeout || effects.HasUnknownCode
 	return p.hasRunHandler || slices.ContainsFunc(p.shards.transaction.Pinned, func(pinned *participant) bool { return pinned.hasRunHandler })
 }

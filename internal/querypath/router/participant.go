@@ -42,6 +42,8 @@ type participant struct {
 	movesRows bool
 	// hasRunHandler is true once a statement could run an exception handler that catches a lock timeout.
 	hasRunHandler bool
+	// hasDeferredHandler is true if the commit can run one.
+	hasDeferredHandler bool
 	relocationRole
 	notifierRole
 	// savepointCount is the number of retry savepoints so far.

@@ -40,6 +40,8 @@ type effectIndex struct {
 	total Effects
 	// hasUnnamedChange is true if an implicit cast, or an operator in stored code, can change the session.
 	hasUnnamedChange bool
+	// hasDeferredHandler is true if a deferrable trigger has Effects.CanCatchLockTimeout.
+	hasDeferredHandler bool
 	// timeDomains is catalog.Definitions.TimeDomains.
 	timeDomains []string
 }
@@ -129,6 +131,7 @@ func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
 // addCode indexes fired, the result for code of table. table is nil for a view, an operator, a cast or a domain.
 func (i *effectIndex) addCode(code *CodeEffects, table *catalog.Table, fired firedCode) {
 	i.total.addEffects(fired.effects, "")
+	i.hasDeferredHandler = i.hasDeferredHandler || code.IsDeferrable && fired.effects.CanCatchLockTimeout
 	if code.Table == "" {
 		name := castOperator
 		if code.Kind == "operator" {
@@ -183,4 +186,9 @@ func (i *effectIndex) collectWriteEffects(statement *pg.Node, table *catalog.Tab
 	}
 	effects.addEffects(i.ofOperator[castOperator], "")
 	return effects
+}
+
+// CanRunDeferredHandler reports whether the statement can queue a deferred trigger that catches a lock timeout.
+func (p *Plan) CanRunDeferredHandler() bool {
+	return p.GetEffects().CanCatchLockTimeout && p.schema.effects.hasDeferredHandler
 }
