@@ -22,6 +22,7 @@ The former primary diverged in 11 of those 40 runs, so a private variant made it
 | Before | Unchanged, two at once | 1.92, 1.75, 1.70, 1.84 |
 | Before | Unchanged | 2.44, 2.00, 2.50, 2.09, 2.11, 3.06, 2.05, 2.42, 1.85, 2.04, 2.46, 2.16, 2.25, 1.87, 1.83, 2.37, 1.98, 1.66, 3.09, 1.82 |
 | After | Unchanged | 2.89, 2.50, 1.92, 1.76, 1.87, 2.46, 2.01, 2.42, 1.93, 2.03, 1.88, 1.90, 1.78, 1.82, 1.91, 1.96, 2.08, 2.02, 1.73, 2.02 |
+| After | Unchanged, two at once beside one other fault test | 1.87, 2.00, 1.86, 2.07, 1.84, 2.20, 2.04, 2.23, 1.98, 2.14, 2.00, 2.19, 1.76, 1.93, 1.86, 2.21, 2.09, 2.22, 2.01, 2.01 |
 | Before | Always diverged | 3.57, 3.52, 2.32, 2.27, 2.37, 3.00, 3.56, 2.34 |
 | After | Always diverged | 3.18, 2.35, 2.55, 2.41, 1.93, 2.01, 2.00, 2.51, 2.16, 1.91, 1.96, 2.25 |
 
