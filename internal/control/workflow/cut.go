@@ -242,7 +242,11 @@ func (d *driver) Freeze(ctx context.Context, shard string, cut *shardmap.Cut) (b
 
 // Close implements cutover.Cluster.
 func (d *driver) Close(ctx context.Context, shard string, cut *shardmap.Cut) error {
-	return d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error { return fence.CloseRanges(ctx, conn, cut) })
+	err := d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error { return fence.CloseRanges(ctx, conn, cut) })
+	if err != nil {
+		return err
+	}
+	return d.advanceFirstOwners(ctx, shard, cut)
 }
 
 // ApplyDecision implements cutover.Cluster.

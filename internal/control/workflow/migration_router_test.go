@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,6 +103,36 @@ func TestMigration_ComparesAReplacedPrimaryKey(t *testing.T) {
 	// As after a rename, the index name and the column count are unchanged.
 	f.requireFailure("ALTER TABLE orders DROP id, ADD note text, ADD PRIMARY KEY (number)", "0A000", "is on shards")
 	f.run("ALTER TABLE orders RENAME id TO order_id")
+}
+
+func TestMigration_ChecksRewrittenAndAddedKeys(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	first, second := f.findCustomer(0), f.findCustomer(1)
+	f.run("CREATE TABLE orders (id serial, customer_id bigint NOT NULL, tenant_id bigint NOT NULL DEFAULT 1)",
+		fmt.Sprintf("INSERT INTO orders VALUES (11, %d), (21, %d), (2147483647, %[2]d)", first, second), "ALTER TABLE orders ADD PRIMARY KEY (id)")
+	insertSQL := fmt.Sprintf("INSERT INTO orders (customer_id) VALUES (%d), (%d) RETURNING (id BETWEEN $1 AND $1 + 9)::text", first, second)
+	requireGeneratedFrom := func(lowestID string) {
+		require.Equal(t, []string{"true", "true"}, f.queryTexts(f.client, strings.ReplaceAll(insertSQL, "$1", lowestID)))
+	}
+	requireGeneratedFrom("22")
+	f.requireFailure("ALTER TABLE orders ALTER id TYPE integer USING CASE id WHEN 21 THEN 11 ELSE id END", "0A000", "is on shards")
+	f.run("DELETE FROM orders WHERE id > 21", "ALTER TABLE orders ALTER id TYPE bigint USING id * 10")
+	requireGeneratedFrom("211")
+}
+
+func TestMigration_FollowsDirectRenameOfGeneratedKey(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	first, second := f.findCustomer(0), f.findCustomer(1)
+	f.run("CREATE TABLE orders (id serial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL DEFAULT 1)")
+	for _, shard := range f.layouts[0] {
+		f.executeSQL(f.conns[shard], "ALTER TABLE public.orders RENAME id TO order_id")
+	}
+	f.run(fmt.Sprintf("INSERT INTO orders (customer_id) VALUES (%d)", first))
+	f.requireFailure(fmt.Sprintf("INSERT INTO orders VALUES (50, %d)", first), "0A000", "was renamed without a router")
+	f.run("CREATE TABLE drafts (name text)", fmt.Sprintf("INSERT INTO orders VALUES (50, %d)", first))
+	f.requireFailure(fmt.Sprintf("INSERT INTO orders (order_id, customer_id) VALUES (50, %d)", second), "23505", "duplicate key")
 }
 
 func TestMigration_FailsWithoutEffect(t *testing.T) {

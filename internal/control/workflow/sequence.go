@@ -3,12 +3,15 @@ package workflow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/cutover"
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 )
@@ -33,6 +36,10 @@ func (d *driver) openSequences(shardMap *shardmap.Map) *sequence.Cluster {
 // prepareSequences precedes the cut of batch. It leaves only the newest values for advanceSequences, which holds writes.
 func (d *driver) prepareSequences(ctx context.Context, shardMap *shardmap.Map, batch cutover.Batch) (err error) {
 	owners, followers := shardMap.ListOwnersAndFollowers(batch.Ranges, batch.IsRollback)
+	destinations := shardMap.AppendDestinations(nil, keyspace.FullInterval, keyspace.FullInterval)
+	d.firstOwners = slices.DeleteFunc(slices.Clone(followers), func(shard string) bool {
+		return slices.ContainsFunc(destinations, func(owner shardmap.Destination) bool { return owner.Shard == shard })
+	})
 	d.passedBounds, err = d.openSequences(shardMap).PrepareCut(ctx, owners, followers)
 	return err
 }
@@ -42,6 +49,24 @@ func (d *driver) advanceSequences(ctx context.Context, shardMap *shardmap.Map) e
 	cut := shardMap.Move.Cut
 	owners, followers := shardMap.ListOwnersAndFollowers(cut.Ranges, cut.IsRollback)
 	_, err := d.openSequences(shardMap).AdvanceFollowers(ctx, owners, followers, d.passedBounds)
+	return err
+}
+
+// advanceFirstOwners follows the closing of the ranges of cut on shard. Until then a write to another
+// range can supply a value, past which its router advances only the shards that own a range.
+func (d *driver) advanceFirstOwners(ctx context.Context, shard string, cut *shardmap.Cut) error {
+	if len(d.firstOwners) == 0 {
+		return nil
+	}
+	shardMap := d.Shuffle.View.GetState().Map
+	if shardMap.Move == nil {
+		return errors.New("the move has ended")
+	}
+	// Every owner has passed each supplied value, so one of them suffices.
+	if owners, _ := shardMap.ListOwnersAndFollowers(cut.Ranges, cut.IsRollback); shard != owners[0] {
+		return nil
+	}
+	_, err := d.openSequences(shardMap).AdvanceFollowers(ctx, []string{shard}, d.firstOwners, d.passedBounds)
 	return err
 }
 

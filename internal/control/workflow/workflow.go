@@ -66,8 +66,10 @@ type driver struct {
 	earlyDump    earlyDump
 	// passedBounds has the values that the followers of the next cut have passed.
 	passedBounds sequence.Bounds
-	parity       parityState
-	mapCopies    copyBarrier
+	// firstOwners has the followers of the next cut that own no range before it.
+	firstOwners []string
+	parity      parityState
+	mapCopies   copyBarrier
 	// checkedShards has the shards that compareEpochs has read.
 	checkedShards map[string]bool
 }

@@ -32,6 +32,10 @@ const generatedKeySchema = `
 	CREATE TABLE events (id serial, customer_id bigint, tenant_id bigint, day int, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
 	CREATE TABLE first_events PARTITION OF events FOR VALUES IN (1);
 	CREATE TABLE later_events PARTITION OF events DEFAULT;
+	CREATE TABLE samples (id serial, customer_id bigint, tenant_id bigint, day int) PARTITION BY LIST (day);
+	CREATE TABLE first_samples PARTITION OF samples (PRIMARY KEY (id)) FOR VALUES IN (1);
+	CREATE TABLE later_samples (LIKE samples, PRIMARY KEY (id));
+	ALTER TABLE samples ATTACH PARTITION later_samples DEFAULT;
 	CREATE TABLE approvals (id serial PRIMARY KEY, customer_id bigint, tenant_id bigint, CHECK (current_user = session_user));
 	CREATE TABLE imports (order_id bigint, customer_id bigint, tenant_id bigint);
 	CREATE FUNCTION import_order() RETURNS trigger LANGUAGE plpgsql AS
@@ -143,6 +147,10 @@ func (c *keyCluster) checkStatements() {
 		"INSERT INTO events VALUES (5, :a, 0, 1), (5, :b, 0, 2)", "INSERT 0 2",
 		"INSERT INTO events VALUES (5, :c, 0, 2)", "23505",
 		"INSERT INTO first_events VALUES (5, :c, 0, 1)", "23505",
+		"UPDATE events SET day = 2 WHERE customer_id = :a", "23505",
+		"INSERT INTO samples VALUES (5, :a, 0, 1), (5, :b, 0, 2)", "INSERT 0 2",
+		"INSERT INTO samples VALUES (5, :c, 0, 2)", "23505",
+		"UPDATE samples SET day = 3 WHERE customer_id = :a", "23505",
 		`INSERT INTO "Tokens" VALUES (:uuid, :a, 0, 'Web'), (:uuid, :b, 0, 'api'), (:uuid, :b, 0, NULL), (:uuid, :c, 0, NULL)`,
 		"INSERT 0 4",
 		`INSERT INTO "Tokens" VALUES (:uuid, :c, 0, 'WEB')`, "23505",

@@ -57,6 +57,8 @@ type shardSearch struct {
 	keysJSON    []byte
 	// rowsJSON is nil in the first round, which only finds candidates.
 	rowsJSON []byte
+	// assertsRanges makes a round without keys fail if a cut has given ranges of destination to a shard that is not searched.
+	assertsRanges bool
 
 	participant *participant
 	// interrupted is the state of a participant of the client's transaction, which the round restores. It is nil for any other.
@@ -126,6 +128,7 @@ func planCandidateSearches(shardMap *shardmap.Map, reports *indexReports) (searc
 		search := &shardSearch{destination: destination, keys: keys, keysJSON: keysJSON}
 		if len(writers) == 1 && writers[destination.Shard] {
 			search.keys = nil
+			search.assertsRanges = destination.Ranges != nil
 		}
 		searches = append(searches, search)
 	}
@@ -174,7 +177,8 @@ func (k *keySearch) runRound(reports *indexReports, searches []*shardSearch) (er
 	var sent []*shardSearch
 	for _, search := range searches {
 		skipsValues := search.rowsJSON == nil && column.KeyType != keyspace.TypeUUID
-		if search.keys == nil && !skipsValues {
+		hasQuery := search.keys != nil || search.assertsRanges
+		if !hasQuery && !skipsValues {
 			continue
 		}
 		if err = k.beginSearch(search); err != nil {
@@ -183,7 +187,7 @@ func (k *keySearch) runRound(reports *indexReports, searches []*shardSearch) (er
 		if skipsValues { // The search must find each value that the sequence has issued until then.
 			search.queueSkip(reports.table.GetRootName(), column.Name)
 		}
-		if search.keys != nil {
+		if hasQuery {
 			search.queueQuery(k.shardMap.Epoch, reports)
 		}
 		search.sendBatch()
@@ -236,7 +240,11 @@ func (s *shardSearch) queueSkip(tableName, columnName string) {
 func (s *shardSearch) queueQuery(epoch int64, reports *indexReports) {
 	var arguments fenceArguments
 	arguments.encodeValues(epoch, &s.destination)
-	for _, value := range [][]byte{[]byte(reports.name.index), s.keysJSON, s.rowsJSON} {
+	keysJSON := s.keysJSON
+	if s.keys == nil {
+		keysJSON = []byte("[]")
+	}
+	for _, value := range [][]byte{[]byte(reports.name.index), keysJSON, s.rowsJSON} {
 		arguments.Append(value, pgwire.FormatText)
 	}
 	arguments.ResultFormats = []int16{pgwire.FormatBinary}

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 	"github.com/pgrekey/pgrekey/internal/shard/keycompare"
@@ -37,25 +38,57 @@ func (d *difference) hasRenamedColumn(earlier, table *catalog.Table, index *cata
 	})
 }
 
-// compareGeneratedKeys refuses a new generated key that existing rows on two shards violate.
-func (d *difference) compareGeneratedKeys(client Client) error {
+// hasRewrittenKey reports whether a change of a column's type can have given the rows of earlier other values in index.
+func (m *Migration) hasRewrittenKey(d *difference, earlier, table *catalog.Table, index *catalog.UniqueIndex) bool {
+	if earlier == nil || d.previous.shards[0].byName[earlier.FormatName()].FileNode == d.next.shards[0].byName[table.FormatName()].FileNode {
+		return false
+	}
+	return m.hasComputedValues || slices.ContainsFunc(table.ListKeyInputs(index), func(name string) bool {
+		before, after := earlier.FindColumn(name), table.FindColumn(name)
+		return before == nil ||
+			before.TypeName != after.TypeName && (before.KeyType != keyspace.TypeInteger || after.KeyType != keyspace.TypeInteger)
+	})
+}
+
+// checkGeneratedKeys refuses a new or rewritten generated key that existing rows on two shards violate.
+// It returns the statements that keep a shard from generating the values of those rows.
+func (m *Migration) checkGeneratedKeys(client Client, d *difference) (skipScript []string, err error) {
 	for _, layout := range d.shardMap.WithSchema(d.next.schema).ListLayouts() {
 		for table, index := range catalog.IterateGeneratedKeys(d.next.schema.Tables) {
-			earlier := d.earlierTables[table.FormatName()]
-			if !layout.NeedsKeyCheck(table, index) || isImplied(layout, earlier, index) || d.hasRenamedColumn(earlier, table, index) {
+			if !layout.NeedsKeyCheck(table, index) {
 				continue
 			}
-			found, err := findDuplicate(client, layout.Shards, table, index)
-			if err != nil {
-				return err
-			} else if found != nil {
-				remedy := fmt.Sprintf("change one of the rows, or first run SET LOCAL %s = '%s'", preflight.AssumeUniqueSetting, index.Name)
-				return newRefusalError(remedy, "value %s of unique constraint %q of table %s is on shards %s and %s",
-					found.Value, index.Name, table.FormatName(), found.Shards[0], found.Shards[1])
+			earlier := d.earlierTables[table.FormatName()]
+			isNew := !isImplied(layout, earlier, index) && !d.hasRenamedColumn(earlier, table, index)
+			needsComparison := isNew || m.hasRewrittenKey(d, earlier, table, index)
+			if needsComparison {
+				if err := compareGeneratedKey(client, layout.Shards, table, index, isNew); err != nil {
+					return nil, err
+				}
+			}
+			// An attached partition gets its values from the sequence of its root.
+			if needsComparison || table.Root != "" && d.hasChangedRoot(table.FormatName()) {
+				if skipScript, err = m.appendSkipStatement(skipScript, client, layout.Shards, table, table.FindGeneratedColumn(index)); err != nil {
+					return nil, err
+				}
 			}
 		}
 	}
-	return nil
+	return skipScript, nil
+}
+
+// compareGeneratedKey refuses index if two of shards have the same value in it.
+func compareGeneratedKey(client Client, shards []string, table *catalog.Table, index *catalog.UniqueIndex, isNew bool) error {
+	found, err := findDuplicate(client, shards, table, index)
+	if err != nil || found == nil {
+		return err
+	}
+	remedy := "change one of the rows"
+	if isNew {
+		remedy += fmt.Sprintf(", or first run SET LOCAL %s = '%s'", preflight.AssumeUniqueSetting, index.Name)
+	}
+	return newRefusalError(remedy, "value %s of unique constraint %q of table %s is on shards %s and %s",
+		found.Value, index.Name, table.FormatName(), found.Shards[0], found.Shards[1])
 }
 
 // findDuplicate runs keycompare.FindDuplicate in the client's transaction, which can have locked or changed the table.

@@ -61,6 +61,8 @@ type Migration struct {
 	builtIndexes [][]string
 	// hasWaitedForLock is as in shardmap.Migration.
 	hasWaitedForLock bool
+	// hasComputedValues is true from the first statement with sqlroute.DDL.ComputesValues on.
+	hasComputedValues bool
 }
 
 // ErrAborted means that the migration lost its record in the map, so that its transaction must roll back.

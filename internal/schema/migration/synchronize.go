@@ -119,8 +119,9 @@ func (m *Migration) completeState(client Client, next *state) ([][]string, error
 	if err == nil {
 		err = d.checkChanges()
 	}
+	var skipScript []string
 	if err == nil {
-		err = d.compareGeneratedKeys(client)
+		skipScript, err = m.checkGeneratedKeys(client, d)
 	}
 	if err != nil {
 		return nil, err
@@ -134,6 +135,7 @@ func (m *Migration) completeState(client Client, next *state) ([][]string, error
 		if script := sequenceScripts[shardIndex]; script != "" {
 			scripts[shardIndex] = append(scripts[shardIndex], script)
 		}
+		scripts[shardIndex] = append(scripts[shardIndex], skipScript...)
 		// The selection analyzes all code, so shards with the same definitions share it.
 		if present := next.shards[shardIndex]; shardIndex == 0 || !present.hasSameCode(next.shards[shardIndex-1]) {
 			if err := readMissingDefinitions(client, shard, present); err != nil {

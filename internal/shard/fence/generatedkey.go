@@ -49,6 +49,18 @@ const UnreportedKeyConstraint = "pgrekey_unreported_key"
 
 var integerMaxValues = map[string]int64{"smallint": math.MaxInt16, "integer": math.MaxInt32, "bigint": math.MaxInt64}
 
+// DDL that bypassed the routers can have renamed, dropped or retyped the column, which must not fail every INSERT.
+const sentinelCheckFormat = `IF TG_OP = 'INSERT' AND pg_catalog.current_setting('%[1]s', true) = 'on'
+        AND pg_catalog.strpos(pg_catalog.concat(pg_catalog.current_setting('%[2]s', true)), '%[3]s') = 0 THEN
+        BEGIN
+            IF NEW.%[4]s BETWEEN %[5]d AND %[6]d THEN
+                RAISE EXCEPTION 'a key of table %% is in the last sixteenth of its type, and no router checks it', TG_RELID::regclass
+                    USING ERRCODE = 'assert_failure', CONSTRAINT = '` + UnreportedKeyConstraint + `', DETAIL = '%[3]s';
+            END IF;
+        EXCEPTION WHEN undefined_column OR undefined_function OR datatype_mismatch THEN
+        END;
+    END IF;`
+
 // formatSentinelChecks returns the statements of the row trigger that raise UnreportedKeyConstraint for a router.
 func (i *installer) formatSentinelChecks(table *catalog.Table) string {
 	var checks strings.Builder
@@ -59,14 +71,9 @@ func (i *installer) formatSentinelChecks(table *catalog.Table) string {
 		if !isInteger || !lacksKey || index.IsAssumed {
 			continue
 		}
-		fmt.Fprintf(&checks, `IF NEW.%s >= %d THEN
-        IF TG_OP = 'INSERT' AND pg_catalog.current_setting('%s', true) = 'on'
-            AND pg_catalog.strpos(pg_catalog.concat(pg_catalog.current_setting('%s', true)), '%s') = 0 THEN
-            RAISE EXCEPTION 'a key of table %% is in the last sixteenth of its type, and no router checks it', TG_RELID::regclass
-                USING ERRCODE = 'assert_failure', CONSTRAINT = '`+UnreportedKeyConstraint+`', DETAIL = '%[5]s';
-        END IF;
-    END IF;`, sqltext.QuoteIdentifier(column.Name), sequence.ComputeFirstSentinel(maxValue), postgres.RoutedSetting,
-			fencesql.KeySelectionSetting, fencesql.FormatKeySelector(table.ComputeKeyID(index), true))
+		fmt.Fprintf(&checks, sentinelCheckFormat, postgres.RoutedSetting, fencesql.KeySelectionSetting,
+			fencesql.FormatKeySelector(table.ComputeKeyID(index), true), sqltext.QuoteIdentifier(column.Name),
+			sequence.ComputeFirstSentinel(maxValue), maxValue)
 	}
 	return checks.String()
 }
@@ -85,9 +92,15 @@ func formatKeyReports(table *catalog.Table) string {
 			values = append(values, "pgrekey.format_value(NEW."+sqltext.QuoteIdentifier(name)+")")
 		}
 		fmt.Fprintf(&reports, `
-        IF pg_catalog.strpos(%s, TG_OP || '%s') > 0 AND (TG_OP = 'INSERT' OR pg_catalog.record_image_ne(ROW(%s), ROW(%s))) THEN
-            is_locked := pgrekey.report_supplied_key(TG_OP, TG_TABLE_SCHEMA, TG_TABLE_NAME, %s,
-                pg_catalog.jsonb_build_array(%s), %s, pgrekey.format_value(NEW));
+        IF pg_catalog.strpos(%s, TG_OP || '%s') > 0 THEN
+            BEGIN
+                IF TG_OP = 'INSERT' OR pg_catalog.record_image_ne(ROW(%s), ROW(%s)) THEN
+                    is_locked := pgrekey.report_supplied_key(TG_OP, TG_TABLE_SCHEMA, TG_TABLE_NAME, %s,
+                        pg_catalog.jsonb_build_array(%s), %s, pgrekey.format_value(NEW));
+                END IF;
+            EXCEPTION WHEN undefined_column THEN
+                PERFORM pgrekey.refuse_outdated_key(TG_RELID, %[5]s);
+            END;
         END IF;`, selection, table.ComputeKeyID(index),
 			sqltext.FormatColumnList("OLD.", inputs), sqltext.FormatColumnList("NEW.", inputs),
 			sqltext.QuoteLiteral(index.Name), strings.Join(values, ", "), hash)

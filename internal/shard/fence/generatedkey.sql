@@ -10,6 +10,16 @@ BEGIN
     RETURN true;
 END $$;
 
+-- Raises if relation still has the index called index_name, one of whose columns was renamed by DDL that bypassed the routers.
+CREATE OR REPLACE FUNCTION pgrekey.refuse_outdated_key(relation regclass, index_name text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = relation AND relname = index_name) THEN
+        RAISE EXCEPTION 'a column of unique constraint "%" of table % was renamed without a router, so a supplied value cannot be checked',
+            index_name, relation USING ERRCODE = 'feature_not_supported', HINT = 'Run any CREATE TABLE or ALTER TABLE through a router.';
+    END IF;
+END $$;
+
 -- Returns a number that grows whenever a scan of relation finds an entry in one of indexes, also that of a row
 -- that is dead or uncommitted, and whenever it uses no index. It is null if the server does not count them.
 CREATE OR REPLACE FUNCTION pgrekey.count_index_matches(relation oid, indexes oid[], OUT match_count bigint) LANGUAGE plpgsql AS $$
@@ -106,6 +116,8 @@ BEGIN
             target::regclass, supplied USING ERRCODE = 'feature_not_supported', HINT = 'Supply a lower value, or pass --assume-unique.';
     END IF;
     IF supplied >= present_value + is_called::integer OR definition.seqcache > 1 THEN
+        -- The position itself must reach the value, because cuts and changes of class continue from the positions.
+        supplied := least(supplied + definition.seqincrement - 1, greatest(supplied, definition.end_value - definition.seqincrement));
         IF NOT EXISTS (SELECT FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER')
                            AND has_any_column_privilege(oid, filled, 'INSERT, UPDATE')) THEN
             RAISE insufficient_privilege

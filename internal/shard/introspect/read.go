@@ -21,6 +21,7 @@ func ReadTables(ctx context.Context, conn *pgx.Conn, referenceTables []string) (
 	if err != nil {
 		return nil, fmt.Errorf("read the table definitions: %w", err)
 	}
+	inheritUniqueDefaults(tables)
 	for _, name := range referenceTables {
 		table, err := catalog.ResolveTable(tables, name)
 		if err != nil {
@@ -34,4 +35,22 @@ func ReadTables(ctx context.Context, conn *pgx.Conn, referenceTables []string) (
 		}
 	}
 	return tables, nil
+}
+
+// inheritUniqueDefaults copies HasUniqueDefault from each root to its partitions, because an INSERT into the root uses
+// the root's defaults. ATTACH PARTITION copies no default, and before PostgreSQL 17 a partition has no identity column.
+func inheritUniqueDefaults(tables []catalog.Table) {
+	roots := map[string]*catalog.Table{}
+	for index := range tables {
+		if table := &tables[index]; table.IsPartitioned {
+			roots[table.FormatName()] = table
+		}
+	}
+	for _, table := range tables {
+		for index := range table.Columns {
+			if column, root := &table.Columns[index], roots[table.Root]; root != nil && root.FindColumn(column.Name).HasUniqueDefault {
+				column.HasUniqueDefault = true
+			}
+		}
+	}
 }

@@ -54,7 +54,14 @@ func (c *Cluster) SkipStoredValues(ctx context.Context, shards []string) error {
 		return fmt.Errorf("read the stored values of the sequences: %w", err)
 	}
 	return c.RunOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		return c.advanceShard(ctx, conn, bounds[slices.Index(shards, shard)])
+		shardIndex := slices.Index(shards, shard)
+		for name, bound := range bounds[shardIndex] {
+			// The position itself must reach the bound, because the followers of a cut continue from the owners' positions.
+			if state := all[shardIndex][name]; state != nil && isInterleaved(state) && bound < state.MaxValue-2*state.Stride {
+				bounds[shardIndex][name] = bound + state.Stride - 1
+			}
+		}
+		return c.advanceShard(ctx, conn, bounds[shardIndex])
 	})
 }
 

@@ -130,6 +130,9 @@ func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *
 				"this COPY would run as an INSERT, and fire a rule of table %s", table.Name)
 		}
 	} else {
+		if len(statement.Attlist) == 0 && len(columns) == len(table.Columns) { // The map lacks the columns that direct DDL has added.
+			columnList = "*"
+		}
 		p.Copy.SelectSQL = "SELECT " + columnList + " FROM " + table.FormatName()
 	}
 	return nil

@@ -34,11 +34,13 @@ type generatedKey struct {
 	index *catalog.UniqueIndex
 	// inputs is the result of catalog.Table.ListKeyInputs.
 	inputs []string
+	// isPartitionLocal is true if the root table lacks the index, so that inputs can lack columns of the partition key.
+	isPartitionLocal bool
 }
 
 // canChangeWith reports whether an assignment to the column called name can change the key.
 func (k *generatedKey) canChangeWith(name string) bool {
-	return slices.ContainsFunc(k.inputs, func(input string) bool {
+	return k.isPartitionLocal || slices.ContainsFunc(k.inputs, func(input string) bool {
 		return input == name || strings.Contains(k.table.FindColumn(input).GenerationSQL, name)
 	})
 }
@@ -64,11 +66,18 @@ type Redirects map[KeyValue]shardmap.Destination
 
 func (s *schema) addGeneratedKeys() {
 	s.generatedKeys, s.isAssignedByTrigger = map[string][]*generatedKey{}, map[*generatedKey]bool{}
-	isListed := map[string]bool{}
+	isListed, isOnRoot := map[string]bool{}, map[string]bool{}
+	for index := range s.tables {
+		if table := &s.tables[index]; table.Root == "" {
+			for position := range table.UniqueIndexes {
+				isOnRoot[table.ComputeKeyID(&table.UniqueIndexes[position])] = true
+			}
+		}
+	}
 	for table, index := range catalog.IterateGeneratedKeys(s.tables) {
 		if id := table.ComputeKeyID(index); !table.IsPartitioned && !table.IsReference && !index.IsAssumed && !isListed[id] {
 			isListed[id] = true
-			key := &generatedKey{id: id, table: table, index: index, inputs: table.ListKeyInputs(index)}
+			key := &generatedKey{id: id, table: table, index: index, inputs: table.ListKeyInputs(index), isPartitionLocal: !isOnRoot[id]}
 			s.generatedKeys[table.GetRootName()] = append(s.generatedKeys[table.GetRootName()], key)
 		}
 	}
@@ -139,8 +148,11 @@ func (q *query) selectReportedKeys(shardMap *shardmap.Map, route *Route) *Error 
 				"a deferrable trigger supplies column %q of table %s, whose uniqueness across shards cannot be checked during a commit",
 				key.inputs[0], key.table.GetRootName())
 		}
-		if selector := fencesql.FormatKeySelector(key.id, key.isInsert); !strings.Contains(route.ReportedKeys, selector) {
-			route.ReportedKeys += selector
+		// An UPDATE that moves a row to another partition fires the row trigger as an INSERT.
+		for _, isInsert := range []bool{key.isInsert, key.isInsert || key.table.Root != ""} {
+			if selector := fencesql.FormatKeySelector(key.id, isInsert); !strings.Contains(route.ReportedKeys, selector) {
+				route.ReportedKeys += selector
+			}
 		}
 	}
 	return nil
