@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -40,6 +41,8 @@ type conflictCheck struct {
 	maxReferrerCount int64
 	// hasParkedRows is true if the last attempt parked a row.
 	hasParkedRows bool
+	// hasUpdatedFollowerRow is true if an INSERT that supplies a generated key has failed in a range of another shard.
+	hasUpdatedFollowerRow bool
 
 	unexplainedAttemptCount int
 	firstUnexplainedTime    time.Time
@@ -200,12 +203,30 @@ func canInvolveFollowerRow(shardMap *shardmap.Map, err *pgwire.Error) bool {
 // assigns the row to another shard. A few attempts remain for an ON CONFLICT DO UPDATE of a row that no trigger saw.
 func (c *conflictCheck) reviewUnownedRow(e *execution, failed *participant, err error) error {
 	move := e.shardMap.Move
-	if !isAssignedElsewhere(move, failed) || c.countUnexplainedAttempt(false) {
+	if !isAssignedElsewhere(move, failed) {
+		return err
+	}
+	if e.keys.isActive && e.portal.statement.plan.CommandTag == "INSERT" { // The next attempt parks the row, for verifyKeys.
+		c.hasUpdatedFollowerRow, c.liveHashes, c.level = true, nil, cmp.Or(c.level, fence.ReportParkedRows)
+	}
+	if c.countUnexplainedAttempt(false) {
 		return err
 	}
 	return pgwire.NewError(codeNotSupported, "the write would leave a row on the wrong shard: "+
 		"a trigger, a cascade or ON CONFLICT DO UPDATE wrote a row whose key (%s) belongs to another shard than the statement's",
 		strings.Join(move.Target.KeyColumns, ", ")).AddHint("Give the statement the key values that the written row has.")
+}
+
+// verifyKeys is keyCheck.verifyAttempt. It also searches for the keys of an attempt that has parked a live row, whose
+// ON CONFLICT DO UPDATE must run on the owner of that row.
+func (c *conflictCheck) verifyKeys(shards *shardConnector, e *execution, err error) error {
+	if c.hasUpdatedFollowerRow && errors.Is(err, errFollowerRow) {
+		if searchError := e.keys.verifyAttempt(shards, e, nil); isTransient(searchError) {
+			c.liveHashes = nil
+			return searchError
+		}
+	}
+	return e.keys.verifyAttempt(shards, e, err)
 }
 
 // isAssignedElsewhere reports whether the fence of failed has refused a range that move assigns to another shard.

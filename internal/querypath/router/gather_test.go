@@ -95,6 +95,8 @@ func (f gatherFixture) checkExactValues(t *testing.T) {
 			pg_typeof(label)::text, rank() OVER (ORDER BY title) FROM parts p LEFT JOIN samples s ON s.id = p.id + 1 ORDER BY p.id`, "")
 	}
 	f.requireSameAnswer(t, "SELECT * FROM (SELECT label FROM parts p LEFT JOIN samples s ON s.id = sample_id ORDER BY p.id LIMIT 9) s", "")
+	f.requireSameAnswer(t, `SET xmloption = document;
+		SELECT xmlagg(fields) FROM (SELECT xmlforest(id, tenant_id) AS fields FROM parts ORDER BY id LIMIT 3) s`, "")
 }
 
 func (f gatherFixture) checkPrivileges(t *testing.T) {

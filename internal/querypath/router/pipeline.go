@@ -144,7 +144,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	if err == nil {
 		err = x.confirmReferenceSnapshot(e)
 	}
-	err = e.keys.verifyAttempt(x.shards, e, err)
+	err = e.conflicts.verifyKeys(x.shards, e, err)
 	if replacement := classifyMergeError(e, err); replacement != nil {
 		e.undoAttempt(&transientError{cause: err})
 		return replacement
