@@ -9,7 +9,10 @@ Found by an independent tester (a model).
 **Fix.** Another server replaces the recorded primary only if that one fails to commit through its synchronous standbys within 1 s. On the same timeline, the other server must itself commit that way.
 `cluster attach` accepts a lower timeline from a server that commits, which undoes a takeover.
 
-**Not fixed:** a drill still takes over if the primary cannot commit for 1 s meanwhile, or has no synchronous standby. Nothing distinguishes that from a failover.
+The first version tested the primary at every probe. A second tester (a model) showed that a standby's restart during the drill then caused the takeover (`drill-standby-takes-over-after-standby-restart`).
+The leader now remembers that the primary has committed since the promotion.
+
+**Not fixed:** a drill takes over a shard without a synchronous standby (`drill-standby-takes-over-asynchronous-shard`), whose deposed primary can always commit, and one whose primary cannot commit when a leader first sees the drill.
 
 **Cost.** A failover from a silent primary is followed up to 1 s later.
 

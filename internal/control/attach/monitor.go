@@ -84,26 +84,27 @@ func listAttachedGroups(state *shardmap.State) []*shardmap.Group {
 func (m *Monitor) monitorServer(ctx context.Context, s server, database string) {
 	connConfig := m.Connector.WithLogin(&s.login).BuildConfig(s.address, database)
 	connConfig.RuntimeParams["application_name"], connConfig.ConnectTimeout = "pgrekey_probe", probeTimeout
+	var forkedTimeline uint32
 	for ok := true; ok; ok = timeutil.Sleep(ctx, serverProbeInterval) == nil {
 		conn, err := pgx.ConnectConfig(ctx, connConfig)
 		if err != nil {
 			continue
 		}
-		for deadline := time.Now().Add(connectionLifetime); m.probeServer(ctx, conn, s) == nil && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(connectionLifetime); m.probeServer(ctx, conn, s, &forkedTimeline) == nil && time.Now().Before(deadline); {
 			_ = timeutil.Sleep(ctx, serverProbeInterval)
 		}
 		_ = conn.Close(ctx) // The connection has no transaction.
 	}
 }
 
-func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server) error {
+func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, forkedTimeline *uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout+2*commitProbeTimeout)
 	defer cancel()
 	readCtx, cancelRead := context.WithTimeout(ctx, probeTimeout)
 	defer cancelRead()
 	result, err := readProbe(readCtx, conn)
 	seen := m.View.GetState().Groups[s.shard]
-	if err != nil || seen == nil || !m.mustRecord(ctx, seen, s.address, &result) {
+	if err != nil || seen == nil || !m.mustRecord(ctx, seen, s.address, &result, forkedTimeline) {
 		return err
 	}
 	group, err := m.Store.UpdateGroup(ctx, s.shard, func(group *shardmap.Group) error {
@@ -123,7 +124,11 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server) err
 }
 
 // mustRecord reports whether the server at address has replaced the primary of group, or is that primary with another quorum.
-func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address string, result *probe) bool {
+// forkedTimeline is 0, or the server's timeline if the primary has committed since the server's promotion. It then lacks commits for good.
+func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address string, result *probe, forkedTimeline *uint32) bool {
+	if result.Timeline != *forkedTimeline {
+		*forkedTimeline = 0
+	}
 	attachment, database := group.Attachment, m.View.GetState().Settings.Database
 	index := slices.Index(attachment.Addresses, address)
 	canCommit := func(serverIndex int) bool {
@@ -134,9 +139,15 @@ func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address
 		return false
 	case index == group.PrimaryIndex:
 		return result.Timeline > attachment.Timeline || result.computeRequiredStandbyCount(attachment) != attachment.SynchronousStandbyCount
+	case *forkedTimeline != 0:
+		return false
+	case result.Timeline == attachment.Timeline: // Two promotions can choose the same timeline.
+		return canCommit(index) && !canCommit(group.PrimaryIndex)
+	case canCommit(group.PrimaryIndex): // The standby was promoted beside a working primary, as in a drill.
+		*forkedTimeline = result.Timeline
+		return false
 	}
-	// Two promotions can choose the same timeline. A standby that is promoted beside a working primary, as in a drill, replaces nothing.
-	return (result.Timeline > attachment.Timeline || canCommit(index)) && !canCommit(group.PrimaryIndex)
+	return true
 }
 
 // computeRequiredStandbyCount keeps a primary that has become asynchronous without a waiver from releasing changes, which stops the cuts.

@@ -16,9 +16,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
-const protectedRowsRemedy = "a follower can have the last copy of a row, which a resync would delete; write the rows that should be kept " +
-	"through a router, then run `pgrekey reshard resync --discard-follower-rows`"
-
 // ResyncRequest has the arguments of ResynchronizeRows.
 type ResyncRequest struct {
 	// Sources has the shards that copy their ranges again. If it is empty, all do.
@@ -32,7 +29,10 @@ func (r ResyncRequest) checkProtectedRanges(move *shardmap.Move, sources []strin
 		return move.GetOwnedRanges(shard).Intersect(move.ProtectedRanges).CountRanges() > 0
 	}
 	if !r.DiscardsFollowerRows && slices.ContainsFunc(sources, ownsProtectedRange) {
-		return newRefusalError("the resync is refused, because the last %s\n%s", move.Mismatch, protectedRowsRemedy)
+		if move.Mismatch == "" {
+			return newRefusalError("the resync is refused until `pgrekey reshard verify` has compared the layouts: %s", shardmap.ProtectedRowsRemedy)
+		}
+		return newRefusalError("the resync is refused, because the last %s\n%s", move.Mismatch, shardmap.ProtectedRowsRemedy)
 	}
 	return nil
 }
@@ -71,7 +71,13 @@ func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, reque
 			return errNoMove
 		}
 		raiseGenerations(shardMap.Move, generations)
-		return request.checkProtectedRanges(shardMap.Move, sources)
+		if err := request.checkProtectedRanges(shardMap.Move, sources); err != nil {
+			return err
+		}
+		for _, shard := range sources {
+			shardMap.Move.ReleaseFollowerRows(shardMap.Move.GetOwnedRanges(shard))
+		}
+		return nil
 	})
 }
 

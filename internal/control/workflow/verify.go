@@ -222,7 +222,7 @@ func describeMismatchRemedy(move *shardmap.Move) string {
 		return "the old layout serves all traffic; compare the rows, then run `pgrekey reshard abort --skip-verification`"
 	}
 	if move.ProtectedRanges.CountRanges() > 0 {
-		return protectedRowsRemedy
+		return shardmap.ProtectedRowsRemedy
 	}
 	return "`pgrekey reshard resync` copies every range again from its owner"
 }

@@ -110,8 +110,9 @@ func DeleteRow(ctx context.Context, conn *pgx.Conn, row Row) error {
 		}
 	}
 	return postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
-		// The application's triggers expect to find their tables.
-		if _, err := tx.Exec(ctx, "SET LOCAL search_path = "+sqltext.QuoteIdentifier(row.table.Schema)+", public"); err != nil {
+		// The application's triggers expect to find their tables, and to be subject to their policies.
+		_, err := tx.Exec(ctx, "SET LOCAL row_security = on; SET LOCAL search_path = "+sqltext.QuoteIdentifier(row.table.Schema)+", public")
+		if err != nil {
 			return err
 		}
 		statement := fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", row.table.QuotedName, row.table.FormatIdentityCondition(row.table.QuotedName))

@@ -45,7 +45,8 @@ func (s *supervisor) hasLoggedConsistency() bool {
 	}
 	defer file.Close()
 	for lines := bufio.NewScanner(io.NewSectionReader(file, *s.server.logOffset, s.measureLog())); lines.Scan(); {
-		if strings.Contains(lines.Text(), "LOG:  "+consistentMessage) {
+		// With log_error_verbosity = verbose, the SQLSTATE precedes the message.
+		if strings.Contains(strings.Replace(lines.Text(), "LOG:  00000: ", "LOG:  ", 1), "LOG:  "+consistentMessage) {
 			return true
 		}
 	}

@@ -129,16 +129,26 @@ func (m *Move) IsVerificationPaused() bool {
 func (m *Move) RecordRecopy(ranges RangeSet) {
 	m.RecopyCount++
 	m.IsVerified, m.Verification, m.RecopiedRanges = false, nil, m.RecopiedRanges.Union(ranges)
+	m.ReleaseFollowerRows(ranges)
+}
+
+// ReleaseFollowerRows undoes ProtectFollowerRows.
+func (m *Move) ReleaseFollowerRows(ranges RangeSet) {
 	m.ProtectedRanges = omitEmpty(m.ProtectedRanges.Subtract(ranges))
 }
 
 // RequireVerification notes that the follower rows of ranges may differ from their owners'. Those known to differ need no such note.
 func (m *Move) RequireVerification(ranges RangeSet) {
 	m.IsVerified, m.Verification, m.RecopiedRanges = false, nil, omitEmpty(m.RecopiedRanges.Union(ranges.Subtract(m.DifferingRanges)))
+	m.ProtectFollowerRows(ranges)
 }
 
-// ProtectFollowerRows follows RecordComparison. The followers of unmatchedRanges have rows that their owners lack, or other
-// versions of them. Only a follower that has been the owner can have the last copy of a write.
+// ProtectedRowsRemedy explains why Move.ProtectedRanges are not copied again.
+const ProtectedRowsRemedy = "a follower can have the last copy of a row, which a resync would delete; write the rows that should be kept " +
+	"through a router, then run `pgrekey reshard resync --discard-follower-rows`"
+
+// ProtectFollowerRows lasts until the next RecordComparison. The followers of unmatchedRanges can have rows that their
+// owners lack, or other versions of them. Only a follower that has been the owner can have the last copy of a write.
 func (m *Move) ProtectFollowerRows(unmatchedRanges RangeSet) {
 	m.ProtectedRanges = omitEmpty(m.ProtectedRanges.Union(unmatchedRanges.Intersect(m.EverMoved)))
 }

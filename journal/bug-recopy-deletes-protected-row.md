@@ -1,0 +1,15 @@
+# A recopy still deleted the last copy of a row
+
+Found by an independent tester (a model).
+
+**How it showed.** After the fix that protects follower rows, a `resync` right after the upgrade deleted a row that only the follower had. So did the automatic recopy after a lost slot.
+
+**Cause.** Only a failed verification of this release protected a range, and only `resync` read the protection.
+
+**Fix.** Every range that has moved and awaits a verification because of an upgrade or of evidence of divergence is protected. A reader does not recopy a protected range that is known to differ, until `resync --discard-follower-rows` releases it.
+
+A lost slot still recopies a range that is only suspected: without its stream, no verification could clear it.
+
+**Cost.** After a lost slot, that source's stream waits for the operator.
+
+**Tests:** `resync-deletes-last-copy-without-verification`, `lost-slot-deletes-protected-row`.
