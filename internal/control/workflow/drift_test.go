@@ -33,7 +33,9 @@ func TestWorkflow_StopsAtDDLOnAShard(t *testing.T) {
 		_, err := oldShard.Exec(t.Context(), "TRUNCATE invoices")
 		require.Equal(t, fence.CodeRefusedStatement, postgres.GetSQLState(err))
 
-		const enableTriggers = `ALTER TABLE invoices ENABLE TRIGGER USER, ENABLE ALWAYS TRIGGER "~pgrekey_log_identity"`
+		const enableTriggers = `ALTER TABLE invoices ENABLE TRIGGER USER, ENABLE ALWAYS TRIGGER "~pgrekey_log_identity",
+			ENABLE REPLICA TRIGGER "!pgrekey_check_row_replica", ENABLE REPLICA TRIGGER pgrekey_refuse_statement_replica,
+			ENABLE REPLICA TRIGGER "~pgrekey_inline_toasted_values_replica"`
 		for _, change := range []struct{ sql, undo, expected string }{
 			{"ALTER TABLE invoices ADD note text DEFAULT 'lost'", "ALTER TABLE invoices DROP note",
 				`column "note" of table "public"."invoices" was created`},
