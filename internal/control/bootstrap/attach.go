@@ -141,7 +141,7 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 		return nil, err
 	}
 	reconciled := sequence.ReconcileSequences(nil, sequences, 0)
-	shardMap.Sequences = reconciled.Sequences
+	shardMap.Sequences, shardMap.SequenceShards = reconciled.Sequences, reconciled.HighestShards
 	intervalEnds := sequence.FindIntervalEnds(shardMap.Sequences, sequences)
 	fenceEpoch, err := a.checkShards(ctx)
 	if err != nil {

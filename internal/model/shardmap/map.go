@@ -36,6 +36,8 @@ type Map struct {
 	// Tables keeps its order while Move is set: a migration then only appends tables and columns.
 	Tables    []catalog.Table `json:"tables"`
 	Sequences []Sequence      `json:"sequences,omitempty"`
+	// SequenceShards has, for each sequence whose values overlapped between the attached shards, the shard with the highest position.
+	SequenceShards map[string]string `json:"sequence_shards,omitempty"`
 	// Current is the layout that serves every range that has not moved.
 	Current *Layout `json:"current"`
 	// LastLayoutID is the highest Layout.ID that was ever used.

@@ -63,6 +63,12 @@ func (x *executor) routeExecution(e *execution) error {
 	if err != nil {
 		return err
 	}
+	if e.keys.needsProposedSearch {
+		if err := x.redirectProposedRows(e, plan, request); err != nil {
+			return err
+		}
+		request.Redirects = e.keys.redirects
+	}
 	if err := x.lookups.routeWithLookups(e, plan, &request); err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ var errRedirected = &transientError{cause: errors.New("the conflicting rows of t
 type keyCheck struct {
 	redirects           sqlroute.Redirects
 	failedRedirectCount int
+	// needsProposedSearch makes the next routing call redirectProposedRows. hasSearchedProposed is true from that request on.
+	needsProposedSearch, hasSearchedProposed bool
 
 	// The remaining fields describe the current attempt.
 	isActive    bool
@@ -60,7 +62,7 @@ type duplicateKey struct {
 func (c *keyCheck) beginAttempt(sentinels *sentinelKeys, e *execution) {
 	route := e.route
 	sentinels.extendRoute(e.portal.statement.plan, route)
-	*c = keyCheck{redirects: c.redirects, failedRedirectCount: c.failedRedirectCount, isActive: route.ReportedKeys != ""}
+	c.isActive, c.reports, c.reportBytes, c.memoryError = route.ReportedKeys != "", nil, 0, nil
 	if c.isActive {
 		e.deferCommit()
 	}
@@ -87,12 +89,8 @@ func (c *keyCheck) collectReport(p *participant, message pgwire.Message) bool {
 	if c.memoryError != nil {
 		return true
 	}
-	name := indexName{notice.SchemaName, notice.TableName, notice.ConstraintName}
-	index := slices.IndexFunc(c.reports, func(reports *indexReports) bool { return reports.name == name })
-	if index < 0 {
-		index, c.reports = len(c.reports), append(c.reports, &indexReports{name: name})
-	}
-	c.reports[index].keys = append(c.reports[index].keys, keyReport{p.shard, notice.ColumnName, notice.Message, notice.Hint, notice.Detail})
+	c.reports = appendKeyReport(c.reports, indexName{notice.SchemaName, notice.TableName, notice.ConstraintName},
+		keyReport{p.shard, notice.ColumnName, notice.Message, notice.Hint, notice.Detail})
 	return true
 }
 
@@ -101,6 +99,8 @@ func (c *keyCheck) verifyAttempt(shards *shardConnector, e *execution, err error
 	switch {
 	case err != nil && e.mayNeedRowMove(shards.transaction):
 		return err
+	case err != nil && c.requestProposedSearch(e, err):
+		return errRedirected
 	case err != nil:
 		return c.classifyFailure(e, shards.router.sentinelKeys.recordRefusal(e, err))
 	case c.reports == nil, c.memoryError != nil:
@@ -132,7 +132,7 @@ func (c *keyCheck) classifyFailure(e *execution, err error) error {
 	if c.redirects == nil {
 		return err
 	}
-	c.redirects = nil
+	c.redirects, c.hasSearchedProposed = nil, false
 	isMisplaced := func(p *participant) bool { return p.serverError != nil && p.serverError.Code == fence.CodeMisplacedRow }
 	if !slices.ContainsFunc(e.participants, isMisplaced) || !canUndoStatement(e) || c.failedRedirectCount == maxFailedRedirectCount {
 		return err

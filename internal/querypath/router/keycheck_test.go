@@ -36,6 +36,8 @@ const generatedKeySchema = `
 	CREATE TABLE first_samples PARTITION OF samples (PRIMARY KEY (id)) FOR VALUES IN (1);
 	CREATE TABLE later_samples (LIKE samples, PRIMARY KEY (id));
 	ALTER TABLE samples ATTACH PARTITION later_samples DEFAULT;
+	CREATE TABLE folios (id serial PRIMARY KEY, customer_id bigint, tenant_id bigint, number int, parent_number int, total int,
+		UNIQUE (customer_id, number), FOREIGN KEY (customer_id, parent_number) REFERENCES folios (customer_id, number));
 	CREATE TABLE approvals (id serial PRIMARY KEY, customer_id bigint, tenant_id bigint, CHECK (current_user = session_user));
 	CREATE TABLE imports (order_id bigint, customer_id bigint, tenant_id bigint);
 	CREATE FUNCTION import_order() RETURNS trigger LANGUAGE plpgsql AS
@@ -97,6 +99,7 @@ func TestRun_SuppliedKeysAreUniqueAcrossShards(t *testing.T) {
 		c := startKeyCluster(t, 0)
 		c.checkStatements()
 		c.checkOnConflict()
+		c.checkProposedViolations()
 		c.checkTransactions()
 		c.checkOpenWriters()
 		c.checkRoleDependentConstraint()
@@ -184,6 +187,25 @@ func (c *keyCluster) checkOnConflict() {
 	require.Equal(c.t, []int{11}, queryColumn[int](c.t, conn, upsert, -1, c.findCustomer(1)))
 	require.Equal(c.t, strings.Fields(c.customers.Replace("-2/:c/2 -1/:a/11")),
 		queryColumn[string](c.t, conn, "SELECT concat_ws('/', id, customer_id, total) FROM orders ORDER BY id"))
+}
+
+// checkProposedViolations proposes rows that would violate another constraint on their own shard, if they were inserted.
+func (c *keyCluster) checkProposedViolations() {
+	const insert, action = "INSERT INTO folios VALUES ", " ON CONFLICT (id) DO UPDATE SET total = folios.total + 1"
+	conn := c.openConnection()
+	c.requireResults(conn,
+		insert+"(1, :a, 0, 7, NULL, 0), (2, :b, 0, 7, NULL, 0)", "INSERT 0 2",
+		insert+"(1, :b, 0, 7)"+action, "INSERT 0 1",
+		insert+"(1, :b, 0, 8, 99), (3, :c, 0, 7, NULL)"+action, "INSERT 0 2",
+		insert+"(1, :b, 0, 7) ON CONFLICT (id) DO NOTHING", "INSERT 0 0",
+		insert+"(4, :b, 0, 7)"+action, "23505",
+		"BEGIN;"+insert+"(5, :a, 0, 5, NULL, 0), (6, :b, 0, 6, NULL, 0)", "INSERT 0 2",
+		insert+"(5, :b, 0, 6)"+action, "INSERT 0 1",
+		"SAVEPOINT attempt;"+insert+"(7, :b, 0, 6)"+action, "23505",
+		"ROLLBACK TO attempt; COMMIT", "COMMIT")
+	require.Equal(c.t, "INSERT 0 1", c.runSQL(conn, insert+"($1, :b, 0, 7)"+action, 1))
+	require.Equal(c.t, []string{"1/3", "2/0", "3", "5/1", "6/0"},
+		queryColumn[string](c.t, conn, "SELECT concat_ws('/', id, total) FROM folios ORDER BY id"))
 }
 
 func (c *keyCluster) checkTransactions() {

@@ -48,6 +48,8 @@ type keySearch struct {
 	// shardMap is the newest map, also in a transaction that keeps one snapshot.
 	shardMap     *shardmap.Map
 	isRepeatable bool
+	// omitsWait is true if the keys have no written rows, so that the search only reads committed ones.
+	omitsWait bool
 }
 
 // shardSearch is one round of a keySearch on one shard.
@@ -97,7 +99,7 @@ func (k *keySearch) findDuplicates(allReports []*indexReports) (duplicates []dup
 // omitWaitOnSource makes the search on the shard that moved rows have left only read. Their deleted versions block every other writer.
 func (k *keySearch) omitWaitOnSource(searches []*shardSearch) {
 	for _, search := range searches {
-		if step := k.execution.rowMove; step != nil && step.source == search.destination.Shard {
+		if step := k.execution.rowMove; k.omitsWait || step != nil && step.source == search.destination.Shard {
 			search.rowsJSON = []byte("[]")
 		}
 	}

@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -46,6 +47,8 @@ type Reconciliation struct {
 	Sequences []shardmap.Sequence
 	Errors    []Error
 	Warnings  []string
+	// HighestShards has the shard with the highest position of each sequence whose values overlap between the shards.
+	HighestShards map[string]string
 }
 
 // shardState is the state of one sequence on one shard.
@@ -90,6 +93,7 @@ func ReconcileSequences(recorded []shardmap.Sequence, shards []ShardStates, targ
 func (r *Reconciliation) addSequence(sequence shardmap.Sequence, states []shardState, shardCount int) *Error {
 	slices.SortStableFunc(states, func(left, right shardState) int { return compareFirstValues(&left.State, &right.State) })
 	if err := checkDisjoint(states); err != nil {
+		r.recordHighestShard(states)
 		return err
 	}
 	sequence.MaxValue, sequence.TypeMaxValue = findMaxValue(&sequence, states), states[0].TypeMaxValue
@@ -113,6 +117,18 @@ func (r *Reconciliation) addSequence(sequence shardmap.Sequence, states []shardS
 	}
 	r.Sequences = append(r.Sequences, sequence)
 	return nil
+}
+
+// recordHighestShard follows an error of checkDisjoint. The positions of a cyclic or descending sequence have no such order.
+func (r *Reconciliation) recordHighestShard(states []shardState) {
+	if slices.ContainsFunc(states, func(state shardState) bool { return state.checkDefinition() != nil }) {
+		return
+	}
+	if r.HighestShards == nil {
+		r.HighestShards = map[string]string{}
+	}
+	highest := slices.MaxFunc(states, func(left, right shardState) int { return cmp.Compare(left.findUnusedValue(), right.findUnusedValue()) })
+	r.HighestShards[highest.Name] = highest.shard
 }
 
 // findMaxValue returns the MaxValue of recorded, whose TypeMaxValue is 0 if the map lacks it.

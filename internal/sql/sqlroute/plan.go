@@ -166,6 +166,8 @@ type Request struct {
 	Lookups LookupResolver
 	// Redirects replaces the shards of some rows of an INSERT. It is usually nil.
 	Redirects Redirects
+	// ProposedKeys is nil, or receives the known keys of the rows of an INSERT. Redirects must then not be nil.
+	ProposedKeys *[]ProposedKey
 }
 
 // Target is one shard that a statement runs on.

@@ -52,7 +52,8 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 	case p.bulk != nil:
 		return p.routeBulkInsert(shardMap, in, route)
 	case p.Kind == KindAnyShard:
-		route.destinations = append(route.destinations, selectAnyShard(shardMap, in.request.PreferredShard, p.query.needsOwner()))
+		preferredShard := cmp.Or(p.findSequenceShard(shardMap, in.request), in.request.PreferredShard)
+		route.destinations = append(route.destinations, selectAnyShard(shardMap, preferredShard, p.query.needsOwner()))
 	default:
 		route.destinations, err = p.query.appendDestinations(route.destinations, shardMap, in)
 		if err == nil && len(route.destinations) == 0 {

@@ -2,8 +2,15 @@ package sqlroute
 
 import (
 	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const nextvalName = "nextval"
@@ -17,6 +24,31 @@ func (p *Plan) ReadsSequence() bool {
 // needsOwner reports whether a statement without sharded tables must run on a shard that owns a range.
 // Another shard can have stale reference rows, and sequence values that have been given to others.
 func (q *query) needsOwner() bool { return q.readsReferenceTable || q.callsNextval }
+
+// sequenceNamePattern captures the last part of a name that ends a string constant or a parameter.
+var sequenceNamePattern = regexp.MustCompile(`(?:"([^"]+)"|([^\s.'"]+))(?:'|$)`)
+
+// findSequenceShard returns the shardmap.Map.SequenceShards element of a sequence that the statement names for nextval, or "".
+// Any other shard can return a value that has been issued. A call inside a function stays on any shard, whose ID it may add.
+func (p *Plan) findSequenceShard(shardMap *shardmap.Map, request *Request) string {
+	if !p.query.callsNextval || len(shardMap.SequenceShards) == 0 {
+		return ""
+	}
+	isNamed := map[string]bool{}
+	for _, text := range slices.Concat([][]byte{[]byte(p.SQL)}, request.Values) {
+		for _, match := range sequenceNamePattern.FindAllSubmatch(text, -1) {
+			isNamed[string(match[1])+strings.ToLower(string(match[2]))] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(shardMap.SequenceShards)) {
+		parts, _ := catalog.ParseQualifiedName(name) // The map has quoted both parts.
+		// A plan adds a sequence that has been made disjoint since.
+		if isNamed[parts[1]] && !slices.ContainsFunc(shardMap.Sequences, func(other shardmap.Sequence) bool { return other.Name == name }) {
+			return shardMap.SequenceShards[name]
+		}
+	}
+	return ""
+}
 
 // substituteSequenceView redirects a reference to a system view of sequences to its copy with the declared increments.
 func (a *analyzer) substituteSequenceView(reference *pg.RangeVar) {

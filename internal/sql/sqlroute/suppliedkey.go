@@ -171,8 +171,18 @@ func (p *Plan) GetDuplicateHandling(keyID string, isInsert bool) (handling Dupli
 	return handling
 }
 
+// HasArbitratedKey reports whether the statement, and no trigger, supplies a key whose duplicates take its ON CONFLICT action.
+func (p *Plan) HasArbitratedKey() bool {
+	return p.query != nil && slices.ContainsFunc(p.query.suppliedKeys, func(key suppliedKey) bool {
+		return key.handling == DuplicateIsArbitrated && !p.schema.isAssignedByTrigger[key.generatedKey]
+	})
+}
+
 // applyRedirects replaces destination, which is that of the inserted row r by its shard key, if the request redirects the row.
 func (r *tableReference) applyRedirects(destination *shardmap.Destination, in inputs) {
+	if in.request.ProposedKeys != nil {
+		r.collectProposedKeys(in)
+	}
 	for _, constraint := range r.constraints {
 		if !r.table.FindColumn(constraint.column).HasUniqueDefault {
 			continue

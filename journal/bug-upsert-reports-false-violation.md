@@ -1,0 +1,14 @@
+# An upsert by a generated key reported a false violation
+
+Found by an independent tester (a model).
+
+**How it showed.** An upsert whose key was on another shard failed with `23505` or `23503` for a row that PostgreSQL never inserts.
+
+**Cause.** The first attempt inserts the proposed row on its own shard, and its error ended the statement before any search.
+
+**Fix.** After such an error the router searches for the keys that the statement names, redirects their rows, and repeats it.
+That needs an unpartitioned table, and constants or parameters of integer, text or UUID type in all columns of the index.
+
+**Cost.** A real violation in such an upsert costs a search and a second attempt. Not measured.
+
+**Tests:** `upsert-on-generated-key-reports-false-violation`, `TestRun_SuppliedKeysAreUniqueAcrossShards`.
