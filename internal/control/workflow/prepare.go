@@ -122,7 +122,11 @@ func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *sh
 			return err
 		}
 	}
-	ddl := &applier.DeferredDDL{Others: lookup.FormatBuildScripts(shardMap.Move.Target, shardMap.Tables)}
+	dropStatements, err := schemacopy.IndexReferenceTables(ctx, conn, shardMap.Tables)
+	if err != nil {
+		return err
+	}
+	ddl := &applier.DeferredDDL{Others: append(dropStatements, lookup.FormatBuildScripts(shardMap.Move.Target, shardMap.Tables)...)}
 	for _, statement := range postData {
 		if statement.Kind == schemacopy.KindIndex {
 			ddl.Indexes = append(ddl.Indexes, statement.SQL)

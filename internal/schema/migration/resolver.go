@@ -159,8 +159,22 @@ func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) e
 	})
 }
 
+// listRemainingShards omits the layout that a running request closes without a verification. One of its shards can be lost for good.
+func listRemainingShards(shardMap *shardmap.Map) []string {
+	move := shardMap.Move
+	switch {
+	case move == nil || move.Request == nil || move.Request.IsDone || move.Cut != nil:
+	case move.Request.Command == shardmap.CommandAbort && !move.HasMovedRanges() &&
+		(move.Request.SkipVerification || move.EverMoved.CountRanges() == 0):
+		return shardMap.Current.Shards
+	case move.Request.Command == shardmap.CommandRetire && move.Request.SkipVerification:
+		return move.Target.Shards
+	}
+	return shardMap.ListShards()
+}
+
 func (r *Resolver) removeIndexBuild(ctx context.Context, shardMap *shardmap.Map) error {
-	err := r.runOnShards(ctx, shardMap.ListShards(), func(ctx context.Context, conn *pgx.Conn, _ int) error {
+	err := r.runOnShards(ctx, listRemainingShards(shardMap), func(ctx context.Context, conn *pgx.Conn, _ int) error {
 		err := dropBuiltIndex(ctx, conn, shardMap.Migration)
 		if err == nil {
 			_, err = fence.EmitBarrier(ctx, conn)

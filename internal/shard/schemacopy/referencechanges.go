@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -74,12 +75,13 @@ func (t *changedTable) formatSelection() string {
 			names = append(names, column.Name)
 		}
 	}
-	key := sqltext.FormatColumnList("", names)
 	// Other types need not have an equality operator in the search path.
-	if t.IsKeyless() || slices.ContainsFunc(names, func(name string) bool {
-		return t.Table.Table.FindColumn(name).BuiltInTypeOID == 0 && t.Table.Table.FindColumn(name).KeyType == ""
-	}) {
-		key = "ROW(" + key + ")::text"
+	comparableNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return t.IsKeyless() || t.Table.Table.FindColumn(name).BuiltInTypeOID == 0 && t.Table.Table.FindColumn(name).KeyType == ""
+	})
+	key := sqltext.FormatColumnList("", comparableNames)
+	if len(comparableNames) < len(names) {
+		key = strings.TrimPrefix(key+", ROW("+sqltext.FormatColumnList("", names)+")::text", ", ")
 	}
 	return fmt.Sprintf("FROM ONLY %[1]s WHERE (%[2]s) IN (SELECT %[2]s FROM unnest($1::text[]::%[1]s[]))", t.QuotedName, key)
 }

@@ -2,6 +2,7 @@
 # A filled and analyzed table has an ordinary index on the two shard keys. One tenant has 20,000 of its 200,000 rows, and a client updates them.
 # Expected: the stream applies that within seconds. Actual: it finds each row by that index, so it reads the whole tenant for each.
 # WITHOUT_TRIGGER=1 omits the index.
+# Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
 index_sql="CREATE INDEX ON invoices (tenant_id, customer_id)"
 [[ ${WITHOUT_TRIGGER:-} ]] && index_sql=''

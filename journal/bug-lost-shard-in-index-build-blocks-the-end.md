@@ -1,0 +1,15 @@
+# A shard that was lost during an index build blocked `abort` and `retire`
+
+Found by an independent tester (a model).
+
+**How it showed.** Both waited for the failed migration for ever, also with `--skip-verification`.
+
+**Cause.** The migration ends only when its index is dropped on every shard of both layouts.
+
+**Fix.** A layout that the running command closes without a verification is skipped.
+
+A shard that is lost while a transactional migration commits probably blocks both in the same way. That was not reproduced.
+
+**Cost.** Negligible by reasoning; not measured.
+
+**Tests:** `shard-lost-in-index-build-blocks-abort`, `shard-lost-in-index-build-blocks-retire`.
