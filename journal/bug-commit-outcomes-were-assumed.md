@@ -10,12 +10,16 @@ Found by an independent tester (a model).
 | `statement_timeout` canceled the wait of `COMMIT PREPARED` for the standbys | A pooled connection had a default that the session lacked | A session applies the value of its own login. `transaction_timeout` is disabled too |
 | `INSERT 0 2` preceded the error of its commit | The implicit commit followed the last statement of a simple query | The tag is held back until the commit |
 
+The first fix ran `SET CONSTRAINTS ALL IMMEDIATE` before every commit. Unlike a commit, that makes the constraints immediate for the writes of a deferred trigger,
+which stored a wrong sum (`commit-makes-deferred-constraints-immediate`). A commit on one shard now runs it only if a deferrable trigger can change `synchronous_commit`.
+That difference remains for such a trigger, and in a commit on several shards, which must check its constraints before it prepares.
+
 A writable coordinator was considered for the third. It is not enough, because every participant stores tags.
 
 **Not fixed:** `pg_terminate_backend` on a backend that waits for its standbys exposes its commit for the rest of the read lease.
 Only a commit through the standbys after every read would prevent that.
 
-**Cost:** two more steps in the round trip of a `COMMIT`, and one to three in that of a two-phase commit. An autocommit write whose code can change the setting takes a second round trip. Not measured.
+**Cost:** one or two more steps in the round trip of a `COMMIT`, and one to three in that of a two-phase commit. An autocommit write whose code can change the setting takes a second round trip. Not measured.
 
 **Tests:** `trigger-disables-synchronous-commit`, `drain-reports-57P01-for-committed-write`, `commit-fails-after-set-transaction-read-only`, `statement-timeout-exposes-commit-prepared`,
 `command-tag-precedes-failed-commit` and `router/clientsession_test.go`.

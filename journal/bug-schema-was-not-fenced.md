@@ -13,6 +13,9 @@ in the former order of the columns. After `CREATE SCHEMA`, `COPY` wrote to the t
 - `COPY`, and a gathered or evaluated statement with such a dependence, compare the versions first, because their derived statements cannot be planned again.
 - `search_path` is resolved again after each migration, and in a migration's own transaction. Changing a schema's privileges now counts as a new version.
 
+A transaction that keeps its snapshot also keeps its map, so at first any migration failed its next such statement (`unrelated-migration-fails-repeatable-read`).
+It now asserts the version of the router's latest map if the statement's tables have the same columns there.
+
 Checking every statement was rejected, because all traffic would stop if the controllers failed right after a commit. An assertion after the statement comes too late for a streamed result.
 Keeping missing schemas in the path would have divided the plan cache by role, through `$user`. Row moves need no check: they carry the shard's own text of the row.
 

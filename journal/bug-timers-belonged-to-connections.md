@@ -18,3 +18,6 @@ A statement under a transaction-level advisory lock has one more step. Not measu
 
 **Tests:** `statement-timeout-is-ignored-on-several-shards`, `transaction-timeout-reruns-the-write`, `idle-*timeout-*`, `advisory-lock-*`, `advisory-and-row-lock-deadlock-hangs`,
 `cross-shard-deadlock-in-cursor-fetch-hangs` and `TestRun_Timeouts`.
+
+The router first measured `transaction_timeout` from the start of the transaction. PostgreSQL starts that timer when the setting becomes positive,
+and now so does the router (`transaction-timeout-counts-time-before-its-set`).

@@ -65,3 +65,16 @@ func TestMigration_SearchPathFindsANewSchema(t *testing.T) {
 	f.run("COMMIT")
 	require.Len(t, f.queryTexts(earlier, "SELECT customer_id::text FROM bills"), migrationOwnerCount)
 }
+
+func TestMigration_FailsOnlySnapshotsThatUseChangedColumns(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	f.run("CREATE TABLE bills (customer_id bigint PRIMARY KEY, issue_time timestamptz DEFAULT now())",
+		"CREATE TABLE receipts (customer_id bigint PRIMARY KEY, issue_time timestamptz DEFAULT now())")
+	writer := f.connectRouter(f.routerAddress)
+	f.executeSQL(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM bills WHERE customer_id = 1")
+	f.run("ALTER TABLE receipts DROP issue_time, ADD amount integer, ADD issue_time timestamptz DEFAULT now()")
+	f.executeSQL(writer, "INSERT INTO bills VALUES (1)")
+	_, err := writer.Exec(t.Context(), "INSERT INTO receipts VALUES (1)")
+	require.ErrorContains(t, err, "40001")
+}

@@ -32,6 +32,7 @@ const (
 // disableSessionTimeoutSQL is disableTimeoutSQL for COMMIT PREPARED, which runs after every SET LOCAL has ended and allows no new one.
 const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
 
+// runDeferredTriggersSQL differs from a commit: the constraints of the triggers' own writes are immediate.
 const runDeferredTriggersSQL = "SET CONSTRAINTS ALL IMMEDIATE"
 
 // deferredHandlerTimeoutSQL replaces the lock timeout for deferred triggers that could catch its error. It also limits their work.
@@ -87,12 +88,18 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	p.hasRetrySavepoint = false
 	p.beginBatch()
 	p.queueCommand(disableTimeoutSQL)
-	p.statementStep, p.commitsWrite, p.seesLaterCommits = p.stepCount, true, true
-	p.queueCommand(runDeferredTriggersSQL) // They can disable synchronous_commit, which the guard restores.
+	p.commitsWrite, p.seesLaterCommits = true, true
+	if p.hasDeferredCommitSetting { // The guard restores the setting.
+		p.statementStep = p.stepCount
+		p.queueCommand(runDeferredTriggersSQL)
+	}
 	if p.queuesNotifications {
 		p.queueCommand(twophase.SendOwnNotificationsSQL)
 	}
 	p.queueCommand(postgres.CommitGuard)
+	if !p.hasDeferredCommitSetting {
+		p.statementStep = p.stepCount
+	}
 	p.queueCommand("COMMIT")
 	p.sendBatch()
 	p.relayNotices(client)

@@ -44,6 +44,8 @@ type participant struct {
 	hasRunHandler bool
 	// hasDeferredHandler is true if the commit can run one.
 	hasDeferredHandler bool
+	// hasDeferredCommitSetting is true if the commit can run a trigger that changes synchronous_commit.
+	hasDeferredCommitSetting bool
 	relocationRole
 	notifierRole
 	// savepointCount is the number of retry savepoints so far.

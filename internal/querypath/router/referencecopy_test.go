@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -56,4 +57,30 @@ func TestRun_ReferenceCopiesStoreTheLeadersRows(t *testing.T) {
 
 	direct := c.connectTo(c.servers[0].Address)
 	requireCode(t, "42501", tryExecute(t, direct, "SELECT pgrekey.begin_trigger_suppression(true)"))
+}
+
+func TestRun_CopyParsesIntervalsWithTheirFields(t *testing.T) {
+	t.Parallel()
+	var columns []string
+	for index, fields := range []string{
+		"year", "month", "day", "hour", "minute", "second", "second(1)", "year to month", "day to hour", "day to minute",
+		"day to second(0)", "hour to minute", "hour to second", "minute to second(2)",
+	} {
+		columns = append(columns, fmt.Sprintf("value_%d interval %s", index, fields))
+	}
+	c := startClusterWithSchema(t, 1, 0, router.Options{},
+		"CREATE TABLE periods ("+strings.Join(columns, ", ")+", list interval hour[])", "periods")
+	var rows strings.Builder
+	for _, value := range []string{"30", "1:02", "-1 day +2:03:04.567", "1.5"} {
+		rows.WriteString(strings.Repeat(value+"\t", len(columns)) + `{"` + value + `",NULL}` + "\n")
+	}
+	rows.WriteString(strings.Repeat("\\N\t", len(columns)) + "\\N\n")
+	input, conn, direct := strings.Repeat(rows.String(), 200), c.openConnection(), c.connectTo(c.servers[0].Address)
+	executeSQL(t, direct, "CREATE TEMPORARY TABLE expected (LIKE periods)")
+	_, err := direct.PgConn().CopyFrom(t.Context(), strings.NewReader(input), "COPY expected FROM STDIN")
+	require.NoError(t, err)
+	_, err = conn.PgConn().CopyFrom(t.Context(), strings.NewReader(input), "COPY periods FROM STDIN")
+	require.NoError(t, err)
+	require.Equal(t, queryColumn[string](t, direct, "SELECT expected::text FROM expected ORDER BY 1"),
+		queryColumn[string](t, direct, "SELECT periods::text FROM periods ORDER BY 1"))
 }

@@ -22,11 +22,16 @@ const schemaPortalName = "pgrekey_schema"
 var errOutdatedSchema = &transientError{cause: errors.New("the router lacks the schema of the latest migration")}
 
 // getPlanVersion returns the schema version of the statement's plan, which with usesColumns includes that of the map's tables.
-func (e *execution) getPlanVersion(usesColumns bool) int64 {
-	if usesColumns {
-		return min(e.portal.statement.definitionsVersion, e.shardMap.SchemaVersion)
+// A transaction that keeps its snapshot also keeps its map, so the plan can be right under the later schema of latestMap too.
+func (e *execution) getPlanVersion(latestMap *shardmap.Map, usesColumns bool) int64 {
+	st := e.portal.statement
+	switch {
+	case !usesColumns:
+		return st.definitionsVersion
+	case latestMap.SchemaVersion > e.shardMap.SchemaVersion && st.plan.HasSameColumns(latestMap.Tables):
+		return min(st.definitionsVersion, latestMap.SchemaVersion)
 	}
-	return e.portal.statement.definitionsVersion
+	return min(st.definitionsVersion, e.shardMap.SchemaVersion)
 }
 
 func (e *execution) needsSchemaAssertion(tx *transaction) bool {
@@ -45,7 +50,7 @@ func (p *participant) queueSchemaAssertion(e *execution) {
 	if !e.needsSchemaAssertion(p.shards.transaction) {
 		return
 	}
-	version := e.getPlanVersion(e.portal.statement.plan.ExpandsColumns(e.route))
+	version := e.getPlanVersion(p.shards.router.View.GetState().Map, e.portal.statement.plan.ExpandsColumns(e.route))
 	arguments := buildTextArguments(strconv.FormatInt(version, 10))
 	p.connection.QueueBind(schemaPortalName, pool.Statement{SQL: fence.SchemaVersionAssertion}, arguments)
 	p.connection.QueueExecute(schemaPortalName, 0)
@@ -65,7 +70,7 @@ func (x *executor) reviewSchema(e *execution, err error) error {
 	if !sqlroute.AllowsGather(err) || e.isStep || e.isGatherStep || e.isStreamed || !plan.UsesDefinitions() && !plan.HasImplicitColumns() {
 		return err
 	}
-	schemaError := x.preparer.confirmSchema(e.shardMap, e.getPlanVersion(plan.HasImplicitColumns()))
+	schemaError := x.preparer.confirmSchema(e.shardMap, e.getPlanVersion(x.router.View.GetState().Map, plan.HasImplicitColumns()))
 	if schemaError != nil && x.transaction.SnapshotMap != nil { // The transaction keeps its map.
 		return refuseRetry(schemaError)
 	}

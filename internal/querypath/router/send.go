@@ -101,6 +101,7 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	if !e.takesLock {
 		return
 	}
+	p.hasDeferredCommitSetting = p.hasDeferredCommitSetting || e.portal.statement.plan.CanDeferCommitSetting()
 	locksOtherShard := isMultiShardLock || len(tx.Pinned) > 1 || len(tx.Pinned) == 1 && tx.Pinned[0] != p
 	needsLockTimeout := locksOtherShard && !tx.Effective.HasLockTimeout
 	p.hasWatchedLockTimeout = p.canCatchLockTimeout(e) && needsLockTimeout

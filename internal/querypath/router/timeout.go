@@ -50,11 +50,29 @@ func parseTimeout(text string) (time.Duration, error) {
 	return time.ParseDuration(strings.TrimSuffix(text, "in")) // PostgreSQL writes minutes as "min".
 }
 
+// updateTimeoutDeadline returns transaction.timeoutDeadline. As in PostgreSQL, the timer starts with the
+// transaction or when the setting becomes positive. Zero stops it, and another positive value does not change it.
+func (s *session) updateTimeoutDeadline() time.Duration {
+	tx := s.transaction
+	if tx.clock.startTime == 0 {
+		return 0
+	}
+	if !tx.hasAppliedInitialTimeout && tx.Initial.TransactionTimeout > 0 {
+		tx.timeoutDeadline = tx.clock.startTime + tx.Initial.TransactionTimeout
+	}
+	tx.hasAppliedInitialTimeout = true
+	if tx.Effective.TransactionTimeout == 0 {
+		tx.timeoutDeadline = 0
+	} else if tx.timeoutDeadline == 0 {
+		tx.timeoutDeadline = s.router.readClock() + tx.Effective.TransactionTimeout
+	}
+	return tx.timeoutDeadline
+}
+
 // limitTimeout returns timeout and cause, or those of transaction_timeout if that expires first. Zero means no timeout.
 func (s *session) limitTimeout(timeout time.Duration, cause *pgwire.Error) (time.Duration, *pgwire.Error) {
-	tx := s.transaction
-	if tx.Effective.TransactionTimeout > 0 && tx.clock.startTime != 0 {
-		if rest := max(1, tx.clock.startTime+tx.Effective.TransactionTimeout-s.router.readClock()); timeout == 0 || rest < timeout {
+	if deadline := s.updateTimeoutDeadline(); deadline != 0 {
+		if rest := max(1, deadline-s.router.readClock()); timeout == 0 || rest < timeout {
 			return rest, errTransactionTimeout
 		}
 	}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
@@ -19,6 +20,10 @@ type transaction struct {
 	migration *sessionMigration
 	// hasVisibleConflict is true if a statement has reported fence.CodeVisibleConflict.
 	hasVisibleConflict bool
+	// timeoutDeadline is the value of readClock at which transaction_timeout expires, or zero.
+	timeoutDeadline time.Duration
+	// hasAppliedInitialTimeout is true once timeoutDeadline includes the setting at the start of the transaction.
+	hasAppliedInitialTimeout bool
 	// hasReadSequence is true if a connection that is not pinned has called nextval.
 	hasReadSequence bool
 }

@@ -30,8 +30,8 @@ type Copy struct {
 	NeedsAllRows bool
 
 	insertPrefix string
-	// intervalTypes has, by column index, the interval types with fields, whose input function needs the type modifier.
-	intervalTypes map[int]string
+	// intervalInputs has, by column index, the results of formatIntervalInput that are not empty.
+	intervalInputs map[int]string
 	// timeDefaults has the SQL of the values that ShardSQL takes after those of the client.
 	timeDefaults []string
 }
@@ -41,15 +41,14 @@ var parameterPattern = regexp.MustCompile(`\$\d+`)
 // FormatInsert returns the statement that stores rowCount rows of a KindCopyIn, whose values are its parameters.
 func (c *Copy) FormatInsert(rowCount int) string {
 	rows := formatParameterRows(0, rowCount, c.ColumnCount)
-	if len(c.intervalTypes) == 0 || c.ShardSQL != "" || c.Format == copyformat.FormatBinary {
+	if len(c.intervalInputs) == 0 || c.ShardSQL != "" || c.Format == copyformat.FormatBinary {
 		return c.insertPrefix + rows
 	}
 	columnIndex := -1
 	return c.insertPrefix + parameterPattern.ReplaceAllStringFunc(rows, func(parameter string) string {
 		columnIndex = (columnIndex + 1) % c.ColumnCount
-		if typeName := c.intervalTypes[columnIndex]; typeName != "" { // A cast would apply the modifier after the input function.
-			return "(SELECT parsed FROM pg_catalog.json_to_record(pg_catalog.json_build_object('parsed', " + parameter +
-				"::pg_catalog.text)) AS input (parsed " + typeName + "))"
+		if input := c.intervalInputs[columnIndex]; input != "" {
+			return strings.Replace(input, "$1", parameter, 1)
 		}
 		return parameter
 	})
@@ -110,10 +109,10 @@ func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *
 	if columnList := strings.Join(columns, ", "); statement.IsFrom {
 		p.Kind, p.Copy.ColumnCount = KindCopyIn, len(columns)
 		p.Copy.insertPrefix = "INSERT INTO " + table.FormatName() + " (" + columnList + ") OVERRIDING SYSTEM VALUE VALUES "
-		p.Copy.intervalTypes = map[int]string{}
+		p.Copy.intervalInputs = map[int]string{}
 		for _, column := range table.Columns {
-			if strings.HasPrefix(column.TypeName, "interval ") {
-				p.Copy.intervalTypes[slices.Index(columns, sqltext.Identifier{column.Name}.Sanitize())] = column.TypeName
+			if input := formatIntervalInput(column.TypeName); input != "" {
+				p.Copy.intervalInputs[slices.Index(columns, sqltext.Identifier{column.Name}.Sanitize())] = input
 			}
 		}
 		isSelfReference := func(key catalog.ForeignKey) bool { return key.ReferencedTable == table.FormatName() }

@@ -1,6 +1,13 @@
 package sqlroute
 
-import pg "github.com/pganalyze/pg_query_go/v6"
+import (
+	"reflect"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
 
 // schemaDependence says what a migration can change that would make a plan wrong without an error of a shard.
 type schemaDependence struct {
@@ -9,9 +16,18 @@ type schemaDependence struct {
 	// hasImplicitColumns is true for *, a natural join, and an INSERT without a column list.
 	hasImplicitColumns bool
 	sortsByOrdinal     bool
+	// tables has the tables that the statement names.
+	tables []*catalog.Table
 }
 
 func (a *analyzer) inspectSchemaDependence(node *pg.Node) {
+	table := a.findWrittenTable(node)
+	if reference := node.GetRangeVar(); reference != nil {
+		table = a.schema.findRelation(reference, a.searchPath).table
+	}
+	if table != nil {
+		a.dependence.tables = appendDistinct(a.dependence.tables, table)
+	}
 	switch insert := node.GetInsertStmt(); {
 	case isStar(node), node.GetJoinExpr().GetIsNatural(), insert != nil && len(insert.Cols) == 0:
 		a.dependence.hasImplicitColumns = true
@@ -40,4 +56,17 @@ func (p *Plan) ExpandsColumns(route *Route) bool {
 	}
 	addsTimeDefaults := p.query.effects.hasTimeText && (route.NeedsTimeSetting || route.TimeArgument != nil)
 	return addsTimeDefaults && p.CommandTag == "INSERT"
+}
+
+// HasSameColumns reports whether each table whose columns the plan can depend on has the same ones in laterTables.
+func (p *Plan) HasSameColumns(laterTables []catalog.Table) bool {
+	isChanged := func(table *catalog.Table) bool {
+		return !slices.ContainsFunc(laterTables, func(later catalog.Table) bool {
+			return later.Name == table.Name && later.Schema == table.Schema && reflect.DeepEqual(later.Columns, table.Columns)
+		})
+	}
+	if p.UsesDefinitions() { // A function can return the rows of any table.
+		return !slices.ContainsFunc(p.schema.tables, func(table catalog.Table) bool { return isChanged(&table) })
+	}
+	return p.query != nil && !slices.ContainsFunc(p.query.dependence.tables, isChanged)
 }

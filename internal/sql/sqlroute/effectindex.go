@@ -42,6 +42,8 @@ type effectIndex struct {
 	hasUnnamedChange bool
 	// hasDeferredHandler is true if a deferrable trigger has Effects.CanCatchLockTimeout.
 	hasDeferredHandler bool
+	// hasDeferredCommitSetting is true if a deferrable trigger can change synchronous_commit.
+	hasDeferredCommitSetting bool
 	// timeDomains is catalog.Definitions.TimeDomains.
 	timeDomains []string
 }
@@ -76,6 +78,7 @@ func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffe
 	for position := range codes {
 		index.addCode(&codes[position], tables[codes[position].Table], s.scanImplicitCode(&codes[position]))
 	}
+	index.hasDeferredCommitSetting = s.findDeferredCommitSetting(definitions, codes)
 }
 
 func (i *effectIndex) addReadSettings(sql string) {
