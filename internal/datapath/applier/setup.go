@@ -62,12 +62,18 @@ func PrepareShard(ctx context.Context, conn *pgx.Conn, schema *change.Schema, dd
 	})
 }
 
+// enableRowSecuritySQL runs the statements that format version 1 deferred until after the backfill. Repeating them there is harmless.
+const enableRowSecuritySQL = `DO $$ DECLARE deferred text; BEGIN
+	FOR deferred IN SELECT statement FROM pgrekey.pending_ddl WHERE statement ~ '^ALTER TABLE ([^\s"]|"[^"]*")+ ENABLE ROW LEVEL SECURITY;$' LOOP
+		BEGIN EXECUTE deferred; EXCEPTION WHEN undefined_table THEN END;
+	END LOOP; END $$`
+
 // UpgradeSchema adds what schema.sql has gained since an earlier release prepared the shard. It is idempotent.
 func UpgradeSchema(ctx context.Context, conn *pgx.Conn) error {
 	if isPrepared, err := IsPrepared(ctx, conn); err != nil || !isPrepared {
 		return err
 	}
-	_, err := conn.Exec(ctx, schemaSQL+";"+postgres.RestrictedGrantsSQL)
+	_, err := conn.Exec(ctx, schemaSQL+";"+postgres.RestrictedGrantsSQL+";"+enableRowSecuritySQL)
 	return err
 }
 

@@ -23,8 +23,8 @@ func createPublication(ctx context.Context, conn *pgx.Conn, schema *change.Schem
 		change.PublicationName).Scan(&exists); err != nil || exists {
 		return err
 	}
-	if _, err := conn.Exec(ctx,
-		"CREATE TABLE IF NOT EXISTS pgrekey.original_identity (table_name text PRIMARY KEY, clause text NOT NULL)"); err != nil {
+	if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS pgrekey.original_identity (table_name text PRIMARY KEY, clause text NOT NULL);"+
+		postgres.ProtectionSQL); err != nil {
 		return err
 	}
 	// A new shard's schema is complete when its reader first runs.

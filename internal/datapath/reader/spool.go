@@ -30,7 +30,7 @@ func createStateTables(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.QueryRow(ctx, "SELECT to_regclass('pgrekey.spool') IS NOT NULL").Scan(&exists); err != nil || exists {
 		return err
 	}
-	_, err := conn.Exec(ctx, schemaSQL)
+	_, err := conn.Exec(ctx, schemaSQL+postgres.ProtectionSQL)
 	return err
 }
 

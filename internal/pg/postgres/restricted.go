@@ -46,8 +46,11 @@ var (
 	ownerDDLTemplate string
 )
 
-// RestrictedGrantsSQL gives RestrictedRole what it lacks for the present objects. It writes nothing if that is nothing.
-var RestrictedGrantsSQL = formatRestrictedBlock(grantsTemplate)
+// missingGrantsSQL gives RestrictedRole what it lacks for the present objects. It writes nothing if that is nothing.
+var missingGrantsSQL = formatRestrictedBlock(grantsTemplate)
+
+// RestrictedGrantsSQL sets the privileges after DDL that can create tables: it runs ProtectionSQL, and gives RestrictedRole what it lacks.
+var RestrictedGrantsSQL = ProtectionSQL + ";\n" + missingGrantsSQL
 
 // formatRestrictedBlock returns a DO statement for template. replacements has pairs of a placeholder and its SQL.
 func formatRestrictedBlock(template string, replacements ...string) string {
@@ -110,7 +113,7 @@ func buildRestrictedVerifier(administratorPassword string) (string, error) {
 	return buildSaltedVerifier(password, RestrictedRole, password)
 }
 
-// PrepareRestrictedRole runs RestrictedGrantsSQL on the administrator's conn. It also
+// PrepareRestrictedRole runs missingGrantsSQL on the administrator's conn. It also
 // restores the role's password, which code that runs as the role can change.
 func PrepareRestrictedRole(ctx context.Context, conn *pgx.Conn) error {
 	config := conn.Config()
@@ -128,7 +131,7 @@ func PrepareRestrictedRole(ctx context.Context, conn *pgx.Conn) error {
 		_, err = conn.Exec(ctx, SuppressStatementLogSQL+"; ALTER ROLE "+RestrictedRole+" PASSWORD "+sqltext.QuoteLiteral(verifier))
 	}
 	if err == nil {
-		_, err = conn.Exec(ctx, RestrictedGrantsSQL)
+		_, err = conn.Exec(ctx, missingGrantsSQL)
 	}
 	if err != nil {
 		return fmt.Errorf("prepare role %s: %w", RestrictedRole, err)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 )
 
@@ -84,7 +85,8 @@ func (d Digests) ComputeSum() string {
 // RecordDigests stores the present digests of scope unless the shard has a record of it, and returns the record.
 func RecordDigests(ctx context.Context, conn *pgx.Conn, scope Scope) (Digests, error) {
 	if _, err := conn.Exec(ctx,
-		"CREATE TABLE IF NOT EXISTS pgrekey.recorded_schema (scope text PRIMARY KEY, digests jsonb NOT NULL, migration_id bigint)"); err != nil {
+		"CREATE TABLE IF NOT EXISTS pgrekey.recorded_schema (scope text PRIMARY KEY, digests jsonb NOT NULL, migration_id bigint);"+
+			postgres.ProtectionSQL); err != nil {
 		return nil, err
 	}
 	if recorded, err := readRecord(ctx, conn, string(scope)); err != nil || recorded != nil {

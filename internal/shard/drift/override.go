@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // overrideSchemaSQL creates the table of the constraints that a move has replaced, on this shard only, with equivalent ones.
@@ -16,7 +18,7 @@ GRANT SELECT ON pgrekey.digest_override TO PUBLIC`
 // OverrideDefinition gives the constraint with constraintOID, and its copies
 // on partitions, the digest of originalDefinition until its definition changes.
 func OverrideDefinition(ctx context.Context, conn *pgx.Conn, constraintOID uint32, originalDefinition string) error {
-	if _, err := conn.Exec(ctx, overrideSchemaSQL); err != nil {
+	if _, err := conn.Exec(ctx, overrideSchemaSQL+";"+postgres.ProtectionSQL); err != nil {
 		return err
 	}
 	// The copy on a new partition is validated, whatever the constraint is.

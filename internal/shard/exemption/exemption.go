@@ -87,7 +87,7 @@ func readCandidates(ctx context.Context, conn *pgx.Conn, tableNames []string) ([
 }
 
 func exemptConstraint(ctx context.Context, conn, secondConn *pgx.Conn, original *constraint) error {
-	if _, err := conn.Exec(ctx, schemaSQL); err != nil {
+	if _, err := conn.Exec(ctx, schemaSQL+";"+postgres.ProtectionSQL); err != nil {
 		return err
 	}
 	constraintOID, err := replaceConstraint(ctx, conn, original, original.formatExemption())

@@ -68,6 +68,7 @@ var definitions = []string{
 	postmasterSQL,
 	keyspace.FunctionsSQL,
 	sequence.SchemaSQL,
+	postgres.ProtectionSQL,
 }
 
 func newFormatError(storedVersion int) error {

@@ -25,7 +25,7 @@ func DescribeDuplicates(rowCount int64) string {
 // CreateDuplicateTable is idempotent.
 func CreateDuplicateTable(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS "+DuplicateTable+
-		" (layout_id integer NOT NULL, table_name text NOT NULL, row_values jsonb NOT NULL)")
+		" (layout_id integer NOT NULL, table_name text NOT NULL, row_values jsonb NOT NULL);"+postgres.ProtectionSQL)
 	return err
 }
 

@@ -25,7 +25,7 @@ func InstallSchema(ctx context.Context, conn *pgx.Conn, layout *shardmap.Layout)
 	if len(layout.Lookups) == 0 {
 		return nil
 	}
-	if _, err := conn.Exec(ctx, schemaSQL); err != nil {
+	if _, err := conn.Exec(ctx, schemaSQL+postgres.ProtectionSQL); err != nil {
 		return fmt.Errorf("create the tables of the lookup indexes: %w", err)
 	}
 	return nil

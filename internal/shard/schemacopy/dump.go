@@ -66,6 +66,9 @@ var (
 	indexPattern            = regexp.MustCompile(`^CREATE (?:UNIQUE )?INDEX ` + namePattern + ` ON (` + namePattern + `)`)
 )
 
+// rowSecurityPattern matches a statement that pg_dump postpones. Until it runs, a table's grants give access to all rows.
+var rowSecurityPattern = regexp.MustCompile(`^ALTER TABLE ` + namePattern + ` ENABLE ROW LEVEL SECURITY;$`)
+
 // grantorPattern captures a whole GRANT without its grantor. Such a statement has quoted names, but no string.
 var grantorPattern = regexp.MustCompile(`^(GRANT (?:[^"]|"[^"]*")*) GRANTED BY ` + namePattern + `;$`)
 
@@ -207,6 +210,8 @@ func (s *Schema) setPostData(entries []Entry) {
 		}
 		switch index := indexPattern.FindStringSubmatch(sql); {
 		case sql == "", ownObjectPattern.MatchString(sql):
+		case rowSecurityPattern.MatchString(sql):
+			s.preData = append(s.preData, entry)
 		case entry.Type == "INDEX" && (index == nil || !postponedViews[index[1]]), entry.Type == "CONSTRAINT":
 			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: formatAdministratorScript(entry)})
 		default:
