@@ -28,7 +28,7 @@ FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'`
 const ownersQuery = `
 SELECT CASE WHEN to_regrole('pgrekey_owner') IS NULL THEN 'CREATE ROLE pgrekey_owner;' ELSE '' END
     || format('ALTER ROLE pgrekey_owner BYPASSRLS; GRANT %I TO pgrekey_owner;', $1::text)
-    || string_agg(format('ALTER %s %s OWNER TO %I;', kind, name, CASE WHEN is_protected THEN 'pgrekey_owner' ELSE $1::text END), '')
+    || coalesce(string_agg(format('ALTER %s %s OWNER TO %I;', kind, name, CASE WHEN is_protected THEN 'pgrekey_owner' ELSE $1::text END), ''), '')
 FROM (SELECT 'TABLE', oid::regclass::text, relrowsecurity OR relkind = 'm', 'pg_class'::regclass, oid, relowner, relnamespace FROM pg_class
     WHERE relkind IN ('r', 'p', 'm')
       UNION ALL SELECT 'TYPE', oid::regtype::text, false, 'pg_type'::regclass, oid, typowner, typnamespace FROM pg_type WHERE typtype = 'e'
@@ -37,6 +37,26 @@ FROM (SELECT 'TABLE', oid::regclass::text, relrowsecurity OR relkind = 'm', 'pg_
 ) AS owned (kind, name, is_protected, class_oid, object_oid, owner_oid, schema_oid)
 WHERE pg_get_userbyid(owner_oid) = current_user AND schema_oid::regnamespace::text !~ '^(pg_|information_schema$)'
     AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e'))`
+
+// viewOwnersQuery is ownersQuery for views, which read their tables with the privileges and policies of their owner.
+//
+// A view of a table with row-level security needs the rights of the table's owner. If that security is forced, the view
+// must also lack BYPASSRLS, which role pgrekey_view_owner does not inherit from pgrekey_owner.
+const viewOwnersQuery = `
+WITH view (name, new_owner) AS (
+    SELECT oid::regclass, (
+        SELECT CASE WHEN bool_or(relforcerowsecurity) THEN 'pgrekey_view_owner' WHEN count(*) > 0 THEN 'pgrekey_owner' ELSE $1::text END
+        FROM pg_rewrite JOIN pg_depend ON (classid, objid, refclassid) = ('pg_rewrite'::regclass, pg_rewrite.oid, 'pg_class'::regclass)
+            JOIN pg_class ON pg_class.oid = refobjid WHERE ev_class = owned.oid AND relrowsecurity)
+    FROM pg_class AS owned
+    WHERE relkind = 'v' AND pg_get_userbyid(relowner) = current_user AND relnamespace::regnamespace::text !~ '^(pg_|information_schema$)'
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, owned.oid, 'e'))
+)
+SELECT concat(
+    CASE WHEN to_regrole('pgrekey_view_owner') IS NOT NULL THEN 'GRANT pgrekey_owner TO pgrekey_view_owner;'
+         WHEN bool_or(new_owner = 'pgrekey_view_owner') THEN 'CREATE ROLE pgrekey_view_owner IN ROLE pgrekey_owner;' END,
+    string_agg(format('ALTER VIEW %s OWNER TO %I;', name, new_owner), ''))
+FROM view`
 
 // rolesQuery returns the statements that create the missing roles of $1.
 const rolesQuery = `
@@ -61,7 +81,7 @@ func (s *Session) applySchema(ctx context.Context, conn *pgx.Conn, address strin
 	if err := removeDumpedFence(ctx, conn); err != nil {
 		return err
 	}
-	for _, query := range []string{grantsQuery, ownersQuery} {
+	for _, query := range []string{grantsQuery, ownersQuery, viewOwnersQuery} {
 		if err := executeGenerated(ctx, conn, query, s.node.Credentials.ApplicationUser); err != nil {
 			return fmt.Errorf("give the tables to the application role: %w", err)
 		}
