@@ -1,4 +1,4 @@
-# Functions that leave the last copy of an acknowledged row on a follower, by bug R1 of release 0.1.0. Source it after lib.sh.
+# Functions that leave the last copy of an acknowledged row on a follower, by the replicated eviction of release 0.1.0. Source it after lib.sh.
 # shellcheck disable=SC2154 # lib.sh assigns result.
 . "$(dirname "$0")/../operations/upgrade.bash"
 lose_row_in_first_release() { # afterwards all ranges have moved, and only the old shard has the ticket 'second'

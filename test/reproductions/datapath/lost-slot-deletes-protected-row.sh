@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: a verification has found a row that only its follower has, and `resync` is refused to protect it. Before the operator has
-# written the row back, the owner loses its slot. The row comes from R1 of release 0.1.0. Needs $PGREKEY_RELEASED.
+# written the row back, the owner loses its slot. The row comes from a replicated eviction of release 0.1.0. Needs $PGREKEY_RELEASED.
 # Expected: the last copy stays until the operator passes --discard-follower-rows.
 # Actual: the automatic recopy deletes it, and `retire` passes. WITHOUT_TRIGGER=1 keeps the slot.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Trigger: release 0.1.0 has lost a row on its new owner (R1), and its `verify` has failed and recommended `resync`. The operator upgrades,
+# Trigger: release 0.1.0 has lost a row on its new owner, and its `verify` has failed and recommended `resync`. The operator upgrades,
 # and runs `resync` as that message and CHANGELOG.md say, without --discard-follower-rows. Needs $PGREKEY_RELEASED.
 # Expected: a refusal, because the old shard has the last copy of the row. Actual: the resync deletes it.
 # WITHOUT_TRIGGER=1 runs `verify` once more between the upgrade and the resync.
