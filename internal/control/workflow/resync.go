@@ -176,7 +176,13 @@ func (d *driver) prepareRollback(ctx context.Context, shardMap *shardmap.Map, ra
 	if !move.Request.SkipVerification {
 		return d.verifyRanges(ctx, shardMap, ranges, func(*shardmap.Map) {})
 	}
-	generations, err := d.readNextGenerations(ctx, d.Shuffle.View.GetState(), move.Target.ListShards(ranges.ListRanges()))
+	sources := move.Target.ListShards(ranges.ListRanges())
+	if refusal := (ResyncRequest{}).checkProtectedRanges(move, sources); refusal != nil {
+		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+			newest.Move.Request.IsDone, newest.Move.Request.Error = true, "ranges that differ must be copied back first, but "+refusal.Error()
+		})
+	}
+	generations, err := d.readNextGenerations(ctx, d.Shuffle.View.GetState(), sources)
 	if err != nil {
 		return err
 	}

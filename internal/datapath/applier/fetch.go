@@ -75,7 +75,6 @@ func (f *rowFetcher) fetchRows(ctx context.Context, source string, changes []*ch
 	}
 	response, err := shuffle.CallAgent(ctx, f.Shuffle, source, shufflepb.ShuffleClient.FetchRows, request)
 	if err != nil {
-		f.rowCounts[changes[0].TableIndex].Store(0) // The rows can be so much larger than the previous ones that the reply exceeds its limit.
 		return nil, err
 	}
 	if len(response.GetChanges()) != len(changes) {

@@ -100,6 +100,9 @@ func (f Findings) String() string {
 		for _, row := range f[table].Rows {
 			text.WriteString("\n  " + row)
 		}
+		if len(f[table].Rows) == maxListedRowCount {
+			fmt.Fprintf(&text, "\n  these are the first %d; after their repair, `pgrekey reshard verify` lists any further rows", maxListedRowCount)
+		}
 	}
 	return text.String()
 }

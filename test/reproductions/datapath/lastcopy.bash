@@ -1,8 +1,8 @@
 # Functions that leave the last copy of an acknowledged row on a follower, by the replicated eviction of release 0.1.0. Source it after lib.sh.
 # shellcheck disable=SC2154 # lib.sh assigns result.
 . "$(dirname "$0")/../operations/upgrade.bash"
-lose_row_in_first_release() { # afterwards all ranges have moved, and only the old shard has the ticket 'second'
-    local moved_tenant=1 moved_range unmoved_tenant
+lose_row_in_first_release() { # ROW_COUNT; afterwards all ranges have moved, and only the old shard has the tickets 'second'
+    local row_count=$1 moved_tenant=1 moved_range unmoved_tenant
     use_first_release
     start_cluster --shards 1 <<'SQL'
 CREATE TABLE tickets (customer_id bigint, number integer, tenant_id bigint NOT NULL, title text, PRIMARY KEY (customer_id, number));
@@ -13,17 +13,17 @@ SQL
     for unmoved_tenant in {2..200}; do
         [[ $("$PGREKEY" reshard cutover --tenant "$unmoved_tenant" --dry-run --json | jq .span.first) == "$moved_range" ]] || break
     done
-    run_sql "INSERT INTO tickets VALUES (1, 5, $moved_tenant, 'first')"
+    run_sql "INSERT INTO tickets VALUES $(seq -s , -f "(1, %.0f, $moved_tenant, 'first')" "$row_count")"
     run_pgrekey reshard cutover --tenant $moved_tenant
     run_on_layout current "SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'logical' AND active_pid IS NOT NULL AND NOT temporary"
     suspend_process "$result"
-    run_sql "UPDATE tickets SET tenant_id = $unmoved_tenant, number = 6 WHERE customer_id = 1 AND tenant_id = $moved_tenant AND number = 5"
-    run_sql "INSERT INTO tickets VALUES (1, 5, $moved_tenant, 'second')"
+    run_sql "UPDATE tickets SET tenant_id = $unmoved_tenant, number = -number WHERE customer_id = 1 AND tenant_id = $moved_tenant"
+    run_sql "INSERT INTO tickets VALUES $(seq -s , -f "(1, %.0f, $moved_tenant, 'second')" "$row_count")"
     run_pgrekey reshard rollback
     resume_processes
     run_pgrekey reshard cutover
     read_copy_counts
-    [[ $result == '1 0' ]] || fail_setup "expected the row only on the old shard, got the counts $result"
+    [[ $result == "$row_count 0" ]] || fail_setup "expected the rows only on the old shard, got the counts $result"
 }
 read_copy_counts() { # $result has the number of tickets 'second' on the old and on the new shard
     local query="SELECT count(*) FROM tickets WHERE title = 'second'" old_count

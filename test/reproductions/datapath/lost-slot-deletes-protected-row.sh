@@ -5,7 +5,7 @@
 # Actual: the automatic recopy deletes it, and `retire` passes. WITHOUT_TRIGGER=1 keeps the slot.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/lastcopy.bash"
-lose_row_in_first_release
+lose_row_in_first_release 1
 upgrade_cluster
 try_pgrekey reshard verify && fail_setup "the verification passed"
 try_pgrekey reshard resync && fail_setup "the resync was not refused"

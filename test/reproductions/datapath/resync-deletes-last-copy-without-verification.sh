@@ -5,7 +5,7 @@
 # WITHOUT_TRIGGER=1 runs `verify` once more between the upgrade and the resync.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/lastcopy.bash"
-lose_row_in_first_release
+lose_row_in_first_release 1
 try_pgrekey reshard verify && fail_setup "the verification of release 0.1.0 passed"
 upgrade_cluster
 [[ ! ${WITHOUT_TRIGGER:-} ]] || try_pgrekey reshard verify || true
