@@ -18,3 +18,6 @@ Keeping both connections was rejected, because transactions that each wait for a
 **Cost:** such a transaction takes three more round trips, and fails after a write to any reference table, not only to one that it has read. Not measured.
 
 **Tests:** `datestyle-order-is-lost-and-wrong-date-stored`, `role-survives-session-authorization-reset`, `begin-read-write-stays-read-only`, `repeatable-read-*-reference-table*` and `router/clientsession_test.go`.
+
+`COMMIT AND CHAIN` lost a `SET TRANSACTION READ ONLY` that followed a write, because only the shards had that mode. The next transaction now starts with it
+(`chained-transaction-loses-read-only`).

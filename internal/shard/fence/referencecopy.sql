@@ -116,7 +116,7 @@ END $$;
 -- Returns the statements that store changes, with the parameters old_rows and new_row. Consecutive deletes of one table
 -- are one statement, so that a foreign key between its rows is checked after all of them.
 CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json)
-RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint)
+RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     change record;
@@ -141,9 +141,9 @@ BEGIN
             SELECT * INTO selection, is_unique FROM pgrekey.format_reference_selection(change.relation, root, change.key_columns);
         END IF;
         -- An update across partitions is reported as a delete and an insert, but the leader has run ON UPDATE actions for it.
-        IF change.new_row IS NULL AND change.next_old_row IS NULL AND change.next_relation <> change.relation
-            AND pg_partition_root(change.next_relation) = root
-            AND EXISTS (SELECT FROM pg_constraint WHERE confrelid = change.relation AND confdeltype IN ('c', 'n', 'd')) THEN
+        is_partition_move := change.new_row IS NULL AND change.next_old_row IS NULL AND change.next_relation <> change.relation
+            AND pg_partition_root(change.next_relation) = root;
+        IF is_partition_move AND EXISTS (SELECT FROM pg_constraint WHERE confrelid = change.relation AND confdeltype IN ('c', 'n', 'd')) THEN
             RAISE EXCEPTION 'a row of reference table % cannot move to another partition, because the other shards would run the ON DELETE action of a foreign key', root
                 USING ERRCODE = 'feature_not_supported', HINT = 'Insert the new row, update the rows that refer to the old one, and delete that.';
         END IF;
@@ -175,6 +175,24 @@ BEGIN
         USING ERRCODE = 'data_corrupted', HINT = 'The transaction had no effect. Make the copies equal, as the administrator.';
 END $$;
 
+-- Runs the DELETE of an update across partitions. It violates a foreign key whose ON UPDATE action the leader has run.
+CREATE OR REPLACE FUNCTION pgrekey.delete_moved_reference_rows(root regclass, statement text, old_rows text[], OUT deleted_count bigint)
+LANGUAGE plpgsql AS $$
+DECLARE
+    violated_name text;
+BEGIN
+    EXECUTE statement USING old_rows;
+    GET DIAGNOSTICS deleted_count = ROW_COUNT;
+EXCEPTION WHEN foreign_key_violation THEN
+    GET STACKED DIAGNOSTICS violated_name = CONSTRAINT_NAME;
+    IF EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conname = violated_name AND confupdtype IN ('c', 'n', 'd')
+                   AND pg_catalog.pg_partition_root(confrelid) = root) THEN
+        RAISE EXCEPTION 'a row of reference table % cannot move to another partition, because the other shards cannot run the ON UPDATE action of a foreign key', root
+            USING ERRCODE = 'feature_not_supported', HINT = 'Insert the new row, update the rows that refer to the old one, and delete that.';
+    END IF;
+    RAISE;
+END $$;
+
 DROP FUNCTION IF EXISTS pgrekey.apply_reference_changes(json);
 
 -- Stores a JSON array of the leader's reports. uses_sharded_table is true if a trigger or rule of the statement can use one.
@@ -196,8 +214,12 @@ BEGIN
     FOR step IN SELECT * FROM pgrekey.list_reference_statements(changes) LOOP
         PERFORM pg_catalog.set_config('pgrekey.reference_row', step.new_text, true),
             pg_catalog.set_config('pgrekey.reference_operation', step.operation, true);
-        EXECUTE step.statement USING step.old_rows, step.new_text;
-        GET DIAGNOSTICS changed_count = ROW_COUNT;
+        IF step.is_partition_move THEN
+            changed_count := pgrekey.delete_moved_reference_rows(step.root, step.statement, step.old_rows);
+        ELSE
+            EXECUTE step.statement USING step.old_rows, step.new_text;
+            GET DIAGNOSTICS changed_count = ROW_COUNT;
+        END IF;
         IF pg_catalog.int8ne(changed_count, step.row_count) THEN
             PERFORM pgrekey.refuse_unmatched_change(step.root);
         END IF;

@@ -26,14 +26,7 @@ func (s *schema) findDeferredCommitSetting(definitions *catalog.Definitions, cod
 		if !code.IsDeferrable {
 			return false
 		}
-		fired := s.scanImplicitCode(&code)
-		effects, reached := fired.effects, fired.writes
-		for next := 0; next < len(reached); next++ { //nolint:intrange // The loop appends to reached.
-			for _, nested := range s.effects.ofEvent[reached[next]] {
-				effects.addEffects(nested.effects, "")
-				reached = appendDistinct(reached, nested.writes...)
-			}
-		}
+		effects, reached := s.effects.collectFiredEffects(s.scanImplicitCode(&code))
 		if effects.HasUnknownCode {
 			return isNamed
 		}

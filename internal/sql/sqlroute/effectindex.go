@@ -78,6 +78,7 @@ func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffe
 	for position := range codes {
 		index.addCode(&codes[position], tables[codes[position].Table], s.scanImplicitCode(&codes[position]))
 	}
+	s.indexPartitionMoves(tables, codes)
 	index.hasDeferredCommitSetting = s.findDeferredCommitSetting(definitions, codes)
 }
 
@@ -149,12 +150,28 @@ func (i *effectIndex) addCode(code *CodeEffects, table *catalog.Table, fired fir
 	if column := table.FindColumn(code.Name); code.Kind == defaultKind && column != nil && !column.IsGenerated {
 		fired.defaultOf = code.Name
 	}
-	fired.effects.HasShardedReferenceCode = table.IsReference &&
-		(code.UnsafeCause != "" || slices.ContainsFunc(code.Uses, func(use TableUse) bool { return !use.Table.IsReference }))
+	fired.effects.HasShardedReferenceCode = code.isShardedReferenceCode(table)
 	for _, event := range code.Events {
 		key := tableEvent{table.GetRootName(), event}
 		i.ofEvent[key] = append(i.ofEvent[key], fired)
 	}
+}
+
+// isShardedReferenceCode reports whether table, which has the code, is a reference table, and the code can use a sharded one.
+func (c *CodeEffects) isShardedReferenceCode(table *catalog.Table) bool {
+	return table.IsReference && (c.UnsafeCause != "" || slices.ContainsFunc(c.Uses, func(use TableUse) bool { return !use.Table.IsReference }))
+}
+
+// collectFiredEffects returns the effects of fired and of the code that its writes can run, and all those writes.
+func (i *effectIndex) collectFiredEffects(fired firedCode) (Effects, []tableEvent) {
+	effects, reached := fired.effects, fired.writes
+	for next := 0; next < len(reached); next++ { //nolint:intrange // The loop appends to reached.
+		for _, nested := range i.ofEvent[reached[next]] {
+			effects.addEffects(nested.effects, "")
+			reached = appendDistinct(reached, nested.writes...)
+		}
+	}
+	return effects, reached
 }
 
 // listOwnEvents returns the writes of statement to its target table.

@@ -116,6 +116,12 @@ func (tx *State[P]) CheckExplicit(commandName string) error {
 // BeginChain makes an empty transaction the one that AND CHAIN begins after ended.
 func (tx *State[P]) BeginChain(ended *State[P]) {
 	tx.IsExplicit, tx.IsolationLevel, tx.IsReadOnly, tx.Opening = true, ended.IsolationLevel, ended.IsReadOnly, ended.Opening
+	if !tx.IsReadOnly && slices.ContainsFunc(ended.Commands, func(replayed Command) bool { return replayed.setsReadOnly }) {
+		if len(tx.Opening) == 0 {
+			tx.Opening = []string{"BEGIN"}
+		}
+		tx.IsReadOnly, tx.Opening = true, append(tx.Opening, "SET TRANSACTION READ ONLY")
+	}
 }
 
 // CanModeFail reports whether PostgreSQL can refuse plan, a BEGIN, SET TRANSACTION or SET CONSTRAINTS, although no shard would receive it.
@@ -160,7 +166,8 @@ func (tx *State[P]) RestoreAccessMode(shards Shards[P]) error {
 	if !tx.hasWritableParent() {
 		return nil
 	}
-	tx.Commands = slices.DeleteFunc(tx.Commands, func(replayed Command) bool { return replayed.setsReadOnly })
+	// The clone leaves the commands in a copy of the state, which BeginChain reads.
+	tx.Commands = slices.DeleteFunc(slices.Clone(tx.Commands), func(replayed Command) bool { return replayed.setsReadOnly })
 	return tx.RunOnPinned(shards, releaseReadOnlySavepointSQL)
 }
 

@@ -7,6 +7,7 @@
 . "$(dirname "$0")/../lib.sh"
 timing=DEFERRED
 [[ ${WITHOUT_TRIGGER:-} != 1 ]] || timing=IMMEDIATE
+# shellcheck disable=SC2119 # The cluster needs no flag.
 start_cluster <<SQL
 CREATE TABLE orders (customer_id bigint PRIMARY KEY);
 CREATE TABLE counters (customer_id bigint PRIMARY KEY, order_count int);

@@ -4,6 +4,7 @@
 # Expected: the transaction commits. Actual: the next statement ends the session with 25P04.
 # WITHOUT_TRIGGER=1 omits the wait.
 . "$(dirname "$0")/../lib.sh"
+# shellcheck disable=SC2119 # The cluster needs no flag.
 start_cluster <<<"CREATE TABLE orders (customer_id bigint PRIMARY KEY)"
 wait_seconds=3
 [[ ${WITHOUT_TRIGGER:-} != 1 ]] || wait_seconds=0

@@ -4,6 +4,7 @@
 # Expected: the transaction's INSERT succeeds. Actual: 40001 "the router lacks the schema of the latest migration", 2 s after the migration.
 # WITHOUT_TRIGGER=1 omits the migration.
 . "$(dirname "$0")/../lib.sh"
+# shellcheck disable=SC2119 # The cluster needs no flag.
 start_cluster <<<"CREATE TABLE orders (customer_id bigint, id bigint, created_at timestamptz DEFAULT now(), PRIMARY KEY (customer_id, id))"
 open_client writer "$dsn"
 query_client writer "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM orders WHERE customer_id = 1"
