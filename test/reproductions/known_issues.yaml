@@ -1,1 +1,161 @@
-[]
+# The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
+- title: "Handlers that name pgrekey's errors"
+  failures:
+    - script: limits/assert-failure-handler-loses-row
+      verdict: "expected notification count 40,"
+    - script: limits/query-canceled-handler-loses-update
+      verdict: "expected total 111,"
+- title: "`USING` through a cast or an operator"
+  failures:
+    - script: limits/alter-type-using-cast-erases-values
+      verdict: "expected orders 1|10 2|10,"
+    - script: limits/alter-type-using-operator-erases-values
+      verdict: "expected orders 1|10 2|10,"
+- title: "A direct table rewrite during a cut"
+  failures:
+    - script: limits/direct-rewrite-after-check-of-cut-is-lost
+      verdict: "expected after the cut the amount 100,"
+- title: "Unequal column numbers"
+  failures:
+    - script: limits/jdbc-updates-wrong-column-on-attached-shards
+      verdict: "expected amount|paid|refunded"
+- title: "An omitted last shard"
+  failures:
+    - script: attached/attach-accepts-omitted-shard
+      verdict: "expected row count 3,"
+- title: "A drill on an asynchronous shard"
+  failures:
+    - script: elections/drill-standby-takes-over-asynchronous-shard
+      verdict: "expected rows on the primary 1 2,"
+- title: "A rebuilt replica during an outage of the WAL archive"
+  failures:
+    - script: operations/failback-leaves-gap-in-wal-archive
+      verdict: "expected row count after the restore 13,"
+- title: "Duplicate generated keys after some DDL"
+  failures:
+    - script: limits/directly-added-generated-key-is-not-checked
+      verdict: "expected SQLSTATE 23505 for the second row,"
+    - script: limits/replaced-sequence-duplicates-generated-key
+      verdict: "expected count of repeated ids 0,"
+    - script: limits/other-router-misses-new-trigger
+      verdict: "expected in attempt"
+      is_intermittent: true
+- title: "Downstream consumers see extra deletes"
+  failures:
+    - script: attached/consumer-sees-delete-twice
+      verdict: "expected row count from the consumer's INSERT and DELETE changes 40,"
+- title: "A renamed role's open session"
+  failures:
+    - script: limits/session-of-renamed-role-continues-as-successor
+      verdict: "expected 42501 or the end of the renamed role's session,"
+- title: "Column privileges of a view"
+  failures:
+    - script: limits/hint-skips-column-privileges-of-view
+      verdict: "expected SQLSTATE 42501 for the view's column amount,"
+- title: "A terminated commit"
+  failures:
+    - script: leads/terminated-commit-is-read-and-then-lost
+      verdict: "expected balance 1 after a read of 1,"
+      is_intermittent: true
+- title: "Locks that two clients can hold"
+  failures:
+    - script: limits/join-locks-reference-row-on-one-shard
+      verdict: "expected SQLSTATE 55P03 for the second lock,"
+    - script: limits/session-advisory-lock-ends-before-commit-in-router-crash
+      verdict: "expected under one advisory lock the second read to return 0,"
+      is_intermittent: true
+- title: "Late snapshots"
+  failures:
+    - script: limits/locking-portal-takes-snapshot-at-first-execute
+      verdict: "expected the portal's row count 2,"
+    - script: limits/nextval-portal-takes-snapshot-at-first-execute
+      verdict: "expected the portal's row count 2,"
+    - script: limits/repeatable-read-takes-no-snapshot-without-table
+      verdict: "expected balance 10,"
+- title: "Each shard's own time or transaction ID"
+  failures:
+    - script: limits/shards-store-different-transaction-ids
+      verdict: "expected count of transaction IDs 1,"
+    - script: limits/computed-now-is-time-of-each-shard
+      verdict: "expected count of times 1,"
+    - script: limits/added-column-stores-function-time-of-each-shard
+      verdict: "expected count of times 1,"
+- title: "A join along a deferred foreign key"
+  failures:
+    - script: limits/join-misses-row-under-deferred-foreign-key
+      verdict: "expected count of the join 1,"
+- title: "Duplicates at an abort"
+  failures:
+    - script: core/abort-revives-saved-duplicate
+      verdict: "expected row count of the deleted key 0,"
+      is_intermittent: true
+    - script: core/abort-never-saves-many-duplicates
+      verdict: "expected phase aborted,"
+      is_intermittent: true
+- title: "False errors"
+  failures:
+    - script: limits/gathered-write-evaluates-unreached-subquery
+      verdict: "expected balance 5,"
+    - script: limits/upsert-on-partitioned-generated-key-reports-false-violation
+      verdict: "expected the rows 7|1,"
+- title: "Column grants without the new key"
+  failures:
+    - script: queries/column-grant-fails-between-cuts
+      verdict: "expected sum 400,"
+- title: "A standby that restarts beside over 64 savepoints"
+  failures:
+    - script: elections/standby-without-snapshot-blocks-failover
+      verdict: "expected a failover within 30 s,"
+- title: "An asynchronous failover after a cut"
+  failures:
+    - script: attached/asynchronous-failover-loses-cut-step
+      verdict: "expected total 100,"
+- title: "Controllers and managed targets that are lost together"
+  failures:
+    - script: limits/lost-targets-and-controllers-strand-attached-source
+      verdict: "expected success of cluster attach or cluster detach,"
+- title: "A rollback that needs a verification"
+  failures:
+    - script: datapath/upgraded-rollback-waits-for-unused-new-shard
+      verdict: "expected reshard rollback to finish,"
+    - script: datapath/upgraded-rollback-fails-on-index-of-old-shard
+      verdict: "expected reshard rollback to finish,"
+- title: "An old shard that is lost after a failed verification"
+  failures:
+    - script: operations/damaged-then-lost-old-shard-blocks-retire
+      verdict: "expected reshard retire to finish,"
+- title: "A disk that is lost in `provisioning`"
+  failures:
+    - script: history/lost-disk-in-provisioning-blocks-move
+      verdict: "expected phase streaming within 60 s"
+      is_intermittent: true
+- title: "A missing `shared_preload_libraries` entry"
+  failures:
+    - script: elections/missing-library-destroys-restarted-replicas
+      verdict: "expected a refusal while every replica runs,"
+- title: "A deferrable constraint on a table that was empty at the start"
+  failures:
+    - script: core/deferrable-constraint-stalls-stream
+      verdict: "expected the rows on the new shard within 15 s,"
+      is_intermittent: true
+- title: "A failover that needs a rewind"
+  failures:
+    - script: failover/power-loss-before-former-primary-caught-up
+      verdict: "expected a write within 3000 ms"
+      is_intermittent: true
+- title: "Sessions that end early"
+  failures:
+    - script: clients/password-change-breaks-open-sessions
+      verdict: "expected the sum 30,"
+    - script: limits/abort-terminates-streaming-select
+      verdict: "expected the SELECT to return 20000 rows,"
+- title: "Leftovers and status"
+  failures:
+    - script: core/abort-in-preparing-leaves-new-shards-open
+      verdict: "expected a refused insert on the closed shard,"
+      is_intermittent: true
+    - script: operations/upgraded-detach-restores-maxvalue-of-former-type
+      verdict: "expected MAXVALUE 9223372036854775807,"
+    - script: limits/failing-stream-reports-no-retained-wal
+      verdict: "expected retained_wal_bytes of at least"
+      is_intermittent: true
