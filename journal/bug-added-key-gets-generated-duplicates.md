@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** It compares a rewritten key like a new one, and skips the stored values of both, and those of an attached partition, as it skips supplied ones.
 
+**A wrong first version** took a `USING` of any column for a rewrite of the key. That refused such a migration under forced row-level security, and with a stored value near the sequence's maximum. Only the key's own columns count now.
+
 **Cost.** One more scan of the table under the migration's lock, and the comparison for a rewritten key, which forced row-level security refuses. A change between integer types has neither. Not measured.
 
-**Tests:** `added-primary-key-gets-generated-duplicates`, `TestMigration_ChecksRewrittenAndAddedKeys`.
+**Tests:** `added-primary-key-gets-generated-duplicates`, `retyped-column-fails-under-forced-row-security`, `widened-key-with-sentinel-refuses-migration`, `TestMigration_ChecksRewrittenAndAddedKeys`.

@@ -44,7 +44,7 @@ func CheckStatement(shardMap *shardmap.Map, statement *sqlroute.DDL) error {
 
 // ExecuteStatement runs statement on every shard and returns its command tag.
 func (m *Migration) ExecuteStatement(ctx context.Context, client Client, statement *sqlroute.DDL) (tag string, err error) {
-	m.hasComputedValues = m.hasComputedValues || statement.ComputesValues()
+	m.computedColumns = append(m.computedColumns, statement.ListComputedColumns()...)
 	completeShards, incompleteSQL := m.shards, ""
 	if isCopying(m.shardMap) {
 		completeShards = m.shardMap.Current.Shards

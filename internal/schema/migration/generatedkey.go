@@ -38,14 +38,14 @@ func (d *difference) hasRenamedColumn(earlier, table *catalog.Table, index *cata
 	})
 }
 
-// hasRewrittenKey reports whether a change of a column's type can have given the rows of earlier other values in index.
-func (m *Migration) hasRewrittenKey(d *difference, earlier, table *catalog.Table, index *catalog.UniqueIndex) bool {
+// hasRewrittenColumn reports whether a change of a type can have given the rows of earlier other values in one of columnNames.
+func (m *Migration) hasRewrittenColumn(d *difference, earlier, table *catalog.Table, columnNames ...string) bool {
 	if earlier == nil || d.previous.shards[0].byName[earlier.FormatName()].FileNode == d.next.shards[0].byName[table.FormatName()].FileNode {
 		return false
 	}
-	return m.hasComputedValues || slices.ContainsFunc(table.ListKeyInputs(index), func(name string) bool {
+	return slices.ContainsFunc(columnNames, func(name string) bool {
 		before, after := earlier.FindColumn(name), table.FindColumn(name)
-		return before == nil ||
+		return before == nil || slices.Contains(m.computedColumns, name) ||
 			before.TypeName != after.TypeName && (before.KeyType != keyspace.TypeInteger || after.KeyType != keyspace.TypeInteger)
 	})
 }
@@ -60,15 +60,15 @@ func (m *Migration) checkGeneratedKeys(client Client, d *difference) (skipScript
 			}
 			earlier := d.earlierTables[table.FormatName()]
 			isNew := !isImplied(layout, earlier, index) && !d.hasRenamedColumn(earlier, table, index)
-			needsComparison := isNew || m.hasRewrittenKey(d, earlier, table, index)
-			if needsComparison {
+			if isNew || m.hasRewrittenColumn(d, earlier, table, table.ListKeyInputs(index)...) {
 				if err := compareGeneratedKey(client, layout.Shards, table, index, isNew); err != nil {
 					return nil, err
 				}
 			}
 			// An attached partition gets its values from the sequence of its root.
-			if needsComparison || table.Root != "" && d.hasChangedRoot(table.FormatName()) {
-				if skipScript, err = m.appendSkipStatement(skipScript, client, layout.Shards, table, table.FindGeneratedColumn(index)); err != nil {
+			column := table.FindGeneratedColumn(index)
+			if isNew || m.hasRewrittenColumn(d, earlier, table, column.Name) || table.Root != "" && d.hasChangedRoot(table.FormatName()) {
+				if skipScript, err = m.appendSkipStatement(skipScript, client, layout.Shards, table, column); err != nil {
 					return nil, err
 				}
 			}

@@ -61,8 +61,8 @@ type Migration struct {
 	builtIndexes [][]string
 	// hasWaitedForLock is as in shardmap.Migration.
 	hasWaitedForLock bool
-	// hasComputedValues is true from the first statement with sqlroute.DDL.ComputesValues on.
-	hasComputedValues bool
+	// computedColumns has the results of sqlroute.DDL.ListComputedColumns for all statements so far.
+	computedColumns []string
 }
 
 // ErrAborted means that the migration lost its record in the map, so that its transaction must roll back.

@@ -1,21 +1,25 @@
 package sqlroute
 
 import (
-	"slices"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// ComputesValues reports whether an ALTER COLUMN ... TYPE has a USING clause that is more than a cast of its column.
-func (d *DDL) ComputesValues() bool {
+// ListComputedColumns returns those of RetypedColumns whose USING clause is more than a cast of the column.
+func (d *DDL) ListComputedColumns() (names []string) {
 	if len(d.RetypedColumns) == 0 {
-		return false
+		return nil
 	}
 	statement, err := parseStatement(d.SQL)
-	return err != nil || slices.ContainsFunc(statement.GetAlterTableStmt().GetCmds(), func(node *pg.Node) bool {
+	if err != nil {
+		return d.RetypedColumns
+	}
+	for _, node := range statement.GetAlterTableStmt().GetCmds() {
 		command := node.GetAlterTableCmd()
-		return command.Subtype == pg.AlterTableType_AT_AlterColumnType && !isColumnCast(command.Def.GetColumnDef().GetRawDefault(), command.Name)
-	})
+		if command.Subtype == pg.AlterTableType_AT_AlterColumnType && !isColumnCast(command.Def.GetColumnDef().GetRawDefault(), command.Name) {
+			names = append(names, command.Name)
+		}
+	}
+	return names
 }
 
 // isColumnCast reports whether expression is nil, the column called columnName, or one cast of it to a type without modifiers.
