@@ -12,5 +12,7 @@ The code that a deferrable trigger fires gets wrappers, because the overrides en
 That exposed a second fault: a wrapper around `DEFAULT CURRENT_TIMESTAMP` changed the digest of its table, because the text of a row quotes only the longer form. `TestRun_TransactionHasOneTime` shows it.
 
 **Cost** (not measured). More definitions get a wrapper: an `updated_at` trigger that uses `CURRENT_TIMESTAMP`, and the defaults of a table that a trigger inserts into. Without it, their use on several shards is refused.
+A statement that fires such a trigger on several shards is also refused if it reads `search_path`, which turns the overrides off. A tester found that with `current_schema()`, which now has an override
+(`trigger-time-refuses-statement-that-reads-schema.sh`). The keyword `current_schema`, `current_setting('search_path')`, and a trigger that quotes the name `"now"` remain refused.
 
 **Test.** `test/reproductions/clients/time-correction-overwrites-supplied-value.sh`, and in that directory `trigger-compares-shard-time.sh`, `nested-trigger-copies-shard-time.sh` and `moddatetime-stores-time-of-each-shard.sh`.

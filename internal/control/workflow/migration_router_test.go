@@ -121,6 +121,19 @@ func TestMigration_ChecksRewrittenAndAddedKeys(t *testing.T) {
 	requireGeneratedFrom("211")
 }
 
+func TestMigration_SkipsStoredValuesUnderForcedRowSecurity(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	first, second := f.findCustomer(0), f.findCustomer(1)
+	f.run("CREATE TABLE orders (id serial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL DEFAULT 1)",
+		fmt.Sprintf("INSERT INTO orders VALUES (11, %d), (21, %d)", first, second),
+		"ALTER TABLE orders ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+		"CREATE POLICY visible ON orders USING (id > 21) WITH CHECK (true)",
+		"CREATE SEQUENCE new_ids", "ALTER TABLE orders ALTER id SET DEFAULT nextval('new_ids')",
+		fmt.Sprintf("INSERT INTO orders (customer_id) VALUES (%d), (%d)", first, second))
+	require.Equal(t, []string{"2"}, f.queryTexts(f.client, "SELECT count(*)::text FROM orders"), "the policy shows only the two new rows")
+}
+
 func TestMigration_FollowsDirectRenameOfGeneratedKey(t *testing.T) {
 	t.Parallel()
 	f := newMigrationFixture(t)

@@ -125,6 +125,7 @@ func listOneTimeScripts() []string {
 		"INSERT INTO defaulted VALUES " + strings.Repeat("(:a, -1, DEFAULT), (:b, 1, 'now'), ", 200) + "(:a, 1, now())" + returnTimes,
 		"SELECT now(), call_now(), admit_now() FROM items WHERE NOT is_past(now())",
 		"BEGIN; SELECT now(); SET LOCAL search_path = ''; SELECT public.call_now(); END",
+		"SELECT call_now(), nullif(current_schema(), 'public'), nullif(current_schemas(false), '{public}'), call_now() FROM items",
 		"BEGIN; SELECT now(); INSERT INTO called VALUES (:a, 1), (:b, 1) RETURNING at; SELECT nullif(current_schema, 'public'); END",
 		"BEGIN; SELECT now(); INSERT INTO defaulted SELECT * FROM (SELECT customer_id, tenant_id FROM items WHERE customer_id = :a) s" +
 			returnTimes + "; END",

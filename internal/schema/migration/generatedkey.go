@@ -50,6 +50,15 @@ func (m *Migration) hasRewrittenColumn(d *difference, earlier, table *catalog.Ta
 	})
 }
 
+// hasReplacedSequence reports whether the column of table called columnName draws from another sequence than in earlier.
+func (d *difference) hasReplacedSequence(earlier, table *catalog.Table, columnName string) bool {
+	if earlier == nil {
+		return false
+	}
+	before, isPresent := d.previous.shards[0].byName[earlier.FormatName()].Columns[columnName]
+	return isPresent && before.SequenceOID != d.next.shards[0].byName[table.FormatName()].Columns[columnName].SequenceOID
+}
+
 // checkGeneratedKeys refuses a new or rewritten generated key that existing rows on two shards violate.
 // It returns the statements that keep a shard from generating the values of those rows.
 func (m *Migration) checkGeneratedKeys(client Client, d *difference) (skipScript []string, err error) {
@@ -67,7 +76,8 @@ func (m *Migration) checkGeneratedKeys(client Client, d *difference) (skipScript
 			}
 			// An attached partition gets its values from the sequence of its root.
 			column := table.FindGeneratedColumn(index)
-			if isNew || m.hasRewrittenColumn(d, earlier, table, column.Name) || table.Root != "" && d.hasChangedRoot(table.FormatName()) {
+			if isNew || m.hasRewrittenColumn(d, earlier, table, column.Name) || d.hasReplacedSequence(earlier, table, column.Name) ||
+				table.Root != "" && d.hasChangedRoot(table.FormatName()) {
 				if skipScript, err = m.appendSkipStatement(skipScript, client, layout.Shards, table, column); err != nil {
 					return nil, err
 				}

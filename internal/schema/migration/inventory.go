@@ -46,6 +46,8 @@ type relation struct {
 type attribute struct {
 	// Identity changes when a column is replaced or retyped.
 	Identity string `json:"identity"`
+	// SequenceOID is the sequence of the column's default or identity, or 0.
+	SequenceOID uint32 `json:"sequence_oid"`
 	// InitialText is the value in the rows that are older than the column. nil is NULL.
 	InitialText *string `json:"initial_text"`
 }

@@ -19,6 +19,13 @@ SELECT json_build_object(
     'columns', (
         SELECT json_object_agg(attname, json_build_object(
             'identity', ROW(attnum, atttypid, atttypmod, attcollation)::text,
+            'sequence_oid', (
+                SELECT max(pg_sequence.seqrelid::bigint) FROM pg_sequence WHERE seqrelid IN (
+                    SELECT objid FROM pg_depend
+                    WHERE attidentity <> '' AND (refclassid, refobjid, refobjsubid, deptype) = ('pg_class'::regclass, attrelid, attnum, 'i')
+                    UNION ALL
+                    SELECT refobjid FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+                    WHERE (adrelid, adnum) = (attrelid, attnum) AND refclassid = 'pg_class'::regclass) AND (atthasdef OR attidentity <> '')),
             'initial_text', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END))
         FROM pg_attribute WHERE attrelid = relation.oid AND relkind <> 'S' AND attnum > 0 AND NOT attisdropped),
     'checks', (

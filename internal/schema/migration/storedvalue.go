@@ -43,7 +43,7 @@ func (m *Migration) appendSkipStatement(
 	keys := make([][][]string, len(shards))
 	err = client.RunOnShards(shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
 		return inspectCatalogs(ctx, conn, func() (err error) {
-			if _, err := conn.Exec(ctx, "SET LOCAL row_security = off"); err != nil {
+			if err := suspendRowSecurity(ctx, conn, table); err != nil {
 				return err
 			}
 			rows, _ := conn.Query(ctx, query, pgx.QueryExecModeExec, limits) // CollectRows returns the error.
@@ -58,6 +58,20 @@ func (m *Migration) appendSkipStatement(
 	keysJSON, _ := json.Marshal(allKeys) // Strings always encode.
 	return append(script, fmt.Sprintf("SELECT pgrekey.skip_supplied_values(%s, %s, %s, %d)", sqltext.QuoteLiteral(table.GetRootName()),
 		sqltext.QuoteLiteral(column.Name), sqltext.QuoteLiteral(string(keysJSON)), maxSkipCallCount)), nil
+}
+
+// suspendRowSecurity lets the owner of table read all its rows, until inspectCatalogs rolls back. For any other role, a policy causes an error.
+func suspendRowSecurity(ctx context.Context, conn *pgx.Conn, table *catalog.Table) error {
+	var isActive bool
+	err := conn.QueryRow(ctx, "SELECT row_security_active($1::text)", pgx.QueryExecModeExec, table.FormatName()).Scan(&isActive)
+	if err != nil {
+		return err
+	}
+	statements := "SET LOCAL row_security = off"
+	if isActive {
+		statements += "; ALTER TABLE ONLY " + table.FormatName() + " NO FORCE ROW LEVEL SECURITY"
+	}
+	return conn.PgConn().Exec(ctx, statements).Close()
 }
 
 // readSkipLimits returns the sentinels and the results of skipLimitsQuery on all shards, sorted.

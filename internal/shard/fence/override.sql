@@ -12,6 +12,22 @@ CREATE OR REPLACE FUNCTION pgrekey_override.statement_timestamp() RETURNS timest
 RETURN CASE pg_catalog.current_setting('pgrekey.shares_time', true)
     WHEN 'true' THEN pgrekey.statement_timestamp() ELSE pg_catalog.statement_timestamp() END;
 
+-- Returns the result for the search_path that enable_overrides has replaced.
+CREATE OR REPLACE FUNCTION pgrekey_override.current_schemas(boolean) RETURNS name[] LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    present_path pg_catalog.text := pg_catalog.current_setting('search_path');
+    schema_names pg_catalog.name[];
+BEGIN
+    PERFORM pg_catalog.set_config('search_path', pg_catalog.current_setting('pgrekey.client_search_path', true), true)
+    WHERE pg_catalog.current_setting('pgrekey.shares_time', true) OPERATOR(pg_catalog.<>) '';
+    schema_names := pg_catalog.current_schemas($1);
+    PERFORM pg_catalog.set_config('search_path', present_path, true);
+    RETURN schema_names;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgrekey_override."current_schema"() RETURNS name LANGUAGE sql STABLE
+RETURN (pgrekey_override.current_schemas(false))[1];
+
 CREATE OR REPLACE FUNCTION pgrekey_override.pg_notify(text, text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

@@ -132,8 +132,10 @@ func (a *analyzer) inspectEffects(node *pg.Node) {
 	a.inspectTimeRead(node)
 	a.inspectNowText(node)
 	a.effects.inspectBackendIdentity(node)
+	// An unqualified call of current_schema() or current_schemas() outside a view resolves to an override, which ignores its own schema.
+	functionName := node.GetFuncCall().GetFuncname()
 	if node.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA ||
-		strings.HasPrefix(getBuiltinName(node.GetFuncCall().GetFuncname()), "current_schema") {
+		strings.HasPrefix(getBuiltinName(functionName), "current_schema") && (len(functionName) > 1 || a.expandedViews != nil) {
 		a.effects.ReadSettings = appendDistinct(a.effects.ReadSettings, searchPathSetting)
 	}
 	switch typed := node.Node.(type) {
