@@ -13,4 +13,4 @@ It also skips them if the column gets another sequence, but not after `RESTART`.
 
 **Cost.** One more scan of the table under the migration's lock, and the comparison for a rewritten key, which forced row-level security refuses. A change between integer types has neither. Not measured.
 
-**Tests:** `added-primary-key-gets-generated-duplicates`, `retyped-column-fails-under-forced-row-security`, `widened-key-with-sentinel-refuses-migration`, `replaced-sequence-duplicates-generated-key`, `TestMigration_SkipsStoredValuesUnderForcedRowSecurity`, `TestMigration_ChecksRewrittenAndAddedKeys`.
+**Tests:** `added-primary-key-gets-generated-duplicates`, `retyped-column-fails-under-forced-row-security`, `widened-key-with-sentinel-refuses-migration`, `attach-partition-fails-under-forced-row-security`, `replaced-sequence-duplicates-generated-key`, `TestMigration_SkipsStoredValuesUnderForcedRowSecurity`, `TestMigration_ChecksRewrittenAndAddedKeys`.

@@ -8,11 +8,11 @@ table caught the router's lock timeout, which lost its write. A row of a referen
 **Cause.** PostgreSQL runs such an update as a delete and an insert, with their row triggers. The router looked only at the triggers for `UPDATE`.
 The copies of a reference table repeat it as a delete and an insert, without `ON UPDATE` actions.
 
-**Fix.** Every update of a partitioned table gets those effects of these triggers that refuse nothing: handlers, unknown code and the use of sharded tables.
+**Fix.** Every update of a partitioned table gets those effects of these triggers that refuse nothing: handlers, unknown code, the overrides and wrappers of the time, and the use of sharded tables.
 All effects would refuse updates that move no row, because the map lacks the partition keys. The false violation is now `0A000` with a remedy.
 
-**Not fixed:** such a trigger can read its shard's own time. A deferred foreign key still reports `23503`, at the commit.
+**Not fixed:** such a trigger reads its shard's own time if neither an override nor a wrapper applies, and its `pg_notify` fails a commit on several shards. A deferred foreign key still reports `23503`, at the commit.
 
 **Cost.** Updates of a partitioned table with such a trigger are treated like its inserts. Not measured.
 
-**Tests:** `reference-partition-move-*`, `partition-move-handler-catches-lock-timeout`.
+**Tests:** `reference-partition-move-*`, `partition-move-trigger-stores-shard-time`, `partition-move-handler-catches-lock-timeout`.

@@ -19,6 +19,8 @@ func (s *schema) indexPartitionMoves(tables map[string]*catalog.Table, codes []C
 		key := tableEvent{table.GetRootName(), catalog.EventUpdate}
 		s.effects.ofEvent[key] = append(s.effects.ofEvent[key], firedCode{effects: Effects{
 			CanCatchLockTimeout:     effects.CanCatchLockTimeout,
+			HasOverridableTime:      effects.HasOverridableTime,
+			ReadsTimeSetting:        effects.ReadsTimeSetting,
 			HasUnknownCode:          effects.HasUnknownCode || effects.sessionChange != "",
 			HasShardedReferenceCode: effects.HasShardedReferenceCode || code.isShardedReferenceCode(table),
 		}})
