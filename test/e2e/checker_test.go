@@ -114,6 +114,9 @@ func TestChecker_FailsWhenAChangeIsDropped(t *testing.T) {
 	f.waitUntilFollowersMatch(tempcluster.LayoutTarget)
 
 	target := f.connectPrimaries(tempcluster.LayoutTarget)[:1]
+	// A dropped change leaves no trace in the stream. Without an applier's origin, the stream would reveal these writes.
+	f.executeSQL(target[0], "SELECT pg_replication_origin_create('pgrekey_test')")
+	f.executeSQL(target[0], "SELECT pg_replication_origin_session_setup('pgrekey_test')")
 	const undoInsert = `DELETE FROM public.invoices WHERE id = (SELECT max(id) FROM public.invoices WHERE id > 0 AND version = 1)`
 	const undoUpdate = `UPDATE public.invoices SET version = 1, total = -id, status = 'draft'
 		WHERE id = (SELECT max(id) FROM public.invoices WHERE id < 0 AND version = 2 AND status = 'sent')`

@@ -190,6 +190,8 @@ func TestMonitoring_FollowsAMove(t *testing.T) {
 	f.waitForHTTPStatus("http://"+addresses["router0"]+"/healthz", http.StatusOK)
 	require.NoError(t, router.Close(f.ctx))
 
+	require.Error(t, f.createCommand("reshard", "abort", "--skip-verification").Run(), "the follower rows may be the last copies")
+	f.getOutput("reshard", "resync", "--discard-follower-rows")
 	f.getOutput("reshard", "abort", "--skip-verification")
 	frames, err := io.ReadAll(watchOutput)
 	require.NoError(t, err)
