@@ -7,10 +7,10 @@ Found by an independent tester (a model).
 **Cause.** The migration did not advance the sequence past the stored values, and took an existing index as proof for rewritten rows.
 
 **Fix.** It compares a rewritten key like a new one, and skips the stored values of both, and those of an attached partition, as it skips supplied ones.
-It also skips them if the column gets another sequence, but not after `RESTART`. For that read, the owner lifts forced row-level security in a savepoint that is rolled back.
+It also skips them if the column gets another sequence, and after `RESTART`. For that read, the owner lifts forced row-level security in a savepoint that is rolled back.
 
 **A wrong first version** took a `USING` of any column for a rewrite of the key. That refused such a migration under forced row-level security, and with a stored value near the sequence's maximum. Only the key's own columns count now.
 
 **Cost.** One more scan of the table under the migration's lock, and the comparison for a rewritten key, which forced row-level security refuses. A change between integer types has neither. Not measured.
 
-**Tests:** `added-primary-key-gets-generated-duplicates`, `retyped-column-fails-under-forced-row-security`, `widened-key-with-sentinel-refuses-migration`, `attach-partition-fails-under-forced-row-security`, `replaced-sequence-duplicates-generated-key`, `TestMigration_SkipsStoredValuesUnderForcedRowSecurity`, `TestMigration_ChecksRewrittenAndAddedKeys`.
+**Tests:** `added-primary-key-gets-generated-duplicates`, `retyped-column-fails-under-forced-row-security`, `widened-key-with-sentinel-refuses-migration`, `attach-partition-fails-under-forced-row-security`, `replaced-sequence-duplicates-generated-key`, `TestMigration_SkipsStoredValuesAfterRestart`, `TestMigration_SkipsStoredValuesUnderForcedRowSecurity`, `TestMigration_ChecksRewrittenAndAddedKeys`.

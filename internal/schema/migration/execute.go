@@ -45,6 +45,9 @@ func CheckStatement(shardMap *shardmap.Map, statement *sqlroute.DDL) error {
 // ExecuteStatement runs statement on every shard and returns its command tag.
 func (m *Migration) ExecuteStatement(ctx context.Context, client Client, statement *sqlroute.DDL) (tag string, err error) {
 	m.computedColumns = append(m.computedColumns, statement.ListComputedColumns()...)
+	for _, name := range statement.ListRestartedNames() {
+		m.restarts = append(m.restarts, sequenceRestart{tableName: statement.Table, name: name})
+	}
 	completeShards, incompleteSQL := m.shards, ""
 	if isCopying(m.shardMap) {
 		completeShards = m.shardMap.Current.Shards

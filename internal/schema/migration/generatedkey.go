@@ -59,6 +59,21 @@ func (d *difference) hasReplacedSequence(earlier, table *catalog.Table, columnNa
 	return isPresent && before.SequenceOID != d.next.shards[0].byName[table.FormatName()].Columns[columnName].SequenceOID
 }
 
+// sequenceRestart names an identity column of tableName, or a sequence if tableName is empty.
+type sequenceRestart struct{ tableName, name string }
+
+// hasRestartedSequence reports whether a statement can have restarted the sequence of the column of table called columnName.
+func (m *Migration) hasRestartedSequence(d *difference, table *catalog.Table, columnName string) bool {
+	present := d.next.shards[0]
+	sequenceName := ""
+	if found := present.byOID[present.byName[table.FormatName()].Columns[columnName].SequenceOID]; found != nil {
+		parts, _ := catalog.ParseQualifiedName(found.Name) // The query has quoted both parts.
+		sequenceName = parts[1]
+	}
+	return slices.Contains(m.restarts, sequenceRestart{name: sequenceName}) ||
+		slices.Contains(m.restarts, sequenceRestart{tableName: table.GetRootName(), name: columnName})
+}
+
 // checkGeneratedKeys refuses a new or rewritten generated key that existing rows on two shards violate.
 // It returns the statements that keep a shard from generating the values of those rows.
 func (m *Migration) checkGeneratedKeys(client Client, d *difference) (skipScript []string, err error) {
@@ -77,7 +92,7 @@ func (m *Migration) checkGeneratedKeys(client Client, d *difference) (skipScript
 			// An attached partition gets its values from the sequence of its root.
 			column := table.FindGeneratedColumn(index)
 			if isNew || m.hasRewrittenColumn(d, earlier, table, column.Name) || d.hasReplacedSequence(earlier, table, column.Name) ||
-				table.Root != "" && d.hasChangedRoot(table.FormatName()) {
+				m.hasRestartedSequence(d, table, column.Name) || table.Root != "" && d.hasChangedRoot(table.FormatName()) {
 				if skipScript, err = m.appendSkipStatement(skipScript, client, layout.Shards, table, column); err != nil {
 					return nil, err
 				}

@@ -63,6 +63,8 @@ type Migration struct {
 	hasWaitedForLock bool
 	// computedColumns has the results of sqlroute.DDL.ListComputedColumns for all statements so far.
 	computedColumns []string
+	// restarts has those of all statements so far. The inventories do not show them.
+	restarts []sequenceRestart
 }
 
 // ErrAborted means that the migration lost its record in the map, so that its transaction must roll back.
