@@ -10,3 +10,4 @@
 During a move, such a column is still refused. A function that the expression calls, and the default of a domain, still read their shard's time.
 
 **Test.** `test/reproductions/clients/added-column-stores-time-of-each-shard.sh`, and in that directory `altered-columns-store-time-of-each-shard.sh`.
+`conditional-column-ignores-other-commands.sh` covers `IF NOT EXISTS` beside an `ADD` or `DROP` of the same column, which the first version ignored.

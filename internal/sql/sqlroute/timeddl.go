@@ -22,7 +22,7 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 	}
 	var commands []*pg.Node
 	isChanged := false
-	for _, node := range alteration.Cmds {
+	for index, node := range alteration.Cmds {
 		command := node.GetAlterTableCmd()
 		commands = append(commands, node)
 		expression, name := findStoredExpression(command), command.Def.GetColumnDef().GetColname()
@@ -31,7 +31,7 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 			continue
 		}
 		if command.Subtype == pg.AlterTableType_AT_AddColumn {
-			if d.CallsUserFunction = d.CallsUserFunction || command.MissingOk; table != nil && table.FindColumn(name) != nil && command.MissingOk {
+			if d.CallsUserFunction = d.CallsUserFunction || command.MissingOk; command.MissingOk && hasColumnAt(table, alteration.Cmds, index, name) {
 				continue
 			}
 			commands = append(commands, &pg.Node{Node: &pg.Node_AlterTableCmd{AlterTableCmd: &pg.AlterTableCmd{
@@ -46,6 +46,20 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 		d.timeTemplate = strings.ReplaceAll(a.formatTree(statement), "pgrekey."+statementTimeName+"()", "pgrekey.now($2)")
 	}
 	return a.err
+}
+
+// hasColumnAt reports whether table, which may be nil, has a column called name when commands[index] adds one.
+// PostgreSQL runs every DROP COLUMN of a statement before the first ADD COLUMN.
+func hasColumnAt(table *catalog.Table, commands []*pg.Node, index int, name string) bool {
+	isAddition := func(node *pg.Node) bool {
+		command := node.GetAlterTableCmd()
+		return command.Subtype == pg.AlterTableType_AT_AddColumn && command.Def.GetColumnDef().GetColname() == name
+	}
+	isDrop := func(node *pg.Node) bool {
+		return node.GetAlterTableCmd().Subtype == pg.AlterTableType_AT_DropColumn && node.GetAlterTableCmd().Name == name
+	}
+	return slices.ContainsFunc(commands[:index], isAddition) ||
+		table != nil && table.FindColumn(name) != nil && !slices.ContainsFunc(commands, isDrop)
 }
 
 // findStoredExpression returns the default of ADD COLUMN or the USING of ALTER COLUMN ... TYPE, or nil.
