@@ -5,6 +5,10 @@
       verdict: "expected notification count 40,"
     - script: limits/query-canceled-handler-loses-update
       verdict: "expected total 111,"
+- title: "Nested deferred triggers"
+  failures:
+    - script: limits/two-phase-commit-makes-deferred-constraints-immediate
+      verdict: "expected total 30,"
 - title: "`USING` through a cast or an operator"
   failures:
     - script: limits/alter-type-using-cast-erases-values
@@ -35,8 +39,6 @@
   failures:
     - script: limits/directly-added-generated-key-is-not-checked
       verdict: "expected SQLSTATE 23505 for the second row,"
-    - script: limits/replaced-sequence-duplicates-generated-key
-      verdict: "expected count of repeated ids 0,"
     - script: limits/other-router-misses-new-trigger
       verdict: "expected in attempt"
       is_intermittent: true
@@ -44,6 +46,14 @@
   failures:
     - script: attached/consumer-sees-delete-twice
       verdict: "expected row count from the consumer's INSERT and DELETE changes 40,"
+- title: "Roles that log in to a shard"
+  failures:
+    - script: limits/unprivileged-role-records-commit-tag
+      verdict: "expected count of tags 0,"
+- title: "Definer functions of a schema file"
+  failures:
+    - script: limits/definer-function-bypasses-forced-row-security
+      verdict: "expected row count 10,"
 - title: "A renamed role's open session"
   failures:
     - script: limits/session-of-renamed-role-continues-as-successor
@@ -98,6 +108,8 @@
       verdict: "expected balance 5,"
     - script: limits/upsert-on-partitioned-generated-key-reports-false-violation
       verdict: "expected the rows 7|1,"
+    - script: gathered/upsert-on-dated-key-reports-false-violation
+      verdict: "expected updated row 1|1,"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts
