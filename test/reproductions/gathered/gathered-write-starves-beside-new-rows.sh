@@ -4,6 +4,7 @@
 # Promise: sql.md: such an UPDATE is gathered. "Can then fail with 40001" is documented, but here it makes no progress.
 # Expected: it succeeds within 30 s; before the fix of gathered writes it takes about 1 s. Actual: a timeout, or 40001 in two runs.
 # WITHOUT_TRIGGER=1 omits the clients' UPDATE.
+# Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
 start_cluster --postgres-setting fsync=off <<<"CREATE TABLE orders (customer_id bigint, id bigserial, region integer, status text, rate integer, PRIMARY KEY (customer_id, id));
     CREATE TABLE regions (customer_id bigint, region integer, rate integer, PRIMARY KEY (customer_id, region))"
