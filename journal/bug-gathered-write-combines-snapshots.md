@@ -11,13 +11,13 @@ Such an `UPDATE` skipped a row whose primary key changed meanwhile, and `UPDATE 
 the read is repeated under the locks, at most 64 times before `40001`. The write so has the effect that it has in the snapshot of its last read.
 A version that the lock statement omits and the next read returns again is hidden by a policy for `UPDATE`. An `UPDATE` skips that row, and a `DELETE` is refused.
 
-The first version starved: beside clients that insert a row and soon update it, each repetition found a new row that changed before its lock (`gathered-write-starves-beside-new-rows`).
-A repeated read now omits the new rows, as PostgreSQL does, if every earlier primary key is locked and the rows of the other tables are unchanged.
-`40001` remains possible if each attempt loses a matching row, or if the other tables change as fast.
-
 Rejected by reasoning: a hash of the row misses a row that is inserted again with equal values. A check of the version in the final statement must undo that statement,
 which releases its locks, so a write to a busy row would starve.
 
 **Cost** (not measured). One more round trip and a row lock before each write. The statement always runs in a transaction. It needs `SELECT` on the whole target, and a `DELETE` also `UPDATE`.
 
 **Tests.** `TestRun_GatherCursorsAndDump` ("concurrent writes"), and in `test/reproductions/clients`, `gathered-delete-removes-reinserted-row` and `gathered-write-skips-row-with-updated-key`.
+
+**Not fixed:** beside clients that insert a row and soon update it, each repetition finds a new row that changes before its lock, and the write ends with `40001` (`gathered-write-starves-beside-new-rows`).
+Commit 8bef41f omitted the new rows if every earlier primary key was locked. It was undone: a transaction that renumbers a row and inserts another under its former key
+then made the write miss the renumbered one (`gathered-write-omits-renumbered-row`), as a further tester (a model) showed.

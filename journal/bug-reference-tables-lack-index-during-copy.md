@@ -9,6 +9,7 @@ Found by an independent tester (a model).
 **Fix.** It builds a temporary index on each reference table's primary key, and the catch-up also compares the key's built-in columns directly.
 
 The primary key itself cannot come first: until the catch-up, a row can be in several chunks.
+A second tester (a model) showed that a migration's index on a partitioned reference table adopted the temporary one (`reference-index-is-attached-to-migration-index`), so it has a redundant `INCLUDE` column.
 
 **Cost.** One more index build for each reference table on each new shard. Not measured.
 

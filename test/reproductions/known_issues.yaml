@@ -42,6 +42,8 @@
     - script: limits/other-router-misses-new-trigger
       verdict: "expected in attempt"
       is_intermittent: true
+    - script: late/restart-then-rename-repeats-generated-keys
+      verdict: "expected count of duplicate ids 0,"
 - title: "Downstream consumers see extra deletes"
   failures:
     - script: attached/consumer-sees-delete-twice
@@ -110,6 +112,8 @@
       verdict: "expected the rows 7|1,"
     - script: gathered/upsert-on-dated-key-reports-false-violation
       verdict: "expected updated row 1|1,"
+    - script: late/rollback-and-chain-keeps-read-only-of-savepoint
+      verdict: "expected the inserted customer_id 1,"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts
@@ -145,6 +149,11 @@
   failures:
     - script: elections/missing-library-destroys-restarted-replicas
       verdict: "expected a refusal while every replica runs,"
+- title: "A gathered write beside busy rows"
+  failures:
+    - script: gathered/gathered-write-starves-beside-new-rows
+      verdict: "expected one of two runs to succeed,"
+      is_intermittent: true
 - title: "A deferrable constraint on a table that was empty at the start"
   failures:
     - script: core/deferrable-constraint-stalls-stream

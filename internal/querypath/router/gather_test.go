@@ -133,8 +133,6 @@ func (f gatherFixture) checkConcurrentWrites(t *testing.T) {
 	conn, other := f.openConnection(), f.openConnection()
 	const deleteSQL = "DELETE FROM tokens WHERE id IN (SELECT id FROM expiries)"
 	const copySQL = "UPDATE tokens t SET total = e.total + 1 FROM expiries e WHERE e.id = t.id"
-	const addSQL = "UPDATE tokens SET total = total + (SELECT max(id) FROM expiries)"
-	const updateAndInsertScript = "UPDATE tokens SET total = 5 WHERE id = 2; INSERT INTO tokens VALUES (3, :a)"
 	resetRows := func() {
 		for _, table := range []string{"tokens", "expiries"} {
 			executeSQL(t, conn, "DELETE FROM "+table)
@@ -146,8 +144,6 @@ func (f gatherFixture) checkConcurrentWrites(t *testing.T) {
 		{"UPDATE tokens SET customer_id = :a WHERE id = 2", deleteSQL, "[]"},
 		{"UPDATE tokens SET id = 3 WHERE id = 2; UPDATE expiries SET id = 3, total = 6 WHERE id = 2", copySQL, "[1:1 3:7]"},
 		{"UPDATE tokens SET id = 3 - id; UPDATE expiries SET total = id * 10", copySQL, "[1:11 2:21]"},
-		{updateAndInsertScript, addSQL, "[1:2 2:7 3:0]"},
-		{updateAndInsertScript + "; INSERT INTO expiries VALUES (3, :a)", addSQL, "[1:3 2:8 3:3]"},
 	} {
 		resetRows()
 		_, err := f.runScript(other, pgx.QueryExecModeSimpleProtocol, "BEGIN;"+testCase.concurrentScript)

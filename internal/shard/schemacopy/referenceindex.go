@@ -19,8 +19,9 @@ func IndexReferenceTables(ctx context.Context, conn *pgx.Conn, tables []catalog.
 			continue
 		}
 		name := "pgrekey_reference_" + sqltext.DigestName(table.FormatName())
-		_, err := conn.Exec(ctx, fmt.Sprintf("CREATE INDEX IF NOT EXISTS %s ON %s (%s)", name, table.FormatName(),
-			sqltext.FormatColumnList("", table.PrimaryKey)))
+		// The redundant INCLUDE keeps a migration's index of the partitioned table from adopting this one.
+		_, err := conn.Exec(ctx, fmt.Sprintf("CREATE INDEX IF NOT EXISTS %s ON %s (%s) INCLUDE (%s)", name, table.FormatName(),
+			sqltext.FormatColumnList("", table.PrimaryKey), sqltext.QuoteIdentifier(table.PrimaryKey[0])))
 		if err != nil && postgres.GetSQLState(err) != codeUndefinedObject { // A temporal key can have a type without a B-tree operator class.
 			return nil, fmt.Errorf("index reference table %s: %w", table.FormatName(), err)
 		}

@@ -102,7 +102,7 @@ func (p *Plan) NewGather(shardMap *shardmap.Map, valueCount int) (*Gather, error
 	}
 	gather := &Gather{gatherPlan: divided, plan: p, valueCount: valueCount}
 	if divided.lockSQL != "" {
-		gather.isLocked, gather.lockedPrimaryKeys = map[string]bool{}, map[string]bool{}
+		gather.isLocked = map[string]bool{}
 	}
 	for range divided.semiJoins {
 		gather.joinValues = append(gather.joinValues, map[string]bool{})
@@ -128,7 +128,7 @@ func (g *Gather) DisableSemiJoins() { g.joinValues = nil }
 // FormatRead returns the next read, and discards the rows of the previous one.
 func (g *Gather) FormatRead() (sql string, values [][]byte) {
 	g.arrays, g.byteCount, g.hasNewJoinValue = make([][]byte, g.firstColumns[len(g.firstColumns)-1]), 0, false
-	g.resetRead()
+	g.unlockedKeys = nil
 	for index := range g.arrays {
 		g.arrays[index] = []byte{'{'}
 	}
@@ -153,8 +153,6 @@ func (g *Gather) AddRow(row [][]byte) error {
 			return err
 		}
 		end-- // No statement reads the version.
-	} else if g.lockSQL != "" {
-		g.addSourceRow(row)
 	}
 	for index := first; index < end; index++ {
 		previousLength := len(g.arrays[index])
@@ -190,7 +188,7 @@ func (g *Gather) FinishRead() bool {
 	if g.readCount >= len(g.semiJoins)+extraReadCount {
 		g.DisableSemiJoins() // Concurrent writes keep adding values.
 	}
-	return !g.hasNewJoinValue && g.validateRestriction()
+	return !g.hasNewJoinValue
 }
 
 // GetByteCount returns the size of the values of FormatFinal.

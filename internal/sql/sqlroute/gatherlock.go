@@ -3,7 +3,6 @@ package sqlroute
 import (
 	"bytes"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -14,10 +13,6 @@ import (
 // The final statement of a write has a later snapshot than its read, in which a primary key can name another row or none.
 // So the read also returns the version of each matching row, and a statement between the two locks those rows. If one has
 // another version by then, the read is repeated. The whole write thus has the effect that it has in the snapshot of its last read.
-//
-// Each repetition can find new rows that change in turn. If the lock statement has returned every primary key of a read, the next read
-// is therefore restricted to those keys. That is valid only if its other fragments are unchanged. The write then has PostgreSQL's
-// effect for the snapshot of the earlier read: it checks the newest version of each row against the same rows of the other tables.
 
 var errUnlockableRow = refuseFanOut("this join or subquery in a DELETE of a row that the UPDATE policies hide")
 
@@ -78,62 +73,13 @@ type targetLocks struct {
 	isLocked map[string]bool
 	// unlockedKeys has the matching rows of the latest read that are not in isLocked.
 	unlockedKeys []string
-	// lockedPrimaryKeys has the rows that a lock statement has returned in any version, and readPrimaryKeys those of the latest read.
-	lockedPrimaryKeys, readPrimaryKeys map[string]bool
-	// sourceDigest is the sum of the hashes of the latest read's rows, except the matching rows.
-	sourceDigest uint64
-	// restriction is nil if the read accepts every matching row.
-	restriction *keyRestriction
-}
-
-// keyRestriction limits a read to the primary keys of an earlier one, which had sourceDigest.
-type keyRestriction struct {
-	primaryKeys   map[string]bool
-	sourceDigest  uint64
-	hasOmittedRow bool
-}
-
-var sourceDigestSeed = maphash.MakeSeed()
-
-func (l *targetLocks) resetRead() {
-	l.unlockedKeys, l.sourceDigest = nil, 0
-	if l.isLocked != nil {
-		l.readPrimaryKeys = map[string]bool{}
-	}
-}
-
-// addSourceRow adds a row of any fragment but the last to sourceDigest.
-func (l *targetLocks) addSourceRow(row [][]byte) {
-	var hash maphash.Hash
-	hash.SetSeed(sourceDigestSeed)
-	for _, value := range row {
-		maphash.WriteComparable(&hash, value == nil)
-		maphash.WriteComparable(&hash, maphash.Bytes(sourceDigestSeed, value))
-	}
-	l.sourceDigest += hash.Sum64()
-}
-
-// validateRestriction reports whether the finished read is usable. If not, it removes the restriction for the next read.
-func (g *Gather) validateRestriction() bool {
-	if g.restriction == nil || !g.restriction.hasOmittedRow || g.restriction.sourceDigest == g.sourceDigest {
-		return true
-	}
-	g.restriction, g.readCount = nil, 0
-	return false
 }
 
 func formatVersionKey(values [][]byte) string { return string(bytes.Join(values, []byte{0})) }
 
-// formatPrimaryKey returns the primary key in the values of a version key.
-func formatPrimaryKey(values [][]byte) string { return formatVersionKey(values[:len(values)-1]) }
-
 // addTargetRow records a matching row of the read, and reports whether the write can change it.
 func (g *Gather) addTargetRow(values [][]byte) (isWritable bool, err error) {
-	key, primaryKey := formatVersionKey(values), formatPrimaryKey(values)
-	if g.restriction != nil && !g.restriction.primaryKeys[primaryKey] {
-		g.restriction.hasOmittedRow = true
-		return false, nil
-	}
+	key := formatVersionKey(values)
 	isLocked, isRequested := g.isLocked[key]
 	switch {
 	case !isRequested:
@@ -142,10 +88,7 @@ func (g *Gather) addTargetRow(values [][]byte) (isWritable bool, err error) {
 		return false, errUnlockableRow
 	}
 	// A version that outlasts a lock statement which did not return it is hidden by a policy for UPDATE.
-	if isWritable = isLocked || !isRequested; isWritable {
-		g.readPrimaryKeys[primaryKey] = true
-	}
-	return isWritable, nil
+	return isLocked || !isRequested, nil
 }
 
 // NeedsLock reports whether FormatLock, AddLockedRow and FinishLock must follow FinishRead.
@@ -160,17 +103,10 @@ func (g *Gather) FormatLock() (sql string, values [][]byte) {
 }
 
 // AddLockedRow adds a row of FormatLock, in text format.
-func (g *Gather) AddLockedRow(row [][]byte) {
-	g.isLocked[formatVersionKey(row)], g.lockedPrimaryKeys[formatPrimaryKey(row)] = true, true
-}
+func (g *Gather) AddLockedRow(row [][]byte) { g.isLocked[formatVersionKey(row)] = true }
 
 // FinishLock reports whether every matching row is locked in the version of the read. If not, the caller must repeat the read.
 func (g *Gather) FinishLock() bool {
-	g.readCount, g.restriction = 0, &keyRestriction{primaryKeys: g.readPrimaryKeys, sourceDigest: g.sourceDigest}
-	for primaryKey := range g.readPrimaryKeys {
-		if !g.lockedPrimaryKeys[primaryKey] { // The row can have another primary key now.
-			g.restriction = nil
-		}
-	}
+	g.readCount = 0
 	return !slices.ContainsFunc(g.unlockedKeys, func(key string) bool { return !g.isLocked[key] })
 }
