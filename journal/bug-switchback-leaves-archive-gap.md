@@ -13,3 +13,6 @@ Found by an independent tester (a model).
 **Cost.** Negligible by reasoning; not measured.
 
 **Tests:** `switchback-leaves-gap-in-wal-archive`.
+
+That script passes in about 5% of its runs (15 of 240). In the two passes that were traced, the base backup had also received the old segments, probably because the replica's slot on the new primary had not advanced yet.
+The first guess, that the other host's archiver outlived its switchover, was wrong: waiting for that host did not prevent the passes.

@@ -35,6 +35,7 @@
   failures:
     - script: operations/failback-leaves-gap-in-wal-archive
       verdict: "expected row count after the restore 13,"
+      is_intermittent: true
 - title: "Duplicate generated keys after some DDL"
   failures:
     - script: limits/directly-added-generated-key-is-not-checked
