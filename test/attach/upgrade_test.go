@@ -10,8 +10,13 @@ import (
 
 // The administrator of attached shards is no superuser. test/upgrade has the cases on managed shards.
 func TestUpgrade_OfAttachedShardsDuringAMove(t *testing.T) {
+	t.Parallel()
+	harness.RunForEachRelease(t, testAttachedUpgrade)
+}
+
+func testAttachedUpgrade(t *testing.T, release string) {
 	c := createCluster(t)
-	c.Cluster = c.WithBinary(harness.BuildFirstRelease(t))
+	c.Cluster = c.WithBinary(harness.BuildRelease(t, release))
 	sources, targets := startEventShards(t), startEmptyShards(t, attachedDatabase)
 	originalSchema := sources[0].dumpSchema()
 	c.runCommands("cluster attach --routers 1 --file "+c.writeFile(sources, eventRule+waiver),

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -49,18 +51,38 @@ func buildCommit(ctx context.Context, commit string) (string, error) {
 	return path, os.Rename(filepath.Join(sourceDirectory, "pgrekey"), path)
 }
 
-// firstReleaseCommit is release 0.1.0, which stores format version 1.
-const firstReleaseCommit = "39e164ad699306c1474349daedb3a41cba53c826"
+// FirstRelease stores format version 1.
+const FirstRelease = "0.1.0"
 
-// BuildFirstRelease returns the path of the program of release 0.1.0. It skips the test if git does not have that release.
+// releaseCommits has the commit of each earlier release.
+var releaseCommits = map[string]string{
+	FirstRelease: "39e164ad699306c1474349daedb3a41cba53c826",
+	"0.2.0":      "8f56f16e4512da0ce3c68d6aa22514fde0a84242",
+}
+
+// RunForEachRelease runs test as a subtest for each earlier release.
+func RunForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	t.Helper()
+	for _, release := range slices.Sorted(maps.Keys(releaseCommits)) {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
+
+// BuildFirstRelease is BuildRelease for FirstRelease.
 func BuildFirstRelease(t *testing.T) string {
+	t.Helper()
+	return BuildRelease(t, FirstRelease)
+}
+
+// BuildRelease returns the path of the program of an earlier release. It skips the test if git does not have that release.
+func BuildRelease(t *testing.T, release string) string {
 	t.Helper()
 	shorttest.SkipServerTest(t)
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
-	path, err := buildCommit(t.Context(), firstReleaseCommit)
+	path, err := buildCommit(t.Context(), releaseCommits[release])
 	if errors.Is(err, errCommitMissing) {
-		t.Skipf("release 0.1.0 cannot be built; run the test in a complete clone: %v", err)
+		t.Skipf("release %s cannot be built; run the test in a complete clone: %v", release, err)
 	}
 	require.NoError(t, err)
 	return path

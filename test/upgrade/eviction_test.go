@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 // The deleted row stands in for one that a key update of the first release has removed from a follower.
 func TestUpgrade_VerifiesFollowerRowsBeforeTheNextCut(t *testing.T) {
-	f := startFixture(t, 1)
+	f := startFixture(t, harness.FirstRelease, 1)
 	f.StopLoad()
 	f.runCommands(startMove+" --wait", "reshard cutover")
 	dsns, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutCurrent)

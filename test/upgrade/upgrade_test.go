@@ -1,8 +1,9 @@
-// Package upgrade_test opens clusters that release 0.1.0 left with the program of the work tree.
+// Package upgrade_test opens clusters that an earlier release left with the program of the work tree.
 package upgrade_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/internal/demo/workload"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/test/harness"
 )
 
@@ -40,16 +43,16 @@ func TestMain(m *testing.M) {
 	})
 }
 
-// fixture is a seeded cluster under load, which release 0.1.0 runs until the call of upgradeCluster.
+// fixture is a seeded cluster under load, which an earlier release runs until the call of upgradeCluster.
 type fixture struct {
 	*tempcluster.Testbed
 	t   *testing.T
 	ctx context.Context
 }
 
-func startFixture(t *testing.T, replicaCount int) *fixture {
+func startFixture(t *testing.T, release string, replicaCount int) *fixture {
 	t.Parallel()
-	options := tempcluster.ClusterOptions{Binary: harness.BuildFirstRelease(t), ShardCount: 2, ReplicaCount: replicaCount, RouterCount: 1}
+	options := tempcluster.ClusterOptions{Binary: harness.BuildRelease(t, release), ShardCount: 2, ReplicaCount: replicaCount, RouterCount: 1}
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	testbed, err := tempcluster.CreateTestbed(options, workload.ShapeText, datasetBytes)
@@ -114,9 +117,14 @@ var endings = map[string][]string{"retire": {"reshard cutover", "reshard retire 
 
 func TestUpgrade_DuringTheCopy(t *testing.T) {
 	t.Parallel()
+	harness.RunForEachRelease(t, testUpgradeDuringCopy)
+}
+
+func testUpgradeDuringCopy(t *testing.T, release string) {
+	t.Parallel()
 	for name, ending := range endings {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, 1)
+			f := startFixture(t, release, 1)
 			f.requireRowsOnOwners(0, `CREATE FUNCTION public.read_time() RETURNS time LANGUAGE sql AS 'SELECT LOCALTIME';
 				CREATE POLICY recent ON public.invoices USING (now() > '2000-01-01')`)
 			f.runCommands("reshard throttle --min-rate 100kB/s --max-rate 100kB/s", startMove)
@@ -147,7 +155,7 @@ func (f *fixture) requireRowsOnOwners(expectedRowCount int64, sql string) {
 
 // A new shard gets the application's triggers after its copy, but its fence depends on them.
 func TestUpgrade_FencesNewShardsForDeferredTriggers(t *testing.T) {
-	f := startFixture(t, 1)
+	f := startFixture(t, harness.FirstRelease, 1)
 	oldDSNs, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutCurrent)
 	require.NoError(t, err)
 	for _, dsn := range oldDSNs {
@@ -174,9 +182,14 @@ func TestUpgrade_FencesNewShardsForDeferredTriggers(t *testing.T) {
 
 func TestUpgrade_AtHalfOfTheCutover(t *testing.T) {
 	t.Parallel()
+	harness.RunForEachRelease(t, testUpgradeBetweenCuts)
+}
+
+func testUpgradeBetweenCuts(t *testing.T, release string) {
+	t.Parallel()
 	for name, ending := range endings {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, 3)
+			f := startFixture(t, release, 3)
 			f.runCommands(startMove+" --wait", "reshard cutover --percent 50")
 			f.markFunctions()
 			status := f.upgradeCluster()
@@ -207,12 +220,19 @@ func (f *fixture) markFunctions() {
 	require.Positive(f.t, f.runOnAllShards("UPDATE pg_proc SET procost = 101 WHERE pronamespace = 'pgrekey'::regnamespace"))
 }
 
+// requireNoMarkedFunction omits two functions that format version 2 added, and that have not changed since.
 func (f *fixture) requireNoMarkedFunction() {
-	require.Zero(f.t, f.runOnAllShards("SELECT FROM pg_proc WHERE pronamespace = 'pgrekey'::regnamespace AND procost = 101"))
+	require.Zero(f.t, f.runOnAllShards(`SELECT FROM pg_proc WHERE pronamespace = 'pgrekey'::regnamespace AND procost = 101
+		AND proname !~ '^check_writer$|^log_identity_'`))
 }
 
 func TestUpgrade_WithoutAMove(t *testing.T) {
-	f := startFixture(t, 1)
+	t.Parallel()
+	harness.RunForEachRelease(t, testUpgradeWithoutMove)
+}
+
+func testUpgradeWithoutMove(t *testing.T, release string) {
+	f := startFixture(t, release, 1)
 	paths, err := filepath.Glob(filepath.Join(f.DataDirectory, "*.yaml"))
 	require.NoError(t, err)
 	originalFiles := map[string][]byte{}
@@ -225,16 +245,18 @@ func TestUpgrade_WithoutAMove(t *testing.T) {
 	f.requireHistory()
 
 	f.runCommands("cluster down")
-	firstRelease := f.WithBinary(harness.BuildFirstRelease(t))
-	_, err = firstRelease.RunCommand(f.ctx, "cluster", "up")
-	require.ErrorContains(t, err, ".yaml has format version 2, but this pgrekey reads version 1")
+	earlierRelease := f.WithBinary(harness.BuildRelease(t, release))
+	if release == harness.FirstRelease {
+		_, err = earlierRelease.RunCommand(f.ctx, "cluster", "up")
+		require.ErrorContains(t, err, ".yaml has format version 2, but this pgrekey reads version 1")
+	}
 
-	// It refuses the map too.
+	// Every release refuses the map.
 	for path, content := range originalFiles {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
-	_, err = firstRelease.RunCommand(f.ctx, "cluster", "up")
-	require.ErrorContains(t, err, "has format version 2, but this pgrekey reads version 1")
+	_, err = earlierRelease.RunCommand(f.ctx, "cluster", "up")
+	require.ErrorContains(t, err, fmt.Sprintf("has format version %d, but this pgrekey reads version", shardmap.FormatVersion))
 }
 
 // executeOnShard runs sql at dsn, and returns the number of rows of its last statement.
@@ -249,12 +271,17 @@ func (f *fixture) executeOnShard(dsn, sql string) (int64, error) {
 }
 
 func TestUpgrade_SurvivesACrashAndKeepsEarlierDrift(t *testing.T) {
-	f := startFixture(t, 1)
+	t.Parallel()
+	harness.RunForEachRelease(t, testInterruptedUpgrade)
+}
+
+func testInterruptedUpgrade(t *testing.T, release string) {
+	f := startFixture(t, release, 1)
 	f.runCommands(startMove+" --wait", "reshard cutover --percent 50")
 	f.StopLoad()
 	dsns, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutCurrent)
 	require.NoError(t, err)
-	require.Positive(t, f.countIdentityIndexes(dsns[0]))
+	require.Equal(t, release == harness.FirstRelease, f.countIdentityIndexes(dsns[0]) > 0)
 	executeSQL := func(sql string) {
 		_, err := f.executeOnShard(dsns[0], sql)
 		require.NoError(t, err)
@@ -270,7 +297,7 @@ func TestUpgrade_SurvivesACrashAndKeepsEarlierDrift(t *testing.T) {
 		started <- err
 	}()
 	require.Eventually(t, func() bool {
-		rowCount, _ := f.executeOnShard(dsns[0], "SELECT FROM pgrekey.shard_state WHERE format_version = 2")
+		rowCount, _ := f.executeOnShard(dsns[0], fmt.Sprint("SELECT FROM pgrekey.shard_state WHERE format_version = ", fence.FormatVersion))
 		return rowCount == 1
 	}, testTimeout, 50*time.Millisecond)
 	status, err := f.GetClusterStatus(f.ctx)

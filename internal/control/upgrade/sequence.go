@@ -17,7 +17,7 @@ import (
 // releaseIntervals lets a new shard that has never owned a range begin near the values of the old ones.
 // Every other shard keeps its intervals until the next cut, or until one of them is almost used up.
 func releaseIntervals(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
-	if shardMap.Current.HasShard(shard) || shardMap.Move.EverMoved.CountRanges() > 0 {
+	if !hasFirstFormat(shardMap) || shardMap.Current.HasShard(shard) || shardMap.Move.EverMoved.CountRanges() > 0 {
 		return nil
 	}
 	return sequence.ReleaseIntervals(ctx, conn, shardMap.Sequences)
@@ -29,7 +29,9 @@ const readableSequencesQuery = `SELECT formatted_name FROM application_relation 
 
 // ReadSequences returns the converted Sequences of the map of cluster. It first advances them past the values that applications supplied.
 func ReadSequences(ctx context.Context, cluster *sequence.Cluster) ([]shardmap.Sequence, error) {
-	if cluster.Map.IsDetached {
+	if !hasFirstFormat(cluster.Map) {
+		return cluster.Map.Sequences, nil
+	} else if cluster.Map.IsDetached {
 		return nil, nil
 	}
 	names := cluster.Map.GetServingLayout().Shards

@@ -21,9 +21,17 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/lookup"
 )
 
+// hasFirstFormat reports whether release 0.1.0 stored shardMap. Later formats have its columns, sequences and digests already converted.
+func hasFirstFormat(shardMap *shardmap.Map) bool {
+	return shardMap.FormatVersion == 1
+}
+
 // CompleteTables returns a copy of shardMap whose tables have the fields that the fence's triggers depend on.
 // conn is the administrator's on a serving shard, because a new shard lacks the application's triggers and rules during its copy.
 func CompleteTables(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (*shardmap.Map, error) {
+	if !hasFirstFormat(shardMap) {
+		return shardMap, nil
+	}
 	presentTables, err := introspect.ReadTables(ctx, conn, nil)
 	if err != nil {
 		return nil, err
@@ -50,7 +58,7 @@ func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, s
 		func() error { return applier.UpgradeSchema(ctx, conn) },
 		func() error { return releaseIntervals(ctx, conn, shardMap, shard) },
 		// This step is the last, because it records the effects of the others.
-		func() error { return drift.UpgradeRecords(ctx, conn) },
+		func() error { return drift.UpgradeRecords(ctx, conn, hasFirstFormat(shardMap)) },
 	} {
 		if err := runStep(); err != nil {
 			return err
@@ -71,21 +79,28 @@ func ReadCatalogs(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (
 	if err != nil {
 		return catalogs, err
 	}
-	if shardMap.Move != nil {
+	if shardMap.Move != nil && hasFirstFormat(shardMap) {
 		catalogs.schemaSum, err = drift.UpgradeSum(ctx, conn, shardMap.Move.SchemaSum)
 	}
 	return catalogs, err
 }
 
-// ConvertMap upgrades shardMap in place. It is the commit point of the upgrade.
-func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs) {
-	shardMap.FormatVersion = shardmap.FormatVersion
+// ConvertMap upgrades shardMap in place. sequences is the result of ReadSequences. It is the commit point of the upgrade.
+func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs, sequences []shardmap.Sequence) {
+	if hasFirstFormat(shardMap) {
+		convertFirstFormat(shardMap, catalogs)
+	}
+	shardMap.FormatVersion, shardMap.Sequences = shardmap.FormatVersion, sequences
+}
+
+func convertFirstFormat(shardMap *shardmap.Map, catalogs Catalogs) {
 	shardMap.Tables = completeColumns(shardMap.Tables, catalogs.tables)
 	markUncheckedKeys(shardMap)
 	if shardMap.Move != nil {
 		shardMap.Move.SchemaSum = catalogs.schemaSum
 		shardMap.Move.IsVerified = shardMap.Move.IsVerified && !slices.ContainsFunc(shardMap.Tables, hasUnverifiedColumn)
 	}
+	DistrustFollowerRows(shardMap.Move)
 }
 
 // ListShards returns the shards to convert. The upgrade does not wait for the optional ones, which will never serve.

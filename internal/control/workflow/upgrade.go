@@ -71,9 +71,7 @@ func (d *driver) attemptUpgrade(ctx context.Context) error {
 		if newest.CommandEpoch != shardMap.CommandEpoch { // The command can have started a move, or replaced an abort.
 			return errSuperseded
 		}
-		upgrade.ConvertMap(newest, catalogs)
-		upgrade.DistrustFollowerRows(newest.Move)
-		newest.Sequences = sequences
+		upgrade.ConvertMap(newest, catalogs, sequences)
 		return nil
 	})
 	return err

@@ -29,8 +29,9 @@ func readFormat1Digests(ctx context.Context, conn *pgx.Conn, scope Scope) (Diges
 	return digests, err
 }
 
-// UpgradeRecords converts the shard's records of format version 1. A change that preceded it is still reported. It is idempotent.
-func UpgradeRecords(ctx context.Context, conn *pgx.Conn) error {
+// UpgradeRecords adds the upgrade's own changes to the shard's records, and converts them if hasFormat1.
+// A change that preceded it is still reported. It is idempotent.
+func UpgradeRecords(ctx context.Context, conn *pgx.Conn, hasFormat1 bool) error {
 	var hasRecords bool
 	if err := conn.QueryRow(ctx, "SELECT to_regclass('pgrekey.recorded_schema') IS NOT NULL").Scan(&hasRecords); err != nil || !hasRecords {
 		return err
@@ -40,26 +41,26 @@ func UpgradeRecords(ctx context.Context, conn *pgx.Conn) error {
 		WHERE scope IN ('shard', 'schema', 'stream')`).Scan(&records)
 	for scope, recorded := range records {
 		if err == nil {
-			err = upgradeRecord(ctx, conn, scope, recorded)
+			err = upgradeRecord(ctx, conn, scope, recorded, hasFormat1)
 		}
 	}
 	return err
 }
 
-func upgradeRecord(ctx context.Context, conn *pgx.Conn, scope Scope, recorded Digests) error {
-	format1, err := readFormat1Digests(ctx, conn, scope)
-	if err != nil {
-		return err
-	}
+func upgradeRecord(ctx context.Context, conn *pgx.Conn, scope Scope, recorded Digests, hasFormat1 bool) error {
 	upgraded, err := ReadDigests(ctx, conn, scope)
+	present := maps.Clone(upgraded) // In the format of the record.
+	if err == nil && hasFormat1 {
+		present, err = readFormat1Digests(ctx, conn, scope)
+	}
 	if err != nil {
 		return err
 	}
-	objects := maps.Clone(format1)
+	objects := maps.Clone(present)
 	maps.Copy(objects, recorded)
 	for object := range objects {
-		isReplacedByUpgrade := scope == ScopeShard && (strings.HasPrefix(object, "trigger ") || strings.HasPrefix(object, "sequence "))
-		if recorded[object] != format1[object] && !isReplacedByUpgrade {
+		isReplacedByUpgrade := scope == ScopeShard && (strings.HasPrefix(object, "trigger ") || hasFormat1 && strings.HasPrefix(object, "sequence "))
+		if recorded[object] != present[object] && !isReplacedByUpgrade {
 			upgraded[object] = recorded[object]
 		}
 	}
