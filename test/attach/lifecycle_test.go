@@ -252,6 +252,8 @@ func TestAttach_RefusesWithTheRemedy(t *testing.T) {
 			"GRANT EXECUTE ON FUNCTION pg_replication_origin_drop TO mover"},
 		{"REVOKE EXECUTE ON FUNCTION pg_replication_origin_oid FROM mover", grantSQL, "cannot use replication origins in database "},
 		{"ALTER ROLE web PASSWORD 'other'", "ALTER ROLE web PASSWORD 'web-secret'", `role "web" cannot log in`},
+		{"ALTER SYSTEM SET timezone = 'Asia/Tokyo'", "ALTER SYSTEM RESET timezone", `setting timezone of the database: "Asia/Tokyo"`},
+		{"ALTER ROLE web SET datestyle = 'ISO, DMY'", "ALTER ROLE web RESET datestyle", "setting datestyle of role web"},
 		{"CREATE INDEX extra ON events (note)", "DROP INDEX extra", "make the schema the same on every shard"},
 		{"SELECT setval('events_id_seq', 1001)", "SELECT setval('events_id_seq', 200)", "can issue the same values as on another shard"},
 		{"CREATE PUBLICATION everything FOR ALL TABLES", "DROP PUBLICATION everything", "is FOR ALL TABLES"},

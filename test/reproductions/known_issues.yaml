@@ -45,11 +45,6 @@
       is_intermittent: true
     - script: late/restart-then-rename-repeats-generated-keys
       verdict: "expected count of duplicate ids 0,"
-- title: "Attached shards with different time zones"
-  failures:
-    - script: attached/settings-of-first-shard-replace-others
-      verdict: "expected January total after attach 150,"
-      is_intermittent: true
 - title: "Downstream consumers see extra deletes"
   failures:
     - script: attached/consumer-sees-delete-twice

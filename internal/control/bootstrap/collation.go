@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/jackc/pgx/v5"
@@ -10,7 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/drift"
 )
 
-// compareCollations returns a *refusal.Error unless all shards order text equally, which a merge of their rows assumes.
+// compareCollations returns a *refusal.Error unless the descriptions of shards are equal. A merge of their rows assumes one order of text.
 func compareCollations(shards []drift.Shard) error {
 	if differences := drift.CompareShards(shards, nil); len(differences) > 0 {
 		return &refusal.Error{Operation: "the layout", Problems: preflight.ConvertDifferences(differences)}
@@ -30,14 +31,18 @@ func (s *Session) checkManagedCollations(ctx context.Context, shards []string) e
 	return compareCollations(described)
 }
 
+// checkAttachedCollations also compares the settings that a router applies from one shard to all.
 func (a *attachment) checkAttachedCollations(ctx context.Context) error {
-	described := make([]drift.Shard, len(a.groups))
+	described, settings := make([]drift.Shard, len(a.groups)), make([]drift.Shard, len(a.groups))
 	err := a.runOnPrimaries(ctx, a.groups, func(conn *pgx.Conn, shardIndex int) (err error) {
-		described[shardIndex], err = drift.DescribeCollations(ctx, conn, a.groups[shardIndex].Name)
+		shard := a.groups[shardIndex].Name
+		if described[shardIndex], err = drift.DescribeCollations(ctx, conn, shard); err == nil {
+			settings[shardIndex], err = drift.DescribeFixedSettings(ctx, conn, shard, a.request.Servers.Roles)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return compareCollations(described)
+	return cmp.Or(compareCollations(described), compareCollations(settings))
 }

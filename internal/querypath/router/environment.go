@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
@@ -25,19 +26,14 @@ const (
 	environmentLifetime = time.Second
 )
 
-// fixedSettingNames has the settings that the router's decisions depend on. A pooled connection has the defaults of its
-// own login, which can be older or newer than the client's. So a session applies the values that it had at its start.
-var fixedSettingNames = strings.Fields(`role search_path timezone datestyle intervalstyle extra_float_digits array_nulls transform_null_equals
-	default_transaction_isolation default_transaction_read_only lock_timeout statement_timeout ` + idleInTransactionSetting)
-
-// environmentSQL ends with the values of fixedSettingNames.
+// environmentSQL ends with the values of catalog.FixedSettingNames.
 // current_schemas omits the schemas that the role may not use, as the resolution of names does.
 var environmentSQL = `SELECT (SELECT pg_catalog.string_agg(pg_catalog.quote_ident(name), ',')
 		FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) AS name), current_user,
 	pg_catalog.has_database_privilege(session_user, pg_catalog.current_database(), 'CONNECT'),
 	pg_catalog.current_setting('session_replication_role'), pg_catalog.current_setting('idle_session_timeout'),
 	coalesce(pg_catalog.current_setting('transaction_timeout', true), '0'),
-	pg_catalog.current_setting('` + strings.Join(fixedSettingNames, "'), pg_catalog.current_setting('") + "')"
+	pg_catalog.current_setting('` + strings.Join(catalog.FixedSettingNames, "'), pg_catalog.current_setting('") + "')"
 
 type environmentKey struct{ user, settingsSQL string }
 
@@ -49,7 +45,7 @@ type sessionSettings struct {
 	shards      *shardConnector
 
 	startupSettings []sqlroute.Setting
-	// defaults has the values of fixedSettingNames at the login, and defaultsSQL applies them.
+	// defaults has the values of catalog.FixedSettingNames at the login, and defaultsSQL applies them.
 	defaults    []sqlroute.Setting
 	defaultsSQL string
 	// reportedEnvironment is the one that the client's ParameterStatus values came from.
@@ -105,8 +101,8 @@ func (ss *sessionSettings) readEnvironment(resolved *txn.Environment, shard stri
 func parseEnvironment(resolved *txn.Environment, values []string) (err error) {
 	fixed := map[string]string{}
 	resolved.Values = nil
-	for index, name := range fixedSettingNames {
-		fixed[name] = values[len(values)-len(fixedSettingNames)+index]
+	for index, name := range catalog.FixedSettingNames {
+		fixed[name] = values[len(values)-len(catalog.FixedSettingNames)+index]
 		resolved.Values = append(resolved.Values, sqlroute.Setting{Name: name, Value: fixed[name]})
 	}
 	// A default of the role, the database or the server has the same effect as a SET.
