@@ -9,16 +9,6 @@
   failures:
     - script: limits/two-phase-commit-makes-deferred-constraints-immediate
       verdict: "expected total 30,"
-- title: "`USING` through a cast or an operator"
-  failures:
-    - script: limits/alter-type-using-cast-erases-values
-      verdict: "expected orders 1|10 2|10,"
-    - script: limits/alter-type-using-operator-erases-values
-      verdict: "expected orders 1|10 2|10,"
-- title: "A direct table rewrite during a cut"
-  failures:
-    - script: limits/direct-rewrite-after-check-of-cut-is-lost
-      verdict: "expected after the cut the amount 100,"
 - title: "Unequal column numbers"
   failures:
     - script: limits/jdbc-updates-wrong-column-on-attached-shards
@@ -43,8 +33,6 @@
     - script: limits/other-router-misses-new-trigger
       verdict: "expected in attempt"
       is_intermittent: true
-    - script: late/restart-then-rename-repeats-generated-keys
-      verdict: "expected count of duplicate ids 0,"
 - title: "Downstream consumers see extra deletes"
   failures:
     - script: attached/consumer-sees-delete-twice

@@ -62,7 +62,11 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 	}
 	// DDL can change rows without a trace in the log, so it voids the verification even if it was undone.
 	owners, followers := shardMap.ListOwnersAndFollowers(batch.Ranges, false)
-	versions, err := d.readCatalogVersions(ctx, shardMap, slices.Concat(owners, followers))
+	cluster, err := d.guardCut(ctx, d, shardMap, owners)
+	var versions []int32
+	if err == nil {
+		versions, err = d.readCatalogVersions(ctx, shardMap, slices.Concat(owners, followers))
+	}
 	if err != nil {
 		d.cuts.recordFailure(move, batch, err)
 		return d.failOnDrift(ctx, shardMap, err)
@@ -74,7 +78,7 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 		d.cuts.recordFailure(move, batch, err)
 		return d.failOnDrift(ctx, shardMap, err)
 	}
-	return d.runCut(ctx, d, shardMap, batch)
+	return d.runCut(ctx, cluster, shardMap, batch)
 }
 
 // runRollbackCut refuses to leave a new shard whose schema has changed, since the
@@ -96,7 +100,11 @@ func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map) err
 	}
 	if !shardMap.Move.Request.SkipVerification {
 		owners, followers := shardMap.ListOwnersAndFollowers(batch.Ranges, true)
-		versions, err := d.readCatalogVersions(ctx, shardMap, owners)
+		var versions []int32
+		var err error
+		if cluster, err = d.guardCut(ctx, cluster, shardMap, owners); err == nil {
+			versions, err = d.readCatalogVersions(ctx, shardMap, owners)
+		}
 		if err == nil {
 			err = d.checkRecords(ctx, shardMap, versions)
 		}

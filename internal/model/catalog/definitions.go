@@ -12,6 +12,26 @@ type Definitions struct {
 	CompositeFields map[string][]string `json:"composite_fields"`
 	// TimeDomains has the unqualified names of the domains over date and time types.
 	TimeDomains []string `json:"time_domains"`
+	// TypeCode has an element for each operator and cast of ImplicitCode.
+	TypeCode []TypeCode `json:"type_code"`
+}
+
+// The values of TypeCode.CastContext for a cast that needs no syntax.
+const (
+	CastAssignment = "a"
+	CastImplicit   = "i"
+)
+
+// TypeCode says which SQL can call an operator or a cast.
+type TypeCode struct {
+	// Kind and Name are those of the ImplicitCode.
+	Kind string `json:"kind"`
+	Name string `json:"name"`
+	// CastContext is pg_cast.castcontext, or empty for an operator.
+	CastContext string `json:"cast_context"`
+	// TypeSources has the unqualified names of the types, relations and functions through which SQL can get an operand's type.
+	// It is nil if SQL needs none of them.
+	TypeSources []string `json:"type_sources"`
 }
 
 // Override is an operator = on a key type, or a type with a key type's name, that PostgreSQL can select instead of the built-in one.

@@ -45,9 +45,7 @@ func CheckStatement(shardMap *shardmap.Map, statement *sqlroute.DDL) error {
 // ExecuteStatement runs statement on every shard and returns its command tag.
 func (m *Migration) ExecuteStatement(ctx context.Context, client Client, statement *sqlroute.DDL) (tag string, err error) {
 	m.computedColumns = append(m.computedColumns, statement.ListComputedColumns()...)
-	for _, name := range statement.ListRestartedNames() {
-		m.restarts = append(m.restarts, sequenceRestart{tableName: statement.Table, name: name})
-	}
+	restartsSequence := statement.RestartsSequence()
 	completeShards, incompleteSQL := m.shards, ""
 	if isCopying(m.shardMap) {
 		completeShards = m.shardMap.Current.Shards
@@ -56,10 +54,18 @@ func (m *Migration) ExecuteStatement(ctx context.Context, client Client, stateme
 		}
 	}
 	err = m.runStep(ctx, client, func() error {
-		err := client.RunOnShards(completeShards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
-			result, err := conn.PgConn().ExecParams(ctx, statement.SQL, nil, nil, nil, nil).Close()
-			if shardIndex == 0 {
-				tag = result.String()
+		err := client.RunOnShards(completeShards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) (err error) {
+			execute := func() error {
+				result, err := conn.PgConn().ExecParams(ctx, statement.SQL, nil, nil, nil, nil).Close()
+				if shardIndex == 0 {
+					tag = result.String()
+				}
+				return err
+			}
+			if restartsSequence && shardIndex == 0 {
+				err = m.recordRestarts(ctx, conn, execute)
+			} else {
+				err = execute()
 			}
 			if err == nil {
 				_, err = conn.Exec(ctx, "SET LOCAL "+dirtySetting+" = on")

@@ -59,19 +59,9 @@ func (d *difference) hasReplacedSequence(earlier, table *catalog.Table, columnNa
 	return isPresent && before.SequenceOID != d.next.shards[0].byName[table.FormatName()].Columns[columnName].SequenceOID
 }
 
-// sequenceRestart names an identity column of tableName, or a sequence if tableName is empty.
-type sequenceRestart struct{ tableName, name string }
-
-// hasRestartedSequence reports whether a statement can have restarted the sequence of the column of table called columnName.
+// hasRestartedSequence reports whether a statement has restarted the sequence of the column of table called columnName.
 func (m *Migration) hasRestartedSequence(d *difference, table *catalog.Table, columnName string) bool {
-	present := d.next.shards[0]
-	sequenceName := ""
-	if found := present.byOID[present.byName[table.FormatName()].Columns[columnName].SequenceOID]; found != nil {
-		parts, _ := catalog.ParseQualifiedName(found.Name) // The query has quoted both parts.
-		sequenceName = parts[1]
-	}
-	return slices.Contains(m.restarts, sequenceRestart{name: sequenceName}) ||
-		slices.Contains(m.restarts, sequenceRestart{tableName: table.GetRootName(), name: columnName})
+	return slices.Contains(m.restartedOIDs, d.next.shards[0].byName[table.FormatName()].Columns[columnName].SequenceOID)
 }
 
 // checkGeneratedKeys refuses a new or rewritten generated key that existing rows on two shards violate.

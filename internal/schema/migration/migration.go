@@ -63,8 +63,8 @@ type Migration struct {
 	hasWaitedForLock bool
 	// computedColumns has the results of sqlroute.DDL.ListComputedColumns for all statements so far.
 	computedColumns []string
-	// restarts has those of all statements so far. The inventories do not show them.
-	restarts []sequenceRestart
+	// restartedOIDs has the first shard's sequences that any statement so far has restarted. The inventories do not show that.
+	restartedOIDs []uint32
 }
 
 // ErrAborted means that the migration lost its record in the map, so that its transaction must roll back.

@@ -49,7 +49,7 @@ func (m *Migration) synchronizeState(client Client, isFinal bool) error {
 		if err != nil {
 			return err
 		}
-		if !next.isEqual(m.getState()) || len(m.restarts) > 0 {
+		if !next.isEqual(m.getState()) || len(m.restartedOIDs) > 0 {
 			if scripts, err = m.completeState(client, next); err != nil {
 				return err
 			}

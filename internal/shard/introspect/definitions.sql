@@ -61,7 +61,8 @@ SELECT json_build_object(
                 SELECT extname FROM pg_depend JOIN pg_extension ON pg_extension.oid = refobjid
                 WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e'),
             'body', concat_ws(E'\n', pg_get_expr(proargdefaults, 0), prosrc, pg_get_function_sqlbody(pg_proc.oid), (
-                SELECT format('%s() %s()', aggtransfn, aggfinalfn) FROM pg_aggregate WHERE aggfnoid = pg_proc.oid)),
+                SELECT array_to_string(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn], '() ') || '()'
+                FROM pg_aggregate WHERE aggfnoid = pg_proc.oid)),
             'argument_count', pronargs,
             'is_aggregate', prokind IN ('a', 'w'),
             'returns_set', proretset,
@@ -90,6 +91,28 @@ SELECT json_build_object(
             ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = pg_class.oid AND NOT attisdropped ORDER BY attnum))
         FROM pg_class JOIN application_schema ON application_schema.oid = relnamespace WHERE relkind = 'c'),
     'time_domains', (SELECT json_agg(typname ORDER BY typname) FROM pg_type WHERE oid >= 16384 AND typcategory = 'D'),
+    'type_code', (
+        SELECT json_agg(json_build_object('kind', kind, 'name', name, 'cast_context', cast_context, 'type_sources', (
+            WITH RECURSIVE source (class_oid, object_oid) AS (
+                SELECT tableoid, oid FROM pg_type WHERE type_oid >= 16384 AND type_oid IN (oid, typarray)
+                UNION
+                SELECT dependent.* FROM source JOIN pg_depend ON (refclassid, refobjid) = (class_oid, object_oid),
+                    LATERAL (SELECT classid, objid WHERE class_oid = 'pg_type'::regclass OR classid = 'pg_type'::regclass) AS dependent)
+            SELECT array_agg(DISTINCT source_name ORDER BY source_name) FROM source, LATERAL (
+                SELECT typname FROM pg_type WHERE (tableoid, oid) = (class_oid, object_oid)
+                UNION ALL SELECT proname FROM pg_proc WHERE (tableoid, oid) = (class_oid, object_oid)) AS named (source_name))
+        ) ORDER BY kind, name, cast_context, type_oid::regtype::text COLLATE "C")
+        FROM (
+            -- An untyped constant can be the operand, unless a built-in operator has the same name.
+            SELECT 'operator', oprname, tableoid, oid, '', CASE WHEN oprname IN (SELECT oprname FROM pg_operator WHERE oid < 16384)
+                THEN CASE WHEN oprleft >= 16384 THEN oprleft ELSE oprright END END
+            FROM pg_operator
+            UNION ALL
+            SELECT 'cast function', proname, pg_cast.tableoid, pg_cast.oid, castcontext::text,
+                CASE WHEN castsource >= 16384 THEN castsource ELSE casttarget END
+            FROM pg_cast JOIN pg_proc ON pg_proc.oid = castfunc
+        ) AS object (kind, name, code_class_oid, code_oid, cast_context, type_oid)
+        WHERE code_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (code_class_oid, code_oid, 'e'))),
     'foreign_key_actions', (
         SELECT json_agg(json_build_object('referenced_table', parent.formatted_name, 'cause', cause, 'table', child.formatted_name,
             'event', CASE action WHEN 'c' THEN cause ELSE 'UPDATE' END) ORDER BY child.formatted_name, conname, cause)

@@ -55,6 +55,7 @@ func (s *schema) addImplicitCode(definitions *catalog.Definitions) {
 	s.implicitCode, s.indivisibleTriggers = map[string][]CodeEffects{}, map[string][]indivisibleTrigger{}
 	codes := AnalyzeImplicitCode(s.tables, definitions)
 	s.indexEffects(definitions, codes)
+	s.addTypeCode(definitions, codes)
 	s.addGeneratedKeys()
 	s.addCascades(rootNames)
 	for _, code := range codes {

@@ -104,6 +104,7 @@ func (p *Plan) analyzeDDL(statement *pg.Node, isAdditive bool, searchPath Search
 			p.DDL.RetypedColumns = append(p.DDL.RetypedColumns, command.Name)
 		}
 		p.DDL.inspectCalls(p.schema, listRowExpressions(command))
+		p.DDL.inspectTypeCode(p.schema, command)
 		p.DDL.NonAdditivePart = cmp.Or(p.DDL.NonAdditivePart, p.schema.findNonAdditivePart(command))
 	}
 	if statement.GetDropStmt().GetConcurrent() {
@@ -133,6 +134,8 @@ func listRowExpressions(command *pg.AlterTableCmd) []*pg.Node {
 	return expressions
 }
 
+const fillByUpdateHint = "add a column without that expression, and fill it by UPDATE"
+
 // inspectCalls applies the rules for a query's functions to expressions, of which the catalogs may keep no trace.
 func (d *DDL) inspectCalls(tables *schema, expressions []*pg.Node) {
 	a := &analyzer{schema: tables}
@@ -157,7 +160,7 @@ func (d *DDL) inspectCalls(tables *schema, expressions []*pg.Node) {
 		return true
 	}, expressions...)
 	if a.err != nil && d.Refusal == nil {
-		d.Refusal = newRefusal("add a column without that expression, and fill it by UPDATE", "%s", a.err.Message)
+		d.Refusal = newRefusal(fillByUpdateHint, "%s", a.err.Message)
 	}
 }
 

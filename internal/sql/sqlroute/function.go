@@ -94,6 +94,11 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 			combined.refusalCause = "is in language " + function.Language + compiledFunctionCause
 		}
 	}
+	s.propagateCalls(functions)
+}
+
+// propagateCalls gives each of functions the properties of those that it reaches.
+func (s *schema) propagateCalls(functions []catalog.Function) {
 	for isChanged := true; isChanged; {
 		isChanged = false
 		for _, function := range functions {

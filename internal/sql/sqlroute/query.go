@@ -88,6 +88,7 @@ func (r *tableReference) findConstraint(column string) constraint {
 // analyzeQuery fills the plan of a statement for which isQuery is true.
 func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	a, top := runAnalyzer(statement, p.schema, searchPath)
+	a.inspectTypeCode(p.SQL)
 	if a.finishEffects(); a.err != nil {
 		return a.err
 	}

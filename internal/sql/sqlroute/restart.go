@@ -7,24 +7,20 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// ListRestartedNames returns the unqualified names of the sequences and identity columns that the statement restarts.
-func (d *DDL) ListRestartedNames() (names []string) {
+// RestartsSequence reports whether the statement restarts a sequence or an identity column.
+func (d *DDL) RestartsSequence() bool {
 	if !strings.Contains(strings.ToLower(d.SQL), "restart") {
-		return nil
+		return false
 	}
 	statement, err := parseStatement(d.SQL)
 	if err != nil {
-		return nil
+		return false
 	}
 	isRestart := func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "restart" }
-	if alteration := statement.GetAlterSeqStmt(); slices.ContainsFunc(alteration.GetOptions(), isRestart) {
-		return []string{alteration.Sequence.Relname}
-	}
-	for _, node := range statement.GetAlterTableStmt().GetCmds() {
+	restartsIdentity := func(node *pg.Node) bool {
 		command := node.GetAlterTableCmd()
-		if command.Subtype == pg.AlterTableType_AT_SetIdentity && slices.ContainsFunc(command.Def.GetList().GetItems(), isRestart) {
-			names = append(names, command.Name)
-		}
+		return command.Subtype == pg.AlterTableType_AT_SetIdentity && slices.ContainsFunc(command.Def.GetList().GetItems(), isRestart)
 	}
-	return names
+	return statement.GetTruncateStmt().GetRestartSeqs() || slices.ContainsFunc(statement.GetAlterSeqStmt().GetOptions(), isRestart) ||
+		slices.ContainsFunc(statement.GetAlterTableStmt().GetCmds(), restartsIdentity)
 }

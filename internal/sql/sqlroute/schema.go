@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -64,6 +65,7 @@ type schema struct {
 	referencingColumns  map[tableColumn][]tableColumn
 	locators            map[*catalog.Table][]locator
 	overrides           []catalog.Override
+	typeCode            []typeCode
 	effects             effectIndex
 	plans               planCache
 }
@@ -97,6 +99,7 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 		if policies := s.relations[tableName{relation.Schema, relation.Name}].policies; policies != nil {
 			policies.effects = scanCode(relation.PolicySQL)
 			s.scanHiddenSQL(policies, relation.PolicySQL, nil)
+			policies.refusalCause = cmp.Or(policies.refusalCause, s.findTypeCode(contextQuery, relation.PolicySQL, relation.Name))
 			policies.addEffectsOfCalls()
 		}
 	}
