@@ -105,6 +105,7 @@ func runAuditInSandbox(t *testing.T) {
 	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := faults.CheckSandboxSupport(ctx); err != nil {
+		require.Empty(t, os.Getenv("CI"), err)
 		t.Skip(err)
 	}
 	program, err := os.Executable()

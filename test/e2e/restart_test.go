@@ -56,7 +56,18 @@ func (f *fixture) listSlots() (slots []string) {
 
 // This test is not parallel: a transfer can wait for two switchovers, which stay within 2 s only while cores are free.
 func TestRestart_OfEverythingInTheMiddleOfAMove(t *testing.T) {
-	f := createFixture(t, oldShardCount, workload.ShapeNarrow, workload.AccountSchema)
+	testRestartDuringMove(createFixture(t, oldShardCount, workload.ShapeNarrow, workload.AccountSchema))
+}
+
+// The limit of 2 s is an expected failure in some runs of this test, which competes with the other clusters for the cores.
+func TestRestart_OfEverythingBesideOtherClusters(t *testing.T) {
+	f := startFixture(t, oldShardCount, workload.ShapeNarrow, workload.AccountSchema)
+	f.expectsSlowWrites = true
+	testRestartDuringMove(f)
+}
+
+func testRestartDuringMove(f *fixture) {
+	t := f.t
 	require.NoError(t, workload.SeedAccounts(f.ctx, f.getClusterStatus().Routers[0].DSN))
 	load := testLoad
 	load.DSNs, load.ValidatesConnections, load.TransferRate = f.listFailoverDSNs(), true, 40

@@ -30,14 +30,15 @@ func (m *schedulingDelayMeter) getTotal() time.Duration {
 // GetTime reads the clock of Event and Probe.
 func GetTime() history.Time { return history.GetTime() }
 
-// CheckTimeLimits describes each probe that waited longer than its limit plus its SchedulingDelay.
+// CheckTimeLimits describes each probe that waited longer than its limit.
 //
 // The limit is tempcluster.WriteWaitLimit, also between two faults. That of a probe whose shard lost its primary is
-// CrashLimit or SilenceLimit from that moment. None applies during a fault without a class, or to the clients of a failed router.
+// CrashLimit or SilenceLimit from that moment, plus its SchedulingDelay.
+// None applies during a fault without a class, or to the clients of a failed router.
 func CheckTimeLimits(events []Event, probes []Probe) (violations []string) {
 	for _, probe := range probes {
 		deadline, cause := findDeadline(events, probe)
-		if excess := time.Duration(probe.EndTime-deadline) - probe.SchedulingDelay; excess > 0 {
+		if excess := time.Duration(probe.EndTime-deadline); excess > 0 {
 			violations = append(violations, fmt.Sprintf("the %s through %s at %s waited %s (scheduling delay %s), %s too long, during %s",
 				probe.Kind, probe.Router, history.FormatTime(probe.StartTime), time.Duration(probe.EndTime-probe.StartTime).Round(time.Millisecond),
 				probe.SchedulingDelay.Round(time.Millisecond), excess.Round(time.Millisecond), cause))
@@ -50,7 +51,7 @@ func CheckTimeLimits(events []Event, probes []Probe) (violations []string) {
 func findDeadline(events []Event, probe Probe) (deadline history.Time, cause string) {
 	deadline, cause = probe.StartTime+int64(tempcluster.WriteWaitLimit), "no fault"
 	for _, event := range events {
-		if event.EndTime < probe.StartTime || event.StartTime > min(probe.EndTime, deadline+int64(probe.SchedulingDelay)) {
+		if event.EndTime < probe.StartTime || event.StartTime > min(probe.EndTime, deadline) {
 			continue
 		}
 		cause = strings.TrimSpace(event.Kind + " " + event.Target)
@@ -59,9 +60,9 @@ func findDeadline(events []Event, probe Probe) (deadline history.Time, cause str
 		case event.IsOverlapping || event.Class == "" || event.Target == probe.Router:
 			deadline = event.EndTime + int64(tempcluster.WriteWaitLimit)
 		case hasFailedShard && event.Class == ClassPrimaryCrash:
-			deadline = startTime + int64(CrashLimit)
+			deadline = startTime + int64(CrashLimit+probe.SchedulingDelay)
 		case hasFailedShard:
-			deadline = startTime + int64(SilenceLimit)
+			deadline = startTime + int64(SilenceLimit+probe.SchedulingDelay)
 		}
 	}
 	return deadline, cause

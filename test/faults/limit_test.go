@@ -32,6 +32,11 @@ func TestCheckTimeLimits(t *testing.T) {
 	}
 }
 
+func TestCheckTimeLimits_CountsTheSchedulingDelayOutsideAFailover(t *testing.T) {
+	probe := faults.Probe{Router: "router0", EndTime: int64(2*time.Second) + 1, SchedulingDelay: time.Second}
+	require.Len(t, faults.CheckTimeLimits(nil, []faults.Probe{probe}), 1)
+}
+
 func (f *fixture) isolateHost(host string) (heal func()) {
 	return f.requireFault(f.Partition(faults.Link{From: []string{host}, To: f.ListOtherNodes(host)}))
 }

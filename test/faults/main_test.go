@@ -57,6 +57,7 @@ func runInSandbox(t *testing.T, test func()) {
 		return
 	}
 	if errUnsupported != nil {
+		require.Empty(t, os.Getenv("CI"), errUnsupported)
 		t.Skip(errUnsupported)
 	}
 	t.Parallel()

@@ -82,6 +82,7 @@ func BuildRelease(t *testing.T, release string) string {
 	defer buildMutex.Unlock()
 	path, err := buildCommit(t.Context(), releaseCommits[release])
 	if errors.Is(err, errCommitMissing) {
+		require.Empty(t, os.Getenv("CI"), err)
 		t.Skipf("release %s cannot be built; run the test in a complete clone: %v", release, err)
 	}
 	require.NoError(t, err)
