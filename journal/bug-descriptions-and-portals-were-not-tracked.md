@@ -14,8 +14,10 @@ Found by an independent tester (a model).
 
 Pinning a cursor's connection was rejected. asyncpg's `fetchrow` leaves a suspended portal, so its plain reads would cause two-phase commits and lock timeouts.
 
-**Not fixed:** a portal that locks rows or calls `nextval` takes its snapshot at its first `Execute`.
-Attached shards, and those that an earlier version created, can still number their columns differently. Translating the numbers would miss the clients' catalog queries.
+A portal that locks rows or calls `nextval` was at first exempt, and so had the snapshot of its first `Execute`. Its first row is now fetched in the same way, which locks that row early, as `DECLARE` does.
+`ROLLBACK TO` closes a locking portal of its savepoint, whose stored rows are no longer locked (`*-portal-takes-snapshot-at-first-execute`, `TestRun_PortalWithEffectsHasSnapshotOfBind`).
+
+**Not fixed:** attached shards, and those that an earlier version created, can still number their columns differently. Translating the numbers would miss the clients' catalog queries.
 
 **Cost:** one round trip for each named statement that is prepared and bound together, and for a portal that is bound ahead. Not measured.
 

@@ -21,3 +21,5 @@ Keeping both connections was rejected, because transactions that each wait for a
 
 `COMMIT AND CHAIN` lost a `SET TRANSACTION READ ONLY` that followed a write, because only the shards had that mode. The next transaction now starts with it
 (`chained-transaction-loses-read-only`).
+That fix also kept the mode of an open savepoint after `ROLLBACK AND CHAIN`, as a further tester (a model) found. A rollback now discards the savepoints' commands first
+(`rollback-and-chain-keeps-read-only-of-savepoint`, `TestRun_ChainKeepsTheAccessModeOfPostgreSQL`).

@@ -9,7 +9,7 @@ Found by an independent tester (a model).
 | A deadlock between an advisory lock and a row lock, or in a cursor's second fetch, never ended | The lock monitor watched only a write's first round trip | It watches every batch of a session that has other connections |
 | After a router's crash, the next holder of `pg_advisory_xact_lock` read rows from before the previous holder's commit | The lock's connection closed while a part was still committing or prepared | Each statement takes a mirror of the transaction's locks on its own shard, which lasts as long as that part |
 
-Session-level locks are not mirrored: one that is released and taken again inside a transaction would deadlock with its own mirror. Nor are more than the latest 16 locks.
+Session-level locks are mirrored [only by the commit](bug-session-advisory-lock-ended-before-commit.md). At most the latest 16 locks are.
 
 A lock timeout for holders of advisory locks was rejected, because migration tools hold one while they wait long for tables. The monitor ends only real cycles.
 

@@ -62,15 +62,8 @@
   failures:
     - script: limits/join-locks-reference-row-on-one-shard
       verdict: "expected SQLSTATE 55P03 for the second lock,"
-    - script: limits/session-advisory-lock-ends-before-commit-in-router-crash
-      verdict: "expected under one advisory lock the second read to return 0,"
-      is_intermittent: true
 - title: "Late snapshots"
   failures:
-    - script: limits/locking-portal-takes-snapshot-at-first-execute
-      verdict: "expected the portal's row count 2,"
-    - script: limits/nextval-portal-takes-snapshot-at-first-execute
-      verdict: "expected the portal's row count 2,"
     - script: limits/repeatable-read-takes-no-snapshot-without-table
       verdict: "expected balance 10,"
 - title: "Each shard's own time or transaction ID"
@@ -101,8 +94,6 @@
       verdict: "expected the rows 7|1,"
     - script: gathered/upsert-on-dated-key-reports-false-violation
       verdict: "expected updated row 1|1,"
-    - script: late/rollback-and-chain-keeps-read-only-of-savepoint
-      verdict: "expected the inserted customer_id 1,"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts

@@ -202,5 +202,5 @@ func (a *advisoryLocks) dropAdvisoryLocks() {
 
 func (a *advisoryLocks) releaseHolder() {
 	a.lockHolder.releaseConnection()
-	a.lockHolder, a.shards.advisoryLockShard, a.heldKeys = nil, "", nil
+	a.lockHolder, a.shards.advisoryLockShard, a.heldKeys, a.shards.sessionMirrorKeys = nil, "", nil, nil
 }

@@ -1,15 +1,21 @@
 package router
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
 // The connection of the advisory locks closes with a router that crashes, while the holder's commit can continue or stay
 // prepared. So a statement under a transaction-level lock first takes a mirror of it on its own shard. That ends with the
 // shard's part of the transaction, and the next holder's statements wait for it.
+//
+// A session-level lock can be released inside a transaction, which its mirror could not. So a statement under such a lock only
+// waits for an earlier holder's mirror. The commit takes the mirror, in a round trip that precedes any that can commit.
 
 const (
 	// maxMirroredLockCount bounds the work of a statement. The latest locks are mirrored.
@@ -30,6 +36,58 @@ func (a *advisoryLocks) recordHeldLocks(keysText string, isTransactionScope bool
 		}
 	}
 	a.heldKeys, tx.mirrorKeys = heldKeys, slices.DeleteFunc(tx.mirrorKeys, func(key string) bool { return !heldKeys[key] })
+	a.recordSessionLocks()
+}
+
+// recordSessionLocks updates shardConnector.sessionMirrorKeys from heldKeys.
+func (a *advisoryLocks) recordSessionLocks() {
+	unlistedKeys := maps.Clone(a.heldKeys)
+	keys := slices.DeleteFunc(a.shards.sessionMirrorKeys, func(key string) bool { return !a.heldKeys[key] })
+	for _, key := range keys {
+		delete(unlistedKeys, key)
+	}
+	if a.lockHolder != nil && a.lockHolder.connection.GetStatus() != pool.StatusIdle {
+		for _, key := range a.transaction.mirrorKeys {
+			delete(unlistedKeys, key)
+		}
+	}
+	a.shards.sessionMirrorKeys = slices.AppendSeq(keys, maps.Keys(unlistedKeys))
+}
+
+// formatMirrorKeys returns the parameter of lockMirrorsSQL.
+func formatMirrorKeys(keys []string) string {
+	return "{" + strings.Join(keys[max(0, len(keys)-maxMirroredLockCount):], ",") + "}"
+}
+
+// queueMirrorWait precedes every other step of a statement on p, so that the transaction's snapshot follows the wait.
+func (p *participant) queueMirrorWait() {
+	keys := p.shards.sessionMirrorKeys
+	switch {
+	case len(keys) == 0:
+	case p.isPinned():
+		p.queueSavepointWait(keys)
+	default:
+		p.queueCommand(beginInternalWriteSQL)
+		p.queueTextStep(lockMirrorsSQL, formatMirrorKeys(keys))
+		p.queueCommand("COMMIT")
+	}
+}
+
+// queueSavepointWait takes and releases the mirrors of keys inside a transaction.
+func (p *participant) queueSavepointWait(keys []string) {
+	p.queueCommand(createSavepointSQL)
+	p.queueTextStep(lockMirrorsSQL, formatMirrorKeys(keys))
+	p.queueCommand(undoSavepointSQL)
+	p.queueCommand(releaseSavepointSQL)
+}
+
+// lockSessionMirrors precedes the commit of the pinned participants.
+func (c *shardConnector) lockSessionMirrors() error {
+	if len(c.sessionMirrorKeys) == 0 {
+		return nil
+	}
+	keys := sqltext.QuoteLiteral(formatMirrorKeys(c.sessionMirrorKeys))
+	return c.transaction.RunOnPinned(pinnedShards{}, strings.Replace(lockMirrorsSQL, "$1", keys, 1))
 }
 
 // queueLockMirrors precedes every step of a statement on p that reads a table.
@@ -37,13 +95,9 @@ func (tx *transaction) queueLockMirrors(p *participant) {
 	if len(tx.mirrorKeys) == 0 {
 		return
 	}
-	// The connection of a cursor must not block the transaction's own statements.
-	if p.mode == txn.ModeCursor {
-		p.queueCommand(createSavepointSQL)
-	}
-	p.queueTextStep(lockMirrorsSQL, "{"+strings.Join(tx.mirrorKeys[max(0, len(tx.mirrorKeys)-maxMirroredLockCount):], ",")+"}")
-	if p.mode == txn.ModeCursor {
-		p.queueCommand(undoSavepointSQL)
-		p.queueCommand(releaseSavepointSQL)
+	if p.mode == txn.ModeCursor { // The connection of a cursor must not block the transaction's own statements.
+		p.queueSavepointWait(tx.mirrorKeys)
+	} else {
+		p.queueTextStep(lockMirrorsSQL, formatMirrorKeys(tx.mirrorKeys))
 	}
 }

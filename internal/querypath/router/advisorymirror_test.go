@@ -41,3 +41,30 @@ func TestRun_AdvisoryLockOutlastsItsConnection(t *testing.T) {
 	require.NoError(t, <-read)
 	require.Equal(t, 1, total)
 }
+
+func TestRun_SessionAdvisoryLockOutlastsItsConnection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 0, router.Options{})
+	first, second, customerID := c.openConnection(), c.openConnection(), c.findCustomer(1)
+	executeSQL(t, first, "INSERT INTO items (id, customer_id, tenant_id) VALUES (1, $1, 1)", customerID)
+	shards := c.view.GetState().Map.Current.Shards
+
+	// A lock that is released inside a transaction does not block its next holder.
+	executeSQL(t, first, "BEGIN; SELECT pg_advisory_lock(7);"+formatAddition(customerID, 0)+"SELECT pg_advisory_unlock(7)")
+	executeSQL(t, second, "SELECT pg_advisory_lock(7); TABLE items; SELECT pg_advisory_unlock(7)")
+	executeSQL(t, first, "SELECT pg_advisory_lock(7); COMMIT")
+
+	c.setShardStandbyNames(shards[1], "missing")
+	write := executeAsync(t, first, formatAddition(customerID, 1))
+	c.waitForBackend(shards[1], "wait_event = 'SyncRep' AND query = 'COMMIT'")
+	executeSQL(t, c.admins[shards[0]], "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND objid = 7")
+	executeSQL(t, second, "SELECT pg_advisory_lock(7)")
+	executeSQL(t, second, "BEGIN ISOLATION LEVEL REPEATABLE READ")
+	var total int
+	read := startAsync(func() error { return second.QueryRow(t.Context(), readSQL, 1, customerID, 1).Scan(&total) })
+	requireHeld(t, read)
+	c.setShardStandbyNames(shards[1], "")
+	require.NoError(t, <-write)
+	require.NoError(t, <-read)
+	require.Equal(t, 1, total)
+}

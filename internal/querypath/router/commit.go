@@ -77,7 +77,11 @@ func (c *commitCoordinator) commitPinned() error {
 		return errBlockedCut
 	case !tx.canContinue():
 		return errTransactionLost
-	case len(tx.Pinned) == 1:
+	}
+	if err := c.shards.lockSessionMirrors(); err != nil {
+		return err
+	}
+	if len(tx.Pinned) == 1 {
 		return tx.Pinned[0].commitTransaction(c.client)
 	}
 	return c.commitAcrossShards()

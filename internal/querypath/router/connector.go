@@ -23,6 +23,8 @@ type shardConnector struct {
 	preferredShard string
 	// advisoryLockShard is the shard of advisoryLocks.lockHolder, or empty.
 	advisoryLockShard string
+	// sessionMirrorKeys has the session-level advisory locks, oldest first; see advisorymirror.go.
+	sessionMirrorKeys []string
 	// onResultTypeChange is called when a shard reports that the result type of the running statement has changed.
 	onResultTypeChange func()
 }

@@ -87,11 +87,13 @@ func (d *dispatcher) executeInRouter(e *execution) (tag string, err error) {
 	case sqlroute.KindRelease:
 		err = d.transaction.ReleaseSavepoint(pinnedShards{}, plan)
 		d.cursors.limitDepth(d.transaction.CountSavepoints())
+		d.executor.portals.limitDepth(d.transaction.CountSavepoints())
 		d.advisoryLocks.releaseSavepoints()
 	case sqlroute.KindRollbackTo:
 		err = d.transaction.RollBackToSavepoint(pinnedShards{}, plan, d.transaction.countRetainedParticipants())
 		if err == nil {
 			d.cursors.closeFromDepth(d.transaction.CountSavepoints())
+			d.executor.portals.closeUnlockedPortals(d.transaction.CountSavepoints())
 			d.advisoryLocks.rollBackLocks()
 		}
 	case sqlroute.KindSet:

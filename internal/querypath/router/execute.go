@@ -123,6 +123,9 @@ func (x *executor) finishRouting(e *execution) error {
 	if canDisableSynchronousCommit(e.portal.statement.plan.GetEffects()) {
 		e.deferCommit() // A commit at Sync would run deferred triggers after postgres.CommitGuard.
 	}
+	if len(x.shards.sessionMirrorKeys) > 0 && e.getKind() == sqlroute.KindWrite && len(e.route.Targets) == 1 {
+		e.deferCommit() // lockSessionMirrors must precede the commit.
+	}
 	if e.route.ReportsCommits && e.getKind().NeedsWriteAssertion() && len(e.route.Targets) == 1 {
 		observed := x.router.commitDigests.getDigest(e.route.Targets[0].Shard)
 		e.lookups.expectedDigest = observed.digest

@@ -55,7 +55,7 @@ func (s *session) handleParse(body []byte) error {
 func (s *session) handleBind(body []byte) error {
 	bound := &s.portals.unnamed
 	if len(body) > 0 && body[0] != 0 {
-		bound = &portal{}
+		bound = &portal{savepointDepth: s.transaction.CountSavepoints()}
 	}
 	s.portals.closePortal(bound)
 	if pgwire.IsAllocated(body) {
@@ -171,7 +171,7 @@ func (s *session) handleExecute(body []byte) error {
 }
 
 func (s *session) executePortal(executed *portal, rowLimit int, needsDescription bool) error {
-	if err := s.prefetchBeforeStatement(executed.statement.plan); err != nil {
+	if err := s.prefetchBeforeStatement(executed.statement.plan, executed); err != nil {
 		return err
 	}
 	s.execution = execution{

@@ -128,7 +128,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	e.participants = e.participantArray[:0]
 	var err error
 	switch {
-	case e.canJoinBatch(x.transaction):
+	case e.canJoinBatch(x.transaction) && len(x.shards.sessionMirrorKeys) == 0:
 		err = x.runPointRead(e)
 	case len(e.route.Targets) == 1:
 		err = x.runOnSingleShard(e)
@@ -156,11 +156,12 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	return nil
 }
 
-// queueBatch queues the client's statement between the steps of each feature. queuePrologue is first, because it opens
-// the transaction or the savepoint that undoes the others. queueEpilogue is last, because it can commit.
+// queueBatch queues the client's statement between the steps of each feature. queuePrologue precedes all that have an effect, because it opens
+// the transaction or the savepoint that undoes them. queueEpilogue is last, because it can commit.
 // No step may follow executeWriteCheck in an autocommit write; see loggedwrite.go.
 func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.Target) {
 	b.fenceArguments.encodeValues(e.shardMap.Epoch, &target.Destination)
+	p.queueMirrorWait()
 	b.queuePrologue(e, p, target)
 	p.watchOtherConnections(e, b.router.readClock())
 	b.transaction.queueLockMirrors(p)

@@ -14,6 +14,8 @@ type portal struct {
 	arguments pgwire.Arguments
 	bindBody  []byte
 	isStarted bool
+	// savepointDepth is the number of open savepoints that precede the Bind of a named portal.
+	savepointDepth int
 	// memory covers the arguments and the statement's texts, and replyMemory covers bufferedReply.
 	memory, replyMemory memory.Reservation
 

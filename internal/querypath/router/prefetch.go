@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
@@ -9,6 +10,7 @@ import (
 
 // A portal has the snapshot of its Bind, which reaches no shard. So if the client does not execute a read
 // before its next write or Sync, the router fetches the first row then, and keeps it for the first Execute.
+// Like DECLARE, that takes row locks and sequence values before the client asks for them.
 
 func (ps *portalSet) addPending(bound *portal) {
 	if count := len(ps.pending); count > 0 && (ps.pending[count-1].isStarted || ps.pending[count-1].statement == nil) {
@@ -21,8 +23,32 @@ func isPlainRead(plan *sqlroute.Plan) bool {
 	return (plan.Kind == sqlroute.KindRead || plan.Kind == sqlroute.KindAnyShard) && !plan.ChangesSettings() && !plan.ReadsSequence()
 }
 
-// prefetchBeforeStatement precedes each statement of the client.
-func (s *session) prefetchBeforeStatement(plan *sqlroute.Plan) error {
+// needsPrefetch reports whether the result of plan can depend on the snapshot of its Bind. A write has that of its Execute.
+func needsPrefetch(plan *sqlroute.Plan) bool {
+	return isPlainRead(plan) || plan.Kind == sqlroute.KindRead || plan.Kind == sqlroute.KindLockingRead ||
+		plan.Kind == sqlroute.KindAnyShard && plan.ReadsReferenceCopy() && !plan.ChangesSettings()
+}
+
+// limitDepth follows a RELEASE that leaves savepointDepth savepoints.
+func (ps *portalSet) limitDepth(savepointDepth int) {
+	for _, open := range ps.byName {
+		open.savepointDepth = min(open.savepointDepth, savepointDepth)
+	}
+}
+
+// closeUnlockedPortals follows a ROLLBACK TO that leaves savepointDepth savepoints. It closes the portals whose rows that has unlocked.
+func (ps *portalSet) closeUnlockedPortals(savepointDepth int) {
+	for name, open := range ps.byName {
+		if open.statement != nil && open.statement.plan.Kind == sqlroute.KindLockingRead && open.savepointDepth >= savepointDepth {
+			ps.closePortal(open)
+			delete(ps.byName, name)
+		}
+	}
+}
+
+// prefetchBeforeStatement precedes each statement of the client. executed is its portal, or nil in a simple query.
+func (s *session) prefetchBeforeStatement(plan *sqlroute.Plan, executed *portal) error {
+	s.portals.pending = slices.DeleteFunc(s.portals.pending, func(bound *portal) bool { return bound == executed })
 	if len(s.portals.pending) == 0 || isPlainRead(plan) || plan.Kind == sqlroute.KindCommit || plan.Kind == sqlroute.KindRollback {
 		return nil
 	}
@@ -33,7 +59,7 @@ func (s *session) prefetchPendingPortals() error {
 	pending := s.portals.pending
 	s.portals.pending = nil
 	for _, bound := range pending {
-		if bound.statement == nil || bound.isStarted || s.transaction.IsFailed || !isPlainRead(bound.statement.plan) {
+		if bound.statement == nil || bound.isStarted || s.transaction.IsFailed || !needsPrefetch(bound.statement.plan) {
 			continue
 		}
 		start := len(s.client.output)

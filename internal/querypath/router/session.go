@@ -203,7 +203,7 @@ func (s *session) handleQuery(body []byte) error {
 		if err != nil {
 			return err
 		}
-		if err := s.prefetchBeforeStatement(parsed.plan); err != nil {
+		if err := s.prefetchBeforeStatement(parsed.plan, nil); err != nil {
 			return err
 		}
 		s.execution = execution{

@@ -84,6 +84,7 @@ func (tc *transactionControl) endTransaction(plan *sqlroute.Plan) (string, error
 	tag := "COMMIT"
 	if plan.Kind == sqlroute.KindRollback || ended.IsFailed {
 		tag = "ROLLBACK"
+		ended.DiscardSavepoints()
 		tc.rollBackTransaction()
 	} else if err := tc.commitTransaction(); err != nil {
 		return "", err

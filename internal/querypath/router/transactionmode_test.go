@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,24 @@ func TestRun_TransactionModesFailAsInPostgreSQL(t *testing.T) {
 				_, expected := c.runScript(direct, scriptModes[0], script)
 				_, actual := c.runScript(routed, scriptModes[0], script)
 				require.Equal(t, postgres.GetSQLState(expected), postgres.GetSQLState(actual), "%s: %v", script, actual)
+			}
+		}
+	}
+}
+
+func TestRun_ChainKeepsTheAccessModeOfPostgreSQL(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 0, router.Options{})
+	routed, direct := c.openConnection(), c.connectTo(c.servers[0].Address)
+	const readOnly = "SET TRANSACTION READ ONLY"
+	for _, begin := range []string{"BEGIN", "BEGIN; DELETE FROM items WHERE customer_id = 1", "BEGIN READ ONLY"} {
+		for _, body := range [][]string{
+			{readOnly}, {"SAVEPOINT a", readOnly}, {readOnly, "SAVEPOINT a"}, {readOnly, "SAVEPOINT a", readOnly},
+			{"SAVEPOINT a", readOnly, "SAVEPOINT b"}, {"SAVEPOINT a", readOnly, "SELECT 1 / 0"}, {readOnly, "SAVEPOINT a", "SELECT 1 / 0"},
+		} {
+			for _, end := range []string{"ROLLBACK AND CHAIN", "COMMIT AND CHAIN"} {
+				statements := slices.Concat([]string{begin}, body, []string{end, "SHOW transaction_read_only", "ROLLBACK"})
+				require.Equal(t, runScript(t, direct, buildQueries(statements...)), runScript(t, routed, buildQueries(statements...)), statements)
 			}
 		}
 	}

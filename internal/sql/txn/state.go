@@ -113,6 +113,13 @@ func (tx *State[P]) CheckExplicit(commandName string) error {
 	return newError(codeNoActiveTransaction, "", "%s can only be used in transaction blocks", commandName)
 }
 
+// DiscardSavepoints removes the commands from the first open savepoint on, as a ROLLBACK does before AND CHAIN reads the modes.
+func (tx *State[P]) DiscardSavepoints() {
+	if index := slices.IndexFunc(tx.Commands, func(replayed Command) bool { return replayed.savepoint != nil }); index >= 0 {
+		tx.Commands = tx.Commands[:index]
+	}
+}
+
 // BeginChain makes an empty transaction the one that AND CHAIN begins after ended.
 func (tx *State[P]) BeginChain(ended *State[P]) {
 	tx.IsExplicit, tx.IsolationLevel, tx.IsReadOnly, tx.Opening = true, ended.IsolationLevel, ended.IsReadOnly, ended.Opening

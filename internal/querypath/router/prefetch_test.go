@@ -1,0 +1,52 @@
+package router_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/querypath/router"
+)
+
+func TestRun_PortalWithEffectsHasSnapshotOfBind(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1, router.Options{})
+	first, second := c.findCustomer(0), c.findCustomer(1)
+	const insertItemsSQL = "INSERT INTO items (id, customer_id, tenant_id) VALUES ($1, $2, 1), ($1 + 1, $3, 1)"
+	sync, condition := &pgproto3.Sync{}, fmt.Sprint("WHERE customer_id = ", first)
+	fetches := map[string]script{
+		"all rows":    {&pgproto3.Execute{Portal: "p"}, sync},
+		"row by row":  {&pgproto3.Execute{Portal: "p", MaxRows: 1}, &pgproto3.Execute{Portal: "p", MaxRows: 5}, sync},
+		"nested undo": slices.Concat(buildQueries("RELEASE a; SAVEPOINT b; ROLLBACK TO b"), script{&pgproto3.Execute{Portal: "p"}, sync}),
+		"undo":        slices.Concat(buildQueries("ROLLBACK TO a"), script{&pgproto3.Execute{Portal: "p", MaxRows: 1}, sync}),
+	}
+	for _, sql := range []string{
+		"SELECT id FROM items " + condition + " ORDER BY id FOR UPDATE", "SELECT id FROM items ORDER BY id FOR SHARE",
+		"SELECT id FROM items ORDER BY id DESC LIMIT 3 FOR UPDATE SKIP LOCKED",
+		"SELECT id, nextval('tickets') > 0 FROM items " + condition + " ORDER BY id",
+	} {
+		for name, fetch := range fetches {
+			if name == "undo" && !strings.Contains(sql, " FOR ") {
+				continue
+			}
+			var transcripts [2][]string
+			for index, address := range []string{c.servers[2].Address, c.address} {
+				reader, writer := c.connectTo(address), c.connectTo(address)
+				executeSQL(t, writer, "DELETE FROM items")
+				executeSQL(t, writer, insertItemsSQL, 1, first, second)
+				executeSQL(t, writer, insertItemsSQL, 3, first, second)
+				runScript(t, reader, append(buildQueries("BEGIN; SAVEPOINT a"),
+					&pgproto3.Parse{Query: sql}, &pgproto3.Bind{DestinationPortal: "p"}, sync))
+				executeSQL(t, writer, insertItemsSQL, 5, first, second)
+				transcripts[index] = runScript(t, reader, slices.Concat(fetch, buildQueries("COMMIT")))
+				require.NoError(t, errors.Join(reader.Close(t.Context()), writer.Close(t.Context())))
+			}
+			require.Equal(t, transcripts[0], transcripts[1], "%s: %s", sql, name)
+		}
+	}
+}
