@@ -12,3 +12,4 @@ A select list of more than 1,664 columns, which PostgreSQL refuses, is not expan
 **Cost:** none expected. Not measured.
 
 **Tests:** `alias-named-as-bypasses-nesting-limit`, `label-named-case-bypasses-nesting-limit`, `long-union-crashes-router`, `short-statement-exhausts-router-memory` and `sqlroute/limit_test.go`.
+`FuzzSplitStatements_BoundsTheDepth` compares the estimate with the parser's trees; 558,000 inputs showed no further gap.
