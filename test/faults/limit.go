@@ -38,7 +38,7 @@ func GetTime() history.Time { return history.GetTime() }
 func CheckTimeLimits(events []Event, probes []Probe) (violations []string) {
 	for _, probe := range probes {
 		deadline, cause := findDeadline(events, probe)
-		if excess := time.Duration(probe.EndTime-deadline); excess > 0 {
+		if excess := time.Duration(probe.EndTime - deadline); excess > 0 {
 			violations = append(violations, fmt.Sprintf("the %s through %s at %s waited %s (scheduling delay %s), %s too long, during %s",
 				probe.Kind, probe.Router, history.FormatTime(probe.StartTime), time.Duration(probe.EndTime-probe.StartTime).Round(time.Millisecond),
 				probe.SchedulingDelay.Round(time.Millisecond), excess.Round(time.Millisecond), cause))
