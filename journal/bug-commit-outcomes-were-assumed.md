@@ -12,7 +12,7 @@ Found by an independent tester (a model).
 
 The first fix ran `SET CONSTRAINTS ALL IMMEDIATE` before every commit. Unlike a commit, that makes the constraints immediate for the writes of a deferred trigger,
 which stored a wrong sum (`commit-makes-deferred-constraints-immediate`). A commit on one shard now runs it only if a deferrable trigger can change `synchronous_commit`.
-That difference remains for such a trigger, and in a commit on several shards, which must check its constraints before it prepares.
+Such a trigger, and a commit on several shards, [restore the modes](bug-early-deferred-triggers-nest.md) for those writes.
 
 A writable coordinator was considered for the third. It is not enough, because every participant stores tags.
 

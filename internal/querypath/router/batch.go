@@ -84,7 +84,7 @@ func (p *participant) receiveMessage() pgwire.Message {
 		}
 		switch messageType := message.GetType(); messageType {
 		case pgwire.TypeReadyForQuery:
-			p.finishBatch()
+			p.finishReply()
 		case pgwire.TypeErrorResponse:
 			p.recordServerError(message)
 		case pgwire.TypeCommandComplete, pgwire.TypePortalSuspended:
@@ -92,7 +92,7 @@ func (p *participant) receiveMessage() pgwire.Message {
 				p.holdsCommits = false
 			}
 		default:
-			if p.collectEntry(message) || p.keyCheck.collectReport(p, message) || p.conflictReports.storeReport(message) {
+			if p.storeSignal(message) || p.collectEntry(message) || p.keyCheck.collectReport(p, message) || p.conflictReports.storeReport(message) {
 				continue
 			}
 			if p.isClientMessage(messageType) {

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"strings"
+
 	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
@@ -18,6 +20,8 @@ type batch struct {
 	// effectCheckStep is the index of the step whose result is hasTransactionID, or noStep.
 	effectCheckStep  int
 	hasTransactionID bool
+	// hasEffectSavepoint is true if that step must ignore the transaction ID of the steps before queueEffectSavepoint.
+	hasEffectSavepoint bool
 	// commitsWrite is true if the batch can make a write durable.
 	commitsWrite bool
 	// isLoggedWrite is true if the last step is loggedWriteCheckSQL, whose result is hasCheckedPostmaster.
@@ -46,6 +50,8 @@ type batch struct {
 	completionArray [32]byte
 	serverError     *pgwire.Error
 	connectionError error
+	// signal is the first error of the batch that an exception handler must not catch, or nil. See signal.go.
+	signal *pgwire.Error
 	// conflictReports is nil unless the statement has a fence.ReportLevel.
 	conflictReports *conflictReports
 	// commitReport is nil until the shard has sent one.
@@ -87,15 +93,24 @@ func (b *batch) recordServerError(message pgwire.Message) {
 	if b.serverError != nil {
 		return
 	}
-	b.serverError = pgwire.DecodeError(message)
-	if code, isRefusal := fence.DecodeRefusal(b.serverError.ConstraintName); isRefusal {
-		b.serverError.Code, b.serverError.ConstraintName = code, ""
+	b.serverError = decodeServerError(message)
+	// The signal stands if a handler has caught it. Only pgrekey's errors have such a constraint name.
+	if b.signal != nil && !b.serverError.IsFatal() && !strings.HasPrefix(b.serverError.ConstraintName, "pgrekey_") {
+		b.serverError = b.signal
 	}
+}
+
+func decodeServerError(message pgwire.Message) *pgwire.Error {
+	err := pgwire.DecodeError(message)
+	if code, isRefusal := fence.DecodeRefusal(err.ConstraintName); isRefusal {
+		err.Code, err.ConstraintName = code, ""
+	}
+	return err
 }
 
 // isClientMessage reports whether a description, row or notice that arrives now belongs to the client's statement.
 func (b *batch) isClientMessage(messageType byte) bool {
-	if b.serverError != nil { // A message was refused, so the reply has a gap.
+	if b.serverError != nil || b.signal != nil { // A message was refused, or the statement will fail.
 		return false
 	}
 	return b.completedCount == b.statementStep || messageType == pgwire.TypeNoticeResponse && b.completedCount > b.statementStep

@@ -32,11 +32,11 @@ const (
 // disableSessionTimeoutSQL is disableTimeoutSQL for COMMIT PREPARED, which runs after every SET LOCAL has ended and allows no new one.
 const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
 
-// runDeferredTriggersSQL differs from a commit: the constraints of the triggers' own writes are immediate.
-const runDeferredTriggersSQL = "SET CONSTRAINTS ALL IMMEDIATE"
+// deferredHandlerTimeout replaces the lock timeout for deferred triggers that could catch its error. It also limits their work.
+const deferredHandlerTimeout = time.Minute
 
-// deferredHandlerTimeoutSQL replaces the lock timeout for deferred triggers that could catch its error. It also limits their work.
-const deferredHandlerTimeoutSQL = "SET LOCAL statement_timeout = '1min'"
+var errDeferredHandlerTimeout = newRetryableError("the deferred triggers of a transaction on several shards ran for over %s",
+	deferredHandlerTimeout)
 
 var errSuspectedDeadlock = newRetryableError(
 	"suspected deadlock across shards: the transaction waited over %s for a lock on one shard while it held locks on another",
@@ -90,12 +90,20 @@ func (c *commitCoordinator) commitPinned() error {
 // commitTransaction ends a transaction that has no other participant.
 func (p *participant) commitTransaction(client *clientConn) error {
 	p.hasRetrySavepoint = false
+	if p.hasDeferredSignalHandler { // The router must see their reply before it commits.
+		p.sendCommands(disableTimeoutSQL, p.shards.transaction.formatDeferredTriggerRun())
+		p.seesLaterCommits = true
+		p.relayNotices(client)
+		if p.getResult() != nil {
+			return refuseRetry(p.confirmResult())
+		}
+	}
 	p.beginBatch()
 	p.queueCommand(disableTimeoutSQL)
 	p.commitsWrite, p.seesLaterCommits = true, true
 	if p.hasDeferredCommitSetting { // The guard restores the setting.
 		p.statementStep = p.stepCount
-		p.queueCommand(runDeferredTriggersSQL)
+		p.queueSingleUseCommand(p.shards.transaction.formatDeferredTriggerRun())
 	}
 	if p.queuesNotifications {
 		p.queueCommand(twophase.SendOwnNotificationsSQL)
@@ -114,10 +122,12 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	return nil
 }
 
-// relayNotices reads the reply of a batch without rows, in which a deferred trigger can raise notices.
+// relayNotices reads the reply of a batch without rows for the client, in which a deferred trigger can raise notices.
 func (p *participant) relayNotices(client *clientConn) {
 	for message := p.readMessage(); message != nil; message = p.readMessage() {
-		client.output = append(client.output, message...)
+		if message.GetType() == pgwire.TypeNoticeResponse {
+			client.output = append(client.output, message...)
+		}
 	}
 }
 
@@ -139,8 +149,13 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	coordinator, commit := tx.Pinned[0].shard, twophase.NewTransaction(participants)
 	tx.Pinned[0].watchCoordinator()
 	addTags(commit, c.router.View.GetState().Map, tx.Pinned)
+	prepareTime := time.Now()
 	if err := commit.Prepare(c.listCommitPrologue(), c.router.finishedCommits.takeCommits(coordinator)); err != nil {
 		return refuseRetry(err)
+	}
+	if time.Since(prepareTime) >= deferredHandlerTimeout && tx.canCatchDeferredHandlerTimeout() {
+		commit.Abort()
+		return errDeferredHandlerTimeout
 	}
 	if !tx.Pinned[0].connection.IsAlive() { // The outcome is still known.
 		commit.Abort()
@@ -171,6 +186,7 @@ func (c *commitCoordinator) commitAcrossShards() error {
 // which a trigger can have disabled, and the role of the connection, because only the role that prepared a transaction may commit it.
 func (c *commitCoordinator) listCommitPrologue() []string {
 	tx := c.transaction
+	runDeferredTriggersSQL := tx.formatDeferredTriggerRun()
 	prologue := []string{disableTimeoutSQL, runDeferredTriggersSQL, formatSynchronousCommit(tx.Initial, false)}
 	if c.transaction.Initial.HasStatementTimeout {
 		prologue[0] = disableSessionTimeoutSQL
@@ -181,7 +197,8 @@ func (c *commitCoordinator) listCommitPrologue() []string {
 	switch {
 	case tx.Effective.HasLockTimeout:
 	case slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.hasDeferredHandler }):
-		prologue = slices.Insert(prologue, 0, deferredHandlerTimeoutSQL, runDeferredTriggersSQL)
+		prologue = slices.Insert(prologue, 0, fmt.Sprint("SET LOCAL statement_timeout = ", deferredHandlerTimeout.Milliseconds()),
+			runDeferredTriggersSQL)
 	default:
 		prologue = slices.Insert(prologue, 0, tx.formatLockTimeout())
 	}
@@ -195,6 +212,12 @@ func (c *commitCoordinator) listCommitPrologue() []string {
 	}
 	role, _ := txn.FindSetting(tx.Initial.Values, "role")
 	return append(prologue, txn.FormatSetting(sqlroute.Setting{Name: "role", Value: role}, true))
+}
+
+// canCatchDeferredHandlerTimeout reports whether listCommitPrologue sets deferredHandlerTimeout, and a handler can catch its error.
+func (tx *transaction) canCatchDeferredHandlerTimeout() bool {
+	return !tx.Effective.HasLockTimeout && slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.hasDeferredHandler }) &&
+		slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.canCatchSignal })
 }
 
 // formatSynchronousCommit returns the statement that gives synchronous_commit its value in environment.

@@ -71,6 +71,9 @@ func (e *execution) deferCommit() { e.isLast = false }
 
 // selectMode sets the fields that follow from the transaction and the route of the attempt.
 func (e *execution) selectMode(tx *transaction) (err error) {
+	if canCatchSignal(e.portal.statement.plan) {
+		e.deferCommit()
+	}
 	e.isBuffered = e.isStep || e.isPrefetch
 	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{
 		Kind: e.getKind(), Targets: e.route.Targets, IsLast: e.isLast, HasRowLimit: e.rowLimit > 0, WasHeld: e.wasHeld,

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -21,13 +22,29 @@ const handlerSchemaSQL = `CREATE TABLE payments (customer_id bigint, tenant_id b
 
 func TestRun_ExceptionHandlerCatchesNoErrorOfTheRouter(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithSchema(t, 2, 0, router.Options{}, handlerSchemaSQL)
+	for _, conditions := range []string{"OTHERS", "assert_failure OR query_canceled OR OTHERS", "SQLSTATE 'P0000' OR SQLSTATE '57014'"} {
+		t.Run(conditions, func(t *testing.T) {
+			t.Parallel()
+			checkExceptionHandler(t, strings.Replace(handlerSchemaSQL, "OTHERS", conditions, 1))
+		})
+	}
+}
+
+func checkExceptionHandler(t *testing.T, schemaSQL string) {
+	t.Helper()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, schemaSQL)
 	conn, other, first, second := c.openConnection(), c.openConnection(), c.findCustomer(0), c.findCustomer(1)
 	executeSQL(t, conn, "INSERT INTO items VALUES (1, $1, 1), (1, $2, 1)", first, second)
 	const paySQL = "INSERT INTO payments VALUES ($1, 1, 1, $1), ($2, 1, 1, $2)"
 
 	t.Run("a row of another shard", func(t *testing.T) {
 		requireCode(t, "0A000", tryExecute(t, conn, "INSERT INTO payments VALUES ($1, 1, 1, $2)", first, second))
+		requireCode(t, "0A000", tryExecute(t, conn, "INSERT INTO refunds VALUES ($1, 1, 1, $2), ($2, 1, 1, $2)", first, second))
+		requireCode(t, "0A000", tryExecute(t, conn, "INSERT INTO refunds VALUES ($1, 1, 1, $2)", first, second))
+		executeSQL(t, conn, "BEGIN; SAVEPOINT payment")
+		requireCode(t, "0A000", tryExecute(t, conn, "INSERT INTO payments VALUES ($1, 1, 1, $2)", first, second))
+		executeSQL(t, conn, "ROLLBACK TO payment; COMMIT")
+		require.Equal(t, []int64{0, 0}, queryColumn[int64](t, conn, "SELECT count(*) FROM payments UNION ALL SELECT count(*) FROM refunds"))
 	})
 
 	t.Run("a fan-out that waits for a lock", func(t *testing.T) {

@@ -83,12 +83,12 @@ func (p *participant) cancelBatch() {
 }
 
 // finishBatch returns once no cancel signal can reach a later batch.
-func (p *participant) finishBatch() {
+func (p *participant) finishBatch() (wasCanceled bool) {
 	p.isReading = false
 	p.connection.SetAdmitter(nil)
 	p.replyMemory.Release()
 	if !p.isCancelable {
-		return
+		return false
 	}
 	p.shards.request.mutex.Lock()
 	started := p.cancellation
@@ -98,6 +98,7 @@ func (p *participant) finishBatch() {
 		close(started.isBatchFinished)
 		<-started.isReturned
 	}
+	return started != nil
 }
 
 // recordLockRequest must precede a batch that can lock rangeIndex, or any range if it is shardmap.NoRange.

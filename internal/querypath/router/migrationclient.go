@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/schema/migration"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
@@ -91,7 +92,7 @@ func (m *migrator) runWithPgx(participants []*participant, run migration.ShardFu
 	for index, p := range participants {
 		running.Go(func() {
 			onNotice := func(notice *pgconn.Notice) {
-				if index == 0 {
+				if index == 0 && notice.Code != fence.CodeSignal {
 					m.client.sendMessage(new(pgproto3.NoticeResponse(convertPgError((*pgconn.PgError)(notice)))))
 				}
 			}

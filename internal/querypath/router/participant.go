@@ -44,6 +44,10 @@ type participant struct {
 	hasRunHandler bool
 	// hasDeferredHandler is true if the commit can run one.
 	hasDeferredHandler bool
+	// canCatchSignal is true once a statement could run a handler of signal.go, and hasDeferredSignalHandler if the commit can.
+	canCatchSignal, hasDeferredSignalHandler bool
+	// hasDeferredMarker is true once a statement was preceded by fence.QueueDeferredMarker.
+	hasDeferredMarker bool
 	// hasDeferredCommitSetting is true if the commit can run a trigger that changes synchronous_commit.
 	hasDeferredCommitSetting bool
 	relocationRole

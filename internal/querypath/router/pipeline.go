@@ -187,7 +187,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	e.keys.queueSelection(p, "")
 	e.conflicts.queueEpilogue(p)
 	p.queueVisibilityEpilogue(e)
-	if e.takesLock && len(e.route.Targets) > 1 && !p.isPinned() {
+	if p.needsEffectCheck(e) {
 		p.queueEffectCheck()
 	}
 	b.transaction.queueIdleTimeoutEnd(e, p)

@@ -102,6 +102,7 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 		return
 	}
 	p.hasDeferredCommitSetting = p.hasDeferredCommitSetting || e.portal.statement.plan.CanDeferCommitSetting()
+	p.canCatchSignal = p.canCatchSignal || canCatchSignal(e.portal.statement.plan)
 	locksOtherShard := isMultiShardLock || len(tx.Pinned) > 1 || len(tx.Pinned) == 1 && tx.Pinned[0] != p
 	needsLockTimeout := locksOtherShard && !tx.Effective.HasLockTimeout
 	p.hasWatchedLockTimeout = p.canCatchLockTimeout(e) && needsLockTimeout
@@ -120,6 +121,7 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 		p.recordLockRequest(target.Range)
 		p.queueStep(pool.Statement{SQL: fencesql.SelectWriteAssertion(&target.Destination)}, &b.fenceArguments.Arguments)
 	}
+	p.queueDeferredMarker(e)
 	if e.prologueSQL != "" {
 		p.queueSingleUseCommand(e.prologueSQL)
 	}

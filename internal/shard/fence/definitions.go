@@ -59,6 +59,7 @@ var definitions = []string{
 	rowReturnSQL,
 	rowLockSQL,
 	followerSQL,
+	deferredTriggerSQL,
 	timeSQL,
 	departureSQL,
 	twophase.SchemaSQL,

@@ -17,10 +17,12 @@ DROP SEQUENCE IF EXISTS pgrekey.issued_ticket, pgrekey.confirmed_ticket, pgrekey
 
 -- Makes the router repeat the statement with reports. WHEN OTHERS in an application's trigger does not catch this SQLSTATE.
 CREATE OR REPLACE FUNCTION pgrekey.require_conflict_reports() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    message CONSTANT text := 'the write conflicts with a follower row of the move, which its owner may have changed already';
 BEGIN
     IF coalesce(pg_catalog.current_setting('pgrekey.conflict_reports', true), '') = '' THEN
-        RAISE EXCEPTION 'the write conflicts with a follower row of the move, which its owner may have changed already'
-            USING ERRCODE = 'assert_failure', CONSTRAINT = 'pgrekey_follower_row';
+        PERFORM pgrekey.report_signal('pgrekey_follower_row', message, NULL, NULL);
+        RAISE assert_failure USING MESSAGE = message, CONSTRAINT = 'pgrekey_follower_row';
     END IF;
 END $$;
 

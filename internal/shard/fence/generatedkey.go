@@ -54,6 +54,7 @@ const sentinelCheckFormat = `IF TG_OP = 'INSERT' AND pg_catalog.current_setting(
         AND pg_catalog.strpos(pg_catalog.concat(pg_catalog.current_setting('%[2]s', true)), '%[3]s') = 0 THEN
         BEGIN
             IF NEW.%[4]s BETWEEN %[5]d AND %[6]d THEN
+                PERFORM pgrekey.report_signal('` + UnreportedKeyConstraint + `', 'no router checks a key', '%[3]s', NULL);
                 RAISE EXCEPTION 'a key of table %% is in the last sixteenth of its type, and no router checks it', TG_RELID::regclass
                     USING ERRCODE = 'assert_failure', CONSTRAINT = '` + UnreportedKeyConstraint + `', DETAIL = '%[3]s';
             END IF;
@@ -148,7 +149,7 @@ const searchCaseFormat = `
             ELSE
                 IF pgrekey_is_settled IS NOT TRUE AND pgrekey_rows <> '[]' THEN
                     BEGIN
-                        PERFORM set_config('session_replication_role', 'replica', true);
+                        PERFORM set_config('session_replication_role', 'replica', true), set_config('pgrekey.ignores_signals', 'on', true);
                         %[3]s;
                         RAISE unique_violation;
                     EXCEPTION WHEN unique_violation OR exclusion_violation OR SQLSTATE 'PR000' OR assert_failure THEN

@@ -1,3 +1,12 @@
+-- Precedes each assert_failure, which a handler that names it can catch. The router fails a statement that succeeds after this notice.
+CREATE OR REPLACE FUNCTION pgrekey.report_signal(constraint_name text, message text, detail text, hint text) RETURNS void
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('pgrekey.is_routed', true) = 'on' AND current_setting('pgrekey.ignores_signals', true) IS DISTINCT FROM 'on' THEN
+        RAISE INFO USING ERRCODE = 'PR070', CONSTRAINT = constraint_name, MESSAGE = message, DETAIL = concat(detail), HINT = concat(hint);
+    END IF;
+END $$;
+
 -- Raises the error of the fence's code that can run in a trigger. An exception handler that caught it would let the statement
 -- succeed without the refused write. So if other code encloses the trigger, the SQLSTATE is assert_failure, which WHEN OTHERS
 -- does not catch. The constraint name always ends with code, which DecodeRefusal restores.
@@ -12,6 +21,7 @@ BEGIN
     IF pg_trigger_depth() > 1 OR pg_trigger_depth() = 1
         AND split_part(call_stack, chr(10), -1) !~ '(_[0-9a-f]{16}|refuse_statement|adjust_time|check_new_partition)[(][)]' THEN
         code := 'assert_failure';
+        PERFORM pgrekey.report_signal(constraint_name, message, NULL, hint);
     END IF;
     IF hint IS NULL THEN
         RAISE USING ERRCODE = code, MESSAGE = message, CONSTRAINT = constraint_name;

@@ -16,7 +16,7 @@ func (p *Plan) CanDeferCommitSetting() bool {
 }
 
 // findDeferredCommitSetting returns effectIndex.hasDeferredCommitSetting. The index must have all of codes.
-// Running a trigger before the commit makes the constraints of its writes immediate. So unknown code,
+// Running the triggers before the commit is slower. So unknown code,
 // and code that writes, counts only if the schema names the setting.
 func (s *schema) findDeferredCommitSetting(definitions *catalog.Definitions, codes []CodeEffects) bool {
 	namesSetting := func(sql string) bool { return strings.Contains(strings.ToLower(sql), synchronousCommitSetting) }

@@ -40,7 +40,7 @@ type effectIndex struct {
 	total Effects
 	// hasUnnamedChange is true if an implicit cast, or an operator in stored code, can change the session.
 	hasUnnamedChange bool
-	// hasDeferredHandler is true if a deferrable trigger has Effects.CanCatchLockTimeout.
+	// hasDeferredHandler is true if a deferrable trigger reaches code with Effects.CanCatchLockTimeout.
 	hasDeferredHandler bool
 	// hasDeferredCommitSetting is true if a deferrable trigger can change synchronous_commit.
 	hasDeferredCommitSetting bool
@@ -79,6 +79,7 @@ func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffe
 		index.addCode(&codes[position], tables[codes[position].Table], s.scanImplicitCode(&codes[position]))
 	}
 	s.indexPartitionMoves(tables, codes)
+	index.hasDeferredHandler = s.findDeferredHandler(codes)
 	index.hasDeferredCommitSetting = s.findDeferredCommitSetting(definitions, codes)
 }
 
@@ -121,6 +122,8 @@ func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
 	fired.effects.addEffects(Effects{rowMoveObstacle: code.findRowMoveObstacle()}, subject)
 	fired.effects.addEffects(s.scanOverridableEffects(code), subject)
 	fired.runsForEachRow = code.Kind != "rule" && !code.isStatementTrigger()
+	fired.effects.hasDeferredWrite = code.IsDeferrable &&
+		(code.UnsafeCause != "" || slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.IsWrite || use.IsInsert }))
 	for _, use := range code.Uses {
 		for _, event := range catalog.Events {
 			isNamed := strings.Contains(code.Text, strings.ToLower(string(event))+" ")
@@ -135,7 +138,6 @@ func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
 // addCode indexes fired, the result for code of table. table is nil for a view, an operator, a cast or a domain.
 func (i *effectIndex) addCode(code *CodeEffects, table *catalog.Table, fired firedCode) {
 	i.total.addEffects(fired.effects, "")
-	i.hasDeferredHandler = i.hasDeferredHandler || code.IsDeferrable && fired.effects.CanCatchLockTimeout
 	if code.Table == "" {
 		name := castOperator
 		if code.Kind == "operator" {

@@ -22,6 +22,8 @@ type Effects struct {
 	ReadsSequenceState bool
 	// CanCatchLockTimeout is true if stored code has an exception handler for SQLSTATE 55P03.
 	CanCatchLockTimeout bool
+	// CanCatchSignal is true if it has one for assert_failure or query_canceled.
+	CanCatchSignal bool
 	// HasShardedReferenceCode is true if a trigger or rule of a reference table can use a sharded table.
 	HasShardedReferenceCode bool
 	// ReadsCursorView is true if the statement reads pg_cursors.
@@ -50,6 +52,8 @@ type Effects struct {
 	sessionChange string
 	// rowMoveObstacle describes why no written row can move to another shard, or is empty.
 	rowMoveObstacle string
+	// hasDeferredWrite is true if a deferrable trigger can write.
+	hasDeferredWrite bool
 	// hasTimeText is true if analyzer.shareTime can change the statement.
 	hasTimeText     bool
 	hasNowConstant  bool
@@ -108,6 +112,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	e.CanInsertRows, e.CanDeleteRows = e.CanInsertRows || other.CanInsertRows, e.CanDeleteRows || other.CanDeleteRows
 	e.HasUnknownCode = e.HasUnknownCode || other.HasUnknownCode
 	e.CanCatchLockTimeout = e.CanCatchLockTimeout || other.CanCatchLockTimeout
+	e.CanCatchSignal, e.hasDeferredWrite = e.CanCatchSignal || other.CanCatchSignal, e.hasDeferredWrite || other.hasDeferredWrite
 	e.HasShardedReferenceCode = e.HasShardedReferenceCode || other.HasShardedReferenceCode
 	e.ReadsSequenceState = e.ReadsSequenceState || other.ReadsSequenceState
 	e.readsDate, e.ReadsTimeSetting = e.readsDate || other.readsDate, e.ReadsTimeSetting || other.ReadsTimeSetting

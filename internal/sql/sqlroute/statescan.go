@@ -37,6 +37,8 @@ var (
 	settingCallPattern   = regexp.MustCompile(` (set_config|current_setting) \((?: '([\w.]+)'(?: : : text)? [,)])?`)
 	showStatementPattern = regexp.MustCompile(statementStart + `show ([\w.]+)`)
 	lockHandlerPattern   = regexp.MustCompile(` exception when (.* )?(others|lock_not_available|object_not_in_prerequisite_state|sqlstate) `)
+	signalHandlerPattern = regexp.MustCompile(` exception when (.* )?` +
+		`(assert_failure|plpgsql_error|query_canceled|operator_intervention|sqlstate '(p000[04]|570(00|14)|\?)') `)
 	// caseKeywords can follow a column that has the name of a statement, in a CASE expression.
 	caseKeywords = strings.Fields("end else when is and or")
 	// localFlagPattern matches the last argument of a set_config that lasts until the end of the transaction.
@@ -62,6 +64,7 @@ func scanSessionState(text string) (effects Effects) {
 	}
 	effects.ReadsSequenceState = sequenceStatePattern.MatchString(text)
 	effects.CanCatchLockTimeout = lockHandlerPattern.MatchString(text)
+	effects.CanCatchSignal = signalHandlerPattern.MatchString(text)
 	for _, match := range setStatementPattern.FindAllStringSubmatch(text, -1) {
 		switch name := match[2] + match[4]; {
 		case match[1] != "":
