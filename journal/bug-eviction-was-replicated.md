@@ -13,8 +13,7 @@ That verification first sends a barrier through every stream, also those of shar
 
 **Rejected.** The reader drops older changes to ranges that its shard does not own. That needs the ownership at each position of the WAL, and would not find the rows that are already lost.
 
-**Not fixed.** A downstream consumer still sees the delete of a parked row. A replication origin around that statement would hide it. But an origin is exclusive to one session, needs another grant on attached shards,
-and survives a cancelled statement, after which it would hide a pooled connection's writes from the streams.
+A [replication origin](bug-consumer-sees-parking-as-delete.md) hides that delete from downstream consumers.
 
 **Cost.** One verification after an upgrade between cuts, also before a rollback. `abort --skip-verification` omits it.
 

@@ -1,14 +1,4 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
-- title: "Handlers that name pgrekey's errors"
-  failures:
-    - script: limits/assert-failure-handler-loses-row
-      verdict: "expected notification count 40,"
-    - script: limits/query-canceled-handler-loses-update
-      verdict: "expected total 111,"
-- title: "Nested deferred triggers"
-  failures:
-    - script: limits/two-phase-commit-makes-deferred-constraints-immediate
-      verdict: "expected total 30,"
 - title: "Unequal column numbers"
   failures:
     - script: limits/jdbc-updates-wrong-column-on-attached-shards
@@ -33,10 +23,6 @@
     - script: limits/other-router-misses-new-trigger
       verdict: "expected in attempt"
       is_intermittent: true
-- title: "Downstream consumers see extra deletes"
-  failures:
-    - script: attached/consumer-sees-delete-twice
-      verdict: "expected row count from the consumer's INSERT and DELETE changes 40,"
 - title: "Roles that log in to a shard"
   failures:
     - script: limits/unprivileged-role-records-commit-tag

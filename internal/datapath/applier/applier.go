@@ -20,6 +20,7 @@ package applier
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
@@ -151,8 +153,23 @@ func (a *Applier) openSessions(ctx context.Context) (err error) {
 	if a.tail.session, err = a.openSession(ctx, tailOrigin); err != nil {
 		return err
 	}
-	a.sessions, err = openSessionPool(ctx, a.Options, a.tail.session)
-	return err
+	if a.sessions, err = openSessionPool(ctx, a.Options, a.tail.session); err != nil {
+		return err
+	}
+	return a.reserveParkingOrigin(ctx)
+}
+
+// reserveParkingOrigin precedes the workers, which can exhaust the server's origins.
+func (a *Applier) reserveParkingOrigin(ctx context.Context) error {
+	var isReserved bool
+	if err := a.builder.session.conn.QueryRow(ctx, fence.ReserveParkingOrigin).Scan(&isReserved); err != nil {
+		return fmt.Errorf("reserve replication origin %s: %w", change.ParkingOrigin, err)
+	}
+	// The standbys of an attached shard may be unable to track another origin.
+	if isAttached := postgres.BuildRestrictedConfig(a.Config).User == a.Config.User; isReserved && isAttached {
+		a.sessions.unusedOrigins = a.sessions.unusedOrigins[:maxWorkerCount-1]
+	}
+	return nil
 }
 
 func (a *Applier) readState(ctx context.Context) (err error) {

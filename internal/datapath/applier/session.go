@@ -75,7 +75,7 @@ func (o *Options) replaceAdminSession(ctx context.Context) (*session, error) {
 		err = terminateSessions(ctx, s.conn, adminSessionName)
 	}
 	if err == nil {
-		err = prepareOrigins(ctx, s.conn, append(listWorkerOrigins(), tailOrigin, loadOrigin)...)
+		err = prepareOrigins(ctx, s.conn, append(listWorkerOrigins(), tailOrigin, loadOrigin, change.ParkingOrigin)...)
 	}
 	return s, err
 }

@@ -86,7 +86,7 @@ func RemoveState(ctx context.Context, conn *pgx.Conn, schema *change.Schema) err
 	for _, table := range schema.Tables {
 		tableNames = append(tableNames, table.FormatParkedName())
 	}
-	origins := append(listWorkerOrigins(), tailOrigin, loadOrigin)
+	origins := append(listWorkerOrigins(), tailOrigin, loadOrigin, change.ParkingOrigin)
 	if err := terminateSessions(ctx, conn, append(origins, adminSessionName)...); err != nil {
 		return err
 	}

@@ -12,6 +12,9 @@ const (
 	ParkingBegin         = "begin"
 )
 
+// ParkingOrigin is the replication origin of those deletes, but not of their transaction.
+const ParkingOrigin = OriginPrefix + "parking"
+
 // DescribeParkedTable returns the part of definition's Table in NewSchema that determines its parked table.
 func DescribeParkedTable(shardMap *shardmap.Map, definition *catalog.Table) *Table {
 	table := &Table{Table: definition, QuotedName: definition.FormatName(), Columns: definition.ListStoredColumns()}

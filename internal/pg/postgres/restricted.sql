@@ -60,7 +60,8 @@ BEGIN
             FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
             WHERE pass = 2 AND proacl IS NOT NULL AND NOT has_function_privilege(restricted, pg_proc.oid, 'EXECUTE')
                 AND (pronamespace = ANY (schemas) AND (lanpltrusted AND NOT prosecdef OR prorettype = 'trigger'::regtype)
-                     OR pg_proc.oid IN ('pg_replication_origin_session_setup'::regproc, to_regproc('pgrekey.emit_marker')))
+                     OR pg_proc.oid IN ('pg_replication_origin_session_setup'::regproc, 'pg_replication_origin_session_reset'::regproc,
+                                        to_regproc('pgrekey.emit_marker')))
         LOOP
             -- Two concurrent grants on one object fail with "tuple concurrently updated".
             PERFORM pg_advisory_xact_lock(hashtextextended('pgrekey.restricted', 0));

@@ -92,7 +92,8 @@ func (p *participant) receiveMessage() pgwire.Message {
 				p.holdsCommits = false
 			}
 		default:
-			if p.storeSignal(message) || p.collectEntry(message) || p.keyCheck.collectReport(p, message) || p.conflictReports.storeReport(message) {
+			if p.storeSignal(message) || p.storeOriginReport(message) || p.collectEntry(message) || p.keyCheck.collectReport(p, message) ||
+				p.conflictReports.storeReport(message) {
 				continue
 			}
 			if p.isClientMessage(messageType) {

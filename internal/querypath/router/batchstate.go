@@ -54,6 +54,8 @@ type batch struct {
 	signal *pgwire.Error
 	// conflictReports is nil unless the statement has a fence.ReportLevel.
 	conflictReports *conflictReports
+	// mayHoldOrigin is true between two reports of fence.CodeParkingOrigin.
+	mayHoldOrigin bool
 	// commitReport is nil until the shard has sent one.
 	commitReport *visibility.Report
 	// pendingMessages were read by waitForReport.

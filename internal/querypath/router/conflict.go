@@ -41,6 +41,8 @@ type conflictCheck struct {
 	maxReferrerCount int64
 	// hasParkedRows is true if the last attempt parked a row.
 	hasParkedRows bool
+	// exposingShard is empty unless a consumer of both layouts would see that shard's delete of such a row.
+	exposingShard string
 	// hasUpdatedFollowerRow is true if an INSERT that supplies a generated key has failed in a range of another shard.
 	hasUpdatedFollowerRow bool
 
@@ -99,6 +101,9 @@ func (c *conflictCheck) reviewSuccess(shards *shardConnector, e *execution) erro
 		return nil
 	}
 	if err := c.askOwners(shards, e); err != nil {
+		return err
+	}
+	if err := c.reviewExposedDeletes(); err != nil {
 		return err
 	}
 	tx, hasSkippedRow := shards.transaction, false

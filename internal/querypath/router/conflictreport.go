@@ -61,7 +61,8 @@ func findOwner(shardMap *shardmap.Map, report *fence.ParkingReport) (shard strin
 }
 
 // groupParkingReports returns the reports of the attempt by the shard that owns their rows.
-func groupParkingReports(e *execution) (textsByOwner map[string][]string, isTruncated bool, err error) {
+// It stores in exposingShards, for each owner, a shard whose report has IsExposed.
+func groupParkingReports(e *execution, exposingShards map[string]string) (textsByOwner map[string][]string, isTruncated bool, err error) {
 	textsByOwner = map[string][]string{}
 	for _, p := range e.participants {
 		if p.conflictReports == nil {
@@ -77,6 +78,9 @@ func groupParkingReports(e *execution) (textsByOwner map[string][]string, isTrun
 				return nil, false, errNotOwner
 			}
 			textsByOwner[owner], isTruncated = append(textsByOwner[owner], text), isTruncated || report.IsTruncated
+			if report.IsExposed {
+				exposingShards[owner] = p.shard
+			}
 		}
 	}
 	return textsByOwner, isTruncated, nil
@@ -84,8 +88,9 @@ func groupParkingReports(e *execution) (textsByOwner map[string][]string, isTrun
 
 // askOwners returns a transientError unless the attempt has parked exactly the rows that it had to.
 func (c *conflictCheck) askOwners(shards *shardConnector, e *execution) error {
-	textsByOwner, isTruncated, err := groupParkingReports(e)
-	c.hasParkedRows = len(textsByOwner) > 0
+	exposingShards := map[string]string{}
+	textsByOwner, isTruncated, err := groupParkingReports(e, exposingShards)
+	c.hasParkedRows, c.exposingShard = len(textsByOwner) > 0, ""
 	if err != nil || !c.hasParkedRows {
 		return err
 	} else if !shards.transaction.canContinue() {
@@ -96,7 +101,7 @@ func (c *conflictCheck) askOwners(shards *shardConnector, e *execution) error {
 	}
 	knownCount := len(c.liveHashes)
 	for _, owner := range slices.Sorted(maps.Keys(textsByOwner)) {
-		if err := c.addLiveHashes(shards, e, owner, textsByOwner[owner]); err != nil {
+		if err := c.addLiveHashes(shards, e, owner, textsByOwner[owner], exposingShards[owner]); err != nil {
 			return err
 		}
 	}
@@ -111,7 +116,8 @@ func (c *conflictCheck) askOwners(shards *shardConnector, e *execution) error {
 }
 
 // addLiveHashes asks owner on the transaction's own connection, if it has one, because its uncommitted changes count.
-func (c *conflictCheck) addLiveHashes(shards *shardConnector, e *execution, owner string, texts []string) (err error) {
+// It sets c.exposingShard to exposingShard, unless that is empty or owner has no consumer.
+func (c *conflictCheck) addLiveHashes(shards *shardConnector, e *execution, owner string, texts []string, exposingShard string) (err error) {
 	p := shards.transaction.FindPinned(owner)
 	if index := slices.IndexFunc(e.participants, func(p *participant) bool { return p.shard == owner && p.connection != nil }); index >= 0 {
 		p = e.participants[index]
@@ -120,6 +126,13 @@ func (c *conflictCheck) addLiveHashes(shards *shardConnector, e *execution, owne
 			return err
 		}
 		defer p.releaseConnection()
+	}
+	if exposingShard != "" {
+		if hasConsumer, err := p.queryText(fence.HasConsumer); err != nil {
+			return err
+		} else if hasConsumer == "true" {
+			c.exposingShard = exposingShard
+		}
 	}
 	for chunk := range slices.Chunk(texts, maxReportsPerQuery) {
 		result, err := p.queryText(fence.FindOwnedConflicts, strconv.FormatInt(e.shardMap.Epoch, 10), "["+strings.Join(chunk, ",")+"]")

@@ -39,12 +39,13 @@ func (b *batch) storeSignal(message pgwire.Message) bool {
 // finishReply follows ReadyForQuery.
 func (p *participant) finishReply() {
 	wasCanceled := p.finishBatch()
+	p.closeIfOriginIsHeld()
 	isOpen := p.connection.GetStatus() == pool.StatusInTransaction
 	if p.signal == nil && wasCanceled && p.canCatchSignal && isOpen {
 		p.signal = convertError(errCanceled, pgwire.SeverityError)
 	}
 	switch {
-	case p.signal == nil || p.serverError != nil:
+	case p.signal == nil || p.hasFailed():
 	case !isOpen: // The router did not know the handler.
 		p.serverError = newOutcomeUnknownError(errCaughtSignal)
 	default:

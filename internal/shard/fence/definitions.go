@@ -58,6 +58,7 @@ var definitions = []string{
 	generatedKeySQL,
 	rowReturnSQL,
 	rowLockSQL,
+	parkingOriginSQL,
 	followerSQL,
 	deferredTriggerSQL,
 	timeSQL,

@@ -13,6 +13,9 @@ import (
 //go:embed follower.sql
 var followerSQL string
 
+//go:embed parkingorigin.sql
+var parkingOriginSQL string
+
 // ReportLevel says what the triggers of a statement report to the router.
 type ReportLevel string
 
@@ -37,6 +40,15 @@ const (
 	CodeStoredRow         = "PR053"
 )
 
+// CodeParkingOrigin marks the reports of parkingOriginSQL. The session can have the origin until one with the text ParkingOriginReleased.
+const (
+	CodeParkingOrigin     = "PR055"
+	ParkingOriginReleased = "released"
+)
+
+// ReserveParkingOrigin makes the server track change.ParkingOrigin, and returns whether it can. After an error the session must end.
+const ReserveParkingOrigin = "SELECT CASE WHEN pgrekey.acquire_parking_origin() THEN pgrekey.release_parking_origin() ELSE false END"
+
 // FollowerRowConstraint is the constraint name of the error of ReportNothing.
 const FollowerRowConstraint = "pgrekey_follower_row"
 
@@ -51,6 +63,8 @@ const (
 	RefuseFollowerRows = "SELECT pgrekey.require_conflict_reports() FROM pgrekey.shard_state WHERE assigned <> readable"
 	// FindOwnedConflicts runs on an owner. Its parameters are the router's map epoch, and a JSON array of the texts of CodeParkedRows.
 	FindOwnedConflicts = "SELECT pgrekey.find_owned_conflicts($1::bigint, $2::json)"
+	// HasConsumer returns "true" if another program has a logical slot in the database.
+	HasConsumer = "SELECT pgrekey.has_consumer(NULL)::pg_catalog.text"
 	// ParkConflicts parks rows as the triggers do. Its parameter is a JSON array of the texts of CodeDeferredConflict.
 	ParkConflicts = "SELECT pgrekey.park_conflicts($1::json)"
 )
@@ -62,6 +76,8 @@ type ParkingReport struct {
 	CurrentID keyspace.ID `json:"current_id"`
 	// IsTruncated is true if pgrekey.max_referrer_count may have left rows unparked.
 	IsTruncated bool `json:"is_truncated"`
+	// IsExposed is true if the delete has no replication origin, and another program's slot decodes it.
+	IsExposed bool `json:"is_exposed"`
 }
 
 // ParseUnownedRange returns the range of an error by which pgrekey.lock_range refuses a range that the shard does not own.

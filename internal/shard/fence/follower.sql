@@ -89,6 +89,10 @@ DECLARE
     tuples tid[];
     parking_sql text;
     owner record;
+    owners jsonb[];
+    report jsonb;
+    has_origin boolean;
+    is_exposed boolean;
 BEGIN
     PERFORM pgrekey.require_conflict_reports();
     query := format('SELECT ARRAY(%s LIMIT $2 FOR UPDATE OF pgrekey_other)', query);
@@ -106,9 +110,18 @@ BEGIN
     END IF;
     EXECUTE format('SELECT parking_sql FROM %s()', pgrekey.find_table_function('describe_rows_', relation)) INTO parking_sql;
     PERFORM pgrekey.emit_marker('pgrekey_parking', 'begin');
-    FOR owner IN EXECUTE parking_sql USING tuples LOOP
-        RAISE INFO '%', json_build_object(
-            'range', owner.range_index, 'current_id', owner.current_id, 'is_truncated', cardinality(tuples) = max_count,
+    has_origin := pgrekey.acquire_parking_origin();
+    FOR owner IN EXECUTE parking_sql USING tuples LOOP -- A notice could wait for the router, while other writers wait for the origin.
+        owners := owners || jsonb_build_object('range', owner.range_index, 'current_id', owner.current_id);
+    END LOOP;
+    IF has_origin THEN
+        PERFORM pgrekey.release_parking_origin();
+    ELSE
+        is_exposed := pgrekey.has_consumer(relation);
+    END IF;
+    FOREACH report IN ARRAY coalesce(owners, '{}') LOOP
+        RAISE INFO '%', report || jsonb_build_object(
+            'is_exposed', is_exposed, 'is_truncated', cardinality(tuples) = max_count,
             'function', pgrekey.find_table_function('find_conflicts_', written_relation),
             'operation', operation, 'row', pgrekey.format_value(written_row))
             USING ERRCODE = 'PR050';
