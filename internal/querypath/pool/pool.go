@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/scram"
 )
@@ -132,7 +133,7 @@ func (p *Pool) Preconnect(user string, shards []string) {
 	var group sync.WaitGroup
 	for _, shard := range shards {
 		if rolePool, err := p.findRolePool(Key{shard: shard, user: user}); err == nil && rolePool.countConnections() == 0 {
-			group.Go(func() { rolePool.openIdleConnections(1) })
+			group.Go(func() { recovery.Run(p.options.Logger, "dial", func() { rolePool.openIdleConnections(1) }) })
 		}
 	}
 	group.Wait()

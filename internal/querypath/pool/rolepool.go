@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 )
 
 const (
@@ -189,7 +191,11 @@ func (r *rolePool) startDials() {
 }
 
 func (r *rolePool) openForWaiter() {
-	connection, err := r.openWithCurrentKeys()
+	var connection *Connection
+	err := recovery.Call(func() (err error) {
+		connection, err = r.openWithCurrentKeys()
+		return err
+	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.dialCount--; err == nil {
@@ -262,14 +268,20 @@ func (c *Connection) Release() {
 		return
 	}
 	go func() {
-		if c.status != StatusIdle {
-			_, _ = c.queryWithTimeout("ROLLBACK") // After a failure, pushIdle closes the connection.
-		}
-		if c.needsReset {
-			c.resetSession()
+		if recovery.Run(c.owner.server.pool.options.Logger, "release of a connection", c.restoreSession) {
+			c.Interrupt()
 		}
 		c.returnToPool()
 	}()
+}
+
+func (c *Connection) restoreSession() {
+	if c.status != StatusIdle {
+		_, _ = c.queryWithTimeout("ROLLBACK") // After a failure, pushIdle closes the connection.
+	}
+	if c.needsReset {
+		c.resetSession()
+	}
 }
 
 func (c *Connection) returnToPool() {

@@ -4,11 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"runtime/debug"
 
 	"github.com/pgrekey/pgrekey/internal/base/memory"
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/pg/copyformat"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 )
@@ -57,7 +56,10 @@ func (r *copyRunner) startCopyReader(operation *copyOperation) (_ <-chan copyBat
 		}()
 		defer close(batches)
 		for valueLimit, batch := firstCopyBatchValueCount, (copyBatch{}); !batch.isEnd && batch.err == nil; {
-			batch = operation.readBatch(input, rows, valueLimit, len(batch.arguments.Values))
+			batch.err = recovery.Call(func() error {
+				batch = operation.readBatch(input, rows, valueLimit, len(batch.arguments.Values))
+				return batch.err
+			})
 			select {
 			case batches <- batch:
 			case <-stopped:
@@ -73,11 +75,6 @@ func (r *copyRunner) startCopyReader(operation *copyOperation) (_ <-chan copyBat
 
 // readBatch reads rows until the batch is full or the data has ended. It allocates for expectedValueCount values.
 func (c *copyOperation) readBatch(input *copyInput, rows *copyformat.Reader, valueLimit, expectedValueCount int) (batch copyBatch) {
-	defer func() {
-		if cause := recover(); cause != nil { // As in serveClient, a defect ends only this session.
-			batch.err = fmt.Errorf("the COPY reader panicked: %v\n%s", cause, debug.Stack())
-		}
-	}()
 	arguments, byteLimit := &batch.arguments, maxCopyBatchBytes
 	if c.NeedsAllRows && c.ShardSQL == "" {
 		valueLimit, byteLimit = maxCopyBatchValueCount, maxWholeCopyBytes

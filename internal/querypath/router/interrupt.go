@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
@@ -76,7 +77,7 @@ func (p *participant) cancelBatch() {
 	p.cancellation = started
 	go func() {
 		defer close(started.isReturned)
-		if err := connection.CancelStatement(started.isBatchFinished); err != nil {
+		if err := recovery.Call(func() error { return connection.CancelStatement(started.isBatchFinished) }); err != nil {
 			p.shards.router.Logger.Warn("cannot cancel a statement", "shard", p.shard, "error", err)
 		}
 	}()

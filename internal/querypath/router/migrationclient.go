@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/schema/migration"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
@@ -97,7 +98,7 @@ func (m *migrator) runWithPgx(participants []*participant, run migration.ShardFu
 				}
 			}
 			err := p.connection.RunWithPgx(m.request.routerCtx, onNotice, func(conn *pgx.Conn) error {
-				return run(m.request.routerCtx, conn, index)
+				return recovery.Call(func() error { return run(m.request.routerCtx, conn, index) })
 			})
 			if p.finishBatch(); err != nil {
 				fail(err)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
@@ -79,7 +80,10 @@ func (e *execution) canJoinBatch(tx *transaction) bool {
 
 func (b *readBatch) run() {
 	timeout := time.AfterFunc(batchTimeout, b.abandonReads)
-	answeredCount := b.exchangeMessages()
+	answeredCount := 0
+	if recovery.Run(b.shards.router.Logger, "read batch", func() { answeredCount = b.exchangeMessages() }) {
+		b.queue.closeBatch(b) // Each read runs alone, where a panic ends only its own session.
+	}
 	timeout.Stop()
 	b.finishReads(answeredCount)
 	b.queue.finishRoundTrip(len(b.members))
@@ -176,6 +180,11 @@ func (b *readBatch) queueReads(p *participant) bool {
 		return false
 	}
 	b.connection = p.connection
+	defer func() {
+		for _, member := range b.members {
+			member.sender.shardArguments.Reset() // A panic can leave values in them.
+		}
+	}()
 	for _, member := range b.members {
 		e := member.execution
 		e.portal.cursorName = ""

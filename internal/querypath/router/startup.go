@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net"
 	"regexp"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pg/scram"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
@@ -36,14 +36,10 @@ var (
 func (r *router) serveClient(ctx context.Context, client net.Conn, isOverLimit bool) {
 	defer client.Close()
 	defer context.AfterFunc(ctx, func() { _ = client.Close() })() // The session reports the failed read.
+	recovery.Run(r.Logger, "client session", func() { r.runSession(ctx, client, isOverLimit) })
+}
 
-	defer func() {
-		// A defect that one client triggers must not end the sessions of all others.
-		if cause := recover(); cause != nil {
-			r.Logger.Error("client session panicked", "client", client.RemoteAddr(), "cause", cause, "stack", string(debug.Stack()))
-		}
-	}()
-
+func (r *router) runSession(ctx context.Context, client net.Conn, isOverLimit bool) {
 	s := newSession(ctx, r, pgwire.WrapSocket(client))
 	defer s.close()
 	err := s.runStartup(isOverLimit)

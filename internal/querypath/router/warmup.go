@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
@@ -177,12 +178,17 @@ func (r *router) runWarmUp(ctx context.Context) {
 			continue
 		}
 		if !move.IsFullyMoved() {
-			r.warmUpLayout(ctx, move.Target, listWarmUpSteps(shardMap, move.Target, samples))
+			r.warmUpSamples(ctx, shardMap, move.Target, samples)
 		}
 		if lastMovedCount > 0 {
-			r.warmUpLayout(ctx, shardMap.Current, listWarmUpSteps(shardMap, shardMap.Current, samples))
+			r.warmUpSamples(ctx, shardMap, shardMap.Current, samples)
 		}
 	}
+}
+
+// warmUpSamples survives a panic in the routing of a sample, which computeForms does not route again.
+func (r *router) warmUpSamples(ctx context.Context, shardMap *shardmap.Map, layout *shardmap.Layout, samples []*statementSample) {
+	recovery.Run(r.Logger, "warm-up", func() { r.warmUpLayout(ctx, layout, listWarmUpSteps(shardMap, layout, samples)) })
 }
 
 // canWarmUp is false while a cut needs the CPU, and during a migration.
@@ -219,12 +225,14 @@ func (r *router) warmUpLayout(ctx context.Context, layout *shardmap.Layout, step
 	group.SetLimit(1 + (len(layout.Shards)-1)/shardsPerWarmUpWorker)
 	for _, shard := range layout.Shards {
 		group.Go(func() error {
-			for request, requestSteps := range steps {
-				if request.Shard = shard; canWarmUp(r.View.GetState().Map) && !r.pool.IsUnresponsive(shard) {
-					r.pool.WarmUp(request, requestSteps)
-					r.preloadOIDMap(ctx, request)
+			recovery.Run(r.Logger, "warm-up", func() {
+				for request, requestSteps := range steps {
+					if request.Shard = shard; canWarmUp(r.View.GetState().Map) && !r.pool.IsUnresponsive(shard) {
+						r.pool.WarmUp(request, requestSteps)
+						r.preloadOIDMap(ctx, request)
+					}
 				}
-			}
+			})
 			return nil
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
@@ -34,11 +35,13 @@ func (r *Recorder) Assess(ctx context.Context, simulate Simulator, planner *sqlr
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
-				part := counted.assessTransactions(simulate, planner, stages, report.ObservedSeconds)
-				mutex.Lock()
-				defer mutex.Unlock()
-				report.AddCounts(part)
-				return nil
+				return recovery.Call(func() error {
+					part := counted.assessTransactions(simulate, planner, stages, report.ObservedSeconds)
+					mutex.Lock()
+					defer mutex.Unlock()
+					report.AddCounts(part)
+					return nil
+				})
 			})
 		}
 	}

@@ -92,3 +92,11 @@ func BenchmarkRecorder_RecordTransaction(b *testing.B) {
 		transaction.Reset()
 	}
 }
+
+func TestRecorder_AssessReportsPanic(t *testing.T) {
+	recorder := shadow.NewRecorder()
+	recorder.RecordStatement(newStatement("SELECT 1"))
+	simulate := func(*sqlroute.Planner, *shardmap.Map, *shadow.Transaction) shadow.Outcome { panic("defect") }
+	_, err := recorder.Assess(t.Context(), simulate, nil, shadow.Stages{After: &shardmap.Map{}})
+	require.ErrorContains(t, err, "defect")
+}
