@@ -21,3 +21,5 @@ which releases its locks, so a write to a busy row would starve.
 **Not fixed:** beside clients that insert a row and soon update it, each repetition finds a new row that changes before its lock, and the write ends with `40001` (`gathered-write-starves-beside-new-rows`).
 Commit 8bef41f omitted the new rows if every earlier primary key was locked. It was undone: a transaction that renumbers a row and inserts another under its former key
 then made the write miss the renumbered one (`gathered-write-omits-renumbered-row`), as a further tester (a model) showed.
+Three further fixes were rejected by reasoning, and not built. `currtid2` cannot prove that a locked row descends from the version of the read, because pruning removes the link.
+A table lock deadlocks with the writers that already wait for the row locks. Locking before the read and omitting later rows would join the earlier rows with a later snapshot of the other tables.

@@ -11,6 +11,8 @@ the client's statement runs undivided, in one snapshot. A read without locks sta
 Repeating the selection of a locking read was rejected by reasoning: under steady inserts, `ORDER BY created DESC` would never finish.
 
 **Not covered.** A row that enters the result after the list and leaves it again before the second list is missed, although the fetch between them can show its transaction's other changes.
+`locking-join-misses-short-lived-row` reproduces that. Two fixes were rejected by reasoning, and not built. Comparing a further fetch with the first only needs a third transaction to fail.
+Taking the values from the second list is exact, but computes the select list for up to 16 surplus rows on each shard, with their errors and sequence values, in every such statement.
 
 **Cost** (not measured). One more round trip for such statements. After a detected change, each shard locks up to `LIMIT` rows.
 

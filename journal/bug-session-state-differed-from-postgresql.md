@@ -13,7 +13,9 @@ Found by an independent tester (a model).
 Comparing the tables' contents in both snapshots was rejected, because it reads them whole and needs privileges on every column.
 Keeping both connections was rejected, because transactions that each wait for a second one exhaust a pool.
 
-**Not fixed:** a statement without tables, or on the catalogs, takes no lasting snapshot.
+**Not fixed:** a statement without tables, or on the catalogs, takes no lasting snapshot. The transaction's shard is unknown then, and PostgreSQL cannot restore a snapshot that no open transaction holds.
+So an exact fix holds a connection to every shard from that statement on, and detecting a later commit instead fails every transaction on a busy shard. Neither was built: the usual first statement
+is the `set_config` of a hint or a policy, and each of those transactions would need all shards (`repeatable-read-takes-no-snapshot-without-table`).
 
 **Cost:** such a transaction takes three more round trips, and fails after a write to any reference table, not only to one that it has read. Not measured.
 

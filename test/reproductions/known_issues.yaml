@@ -48,6 +48,15 @@
   failures:
     - script: limits/join-locks-reference-row-on-one-shard
       verdict: "expected SQLSTATE 55P03 for the second lock,"
+- title: "A locking join with `LIMIT`"
+  failures:
+    - script: limits/locking-join-misses-short-lived-row
+      verdict: "expected ids and job counts"
+      is_intermittent: true
+- title: "Tied reference rows in a view"
+  failures:
+    - script: limits/granting-view-chooses-tied-reference-row-on-each-shard
+      verdict: "expected count of chosen plans 1,"
 - title: "Late snapshots"
   failures:
     - script: limits/repeatable-read-takes-no-snapshot-without-table
@@ -74,8 +83,6 @@
       is_intermittent: true
 - title: "False errors"
   failures:
-    - script: limits/gathered-write-evaluates-unreached-subquery
-      verdict: "expected balance 5,"
     - script: limits/upsert-on-partitioned-generated-key-reports-false-violation
       verdict: "expected the rows 7|1,"
     - script: gathered/upsert-on-dated-key-reports-false-violation

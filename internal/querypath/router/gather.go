@@ -26,6 +26,8 @@ type gatherer struct {
 	execution *execution
 	gather    *sqlroute.Gather
 	memory    memory.Reservation
+	// readError is nil unless gather omits the fragments that have caused it.
+	readError error
 }
 
 // runStatement returns refusal, with which the execution has ended, if the statement cannot be divided.
@@ -43,16 +45,44 @@ func (g *gatherer) runStatement(refusal error) (err error) {
 		if err := g.preparer.describeStatement(st); err != nil {
 			return err
 		}
-		err = g.readAndLockRows()
+		if g.readError, err = nil, g.readAndLockRows(); isEvaluationError(err) && g.omitFailingFragments() {
+			g.readError, err = err, g.readAndLockRows()
+			if errors.Is(err, sqlroute.ErrGatherLimit) {
+				return g.readError
+			}
+		}
 		isDivided = !sqlroute.AllowsGather(err) || e.shardMap.Epoch == shardMap.Epoch // A cut can separate the tables of a fragment.
 	}
 	if err == nil {
 		err = g.runFinalStatement()
 	}
+	if g.readError != nil && isEvaluationError(err) && sqlroute.IsOmissionError(err.Error()) {
+		return g.readError
+	}
 	if code := pgwire.GetCode(err); strings.HasPrefix(code, "42") && code != codeInsufficientPrivilege && convertError(err, "").Where == "" {
 		return pgwire.NewError(codeNotSupported, "the router cannot divide this syntax in a statement that uses several shards: %v", err)
 	}
 	return err
+}
+
+// omitFailingFragments reads each fragment by itself, and reports whether the read can succeed without those that fail.
+func (g *gatherer) omitFailingFragments() bool {
+	fragments := g.gather.ListOmittableFragments()
+	var all, failing sqlroute.FragmentSet
+	for _, fragment := range fragments {
+		all |= fragment
+	}
+	for _, fragment := range fragments {
+		if !g.transaction.canContinue() || g.gather.OmitFragments(all&^fragment) != nil {
+			return false
+		}
+		if _, err := g.runRead(); isEvaluationError(err) {
+			failing |= fragment
+		} else if err != nil {
+			return false
+		}
+	}
+	return failing != 0 && g.transaction.canContinue() && g.gather.OmitFragments(failing) == nil
 }
 
 // bindStatement returns sql with the client's arguments, and then values.
@@ -137,6 +167,7 @@ func (g *gatherer) runRead() ([]pgwire.Message, error) {
 	// A lone read needs no transaction, unless it shares the time with the final statement.
 	step := &execution{portal: &portal{statement: st, arguments: arguments}, isGatherStep: true}
 	effects := plan.GetEffects()
+	step.isGatherRead = true
 	step.isLast = e.isLast && plan.Kind == sqlroute.KindRead && effects.SetTimeSQL == "" && effects.TransactionTimeRead == ""
 	reply, err := g.runStep(step)
 	e.shardMap = step.shardMap

@@ -52,18 +52,23 @@ func classifyMergeError(e *execution, err error) error {
 			return refusal
 		}
 	}
-	// The classes are those of data exceptions, domain constraints, scalar subqueries and PL/pgSQL.
-	code := pgwire.GetCode(err)
-	hasClass := func(class string) bool { return strings.HasPrefix(code, class) }
 	switch {
-	case isTransient(err), !slices.ContainsFunc([]string{"21", "22", "23", "P0"}, hasClass):
+	case !isEvaluationError(err):
 		return nil
 	case e.route.DiscardsRows() && !e.isStep && !e.isStreamed && !e.takesLock:
 		return errNeedsRowSelection
 	case e.route.CastsPartialResults():
 		return sqlroute.ErrPartialCast
+	case e.isGatherRead: // The caller restores the pinned participants, so that the read can be repeated.
+		return err
 	}
 	return nil
+}
+
+// isEvaluationError accepts the classes of data exceptions, domain constraints, scalar subqueries and PL/pgSQL.
+func isEvaluationError(err error) bool {
+	hasClass := func(class string) bool { return strings.HasPrefix(pgwire.GetCode(err), class) }
+	return !isTransient(err) && slices.ContainsFunc([]string{"21", "22", "23", "P0"}, hasClass)
 }
 
 // selectRows runs the execution, which has been routed.

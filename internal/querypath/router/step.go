@@ -21,6 +21,8 @@ type stepRunner interface {
 type stepOptions struct {
 	// isStep keeps the reply from being streamed, and the statement from being divided again.
 	isStep bool
+	// isGatherRead is true for the read of a gatherer, which can repeat it after an error.
+	isGatherRead bool
 	// isPrefetch keeps the reply from being streamed; see prefetch.go.
 	isPrefetch bool
 	// prologueSQL runs before the statement on each shard, unless it is empty.

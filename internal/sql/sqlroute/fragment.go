@@ -80,6 +80,8 @@ type fragment struct {
 	columns []fragmentColumn
 	// hasTargetKeys is true if the columns are the primary keys of the rows that a write can change.
 	hasTargetKeys bool
+	// isOmitted is true if the read skips the fragment, and the final statement must fail when it scans it.
+	isOmitted bool
 }
 
 type fragmentColumn struct {
@@ -157,7 +159,7 @@ func (g *gatherPlanner) formatPlan(final *pg.Node, key gatherKey) (*gatherPlan, 
 	g.restoreRowTypes(final)
 	var tables []string
 	for index, gathered := range g.fragments {
-		if gathered.columns == nil { // An array for each column could not hold the number of rows.
+		if gathered.isOmitted = key.omitted.contains(index); gathered.columns == nil { // An array for each column could not hold the number of rows.
 			gathered.appendColumn(g.parseExpression("true"), fragmentColumn{})
 		}
 		tables = append(tables, g.formatCommonTable(gathered, key.firstParameter+plan.firstColumns[index]))
@@ -222,9 +224,13 @@ func (g *gatherPlanner) formatCommonTable(gathered *fragment, firstParameter int
 		values = append(values, fmt.Sprintf("pgrekey.%s(%s.%s, pgrekey_texts.%[3]s) AS %[3]s", decodeValueName, typesAlias, name))
 		arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::pg_catalog.text[])", firstParameter+index))
 	}
-	return fmt.Sprintf("%s AS MATERIALIZED (SELECT %s FROM ROWS FROM (%s) AS pgrekey_texts (%s) LEFT JOIN (%s) AS %s (%[4]s) ON false)",
+	condition := ""
+	if gathered.isOmitted {
+		condition = " WHERE pgrekey_texts." + names[0] + "::integer IS NULL"
+	}
+	return fmt.Sprintf("%s AS MATERIALIZED (SELECT %s FROM ROWS FROM (%s) AS pgrekey_texts (%s) LEFT JOIN (%s) AS %s (%[4]s) ON false%[7]s)",
 		gathered.name, strings.Join(values, ", "), strings.Join(arrays, ", "), strings.Join(names, ", "),
-		g.formatSharedWith()+g.formatTree(wrapSelect(gathered.query)), typesAlias)
+		g.formatSharedWith()+g.formatTree(wrapSelect(gathered.query)), typesAlias, condition)
 }
 
 // formatRead returns the query whose rows have the index of a fragment, and then the text of its columns.
@@ -241,6 +247,9 @@ func (g *gatherPlanner) formatRead() string {
 		}
 		queries = append(queries, fmt.Sprintf("SELECT %d, %s FROM (%s) AS %s (%s)",
 			fragmentIndex, strings.Join(values, ", "), g.formatTree(wrapSelect(gathered.query)), gathered.alias, strings.Join(names, ", ")))
+		if gathered.isOmitted {
+			queries[fragmentIndex] += " WHERE false"
+		}
 	}
 	return g.formatSharedWith() + strings.Join(queries, " UNION ALL ")
 }

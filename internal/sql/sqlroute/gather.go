@@ -60,6 +60,7 @@ type gatherPlan struct {
 // gatherKey has what a gatherPlan depends on besides its query.
 type gatherKey struct {
 	layoutIDs      [2]int
+	omitted        FragmentSet
 	firstParameter int
 }
 
@@ -70,6 +71,7 @@ type Gather struct {
 	targetLocks
 
 	plan       *Plan
+	layouts    []*shardmap.Layout
 	valueCount int
 	// arrays has the text of each gathered column, without its closing brace.
 	arrays    [][]byte
@@ -100,7 +102,7 @@ func (p *Plan) NewGather(shardMap *shardmap.Map, valueCount int) (*Gather, error
 		}
 		p.query.gather.Store(divided)
 	}
-	gather := &Gather{gatherPlan: divided, plan: p, valueCount: valueCount}
+	gather := &Gather{gatherPlan: divided, plan: p, layouts: layouts, valueCount: valueCount}
 	if divided.lockSQL != "" {
 		gather.isLocked = map[string]bool{}
 	}
@@ -132,7 +134,7 @@ func (g *Gather) FormatRead() (sql string, values [][]byte) {
 	for index := range g.arrays {
 		g.arrays[index] = []byte{'{'}
 	}
-	if g.joinValues == nil {
+	if g.markOmittedFragments(); g.joinValues == nil {
 		return g.formatSQL(g.completeReadSQL), nil
 	}
 	for _, joined := range g.joinValues {

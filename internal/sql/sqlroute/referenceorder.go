@@ -3,6 +3,7 @@ package sqlroute
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -107,22 +108,54 @@ func (a *analyzer) listRowKeys(level referenceLevel) (keys []*pg.Node) {
 	var expressions []string
 	keyCount := 0
 	for _, read := range level.scope.relations {
-		if len(a.schema.findDefinition(read.table).UnreadableColumns) > 0 {
-			return nil
-		}
-		if columns := level.scope.listPrimaryKey(read); columns != nil {
+		isRestricted := func(name string) bool { return a.schema.isRestrictedColumn(read.table, name) }
+		if columns := level.scope.listPrimaryKey(read); columns != nil && !slices.ContainsFunc(read.table.PrimaryKey, isRestricted) &&
+			!slices.ContainsFunc(level.scope.sources, isRestrictedView) {
 			expressions, keyCount = append(expressions, columns...), keyCount+1
 		}
 	}
 	for _, item := range level.scope.sources {
 		if item.name != "" && keyCount < max(len(level.scope.sources), len(level.scope.relations)) {
-			expressions = append(expressions, "ROW("+sqltext.QuoteIdentifier(item.name)+`.*)::pg_catalog.text COLLATE pg_catalog."C"`)
+			expressions = append(expressions, "ROW("+a.formatReadableColumns(level, item)+`)::pg_catalog.text COLLATE pg_catalog."C"`)
 		}
 	}
 	for _, sql := range expressions {
 		keys = append(keys, a.parseExpression(sql))
 	}
 	return keys
+}
+
+// formatReadableColumns returns the columns of item that need no privilege beyond those of the level: all but the restricted ones
+// that it does not read. Rows that are equal in these give the same result.
+func (a *analyzer) formatReadableColumns(level referenceLevel, item *source) string {
+	isRead := map[string]bool{}
+	walkNodes(func(node *pg.Node) bool {
+		if fields := node.GetColumnRef().GetFields(); len(fields) == 1 || len(fields) > 1 && getString(fields[len(fields)-2]) == item.name {
+			isRead[getString(fields[len(fields)-1])] = true
+		}
+		return node.GetSelectStmt() == nil
+	}, level.statement.TargetList...)
+	_, matchCount := item.findColumn(item.name)
+	readsAll := isRead[allColumns] || isRead[item.name] && matchCount == 0
+	var names []string
+	hasOmission := false
+	for _, column := range item.columns {
+		isRestricted := isRestrictedView(item) ||
+			column.term != nil && a.schema.isRestrictedColumn(column.term.relation.table, column.term.column.Name)
+		if isRestricted && !readsAll && !isRead[column.name] {
+			hasOmission = true
+		} else if _, matchCount := item.findColumn(column.name); matchCount == 1 && column.name != "" {
+			names = append(names, sqltext.Identifier{item.name, column.name}.Sanitize())
+		}
+	}
+	if !hasOmission {
+		return sqltext.QuoteIdentifier(item.name) + ".*"
+	}
+	return strings.Join(names, ", ")
+}
+
+func isRestrictedView(item *source) bool {
+	return item.view != nil && len(item.view.UnreadableColumns) > 0
 }
 
 func appendSortKeys(keys []*pg.Node, clauses ...*[]*pg.Node) {
