@@ -1,0 +1,21 @@
+# What the correctness fixes cost a router's clients
+
+Each bug's file has its own cost. This one measures them together.
+
+**Method.** A local cluster of 4 shards with one replica and one router, PostgreSQL 18, a tmpfs, an idle machine with 32 cores. One table has 100,000 narrow rows.
+`pgbench -M prepared -c 4 -j 4 -T 4` runs each workload, first without a move and then at 50% of a cutover to 4 shards with another key. The commits alternate, three runs each. The figures are transactions per second: the median and the range.
+
+| Workload | 7f72ebe, before the fixes | 8f56f16, release 0.2.0 |
+|---|---|---|
+| Point read | 7,322 (6,575 to 7,413) | 7,331 (7,178 to 7,402) |
+| Update | 6,595 (6,150 to 6,923) | 6,709 (6,348 to 6,789) |
+| Update in a transaction | 2,981 (2,840 to 3,188) | 2,979 (2,933 to 3,075) |
+| Two updates, mostly on two shards | 1,253 (1,185 to 1,283) | 1,187 (1,177 to 1,312) |
+| Sum of the table | 1,079 (1,071 to 1,096) | 1,074 (1,020 to 1,083) |
+| Between cuts: point read | 6,855 (6,461 to 7,214) | 6,735 (6,581 to 7,201) |
+| Between cuts: update | 5,446 (5,295 to 5,503) | 5,040 (5,030 to 5,243) |
+| Between cuts: update in a transaction | 2,644 (2,619 to 2,944) | 2,627 (2,595 to 2,800) |
+| Between cuts: two updates | 1,067 (1,060 to 1,128) | 1,065 (1,013 to 1,088) |
+| Between cuts: sum of the table | 176 (168 to 180) | 177 (174 to 182) |
+
+Only the ranges of the update between cuts do not overlap: it is 7% slower. The table has no trigger, rule or further unique index, and the sum has no condition, so the fixes for those are not measured.
