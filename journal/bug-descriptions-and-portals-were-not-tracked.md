@@ -17,7 +17,7 @@ Pinning a cursor's connection was rejected. asyncpg's `fetchrow` leaves a suspen
 A portal that locks rows or calls `nextval` was at first exempt, and so had the snapshot of its first `Execute`. Its first row is now fetched in the same way, which locks that row early, as `DECLARE` does.
 `ROLLBACK TO` closes a locking portal of its savepoint, whose stored rows are no longer locked (`*-portal-takes-snapshot-at-first-execute`, `TestRun_PortalWithEffectsHasSnapshotOfBind`).
 
-**Not fixed:** attached shards, and those that an earlier version created, can still number their columns differently. Translating the numbers would miss the clients' catalog queries.
+**Not fixed:** shards that an earlier version created can still number their columns differently from the old layout. [Attached shards](bug-attached-shards-number-columns-differently.md) are translated.
 
 **Cost:** one round trip for each named statement that is prepared and bound together, and for a portal that is bound ahead. Not measured.
 

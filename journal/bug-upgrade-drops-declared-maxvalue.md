@@ -8,7 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** It reads the declared value, if all shards have the same.
 
-**Not fixed:** if such a sequence is then widened, `detach` restores the maximum of its former type (`upgraded-detach-restores-maxvalue-of-former-type`).
+If such a sequence was then widened, `detach` restored the maximum of its former type: `ALTER SEQUENCE ... AS` keeps a maximum that pgrekey has lowered.
+The shard now records the type too, and a declared maximum that is the type's follows it (`upgraded-detach-restores-maxvalue-of-former-type`). A widening before format 3 is not recognized.
 
 **Cost.** Negligible by reasoning; not measured.
 

@@ -7,8 +7,8 @@ Found by an independent tester (a model).
 **Cause.** The first attempt inserts the proposed row on its own shard, and its error ended the statement before any search.
 
 **Fix.** After such an error the router searches for the keys that the statement names, redirects their rows, and repeats it.
-That needs an unpartitioned table, and constants or parameters of integer, text or UUID type in all columns of the index.
+That needs constants or parameters of key types in all columns of the index. The first version lacked partitioned tables and all types but integer, text and UUID.
 
-**Cost.** A real violation in such an upsert costs a search and a second attempt. Not measured.
+**Cost.** A real violation in such an upsert costs a search of each partition and a second attempt. Not measured.
 
-**Tests:** `upsert-on-generated-key-reports-false-violation`, `TestRun_SuppliedKeysAreUniqueAcrossShards`.
+**Tests:** `upsert-on-*-reports-false-violation`, `TestRun_SuppliedKeysAreUniqueAcrossShards`.

@@ -12,6 +12,7 @@ Found by an independent tester (a model).
 
 **Cost.** One more role, if a schema needs it. The upgrade does not change the owners of existing views, because it cannot tell whether the file named the superuser.
 
-**Still open.** The file's `SECURITY DEFINER` functions and materialized views belong to `pgrekey_owner`, so they bypass forced row-level security.
+**The same mistake** left the file's `SECURITY DEFINER` functions and materialized views with `pgrekey_owner` (`definer-function-bypasses-forced-row-security`).
+They now go to `pgrekey_view_owner` too: all such functions if any table forces its policies, because the catalogs do not list the tables of a body. A materialized view keeps the rows that the file gave it until its next refresh.
 
 **Tests:** `schema-file-view-bypasses-forced-row-security`, `TestSchemas_ViewsBypassOnlyRowSecurityThatIsNotForced`.

@@ -1,8 +1,4 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
-- title: "Unequal column numbers"
-  failures:
-    - script: limits/jdbc-updates-wrong-column-on-attached-shards
-      verdict: "expected amount|paid|refunded"
 - title: "An omitted last shard"
   failures:
     - script: attached/attach-accepts-omitted-shard
@@ -18,8 +14,6 @@
       is_intermittent: true
 - title: "Duplicate generated keys after some DDL"
   failures:
-    - script: limits/directly-added-generated-key-is-not-checked
-      verdict: "expected SQLSTATE 23505 for the second row,"
     - script: limits/other-router-misses-new-trigger
       verdict: "expected in attempt"
       is_intermittent: true
@@ -27,10 +21,6 @@
   failures:
     - script: limits/unprivileged-role-records-commit-tag
       verdict: "expected count of tags 0,"
-- title: "Definer functions of a schema file"
-  failures:
-    - script: limits/definer-function-bypasses-forced-row-security
-      verdict: "expected row count 10,"
 - title: "A renamed role's open session"
   failures:
     - script: limits/session-of-renamed-role-continues-as-successor
@@ -67,8 +57,6 @@
       verdict: "expected count of transaction IDs 1,"
     - script: limits/computed-now-is-time-of-each-shard
       verdict: "expected count of times 1,"
-    - script: limits/added-column-stores-function-time-of-each-shard
-      verdict: "expected count of times 1,"
 - title: "A join along a deferred foreign key"
   failures:
     - script: limits/join-misses-row-under-deferred-foreign-key
@@ -81,12 +69,6 @@
     - script: core/abort-never-saves-many-duplicates
       verdict: "expected phase aborted,"
       is_intermittent: true
-- title: "False errors"
-  failures:
-    - script: limits/upsert-on-partitioned-generated-key-reports-false-violation
-      verdict: "expected the rows 7|1,"
-    - script: gathered/upsert-on-dated-key-reports-false-violation
-      verdict: "expected updated row 1|1,"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts
@@ -148,8 +130,6 @@
     - script: core/abort-in-preparing-leaves-new-shards-open
       verdict: "expected a refused insert on the closed shard,"
       is_intermittent: true
-    - script: operations/upgraded-detach-restores-maxvalue-of-former-type
-      verdict: "expected MAXVALUE 9223372036854775807,"
     - script: limits/failing-stream-reports-no-retained-wal
       verdict: "expected retained_wal_bytes of at least"
       is_intermittent: true

@@ -41,22 +41,29 @@ WHERE pg_get_userbyid(owner_oid) = current_user AND schema_oid::regnamespace::te
 // viewOwnersQuery is ownersQuery for views, which read their tables with the privileges and policies of their owner.
 //
 // A view of a table with row-level security needs the rights of the table's owner. If that security is forced, the view
-// must also lack BYPASSRLS, which role pgrekey_view_owner does not inherit from pgrekey_owner.
+// must also lack BYPASSRLS, which role pgrekey_view_owner does not inherit from pgrekey_owner. So must a materialized view
+// of such a table, and every SECURITY DEFINER function of a schema that has one, because the catalogs omit the tables of a body.
 const viewOwnersQuery = `
-WITH view (name, new_owner) AS (
-    SELECT oid::regclass, (
+WITH view (name, relkind, new_owner) AS (
+    SELECT oid::regclass::text, relkind, (
         SELECT CASE WHEN bool_or(relforcerowsecurity) THEN 'pgrekey_view_owner' WHEN count(*) > 0 THEN 'pgrekey_owner' ELSE $1::text END
         FROM pg_rewrite JOIN pg_depend ON (classid, objid, refclassid) = ('pg_rewrite'::regclass, pg_rewrite.oid, 'pg_class'::regclass)
             JOIN pg_class ON pg_class.oid = refobjid WHERE ev_class = owned.oid AND relrowsecurity)
     FROM pg_class AS owned
-    WHERE relkind = 'v' AND pg_get_userbyid(relowner) = current_user AND relnamespace::regnamespace::text !~ '^(pg_|information_schema$)'
+    WHERE (relkind, pg_get_userbyid(relowner)) IN (('v', current_user), ('m', 'pgrekey_owner'))
+        AND relnamespace::regnamespace::text !~ '^(pg_|information_schema$)'
         AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, owned.oid, 'e'))
+), owned (kind, name, new_owner) AS (
+    SELECT 'TABLE', name, new_owner FROM view WHERE relkind = 'v' OR new_owner = 'pgrekey_view_owner'
+    UNION ALL
+    SELECT 'ROUTINE', oid::regprocedure::text, 'pgrekey_view_owner' FROM pg_proc
+    WHERE prosecdef AND proowner = 'pgrekey_owner'::regrole AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity)
 )
 SELECT concat(
     CASE WHEN to_regrole('pgrekey_view_owner') IS NOT NULL THEN 'GRANT pgrekey_owner TO pgrekey_view_owner;'
          WHEN bool_or(new_owner = 'pgrekey_view_owner') THEN 'CREATE ROLE pgrekey_view_owner IN ROLE pgrekey_owner;' END,
-    string_agg(format('ALTER VIEW %s OWNER TO %I;', name, new_owner), ''))
-FROM view`
+    string_agg(format('ALTER %s %s OWNER TO %I;', kind, name, new_owner), ''))
+FROM owned`
 
 // rolesQuery returns the statements that create the missing roles of $1.
 const rolesQuery = `

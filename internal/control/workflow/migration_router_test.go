@@ -164,6 +164,30 @@ func TestMigration_FollowsDirectRenameOfGeneratedKey(t *testing.T) {
 	f.requireFailure(fmt.Sprintf("INSERT INTO orders (order_id, customer_id) VALUES (50, %d)", second), "23505", "duplicate key")
 }
 
+func TestMigration_FollowsDirectlyAddedColumns(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	first, second := f.findCustomer(0), f.findCustomer(1)
+	f.run("CREATE TABLE orders (customer_id bigint, tenant_id bigint DEFAULT 1, doubled bigint GENERATED ALWAYS AS (tenant_id * 2) STORED)")
+	for _, shard := range f.layouts[0] {
+		f.executeSQL(f.conns[shard], "ALTER TABLE public.orders ADD note text, ADD token uuid UNIQUE DEFAULT gen_random_uuid()")
+	}
+	const token = "00000000-0000-0000-0000-000000000001"
+	for _, sql := range []string{
+		"INSERT INTO orders VALUES (1, 1, DEFAULT, 'a', '" + token + "')", "UPDATE orders SET token = '" + token + "'",
+	} {
+		f.requireFailure(sql, "0A000", "was added without one")
+	}
+	f.executeSQL(f.client, fmt.Sprintf("INSERT INTO orders (customer_id, note, token) VALUES (%d, 'kept', DEFAULT)", first))
+	var copied strings.Builder
+	_, err := f.client.PgConn().CopyTo(t.Context(), &copied, "COPY orders TO STDOUT (HEADER)")
+	require.NoError(t, err)
+	require.Contains(t, copied.String(), fmt.Sprintf("customer_id\ttenant_id\tnote\ttoken\n%d\t1\tkept\t", first))
+	f.run("CREATE TABLE drafts (name text)")
+	f.executeSQL(f.client, "UPDATE orders SET token = '"+token+"'")
+	f.requireFailure(fmt.Sprintf("INSERT INTO orders (customer_id, token) VALUES (%d, '%s')", second, token), "23505", "duplicate key")
+}
+
 func TestMigration_FailsWithoutEffect(t *testing.T) {
 	t.Parallel()
 	f := newMigrationFixture(t)

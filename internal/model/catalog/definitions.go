@@ -64,6 +64,9 @@ type ImplicitCode struct {
 type Relation struct {
 	Schema string `json:"schema"`
 	Name   string `json:"name"`
+	// Columns and GeneratedKeys are those of a table. Unlike the map, they include the effects of DDL without a router.
+	Columns       []string       `json:"columns"`
+	GeneratedKeys []GeneratedKey `json:"generated_keys"`
 	// ViewQuery and ViewColumns are empty unless the relation is a view.
 	ViewQuery      string   `json:"view_query"`
 	ViewColumns    []string `json:"view_columns"`
@@ -84,6 +87,13 @@ type Relation struct {
 	HasColumnPrivileges bool `json:"has_column_privileges"`
 	// GrantsAccess is true for a view that a role may read without the right to read its relations.
 	GrantsAccess bool `json:"grants_access"`
+}
+
+// GeneratedKey is a unique index for which Table.FindGeneratedColumn would return GeneratedColumn.
+type GeneratedKey struct {
+	Name            string   `json:"name"`
+	Columns         []string `json:"columns"`
+	GeneratedColumn string   `json:"generated_column"`
 }
 
 // Function describes one overload of a function, procedure or aggregate that is not built in.

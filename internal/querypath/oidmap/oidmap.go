@@ -43,6 +43,8 @@ type object struct {
 // Map has both directions of the translation for one shard. It is safe for concurrent use.
 type Map struct {
 	ToClient, ToShard Translator
+	// Renumbering, or the value in it, is nil if the shard has the clients' column numbers.
+	Renumbering *atomic.Pointer[Renumbering]
 }
 
 // Translator is one direction of a Map.

@@ -6,9 +6,11 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/copyformat"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
@@ -71,7 +73,18 @@ func (r *copyRunner) executeCopy(plan *sqlroute.Plan, isLast bool) (tag string, 
 }
 
 func (r *copyRunner) sendCopyRows(operation *copyOperation, isLast bool) error {
-	query, err := r.preparer.createSimpleStatement(operation.SelectSQL)
+	sql, shards := operation.SelectSQL, r.preparer.shards
+	if operation.SelectListSQL != "" {
+		err := shards.runWithRetry(func(shardMap *shardmap.Map) error {
+			selectList, err := shards.queryAnyShard(shardMap, operation.SelectListSQL)
+			sql = strings.Replace(operation.SelectSQL, "*", selectList, 1)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	query, err := r.preparer.createSimpleStatement(sql)
 	if err != nil {
 		return err
 	}

@@ -53,9 +53,26 @@ func (r *router) waitForSchemaChange(ctx context.Context, mapVersion int64, repl
 // requestDefinitions makes the router read the definitions at once, unless it has those of shardVersion.
 func (r *router) requestDefinitions(shardVersion int64) {
 	if shardVersion > r.definitionsVersion.Load() {
-		select {
-		case r.definitionsRequests <- struct{}{}:
-		default:
+		r.requestDefinitionsRead()
+	}
+}
+
+func (r *router) requestDefinitionsRead() {
+	select {
+	case r.definitionsRequests <- struct{}{}:
+	default:
+	}
+}
+
+// waitForDefinitionsRead returns when the planner has definitions that were read after the call, or after definitionsReadTimeout.
+func (r *router) waitForDefinitionsRead(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, definitionsReadTimeout)
+	defer cancel()
+	callTime := time.Now()
+	r.requestDefinitionsRead()
+	for timeutil.Sleep(ctx, minRetryDelay) == nil {
+		if readTime, _ := r.definitionsReadTime.Load().(time.Time); readTime.After(callTime) {
+			return
 		}
 	}
 }
@@ -89,6 +106,7 @@ func (r *router) refreshDefinitions(ctx context.Context, mapVersion int64) (err 
 	}
 	ctx, cancel := context.WithTimeout(ctx, definitionsReadTimeout)
 	defer cancel()
+	readTime := time.Now()
 	result, err := r.queryAsAdministrator(ctx, adminquery.Request{Kind: adminquery.KindDefinitions})
 	if err != nil {
 		return err
@@ -101,6 +119,7 @@ func (r *router) refreshDefinitions(ctx context.Context, mapVersion int64) (err 
 		r.oidMaps.Clear()
 	}
 	r.definitionsVersion.Store(version)
+	r.definitionsReadTime.Store(readTime)
 	return nil
 }
 
@@ -109,6 +128,7 @@ func (r *router) refreshDefinitions(ctx context.Context, mapVersion int64) (err 
 func (r *router) waitForDefinitions() error {
 	select {
 	case <-r.hasDefinitions:
+		<-r.renumberings.isLoaded
 		return nil
 	case <-time.After(max(r.HoldTimeout, definitionsReadTimeout)):
 		return pgwire.NewError(codeCannotConnectNow, "no shard is available to read the definitions of views and functions")

@@ -54,7 +54,7 @@ func (x *executor) routeExecution(e *execution) error {
 		*e.route = sqlroute.Route{Targets: []sqlroute.Target{{Destination: destination, SQL: st.plan.SQL}}}
 		return nil
 	case sqlroute.KindAnyShard:
-		request.PreferredShard = x.shards.selectAnyShard(e.shardMap)
+		request.PreferredShard = x.shards.selectCatalogShard(e.shardMap, st.plan)
 		if owner := x.transaction.identity.owner; owner != nil && readsBackendIdentity(e) {
 			request.PreferredShard = owner.shard
 		}

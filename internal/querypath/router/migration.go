@@ -73,6 +73,8 @@ func (m *migrator) planStatement(searchPath sqlroute.SearchPath, sql string) (*s
 	wasCurrent := m.router.hasCurrentSchema(seen)
 	plan, err := m.getPlanner().GetPlan(m.transaction.applyMigration(seen), searchPath, sql)
 	switch {
+	case err == nil && plan.WritesUnknownColumn() && m.transaction.migration == nil && !m.transaction.IsFailed:
+		m.router.waitForDefinitionsRead(m.request.ctx)
 	case !sqlroute.IsUnknownObject(err), m.transaction.IsFailed:
 		return plan, err
 	case m.transaction.migration == nil && wasCurrent:

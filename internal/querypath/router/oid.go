@@ -41,6 +41,7 @@ func (r *router) readOIDMap(shard string, connection *pool.Connection) (*oidmap.
 	}
 	oids, err := oidmap.ParseObjects(values[0])
 	if err == nil {
+		oids.Renumbering = r.renumberings.getPointer(shard)
 		r.oidMaps.Store(shard, &cachedOIDMap{Map: oids, readTime: time.Now()})
 	}
 	return oids, err

@@ -80,10 +80,17 @@ func (t *oidTranslator) translateDescription(message pgwire.Message, usesCatalog
 	const tableOffset, typeOffset, formatOffset, fieldBytes = 0, 6, 16, 18
 	var buffer [32]resultColumn
 	columns, needsTranslation := buffer[:0], usesCatalog
+	var renumbering *oidmap.Renumbering
+	if t.Renumbering != nil {
+		renumbering = t.Renumbering.Load()
+	}
 	for rest := message.GetBody()[2:]; len(rest) > fieldBytes; rest = rest[fieldBytes:] {
 		rest = rest[bytes.IndexByte(rest, 0)+1:]
 		column := resultColumn{typeOID: binary.BigEndian.Uint32(rest[typeOffset:]), isBinary: rest[formatOffset+1] == 1}
 		columns, needsTranslation = append(columns, column), needsTranslation || oidmap.CanContainOIDs(column.typeOID)
+		if renumbering != nil {
+			renumbering.TranslateColumn(rest[tableOffset:typeOffset])
+		}
 		t.ToClient.TranslateOIDList(rest[tableOffset : tableOffset+4])
 		t.ToClient.TranslateOIDList(rest[typeOffset : typeOffset+4])
 	}

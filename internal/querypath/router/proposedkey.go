@@ -35,7 +35,11 @@ func (x *executor) redirectProposedRows(e *execution, plan *sqlroute.Plan, reque
 	search := newKeySearch(x.shards, e)
 	search.omitsWait = true
 	var allReports []*indexReports
+	var partitionKeys []sqlroute.ProposedKey
 	for _, key := range proposed {
+		partitionKeys = append(partitionKeys, key.ListPartitionKeys(search.shardMap.Tables)...)
+	}
+	for _, key := range partitionKeys {
 		if !search.shardMap.NeedsKeyCheck(key.Table, key.Index) ||
 			plan.GetDuplicateHandling(key.Table.ComputeKeyID(key.Index), true) != sqlroute.DuplicateIsArbitrated {
 			continue

@@ -107,11 +107,14 @@ type router struct {
 	verifiers    *verifierCache
 	environments *lru.Cache[environmentKey, *txn.Environment]
 	tlsConfig    *tls.Config
+	renumberings renumberings
 	// hasDefinitions is closed once the planner knows the views and functions.
 	hasDefinitions chan struct{}
 	// definitionsVersion is the shardmap.Map.SchemaVersion that they have at least.
 	definitionsVersion atomic.Int64
-	// definitionsRequests has an element if a shard has reported a later version.
+	// definitionsReadTime is when their read began, as a time.Time.
+	definitionsReadTime atomic.Value
+	// definitionsRequests has an element if a shard has reported a later version, or a statement needs a new read.
 	definitionsRequests chan struct{}
 	schemaChange        atomic.Pointer[schemaChange]
 	// oidMaps has a *cachedOIDMap for each shard.
@@ -166,6 +169,7 @@ func Run(acceptCtx context.Context, options Options) error {
 		r.lockMonitor.Run(ctx)
 	})
 	goroutines.Go(func() { r.runDefinitionsRefresh(ctx) })
+	goroutines.Go(func() { r.runRenumberingRefresh(ctx) })
 	if r.AdminListener != nil {
 		goroutines.Go(func() { r.serveAdmin(ctx) })
 	}
@@ -218,6 +222,7 @@ func newRouter(ctx context.Context, options Options) *router {
 		recorder:            shadow.NewRecorder(),
 		verifiers:           newVerifierCache(options),
 		tlsConfig:           options.buildClientFacingTLSConfig(),
+		renumberings:        renumberings{isLoaded: make(chan struct{})},
 		hasDefinitions:      make(chan struct{}),
 		definitionsRequests: make(chan struct{}, 1),
 		sessions:            map[uint32]*session{},

@@ -67,10 +67,14 @@ func (x *executor) reviewSchema(e *execution, err error) error {
 		}
 	}
 	plan := e.portal.statement.plan
-	if !sqlroute.AllowsGather(err) || e.isStep || e.isGatherStep || e.isStreamed || !plan.UsesDefinitions() && !plan.HasImplicitColumns() {
-		return err
+	version := min(e.portal.statement.definitionsVersion, e.shardMap.SchemaVersion)
+	if !sqlroute.IsUnlistedKey(err) {
+		if !sqlroute.AllowsGather(err) || e.isStep || e.isGatherStep || e.isStreamed || !plan.UsesDefinitions() && !plan.HasImplicitColumns() {
+			return err
+		}
+		version = e.getPlanVersion(x.router.View.GetState().Map, plan.HasImplicitColumns())
 	}
-	schemaError := x.preparer.confirmSchema(e.shardMap, e.getPlanVersion(x.router.View.GetState().Map, plan.HasImplicitColumns()))
+	schemaError := x.preparer.confirmSchema(e.shardMap, version)
 	if schemaError != nil && x.transaction.SnapshotMap != nil { // The transaction keeps its map.
 		return refuseRetry(schemaError)
 	}

@@ -62,13 +62,18 @@ func (m *Migration) ExecuteStatement(ctx context.Context, client Client, stateme
 				}
 				return err
 			}
+			if statement.TimePrologue != "" {
+				if err := conn.PgConn().Exec(ctx, statement.TimePrologue).Close(); err != nil {
+					return err
+				}
+			}
 			if restartsSequence && shardIndex == 0 {
 				err = m.recordRestarts(ctx, conn, execute)
 			} else {
 				err = execute()
 			}
 			if err == nil {
-				_, err = conn.Exec(ctx, "SET LOCAL "+dirtySetting+" = on")
+				err = conn.PgConn().Exec(ctx, statement.TimeEpilogue+"SET LOCAL "+dirtySetting+" = on").Close()
 			}
 			return err
 		})

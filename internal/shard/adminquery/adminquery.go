@@ -26,10 +26,11 @@ type Kind string
 
 // The kinds of a Request.
 const (
-	KindDefinitions  Kind = "definitions"
-	KindVerifier     Kind = "verifier"
-	KindRouterSecret Kind = "router_secret"
-	KindLockProbe    Kind = "lock_probe"
+	KindDefinitions   Kind = "definitions"
+	KindColumnNumbers Kind = "column_numbers"
+	KindVerifier      Kind = "verifier"
+	KindRouterSecret  Kind = "router_secret"
+	KindLockProbe     Kind = "lock_probe"
 )
 
 // ErrNoController means that a query did not run because no controller answered.
@@ -50,7 +51,8 @@ type Request struct {
 type Result struct {
 	Definitions *catalog.Definitions `json:"definitions,omitempty"`
 	// SchemaVersion is the ID of a migration that Definitions include.
-	SchemaVersion int64 `json:"schema_version,omitempty"`
+	SchemaVersion int64                   `json:"schema_version,omitempty"`
+	ColumnNumbers []catalog.ColumnNumbers `json:"column_numbers,omitempty"`
 	// Verifier is empty if the role cannot log in to the router.
 	Verifier     string           `json:"verifier,omitempty"`
 	RouterSecret string           `json:"router_secret,omitempty"`
@@ -101,6 +103,8 @@ func (r Runner) readResult(ctx context.Context, conn *pgx.Conn, request Request)
 		if result.SchemaVersion, err = fence.ReadSchemaVersion(ctx, conn); err == nil {
 			result.Definitions, err = introspect.ReadDefinitions(ctx, conn)
 		}
+	case KindColumnNumbers:
+		result.ColumnNumbers, err = introspect.ReadColumnNumbers(ctx, conn)
 	case KindRouterSecret:
 		result.RouterSecret, err = fence.ReadRouterSecret(ctx, conn)
 	case KindVerifier:

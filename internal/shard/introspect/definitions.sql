@@ -4,6 +4,18 @@ SELECT json_build_object(
         SELECT json_agg(json_build_object(
             'schema', nspname,
             'name', relname,
+            'columns', (
+                SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
+                WHERE attrelid = relation.oid AND relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped),
+            'generated_keys', (
+                SELECT json_agg(json_build_object('name', index_name, 'columns', names, 'generated_column', generated_names[1]) ORDER BY index_name)
+                FROM pg_index, LATERAL (SELECT relname FROM pg_class WHERE oid = indexrelid OFFSET 0) AS index_relation (index_name), LATERAL (
+                    SELECT array_agg(attname ORDER BY attnum) AS names, array_agg(attname ORDER BY attnum) FILTER (WHERE attidentity <> ''
+                        OR pg_get_expr(CASE WHEN attgenerated = '' THEN adbin END, 0) ~ (TABLE unique_default)) AS generated_names
+                    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+                    WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS index_keys
+                WHERE indrelid = relation.oid AND relkind = 'r' AND indisunique AND indimmediate AND indisvalid AND generated_names IS NOT NULL
+                    AND NOT starts_with(index_name, 'pgrekey_')),
             'view_query', CASE relkind WHEN 'v' THEN pg_get_viewdef(relation.oid) END,
             'view_columns', (SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = relation.oid AND relkind = 'v'),
             'has_row_security', relrowsecurity,

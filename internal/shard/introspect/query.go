@@ -9,7 +9,7 @@ import (
 )
 
 // applicationViews are the common table expressions that Query adds to a statement.
-// formatted_name has the format of Table.FormatName.
+// formatted_name has the format of Table.FormatName. unique_default matches the defaults of Column.HasUniqueDefault.
 const applicationViews = `
 application_schema AS NOT MATERIALIZED (
     SELECT * FROM pg_namespace
@@ -18,6 +18,8 @@ application_schema AS NOT MATERIALIZED (
     SELECT pg_class.*, nspname, format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')) AS formatted_name
     FROM pg_class JOIN application_schema ON application_schema.oid = relnamespace
     WHERE NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = pg_class.oid AND deptype = 'e')
+), unique_default (pattern) AS NOT MATERIALIZED (
+    SELECT '^\(?(nextval\(''([^'']|'''')+''::regclass\)|(\w+\.)?(gen_random_uuid|uuidv4|uuidv7|uuid_generate_v(1|1mc|4))\(\))(\)::text)?$'
 )`
 
 // typeViews are two more: type_component has the types that each type directly consists of,

@@ -69,8 +69,7 @@ SELECT json_build_object(
             'generation_sql', CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END,
             'is_always_identity', attidentity = 'a',
             'has_default', atthasdef OR attidentity <> '' OR typdefault IS NOT NULL,
-            'has_unique_default', attidentity <> '' OR pg_get_expr(adbin, adrelid) ~
-                '^\(?(nextval\(''([^'']|'''')+''::regclass\)|(\w+\.)?(gen_random_uuid|uuidv4|uuidv7|uuid_generate_v(1|1mc|4))\(\))(\)::text)?$'
+            'has_unique_default', attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ (TABLE unique_default)
         ) ORDER BY attnum)
         FROM pg_attribute
         CROSS JOIN LATERAL (SELECT coalesce((SELECT base_oid FROM domain_base WHERE domain_oid = atttypid), atttypid) OFFSET 0) AS resolved (base_oid)

@@ -15,6 +15,8 @@ CREATE TABLE IF NOT EXISTS pgrekey.altered_sequence (
     -- The next value under the shard's own scheme, or null if the shard never had one.
     original_value numeric
 );
+-- The sequence's type when declared_max was stored.
+ALTER TABLE pgrekey.altered_sequence ADD COLUMN IF NOT EXISTS declared_type oid;
 
 -- For an attached shard that only START keeps apart from another: the first value of that one. It binds while the stage is 'inherited'.
 CREATE TABLE IF NOT EXISTS pgrekey.sequence_interval (sequence_oid regclass PRIMARY KEY, end_value bigint NOT NULL);
@@ -27,7 +29,11 @@ INSERT INTO pgrekey.sequence_round SELECT 0, 0 WHERE NOT EXISTS (SELECT FROM pgr
 CREATE OR REPLACE VIEW pgrekey.declared_sequence AS
 SELECT seqrelid, coalesce(stage, 'inherited') AS stage,
     CASE WHEN seqincrement = applied_increment THEN declared_increment ELSE seqincrement END AS increment,
-    CASE WHEN seqmax = applied_max THEN declared_max ELSE seqmax END AS max_value
+    CASE WHEN (seqmax = applied_max) IS NOT TRUE THEN seqmax
+         -- ALTER SEQUENCE ... AS replaces the maximum of the former type, but cannot recognize it behind a lowered one.
+         WHEN (declared_type, declared_max) IN ((21, 32767), (23, 2147483647), (20, 9223372036854775807))
+         THEN CASE seqtypid WHEN 21 THEN 32767 WHEN 23 THEN 2147483647 ELSE 9223372036854775807 END
+         ELSE declared_max END AS max_value
 FROM pg_catalog.pg_sequence LEFT JOIN pgrekey.altered_sequence ON relation = seqrelid;
 
 -- Routers substitute these two for the system's views. Hibernate refuses to start unless it finds the increment that it declared.
@@ -80,11 +86,11 @@ BEGIN
     SELECT last_value + CASE WHEN is_called THEN increment::numeric ELSE 0 END INTO unused
     FROM pgrekey.declared_sequence, pgrekey.read_sequence(target) WHERE seqrelid = target;
     INSERT INTO pgrekey.altered_sequence AS stored
-    SELECT target, new_stage, increment, max_value, seqstart, seqincrement, seqmax, NULL, unused
+    SELECT target, new_stage, increment, max_value, seqstart, seqincrement, seqmax, NULL, unused, seqtypid
     FROM pgrekey.declared_sequence JOIN pg_sequence USING (seqrelid) WHERE seqrelid = target
     ON CONFLICT (relation) DO UPDATE SET stage = new_stage,
         declared_increment = excluded.declared_increment, applied_increment = excluded.applied_increment,
-        declared_max = excluded.declared_max, applied_max = excluded.applied_max,
+        declared_max = excluded.declared_max, applied_max = excluded.applied_max, declared_type = excluded.declared_type,
         original_value = CASE WHEN stored.stage <> 'inherited' THEN stored.original_value
                               ELSE pgrekey.align_value(unused, stored.original_value, excluded.declared_increment) END
     RETURNING * INTO altered;
@@ -177,3 +183,4 @@ BEGIN
         DROP TABLE pgrekey.original_sequence;
     END IF;
 END $$;
+UPDATE pgrekey.altered_sequence SET declared_type = seqtypid FROM pg_catalog.pg_sequence WHERE seqrelid = relation AND declared_type IS NULL;

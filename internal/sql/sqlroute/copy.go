@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -19,6 +20,8 @@ type Copy struct {
 	copyformat.Options
 	// SelectSQL returns the rows of a KindCopyOut.
 	SelectSQL string
+	// SelectListSQL is empty, or returns the select list that replaces the * of SelectSQL, without the table's generated columns.
+	SelectListSQL string
 	// ForceQuoteColumns is not nil, but empty, for FORCE_QUOTE *.
 	ForceQuoteColumns []string
 	// ColumnCount is the number of values in a row of a KindCopyIn.
@@ -35,6 +38,10 @@ type Copy struct {
 	// timeDefaults has the SQL of the values that ShardSQL takes after those of the client.
 	timeDefaults []string
 }
+
+const selectListFormat = `SELECT CASE WHEN pg_catalog.bool_or(attgenerated <> '') THEN pg_catalog.concat(
+		pg_catalog.string_agg(pg_catalog.quote_ident(attname), ', ' ORDER BY attnum) FILTER (WHERE attgenerated = '')) ELSE '*' END
+	FROM pg_catalog.pg_attribute WHERE attrelid = %s::pg_catalog.regclass AND attnum > 0 AND NOT attisdropped`
 
 var parameterPattern = regexp.MustCompile(`\$\d+`)
 
@@ -129,8 +136,8 @@ func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *
 				"this COPY would run as an INSERT, and fire a rule of table %s", table.Name)
 		}
 	} else {
-		if len(statement.Attlist) == 0 && len(columns) == len(table.Columns) { // The map lacks the columns that direct DDL has added.
-			columnList = "*"
+		if len(statement.Attlist) == 0 { // The map lacks the columns that direct DDL has added.
+			columnList, p.Copy.SelectListSQL = "*", fmt.Sprintf(selectListFormat, sqltext.QuoteLiteral(table.FormatName()))
 		}
 		p.Copy.SelectSQL = "SELECT " + columnList + " FROM " + table.FormatName()
 	}

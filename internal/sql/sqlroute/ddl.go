@@ -31,6 +31,10 @@ type DDL struct {
 
 	// timeTemplate is empty, or SQL with the times of the transaction and of the statement as $1 and $2.
 	timeTemplate string
+	// calledEffects has those of the functions that compute the values of existing rows.
+	calledEffects Effects
+	// TimePrologue and TimeEpilogue are empty, or the SQL before and after the statement that gives those functions the transaction's time.
+	TimePrologue, TimeEpilogue string
 }
 
 // IsUnknownObject reports whether err is about a table or a function that the planner's schema lacks.
@@ -159,6 +163,7 @@ func (d *DDL) inspectCalls(tables *schema, expressions []*pg.Node) {
 		a.recordRefusal(checkBuiltinFunction(name))
 		return true
 	}, expressions...)
+	d.calledEffects.addEffects(a.effects, "")
 	if a.err != nil && d.Refusal == nil {
 		d.Refusal = newRefusal(fillByUpdateHint, "%s", a.err.Message)
 	}

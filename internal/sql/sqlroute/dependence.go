@@ -18,9 +18,15 @@ type schemaDependence struct {
 	sortsByOrdinal     bool
 	// tables has the tables that the statement names.
 	tables []*catalog.Table
+	// unlistedKeys has those that the statement supplies.
+	unlistedKeys        []unlistedKey
+	writesUnknownColumn bool
+	// sequenceTexts has the SQL of the views and functions that can name a sequence for nextval.
+	sequenceTexts [][]byte
 }
 
 func (a *analyzer) inspectSchemaDependence(node *pg.Node) {
+	a.inspectUnlistedKeys(node)
 	table := a.findWrittenTable(node)
 	if reference := node.GetRangeVar(); reference != nil {
 		table = a.schema.findRelation(reference, a.searchPath).table

@@ -37,6 +37,8 @@ type hiddenSQL struct {
 	readsReferenceTable bool
 	callsNextval        bool
 	hasOwnSearchPath    bool
+	// texts has the SQL of each overload.
+	texts []string
 	// effects omits those of calledFunctions.
 	effects         Effects
 	calledFunctions []*userFunction
@@ -120,6 +122,7 @@ func containsWord(sql, word string) bool {
 // scanHiddenSQL adds the direct properties of sql to result, except its effects. argumentNames is catalog.Function.ScalarArguments.
 func (s *schema) scanHiddenSQL(result *hiddenSQL, sql string, argumentNames []string) {
 	tokens, attributes := lexer{sql: sql}, newAttributeTracker(sql, argumentNames)
+	result.texts = append(result.texts, sql)
 	var previous token
 	for current := tokens.readToken(); current.kind != tokenEnd; previous, current = current, tokens.readToken() {
 		isAttributeCall := attributes.addToken(current)
@@ -249,6 +252,7 @@ func (a *analyzer) addHiddenSQL(hidden *hiddenSQL, description string) {
 	a.effects.addEffects(hidden.collectEffects(), description)
 	a.readsReferenceTable = a.readsReferenceTable || hidden.readsReferenceTable
 	a.callsNextval = a.callsNextval || hidden.callsNextval
+	a.addSequenceTexts(hidden)
 	if hidden.refusalCause != "" {
 		a.recordRefusal(newRefusal("Send that SQL as statements of the application.",
 			"%s can run SQL that the router cannot route: it %s", description, hidden.refusalCause))

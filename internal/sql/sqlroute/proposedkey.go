@@ -1,7 +1,11 @@
 package sqlroute
 
 import (
+	"bytes"
+	"encoding/hex"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -38,7 +42,7 @@ func (r *tableReference) collectProposedKeys(in inputs) {
 	}
 }
 
-// formatProposedValue returns the text of a value that is not null and has one of the types that a unique default can have.
+// formatProposedValue returns a text of value that every session reads alike, unless value is null or outside the years 1 to 9999.
 func formatProposedValue(value datum) (text string, hasText bool) {
 	switch {
 	case value.isNull:
@@ -47,6 +51,52 @@ func formatProposedValue(value datum) (text string, hasText bool) {
 		return strconv.FormatInt(value.integer, 10), true
 	case value.valueType == keyspace.TypeUUID:
 		return uuid.UUID(value.uuid).String(), true
+	case value.valueType == keyspace.TypeBytea:
+		return `\x` + hex.EncodeToString(value.text), true
+	case value.valueType == keyspace.TypeBoolean:
+		return strconv.FormatBool(!bytes.Equal(value.text, []byte{0})), true
+	case value.valueType == keyspace.TypeNumeric:
+		number, isValid := decodeKeyDecimal(value.text)
+		if !isValid {
+			return "", false
+		}
+		return string(number.formatText()), true
+	case value.valueType == keyspace.TypeDate:
+		dayCount, _ := decodeInteger(value.text)
+		return formatProposedTime(dayCount*secondsPerDay, 0)
+	case value.valueType == keyspace.TypeTimestamp, value.valueType == keyspace.TypeTimestampTZ:
+		microseconds, _ := decodeInteger(value.text)
+		return formatProposedTime(microseconds/1e6, microseconds%1e6)
 	}
-	return string(value.text), value.valueType == keyspace.TypeText
+	return string(value.text), value.valueType == "" || value.valueType == keyspace.TypeText || value.valueType == keyspace.TypeCharacter
+}
+
+// formatProposedTime takes the time since 2000-01-01. The input functions of date and timestamp ignore the parts that they lack.
+func formatProposedTime(seconds, microseconds int64) (text string, hasText bool) {
+	value := time.Unix(epochSeconds+seconds, microseconds*1000).UTC()
+	return value.Format("2006-01-02 15:04:05.000000+00"), value.Year() >= 1 && value.Year() <= 9999
+}
+
+// ListPartitionKeys returns k for each table of tables that can store its row. The rows of a partitioned table are in its partitions.
+func (k ProposedKey) ListPartitionKeys(tables []catalog.Table) (keys []ProposedKey) {
+	if !k.Table.IsPartitioned {
+		return []ProposedKey{k}
+	}
+	names := k.Table.ListKeyInputs(k.Index)
+	for table, index := range catalog.IterateGeneratedKeys(tables) {
+		if table.IsPartitioned || table.Root != k.Table.FormatName() || table.ComputeKeyID(index) != k.Table.ComputeKeyID(k.Index) {
+			continue
+		}
+		// A partition can have another order of columns.
+		key, partitionNames := ProposedKey{Table: table, Index: index, Hash: k.Hash}, table.ListKeyInputs(index)
+		for _, name := range partitionNames {
+			if position := slices.Index(names, name); position >= 0 {
+				key.Values = append(key.Values, k.Values[position])
+			}
+		}
+		if partitionNames[0] == names[0] && len(key.Values) == len(partitionNames) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }

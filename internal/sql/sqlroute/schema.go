@@ -62,6 +62,7 @@ type schema struct {
 	// generatedKeys is by the name of the root table.
 	generatedKeys       map[string][]*generatedKey
 	isAssignedByTrigger map[*generatedKey]bool
+	unlistedKeys        map[string][]unlistedKey
 	referencingColumns  map[tableColumn][]tableColumn
 	locators            map[*catalog.Table][]locator
 	overrides           []catalog.Override
@@ -95,6 +96,7 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 	s.locators = listLocators(tables)
 	s.addFunctions(definitions.Functions)
 	s.addImplicitCode(definitions)
+	s.addUnlistedKeys()
 	for _, relation := range definitions.Relations {
 		if policies := s.relations[tableName{relation.Schema, relation.Name}].policies; policies != nil {
 			policies.effects = scanCode(relation.PolicySQL)

@@ -28,14 +28,38 @@ func (q *query) needsOwner() bool { return q.readsReferenceTable || q.callsNextv
 // sequenceNamePattern captures the last part of a name that ends a string constant or a parameter.
 var sequenceNamePattern = regexp.MustCompile(`(?:"([^"]+)"|([^\s.'"]+))(?:'|$)`)
 
+// shardIdentityPattern matches the ways in which a function, whose text is the same on every shard, can get an ID of its shard.
+var shardIdentityPattern = regexp.MustCompile(`(?i)current_setting|current_database|current_catalog|inet_server_|pg_control_system`)
+
+// addSequenceTexts records the SQL that hidden reaches, if it calls nextval. Code that can add its shard's ID stays on any shard.
+func (a *analyzer) addSequenceTexts(hidden *hiddenSQL) {
+	if !hidden.callsNextval {
+		return
+	}
+	reachedSQL, isReached := slices.Clone(hidden.texts), map[*userFunction]bool{}
+	for _, called := range hidden.calledFunctions {
+		called.markReached(map[string]bool{}, isReached)
+	}
+	for function := range isReached {
+		reachedSQL = append(reachedSQL, function.texts...)
+	}
+	var texts [][]byte
+	for _, sql := range reachedSQL {
+		texts = append(texts, []byte(maskTimeWrappers(sql)))
+	}
+	if !slices.ContainsFunc(texts, shardIdentityPattern.Match) {
+		a.dependence.sequenceTexts = append(a.dependence.sequenceTexts, texts...)
+	}
+}
+
 // findSequenceShard returns the shardmap.Map.SequenceShards element of a sequence that the statement names for nextval, or "".
-// Any other shard can return a value that has been issued. A call inside a function stays on any shard, whose ID it may add.
+// Any other shard can return a value that has been issued.
 func (p *Plan) findSequenceShard(shardMap *shardmap.Map, request *Request) string {
 	if !p.query.callsNextval || len(shardMap.SequenceShards) == 0 {
 		return ""
 	}
 	isNamed := map[string]bool{}
-	for _, text := range slices.Concat([][]byte{[]byte(p.SQL)}, request.Values) {
+	for _, text := range slices.Concat([][]byte{[]byte(p.SQL)}, request.Values, p.query.dependence.sequenceTexts) {
 		for _, match := range sequenceNamePattern.FindAllSubmatch(text, -1) {
 			isNamed[string(match[1])+strings.ToLower(string(match[2]))] = true
 		}

@@ -155,7 +155,7 @@ func (q *query) selectReportedKeys(shardMap *shardmap.Map, route *Route) *Error 
 			}
 		}
 	}
-	return nil
+	return q.checkUnlistedKeys(shardMap)
 }
 
 // GetDuplicateHandling returns what the statement does about an inserted or updated duplicate. keyID is a catalog.Table.ComputeKeyID.

@@ -9,10 +9,12 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 )
 
 // ALTER TABLE computes the default of an added column, and the USING of a new type, for the existing rows.
 // Those expressions get the transaction's time as a constant. A second command then gives the column the client's default.
+// The functions that they call get it as they do in a query, from a setting and the overrides.
 
 // planSharedTime sets d.timeTemplate if statement stores the time in existing rows. table is nil if the map lacks it.
 func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Table) *Error {
@@ -21,7 +23,10 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 		return nil
 	}
 	var commands []*pg.Node
-	isChanged := false
+	if d.calledEffects.usesSearchPath() {
+		d.calledEffects.disableOverrides()
+	}
+	isChanged := d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting
 	for index, node := range alteration.Cmds {
 		command := node.GetAlterTableCmd()
 		commands = append(commands, node)
@@ -43,9 +48,23 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 	}
 	if isChanged {
 		alteration.Cmds = commands
+		if d.calledEffects.HasOverridableTime {
+			walkNodes(a.qualifyOverridableCall, statement)
+		}
 		d.timeTemplate = strings.ReplaceAll(a.formatTree(statement), "pgrekey."+statementTimeName+"()", "pgrekey.now($2)")
 	}
 	return a.err
+}
+
+// qualifyOverridableCall is a visitor that keeps the catalogs from storing a call of a function of override.go.
+func (a *analyzer) qualifyOverridableCall(node *pg.Node) bool {
+	a.resolveTimeFunction(node)
+	call := node.GetFuncCall()
+	if name := getBuiltinName(call.GetFuncname()); len(call.GetFuncname()) == 1 && (slices.Contains(timeFunctionNames, name) && call.Args == nil ||
+		slices.Contains([]string{"pg_notify", "current_schema", "current_schemas"}, name) && a.schema.findUserFunction(call) == nil) {
+		call.Funcname = slices.Insert(call.Funcname, 0, pg.MakeStrNode("pg_catalog"))
+	}
+	return true
 }
 
 // hasColumnAt reports whether table, which may be nil, has a column called name when commands[index] adds one.
@@ -77,8 +96,14 @@ func (d *DDL) StoresTime() bool { return d.timeTemplate != "" }
 
 // ShareTime returns the statement that stores the given texts in place of now() and statement_timestamp().
 func (d *DDL) ShareTime(transactionTime, statementTime string) *DDL {
-	shared := *d
-	shared.SQL = insertLiterals(d.timeTemplate,
-		[]literal{literal(sqltext.QuoteLiteral(transactionTime)), literal(sqltext.QuoteLiteral(statementTime))}, 1)
+	shared, times := *d, []literal{literal(sqltext.QuoteLiteral(transactionTime)), literal(sqltext.QuoteLiteral(statementTime))}
+	shared.SQL = insertLiterals(d.timeTemplate, times, 1)
+	if d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting {
+		shared.TimePrologue = insertLiterals(fencesql.FormatSetTime(nil, nil, false), times, 1)
+	}
+	if d.calledEffects.HasOverridableTime {
+		shared.TimePrologue += ";" + fencesql.FormatEnableOverrides(true, fencesql.NotifyDirectly)
+		shared.TimeEpilogue = fencesql.DisableOverrides + ";"
+	}
 	return &shared
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -55,6 +56,9 @@ func (a *analyzer) analyzeView(item *pg.Node, view *catalog.Relation) namespace 
 	}
 	item.Node = &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{Subquery: query, Alias: alias}}
 	a.dependence.usesDefinitions = true
+	if strings.Contains(view.ViewQuery, nextvalName) {
+		a.dependence.sequenceTexts = append(a.dependence.sequenceTexts, []byte(view.ViewQuery))
+	}
 	viewIndex, firstRelationIndex := len(a.expandedViews), len(a.relations)
 	a.expandedViews = append(a.expandedViews, expandedView{item: item, reference: reference, isNested: a.viewDepth > 0})
 

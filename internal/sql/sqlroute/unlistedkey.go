@@ -1,0 +1,94 @@
+package sqlroute
+
+import (
+	"errors"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// DDL without a router can add or rename a generated key. The definitions then have it, but neither the map nor the
+// row triggers do, so no router can search for its values. A statement that supplies one is refused until the next migration.
+
+const unlistedKeyHint = "Run any CREATE TABLE or ALTER TABLE through a router."
+
+// unlistedKey is a generated key that the map lacks.
+type unlistedKey struct {
+	table *catalog.Table
+	catalog.GeneratedKey
+}
+
+func (s *schema) addUnlistedKeys() {
+	s.unlistedKeys = map[string][]unlistedKey{}
+	for position := range s.tables {
+		table := &s.tables[position]
+		for _, key := range s.findDefinition(table).GeneratedKeys {
+			implies := func(index catalog.UniqueIndex) bool {
+				isMissing := func(name string) bool { return !slices.Contains(key.Columns, name) }
+				isUnknown := func(name string) bool { return table.FindColumn(name) == nil }
+				return len(index.Columns) > 0 && !slices.ContainsFunc(index.Columns, isMissing) ||
+					index.Name == key.Name && index.Columns == nil && !slices.ContainsFunc(key.Columns, isUnknown)
+			}
+			if !table.IsReference && !slices.ContainsFunc(table.UniqueIndexes, implies) {
+				s.unlistedKeys[table.GetRootName()] = append(s.unlistedKeys[table.GetRootName()], unlistedKey{table, key})
+			}
+		}
+	}
+}
+
+// inspectUnlistedKeys records the unlisted keys that node supplies, if it is a write.
+func (a *analyzer) inspectUnlistedKeys(node *pg.Node) {
+	table, insert := a.findWrittenTable(node), node.GetInsertStmt()
+	if table == nil || table.IsReference {
+		return
+	}
+	columns := a.schema.findDefinition(table).Columns
+	inserted, assigned := listTargetNames(insert.GetCols()), listTargetNames(
+		slices.Concat(node.GetUpdateStmt().GetTargetList(), insert.GetOnConflictClause().GetTargetList()))
+	isUnknown := func(name string) bool { return table.FindColumn(name) == nil && !slices.Contains(columns, name) }
+	a.dependence.writesUnknownColumn = a.dependence.writesUnknownColumn || slices.ContainsFunc(slices.Concat(inserted, assigned), isUnknown)
+	if rows := listSourceRows(insert.GetSelectStmt().GetSelectStmt()); inserted == nil && rows != nil {
+		inserted = columns
+		a.dependence.writesUnknownColumn = a.dependence.writesUnknownColumn || len(*rows[0]) > max(len(columns), len(table.Columns))
+	}
+	for _, key := range a.schema.unlistedKeys[table.GetRootName()] {
+		if insert != nil && suppliesValue(insert, slices.Index(inserted, key.GeneratedColumn)) ||
+			slices.ContainsFunc(assigned, func(name string) bool { return slices.Contains(key.Columns, name) }) {
+			a.dependence.unlistedKeys = append(a.dependence.unlistedKeys, key)
+		}
+	}
+}
+
+func listTargetNames(targets []*pg.Node) (names []string) {
+	for _, target := range targets {
+		names = append(names, target.GetResTarget().Name)
+	}
+	return names
+}
+
+// checkUnlistedKeys refuses the statement if two shards of shardMap could store one value of an unlisted key.
+func (q *query) checkUnlistedKeys(shardMap *shardmap.Map) *Error {
+	for _, key := range q.dependence.unlistedKeys {
+		if shardMap.NeedsKeyCheck(key.table, &catalog.UniqueIndex{Columns: key.Columns}) {
+			return newRefusal(unlistedKeyHint,
+				"a column of unique constraint %q of table %s was renamed without a router, or the constraint was added without one, "+
+					"so a supplied value cannot be checked", key.Name, key.table.FormatName())
+		}
+	}
+	return nil
+}
+
+// IsUnlistedKey reports whether err refuses a generated key that the map lacks. A migration that the router has missed also causes that.
+func IsUnlistedKey(err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && refusal.Hint == unlistedKeyHint
+}
+
+// WritesUnknownColumn reports whether the statement writes a column that neither the map nor the definitions have.
+// Later definitions can show that it belongs to a generated key.
+func (p *Plan) WritesUnknownColumn() bool {
+	return p.query != nil && p.query.dependence.writesUnknownColumn
+}
