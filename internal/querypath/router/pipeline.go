@@ -90,9 +90,10 @@ func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error
 		hadHold := e.needsCommitHold
 		err := x.attemptExecution(e, shardMap)
 		e.needsCommitHold = errors.Is(err, errPartialCommit) || isPreparedRelocationError(err)
-		if !e.needsCommitHold || hadHold || !x.transaction.canContinue() {
+		if !e.needsCommitHold || hadHold || e.isStreamed || !x.transaction.canContinue() {
 			return err
 		}
+		x.client.output = x.client.output[:e.outputStart]
 	}
 }
 

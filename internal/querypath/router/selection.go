@@ -17,6 +17,10 @@ const minSkippedCandidateCount = 16
 // maxSelectionAttemptCount limits the selections of a read without locks whose candidates change before they are fetched.
 const maxSelectionAttemptCount = 16
 
+// maxFetchCount limits the fetches of a candidate that they miss and that later lists still have. Either its key has changed
+// and changed back in between, or a policy for UPDATE hides it.
+const maxFetchCount = 2
+
 // errNeedsRowSelection ends an execution that must be repeated by a rowSelector.
 var errNeedsRowSelection = errors.New("the statement must select its rows before it locks or computes them")
 
@@ -32,7 +36,10 @@ type rowSelector struct {
 	// candidates are the untried identities of the latest list, and isComplete is true if no other exists.
 	candidates []string
 	isComplete bool
-	isTried    map[string]bool
+	// fetchCounts has the number of fetches to which each identity was added.
+	fetchCounts map[string]int
+	// hasUnfetchedRow is true if a list has had a candidate after maxFetchCount fetches have missed it.
+	hasUnfetchedRow bool
 	// listedCount is the LIMIT of the latest list.
 	listedCount int
 	// reply is that of the latest fetch, and fetched has the identity of each of its rows.
@@ -85,6 +92,8 @@ func (r *rowSelector) selectRows() error {
 	for range maxSelectionAttemptCount {
 		if err := r.fetchCandidates(); err != nil {
 			return err
+		} else if r.hasUnfetchedRow {
+			return r.runUndivided()
 		}
 		switch isMissing, err := r.findMissingRow(); {
 		case err != nil:
@@ -104,16 +113,13 @@ func (r *rowSelector) findMissingRow() (isMissing bool, err error) {
 	if !r.ReadsUnlockedRows || len(r.fetched) == 0 || !r.IsOrdered && len(r.fetched) >= r.RowCount {
 		return false, nil
 	}
-	identities, err := r.readCandidates(max(r.listedCount, len(r.isTried)+1))
-	isFetched, fetchedCount := map[string]bool{}, 0
-	for _, identity := range r.fetched {
-		isFetched[identity] = true
-	}
+	identities, err := r.readCandidates(max(r.listedCount, len(r.fetchCounts)+1))
+	isFetched, fetchedCount := r.indexFetchedRows(), 0
 	for _, identity := range identities {
 		if fetchedCount >= r.RowCount {
 			break
 		}
-		if !r.isTried[identity] {
+		if r.fetchCounts[identity] == 0 {
 			return true, err
 		}
 		if isFetched[identity] {
@@ -134,8 +140,8 @@ func (r *rowSelector) runUndivided() error {
 
 // fetchCandidates sets r.reply.
 func (r *rowSelector) fetchCandidates() (err error) {
-	r.candidates, r.isComplete, r.isTried, r.listedCount, r.reply, r.fetched = nil, false, map[string]bool{}, 0, nil, nil
-	for err == nil && len(r.fetched) < r.RowCount && (len(r.candidates) > 0 || !r.isComplete) {
+	r.candidates, r.isComplete, r.fetchCounts, r.listedCount, r.reply, r.fetched = nil, false, map[string]int{}, 0, nil, nil
+	for err == nil && !r.hasUnfetchedRow && len(r.fetched) < r.RowCount && (len(r.candidates) > 0 || !r.isComplete) {
 		if len(r.candidates) == 0 {
 			err = r.listCandidates()
 		} else {
@@ -155,8 +161,24 @@ func (r *rowSelector) listCandidates() error {
 	}
 	identities, err := r.readCandidates(r.listedCount)
 	r.isComplete = len(identities) < r.listedCount
-	r.candidates = slices.DeleteFunc(identities, func(identity string) bool { return r.isTried[identity] })
+	isFetched := r.indexFetchedRows()
+	r.candidates = slices.DeleteFunc(identities, func(identity string) bool {
+		fetchCount := r.fetchCounts[identity]
+		if fetchCount == 0 || isFetched[identity] || r.SkipsLocked {
+			return fetchCount > 0
+		}
+		r.hasUnfetchedRow = r.hasUnfetchedRow || fetchCount >= maxFetchCount && r.execution.getKind() == sqlroute.KindLockingRead
+		return fetchCount >= maxFetchCount
+	})
 	return err
+}
+
+func (r *rowSelector) indexFetchedRows() map[string]bool {
+	isFetched := map[string]bool{}
+	for _, identity := range r.fetched {
+		isFetched[identity] = true
+	}
+	return isFetched
 }
 
 func (r *rowSelector) readCandidates(rowCount int) (identities []string, err error) {
@@ -180,7 +202,7 @@ func (r *rowSelector) takeCandidates() []string {
 	taken := r.candidates[:count]
 	r.candidates = r.candidates[count:]
 	for _, identity := range taken {
-		r.isTried[identity] = true
+		r.fetchCounts[identity]++
 	}
 	return taken
 }
@@ -204,9 +226,9 @@ func (r *rowSelector) fetchRows(added []string) error {
 		// The transaction needs no shard on which it only skipped rows.
 		tx.UnpinParticipants(pinnedShards{}, max(pinnedCount, tx.countRetainedParticipants()))
 	}
-	if !r.SkipsLocked && len(r.fetched) < len(r.isTried) {
+	if !r.SkipsLocked && len(r.fetched) < len(r.fetchCounts) {
 		// A row has changed since the list was read, and can have another identity now.
-		r.candidates, r.isComplete, r.listedCount = nil, false, len(r.isTried)
+		r.candidates, r.isComplete, r.listedCount = nil, false, len(r.fetchCounts)
 	}
 	return nil
 }
