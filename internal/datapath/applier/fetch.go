@@ -45,7 +45,7 @@ func (f *rowFetcher) completeDelivery(ctx context.Context, remainder *delivery, 
 		if err != nil {
 			return fmt.Errorf("fetch %d rows from shard %s: %w", len(part), remainder.source, err)
 		}
-		missing = missing[len(part):]
+		missing = missing[len(fetched):]
 		if len(missing) == 0 {
 			fetched = append(fetched, remainder.changes...)
 		}
@@ -65,7 +65,8 @@ func (f *rowFetcher) countNextRows(missing []*change.NetChange) int {
 	return rowCount
 }
 
-// fetchRows returns, for each of changes, a complete insert that replaces its row, or a delete if source no longer has the row.
+// fetchRows returns, for each of a non-empty prefix of changes, a complete insert that replaces its row,
+// or a delete if source no longer has the row.
 func (f *rowFetcher) fetchRows(ctx context.Context, source string, changes []*change.NetChange) ([]*change.NetChange, error) {
 	f.startTimes.Store(source, time.Now())
 	defer f.startTimes.Delete(source)
@@ -77,17 +78,18 @@ func (f *rowFetcher) fetchRows(ctx context.Context, source string, changes []*ch
 	if err != nil {
 		return nil, err
 	}
-	if len(response.GetChanges()) != len(changes) {
-		return nil, fmt.Errorf("the reply has %d rows", len(response.GetChanges()))
+	rowCount := len(response.GetChanges())
+	if rowCount == 0 || rowCount > len(changes) {
+		return nil, fmt.Errorf("the reply has %d rows", rowCount)
 	}
-	fetched, byteCount := make([]*change.NetChange, len(changes)), 0
+	fetched, byteCount := make([]*change.NetChange, rowCount), 0
 	for index, encoded := range response.GetChanges() {
 		if fetched[index], err = completeChange(f.Schema, *changes[index], encoded); err != nil {
 			return nil, err
 		}
 		byteCount += len(encoded)
 	}
-	f.adaptRowCount(changes[0].TableIndex, len(changes), byteCount)
+	f.adaptRowCount(changes[0].TableIndex, rowCount, byteCount)
 	return fetched, nil
 }
 

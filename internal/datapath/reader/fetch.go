@@ -12,7 +12,10 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/change"
 )
 
-// FetchRows returns, for each encoded change, an encoded insert of the current version of
+// maxReplyBytes ends the reply of FetchRows. A request is sized by earlier rows, and a message has a limit of 1 GiB.
+const maxReplyBytes = 16 << 20
+
+// FetchRows returns, for each encoded change of a non-empty prefix, an encoded insert of the current version of
 // the row that it identifies, or nil if the row no longer exists. The version may
 // be newer than the stream's position; the changes in between then apply harmlessly.
 func (r *Reader) FetchRows(ctx context.Context, encodedChanges [][]byte) (encodedRows [][]byte, err error) {
@@ -43,20 +46,18 @@ func (r *Reader) selectRows(ctx context.Context, conn *pgx.Conn, encodedChanges 
 		parameters, formatCodes := change.BindValues(table.ListIdentityValues(rows[index].Values))
 		batch.ExecPrepared(name, parameters, formatCodes, binaryFormat)
 	}
-	results, err := conn.PgConn().ExecBatch(ctx, batch).ReadAll()
-	if err != nil {
-		return nil, err
-	}
-	encodedRows = make([][]byte, len(results))
-	for index, result := range results {
-		if row := &rows[index]; len(result.Rows) > 0 {
+	results := conn.PgConn().ExecBatch(ctx, batch)
+	for byteCount := 0; byteCount < maxReplyBytes && results.NextResult(); {
+		var encoded []byte
+		if row, result := &rows[len(encodedRows)], results.ResultReader().Read(); len(result.Rows) > 0 {
 			for columnIndex, data := range result.Rows[0] {
 				row.Values[columnIndex] = change.Value{Data: data, IsPresent: true}
 			}
 			r.Schema.Tables[row.TableIndex].SetSelectedFormats(row.Values)
 			row.Kind = change.KindInsert
-			encodedRows[index] = row.Encode()
+			encoded = row.Encode()
 		}
+		encodedRows, byteCount = append(encodedRows, encoded), byteCount+len(encoded)
 	}
-	return encodedRows, nil
+	return encodedRows, results.Close() // It discards the remaining rows.
 }

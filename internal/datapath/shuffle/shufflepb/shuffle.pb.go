@@ -813,7 +813,7 @@ func (x *FetchRowsRequest) GetChanges() [][]byte {
 
 type FetchRowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each change of the request, an encoded insert of the current row, or nothing if the row does not exist.
+	// For each change of a prefix of the request, an encoded insert of the current row, or nothing if the row does not exist.
 	Changes       [][]byte `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
