@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/lockprobe"
 )
 
 // The watchdogs keep a dead or paused process from holding a range. None of these
@@ -191,7 +192,8 @@ func (d *watchdog) terminateIdleBlockers(ctx context.Context) error {
 			WHERE usename NOT IN (current_user, $2) AND wait_event IN ('ClientRead', 'ClientWrite') AND pid <> ALL ($3)
 			AND state_change NOT BETWEEN clock_timestamp() - $1::interval AND clock_timestamp() + $1::interval
 			AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM activity
-			            WHERE wait_event_type = 'Lock' AND usename IN (current_user, $2) AND application_name LIKE 'pgrekey%'))
+			            WHERE wait_event_type = 'Lock' AND usename IN (current_user, $2) AND application_name LIKE 'pgrekey%')
+			AND (state <> 'active' OR pid NOT IN (`+lockprobe.StreamingQuery+`)))
 		SELECT pid FROM blocker WHERE pg_terminate_backend(pid)`,
 		maxBlockerIdleDuration, postgres.RestrictedRole, copyingPIDs)
 	pids, err := pgx.CollectRows(rows, pgx.RowTo[int32])

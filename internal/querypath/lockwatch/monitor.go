@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +37,8 @@ type Backend struct {
 	// MayDeadlock is true if it may wait for a lock while the transaction has locks on another shard.
 	MayDeadlock           bool
 	WaitsForReferenceLock bool
+	// IsStreaming publishes it only for lockprobe.StreamingQuery.
+	IsStreaming bool
 }
 
 // Transaction is called by the Monitor's goroutine.
@@ -114,7 +117,13 @@ func (m *Monitor) collectRequests() (requests map[string]lockprobe.Request, wait
 		}
 		for _, backend := range backends {
 			request := requests[backend.Shard]
-			request.Keys = append(request.Keys, int64(backend.ProcessID)<<32|int64(label))
+			key := int64(backend.ProcessID) << 32
+			if !backend.IsStreaming {
+				key |= int64(label)
+			}
+			if !backend.IsStreaming || !slices.Contains(request.Keys, key) { // A pooled backend can have served two streams in turn.
+				request.Keys = append(request.Keys, key)
+			}
 			request.ChecksReferenceLock = request.ChecksReferenceLock || backend.WaitsForReferenceLock
 			requests[backend.Shard] = request
 			if backend.MayDeadlock {

@@ -16,6 +16,7 @@ import (
 type replyRelay struct {
 	client  *clientConn
 	request *requestControl
+	stream  streamWatch
 }
 
 // relayReply copies the reply of one shard to the output.
@@ -63,6 +64,7 @@ func (r *replyRelay) limitOutput(e *execution) error {
 		return err
 	}
 	e.isStreamed, e.outputStart = true, 0
+	r.stream.recordProgress(e)
 	return r.client.flushOutput()
 }
 

@@ -14,10 +14,14 @@ const (
 	publishSQL = `SELECT set_config('application_name', 'pgrekey lock watch', false),
 		(SELECT count(pg_try_advisory_lock_shared(key)) FROM unnest($1::bigint[]) AS key WHERE array_position($2::bigint[], key) IS NULL),
 		(SELECT count(pg_advisory_unlock_shared(key)) FROM unnest($2) AS key WHERE array_position($1, key) IS NULL)`
-	// publishedQuery returns the backends that any router has published within the last second.
-	publishedQuery = `SELECT classid::bigint::integer AS pid, objid::bigint AS label FROM pg_locks JOIN pg_stat_activity USING (pid)
+	// keysQuery returns the keys that any router has published within the last second.
+	keysQuery = `SELECT classid::bigint::integer AS pid, objid::bigint AS label FROM pg_locks JOIN pg_stat_activity USING (pid)
 		WHERE locktype = 'advisory' AND objsubid = 1 AND application_name = 'pgrekey lock watch' AND usename = session_user
 			AND state_change > clock_timestamp() - interval '1 s'`
+	// publishedQuery returns the backends of slow transactions.
+	publishedQuery = keysQuery + " AND objid <> 0"
+	// StreamingQuery returns the process ID of each backend whose long reply a router's client is still reading.
+	StreamingQuery = "SELECT pid FROM (" + keysQuery + " AND objid = 0) AS streaming"
 	// isUnpublishedSQL excludes the administrator's sessions, which have their own timeouts.
 	isUnpublishedSQL = "usename <> session_user AND pid NOT IN (SELECT pid FROM (" + publishedQuery + ") AS published)"
 	// IsAbandonedSQL is a condition on pg_stat_activity: the backend has waited a second for its router, which has not published it.
@@ -43,7 +47,7 @@ const (
 type Request struct {
 	// SessionID selects the session whose earlier Keys this request replaces.
 	SessionID string `json:"session_id"`
-	// Keys are advisory locks: a process ID in the upper half, and the label of its transaction in the lower.
+	// Keys are advisory locks: a process ID in the upper half, and the label of its transaction in the lower, or 0 for StreamingQuery.
 	Keys                []int64 `json:"keys"`
 	ReadsEdges          bool    `json:"reads_edges"`
 	ChecksReferenceLock bool    `json:"checks_reference_lock"`
