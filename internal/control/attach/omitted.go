@@ -1,12 +1,14 @@
 package attach
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"slices"
 	"sync"
 
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // Rows that were placed in N buckets also fit the same function with any divisor of N, so a file that lists
@@ -78,4 +80,18 @@ func (d *omissionDetector) findFactor() int {
 		return 0
 	}
 	return d.candidates[index].factor
+}
+
+// CheckInterleaving records a problem if one of sequences is interleaved for a few more shards than the listed ones. That is
+// the only trace of an omitted shard of a range function. A much larger increment only leaves room for further shards.
+func (i *Inspector) CheckInterleaving(sequences []shardmap.Sequence, shards []string) {
+	shardCount := int64(len(shards))
+	for _, sequence := range sequences {
+		if int64(len(sequence.Remainders)) == shardCount && shardCount < sequence.Increment && sequence.Increment <= 2*shardCount {
+			i.addProblem(shards[len(shards)-1], fmt.Sprintf("sequence %s is interleaved for %d shards, so the %d listed shards seem to be "+
+				"only a part of them", sequence.Name, sequence.Increment, shardCount),
+				"list every shard and its bound; if the list is complete, state the shard index of each bucket in `buckets`")
+			return
+		}
+	}
 }

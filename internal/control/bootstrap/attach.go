@@ -143,6 +143,9 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 	reconciled := sequence.ReconcileSequences(nil, sequences, 0)
 	shardMap.Sequences, shardMap.SequenceShards = reconciled.Sequences, reconciled.HighestShards
 	intervalEnds := sequence.FindIntervalEnds(shardMap.Sequences, sequences)
+	if rule := a.request.Rule; len(rule.Buckets) == 0 && rule.Function == keyspace.FunctionRange {
+		a.inspector.CheckInterleaving(shardMap.Sequences, shardMap.Current.Shards)
+	}
 	fenceEpoch, err := a.checkShards(ctx)
 	if err != nil {
 		return nil, err

@@ -38,6 +38,9 @@ func (r *restoration) identifyShards(ctx context.Context, stored *shardmap.State
 	for _, group := range r.serverGroups {
 		err = cmp.Or(err, addAttachedGroup(state, newest, group, headers[group.Name].Shard))
 	}
+	if err == nil && unreadErr == nil {
+		newest, err = r.abortMoveToLostTargets(ctx, state, newest)
+	}
 	if err = cmp.Or(err, checkNoShardIsMissing(state, newest)); err != nil {
 		return nil, nil, cmp.Or(unreadErr, err) // A shard that was not read can have a newer copy.
 	}

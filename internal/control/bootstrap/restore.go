@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,6 +36,8 @@ type restoration struct {
 	servers      shardmap.ServerSet
 	serverGroups []*shardmap.Group
 	warnings     []string
+	// lostTargets has the shards for which abortMoveToLostTargets has ended the move.
+	lostTargets []string
 }
 
 func refuseRestore(reason, remedy string) error {
@@ -98,12 +101,18 @@ func (r *restoration) attemptRestore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(r.lostTargets) > 0 && hasClosedRange(fences) {
+		return errors.New("a cut has closed a range during the restore")
+	}
 	restored, err := newest.RestoreMap(fences)
 	if err != nil {
 		return refuseRestore(err.Error(), "recover all shards to the same time")
 	}
 	restored.Roles = r.listRoles(newest, stored)
 	r.warnings = newest.DescribeOmissions(&shardmap.State{Map: restored, Groups: state.Groups})
+	if len(r.lostTargets) > 0 {
+		r.warnings = append(r.warnings, "the move is aborted, because its shards "+strings.Join(r.lostTargets, ", ")+" are lost; they owned no range")
+	}
 	if cut := restored.Move.GetCut(); cut != nil && cut.IsRollback { // A router can have a lost map in which every range has moved.
 		if err := lookup.RevokeEpochs(ctx, primaries.RunOnShards, restored.Move.Target, restored.Epoch); err != nil {
 			return err
