@@ -8,8 +8,9 @@ Found by an independent tester (a model).
 
 **Fix.** A layout that the running command closes without a verification is skipped.
 
-A shard that is lost while a transactional migration commits probably blocks both in the same way. That was not reproduced.
+A shard that was lost while a transactional migration committed blocked both in the same way, because the outcome was read from every shard. It is now read from the same remaining ones.
+If the lost shard was the coordinator of that commit, the others' prepared transactions stay in doubt, like those of any transaction.
 
 **Cost.** Negligible by reasoning; not measured.
 
-**Tests:** `shard-lost-in-index-build-blocks-abort`, `shard-lost-in-index-build-blocks-retire`.
+**Tests:** `shard-lost-in-index-build-blocks-abort`, `shard-lost-in-index-build-blocks-retire`, `TestWorkflow_AbortsWithoutANewShardThatWasLostInAMigrationsCommit`.

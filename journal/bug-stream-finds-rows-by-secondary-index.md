@@ -8,8 +8,10 @@ Found by an independent tester (a model).
 
 **Fix.** Only the terms of the primary key can use an index.
 
-**Not fixed:** on a table that was empty at the start of the move, the check of a deferrable constraint can still use a prefix of another index (`deferrable-constraint-stalls-stream`).
+The check of a deferrable constraint used a prefix of the primary key in the same way. It was first blamed on the statistics of an empty table, but 50,000 small tenants give the same plan, so `ANALYZE` is no fix.
+The check now asks for the order of the constraint's last column, with sorting disabled. Another index can still win if its prefix includes that column, or with `NULLS NOT DISTINCT` or an extension's type.
+A row comparison would order all columns, but before version 18 its upper bound ends the scan only by the first.
 
 **Cost.** Negligible by reasoning; not measured.
 
-**Tests:** `stream-finds-rows-by-secondary-index`.
+**Tests:** `stream-finds-rows-by-secondary-index`, `deferrable-constraint-stalls-stream`.

@@ -52,7 +52,9 @@ func newRetireCommand(newCommand reshardFactory) *cobra.Command {
 		})
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	command.Flags().BoolVar(&request.SkipVerification, "skip-verification", false,
-		"rely on each range's last verification, because an old shard is lost; refused if that found a difference")
+		"rely on each range's last verification, because an old shard is lost")
+	command.Flags().BoolVar(&request.DiscardsFollowerRows, "discard-follower-rows", false,
+		"with --skip-verification, retire although the last verification found rows that only the old shards may have")
 	return command
 }
 

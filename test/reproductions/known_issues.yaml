@@ -1,7 +1,7 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
 - title: "An omitted last shard"
   failures:
-    - script: attached/attach-accepts-omitted-shard
+    - script: limits/attach-accepts-omitted-shard-without-sequence
       verdict: "expected row count 3,"
 - title: "A drill on an asynchronous shard"
   failures:
@@ -61,14 +61,6 @@
   failures:
     - script: limits/join-misses-row-under-deferred-foreign-key
       verdict: "expected count of the join 1,"
-- title: "Duplicates at an abort"
-  failures:
-    - script: core/abort-revives-saved-duplicate
-      verdict: "expected row count of the deleted key 0,"
-      is_intermittent: true
-    - script: core/abort-never-saves-many-duplicates
-      verdict: "expected phase aborted,"
-      is_intermittent: true
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts
@@ -77,24 +69,6 @@
   failures:
     - script: elections/standby-without-snapshot-blocks-failover
       verdict: "expected a failover within 30 s,"
-- title: "An asynchronous failover after a cut"
-  failures:
-    - script: attached/asynchronous-failover-loses-cut-step
-      verdict: "expected total 100,"
-- title: "Controllers and managed targets that are lost together"
-  failures:
-    - script: limits/lost-targets-and-controllers-strand-attached-source
-      verdict: "expected success of cluster attach or cluster detach,"
-- title: "A rollback that needs a verification"
-  failures:
-    - script: datapath/upgraded-rollback-waits-for-unused-new-shard
-      verdict: "expected reshard rollback to finish,"
-    - script: datapath/upgraded-rollback-fails-on-index-of-old-shard
-      verdict: "expected reshard rollback to finish,"
-- title: "An old shard that is lost after a failed verification"
-  failures:
-    - script: operations/damaged-then-lost-old-shard-blocks-retire
-      verdict: "expected reshard retire to finish,"
 - title: "A disk that is lost in `provisioning`"
   failures:
     - script: history/lost-disk-in-provisioning-blocks-move
@@ -109,11 +83,6 @@
     - script: gathered/gathered-write-starves-beside-new-rows
       verdict: "expected one of two runs to succeed,"
       is_intermittent: true
-- title: "A deferrable constraint on a table that was empty at the start"
-  failures:
-    - script: core/deferrable-constraint-stalls-stream
-      verdict: "expected the rows on the new shard within 15 s,"
-      is_intermittent: true
 - title: "A failover that needs a rewind"
   failures:
     - script: failover/power-loss-before-former-primary-caught-up
@@ -123,13 +92,3 @@
   failures:
     - script: clients/password-change-breaks-open-sessions
       verdict: "expected the sum 30,"
-    - script: limits/abort-terminates-streaming-select
-      verdict: "expected the SELECT to return 20000 rows,"
-- title: "Leftovers and status"
-  failures:
-    - script: core/abort-in-preparing-leaves-new-shards-open
-      verdict: "expected a refused insert on the closed shard,"
-      is_intermittent: true
-    - script: limits/failing-stream-reports-no-retained-wal
-      verdict: "expected retained_wal_bytes of at least"
-      is_intermittent: true

@@ -64,6 +64,7 @@ func isEnding(move *shardmap.Move) bool {
 func (w *Workflow) SubmitRequest(ctx context.Context, seenEpoch int64, request shardmap.Request) (accepted *shardmap.Request, err error) {
 	request = shardmap.Request{
 		Command: request.Command, Percent: request.Percent, Span: request.Span, SkipVerification: request.SkipVerification,
+		DiscardsFollowerRows: request.DiscardsFollowerRows,
 	}
 	if commandSteps[request.Command] == nil && request.Command != shardmap.CommandAbort {
 		return nil, newRefusalError("unknown command %q", request.Command)
@@ -71,14 +72,15 @@ func (w *Workflow) SubmitRequest(ctx context.Context, seenEpoch int64, request s
 	if request.Percent < 0 || request.Percent > 100 {
 		return nil, newRefusalError("percent must be from 0 to 100, not %d", request.Percent)
 	}
+	hasLostOldShard := w.hasLostOldShard(ctx, w.Shuffle.View.GetState().Map, &request)
 	err = w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
-		accepted, err = acceptRequest(shardMap, request)
+		accepted, err = acceptRequest(shardMap, request, hasLostOldShard)
 		return err
 	})
 	return accepted, err
 }
 
-func acceptRequest(shardMap *shardmap.Map, request shardmap.Request) (*shardmap.Request, error) {
+func acceptRequest(shardMap *shardmap.Map, request shardmap.Request, hasLostOldShard bool) (*shardmap.Request, error) {
 	move := shardMap.Move
 	if move == nil {
 		// Repeating the command that ended the last move succeeds.
@@ -107,7 +109,7 @@ func acceptRequest(shardMap *shardmap.Map, request shardmap.Request) (*shardmap.
 		}
 	}
 	if request.Command == shardmap.CommandRetire {
-		if err := checkRetirement(move, &request); err != nil {
+		if err := checkRetirement(move, &request, hasLostOldShard); err != nil {
 			return nil, RefusedError{err}
 		}
 	}

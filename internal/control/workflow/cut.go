@@ -94,7 +94,11 @@ func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map) err
 	case unverified.CountRanges() > 0:
 		return d.prepareRollback(ctx, shardMap, unverified)
 	case shardMap.Move.Request.Command == shardmap.CommandAbort:
-		cluster, batch.Ranges = duplicateCut{d}, shardMap.Move.ListMovedRanges()
+		prepared, err := d.prepareDuplicateCut(ctx, shardMap)
+		if err != nil {
+			return err
+		}
+		cluster, batch.Ranges = prepared, shardMap.Move.ListMovedRanges()
 	default:
 		return newConflictError("old", parkedRanges)
 	}

@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/control/workflow"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 const divergentRangesQuery = "SELECT DISTINCT range_index::text FROM pgrekey.divergent_range"
@@ -110,4 +113,32 @@ func TestWorkflow_DrainsEvictionsBeforeItVerifiesACutover(t *testing.T) {
 	f.resynchronizeRows()
 	f.runRequest(shardmap.CommandCutover, 100)
 	f.requireLayoutsEqualOracle()
+}
+
+// The cut is that of a rollback, which does not wait for the forward stream. Its ID is below that of every later one.
+func TestWorkflow_IgnoresAnEvictionDuringAnAbortedRollback(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(50))
+	f.writeHotRows("INSERT INTO invoices VALUES (-1, :customer, :tenant, 5001)")
+	f.startMove()
+	f.runRequest(shardmap.CommandCutover, 100)
+	shardMap, err := f.store.UpdateMap(t.Context(), func(shardMap *shardmap.Map) error {
+		shardMap.Move.IsVerified, shardMap.Move.MayHaveEvictions = false, true
+		return nil
+	})
+	require.NoError(t, err)
+	owner, target := f.conns[f.findHotDestination()], shardMap.Move.Target
+	cut := &shardmap.Cut{ID: shardMap.Epoch, Ranges: []int{target.FindRange(computeID(hotTenantID).First)}, Decision: shardmap.DecisionAborted}
+	_, err = fence.FreezeRanges(t.Context(), owner, cut, time.Minute)
+	require.NoError(t, err)
+	require.NoError(t, fence.CloseRanges(t.Context(), owner, cut))
+
+	f.executeSQL(f.conns[f.layouts[0][0]], "SET LOCAL session_replication_role = replica; DELETE FROM invoices WHERE id = -1")
+	const rowQuery = "SELECT id::text FROM invoices WHERE id = -1"
+	f.waitUntil("the eviction has arrived", func(status *workflow.Status) bool {
+		return strings.Contains(status.BlockedReason, "decision of its cut") || len(f.queryTexts(owner, rowQuery)) == 0
+	})
+	require.NoError(t, fence.ApplyDecision(t.Context(), owner, cut))
+	f.requireRequestError(shardmap.CommandVerify, `row \(id=-1, .* missing from the old layout`)
+	require.Len(t, f.queryTexts(owner, rowQuery), 1)
 }

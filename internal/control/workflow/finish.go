@@ -43,7 +43,8 @@ func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
 	failRequest := func(reason string) error {
 		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.Request.IsDone, newest.Move.Request.Error = true, reason })
 	}
-	if err := checkRetirement(shardMap.Move, shardMap.Move.Request); err != nil { // A cut was in flight when the request was accepted.
+	// A cut can have been in flight when the request was accepted.
+	if err := checkRetirement(shardMap.Move, shardMap.Move.Request, d.hasLostOldShard(ctx, shardMap, shardMap.Move.Request)); err != nil {
 		return failRequest(err.Error())
 	}
 	switch problem, err := d.findArchivingProblem(ctx, shardMap); {
@@ -60,15 +61,28 @@ func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
 	return d.verifyRanges(ctx, shardMap, nil, func(newest *shardmap.Map) { setPhase(newest, shardmap.PhaseRetiring) })
 }
 
-// checkRetirement lets request skip its verification only if the last comparison of every range has matched.
-// Each range has had one, since no range moves before it.
-func checkRetirement(move *shardmap.Move, request *shardmap.Request) error {
+// hasLostOldShard returns the argument of checkRetirement. It asks the shards only if the result matters. shardMap may be nil.
+func (w *Workflow) hasLostOldShard(ctx context.Context, shardMap *shardmap.Map, request *shardmap.Request) bool {
+	return request.Command == shardmap.CommandRetire && request.SkipVerification && shardMap != nil && shardMap.Move != nil &&
+		shardMap.Move.DifferingRanges.CountRanges() > 0 && len(w.listAbsentShards(ctx, shardMap.Current.Shards)) > 0
+}
+
+// checkRetirement lets request skip its verification if the last comparison of every range has matched. Each range has had one,
+// since no range moves before it. Without an old shard no later one can match, so it then suffices that the new layout lacked no row.
+func checkRetirement(move *shardmap.Move, request *shardmap.Request, hasLostOldShard bool) error {
 	if movedCount, rangeCount := move.CountMovedRanges(), move.Target.CountRanges(); movedCount < rangeCount {
 		return fmt.Errorf("only %d of %d ranges have moved; run `pgrekey reshard cutover` first", movedCount, rangeCount)
 	}
-	if differingCount := move.DifferingRanges.CountRanges(); request.SkipVerification && differingCount > 0 {
-		return fmt.Errorf("%d ranges differed in their last verification, so --skip-verification is refused: %s",
+	differingCount := move.DifferingRanges.CountRanges()
+	switch {
+	case !request.SkipVerification || differingCount == 0:
+	case !hasLostOldShard:
+		return fmt.Errorf("%d ranges differed in their last verification, so --skip-verification is refused while every old shard answers: %s",
 			differingCount, move.Mismatch)
+	case !request.DiscardsFollowerRows && (move.ProtectedRanges.Intersect(move.DifferingRanges).CountRanges() > 0 || move.MayDifferInReferenceTables()):
+		return fmt.Errorf("%d ranges differed in their last verification, so --skip-verification is refused: %s\n"+
+			"an old shard can have the last copy of a row; write the rows that should be kept through a router, "+
+			"then run `pgrekey reshard retire --skip-verification --discard-follower-rows`", differingCount, move.Mismatch)
 	}
 	return nil
 }
@@ -104,6 +118,11 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		if err := drift.RemoveRecords(ctx, conn); err != nil {
 			return err
 		}
+		if finalPhase == shardmap.PhaseAborted && serving.HasShard(shard) && shardMap.Move.EverMoved.CountRanges() > 0 {
+			if err := saveDuplicates(ctx, conn, schema); err != nil {
+				return fmt.Errorf("save the rows that violate a unique index: %w", err)
+			}
+		}
 		return applier.RemoveState(ctx, conn, schema)
 	}
 	err := d.runExclusively(ctx, shardMap, serving.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
@@ -121,7 +140,13 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 	}
 	// A closed shard takes no writes, so what a failure leaves there retains no WAL.
 	fanout.RunOnAll(closed.Shards, func(shard string) {
-		if err := d.runOnClosedShard(ctx, shardMap, shard, removeStreams); err != nil {
+		err := d.runOnClosedShard(ctx, shardMap, shard, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+			if err := closeUnpreparedTarget(ctx, conn, shardMap, shard); err != nil {
+				return err
+			}
+			return removeStreams(ctx, conn, shard)
+		})
+		if err != nil {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
 		}
 	})
@@ -134,6 +159,21 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		newest.Move.Request.IsDone, newest.Move.DuplicateRowCount = true, duplicateRowCount
 		newest.Current, newest.LastMove, newest.Move = serving, newest.Move, nil
 	})
+}
+
+// closeUnpreparedTarget installs the fence, whose ranges are all closed, on a new shard to which PhasePreparing has given only the tables.
+func closeUnpreparedTarget(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+	if _, hasCopied := shardMap.Move.PhaseStartTimes[shardmap.PhaseCopying]; hasCopied || len(shardMap.Tables) == 0 {
+		return nil
+	}
+	var hasTables bool
+	err := conn.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL", shardMap.Tables[0].FormatName()).Scan(&hasTables)
+	if err != nil || !hasTables {
+		return err
+	}
+	preparing := shardMap.WithMovedRanges(shardmap.NewRangeSet(shardMap.Move.Target.CountRanges()))
+	preparing.Move.Phase = shardmap.PhasePreparing
+	return fence.InstallSchema(ctx, conn, preparing, shard)
 }
 
 // runOnClosedShard is runExclusively for a shard that may be unreachable or lack a quorum, and must not block the end of the move.

@@ -85,6 +85,17 @@ func describeCleanupStep(state *shardmap.State) string {
 	return "`pgrekey reshard cleanup` deletes the closed shards"
 }
 
+// describeLossRemedy continues a Status.NextStep with the command that ends move without a shard that is lost for good, if one does.
+func describeLossRemedy(move *shardmap.Move) string {
+	switch {
+	case !move.HasMovedRanges():
+		return "; if a new shard is lost for good, run `pgrekey reshard abort --skip-verification`"
+	case move.IsFullyMoved():
+		return "; if an old shard is lost for good, run `pgrekey reshard retire --skip-verification`"
+	}
+	return ""
+}
+
 // describeNextStep returns Status.NextStep. The first case that holds is the most urgent.
 // progress is empty outside the phases with streams.
 func (s *Status) describeNextStep(state *shardmap.State, progress clusterProgress) string {
@@ -99,7 +110,7 @@ func (s *Status) describeNextStep(state *shardmap.State, progress clusterProgres
 	case describeFullDisks(move) != "":
 		return "free disk space, or lower the reserve with `pgrekey reshard throttle --disk-reserve SIZE`"
 	case s.HasSourceInState(StateUnreachable):
-		return "`pgrekey cluster status` shows whether an agent or a primary is down; if none is, check the load of the host"
+		return "`pgrekey cluster status` shows whether an agent or a primary is down; if none is, check the load of the host" + describeLossRemedy(move)
 	case len(s.AssumptionCheck.Violations) > 0:
 		return violationRemedy + ", or run `pgrekey reshard abort`"
 	case request != nil && request.Error != "":

@@ -7,13 +7,16 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
 	"github.com/pgrekey/pgrekey/internal/datapath/reader"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
-// addUnreportedSlots asks the primary of each source whose agent does not answer, because nothing advances that slot.
+// addUnreportedSlots asks the primary of each source whose agent does not answer or whose reader does not start,
+// because nothing advances that slot.
 func (w *Workflow) addUnreportedSlots(ctx context.Context, status *Status) {
 	var shards []string
 	for _, source := range status.Sources {
-		if source.State == StateUnreachable {
+		isRestarting := source.State == StateStarting && (status.Phase == shardmap.PhaseStreaming || source.DivergenceReason != "")
+		if source.State == StateUnreachable || isRestarting && source.RetainedWALBytes == 0 {
 			shards = append(shards, source.Shard)
 		}
 	}

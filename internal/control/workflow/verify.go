@@ -63,7 +63,12 @@ func isRunning(shardMap *shardmap.Map, expected *shardmap.Verification) bool {
 
 // beginVerification gives the request of shardMap a verification: that of the copy if it is still valid, or else a new one.
 func (d *driver) beginVerification(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet) error {
-	move, shards := shardMap.Move, shardMap.ListShards()
+	move := shardMap.Move
+	next := shardmap.Verification{RequestID: move.Request.ID, Ranges: ranges}
+	if command := move.Request.Command; command == shardmap.CommandRollback || command == shardmap.CommandAbort {
+		next.IsForRollback, next.OmittedShards = true, d.listOmittedShards(ctx, move, ranges)
+	}
+	shards := next.ListShards(shardMap)
 	catalogVersions, err := d.readCatalogVersions(ctx, shardMap, shards)
 	if err == nil {
 		err = d.checkDrift(ctx, shardMap, catalogVersions)
@@ -89,13 +94,13 @@ func (d *driver) beginVerification(ctx context.Context, shardMap *shardmap.Map, 
 	if _, err := d.collectDivergence(ctx, shardMap, shards); err != nil {
 		return err
 	}
-	next := shardmap.Verification{RequestID: move.Request.ID, Ranges: ranges, CatalogVersions: catalogVersions}
+	next.CatalogVersions = catalogVersions
 	return d.storeVerification(ctx, shardMap, next)
 }
 
 // storeVerification completes next, and makes it the running verification unless a source was copied again after shardMap.
 func (d *driver) storeVerification(ctx context.Context, shardMap *shardmap.Map, next shardmap.Verification) error {
-	shards := shardMap.ListShards()
+	shards := next.ListShards(shardMap)
 	serverVersions := make([]int, len(shards))
 	err := d.runOnPrimaries(ctx, shards, func(_ context.Context, conn *pgx.Conn, shard string) error {
 		serverVersions[slices.Index(shards, shard)] = postgres.GetMajorVersion(conn.PgConn())
@@ -145,17 +150,19 @@ func (d *driver) compareSnapshots(ctx context.Context, shardMap *shardmap.Map, f
 			return d.updateVerification(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.Verification.ReferencePosition = position })
 		},
 	}
-	referenceFindings, err := references.CompareTables(ctx)
-	if err != nil {
-		return err
+	if len(shardMap.Move.Verification.OmittedShards) == 0 { // One of those can order the writes.
+		referenceFindings, err := references.CompareTables(ctx)
+		if err != nil {
+			return err
+		}
+		maps.Copy(findings, referenceFindings)
 	}
-	maps.Copy(findings, referenceFindings)
 	return verify.CompareKeylessTables(ctx, shardMap, d.openVerification, findings)
 }
 
 // waitForVerificationStep returns the findings of all shards when each has finished the step.
 func (d *driver) waitForVerificationStep(ctx context.Context, shardMap *shardmap.Map) (verify.Findings, error) {
-	running, shards := shardMap.Move.Verification, shardMap.ListShards()
+	running, shards := shardMap.Move.Verification, shardMap.Move.Verification.ListShards(shardMap)
 	results := map[string]*moverpb.VerificationResult{}
 	interval := progressInterval + progressIntervalPerShard*time.Duration(len(shards))
 	for delay := time.Duration(0); len(results) < len(shards); delay = interval {
@@ -163,7 +170,7 @@ func (d *driver) waitForVerificationStep(ctx context.Context, shardMap *shardmap
 			return nil, err
 		}
 		for shard, report := range d.collectProgress(ctx, d.Shuffle.View.GetState()).shards {
-			if hasFinishedStep(report, running) {
+			if hasFinishedStep(report, running) && slices.Contains(shards, shard) {
 				results[shard] = report.GetVerification()
 			}
 		}
@@ -184,7 +191,7 @@ func hasFinishedStep(report *moverpb.ShardProgress, running *shardmap.Verificati
 func (d *driver) finishVerification(ctx context.Context, shardMap *shardmap.Map, findings verify.Findings, onMatch func(*shardmap.Map),
 ) error {
 	move, running := shardMap.Move, shardMap.Move.Verification
-	catalogVersions, err := d.readCatalogVersions(ctx, shardMap, shardMap.ListShards())
+	catalogVersions, err := d.readCatalogVersions(ctx, shardMap, running.ListShards(shardMap))
 	if err == nil {
 		onMatch, err = d.requireParity(ctx, shardMap, onMatch)
 	}
@@ -206,7 +213,7 @@ func (d *driver) finishVerification(ctx context.Context, shardMap *shardmap.Map,
 			newest.Move.Request.IsDone, newest.Move.Request.Error = true, mismatch+"\n"+describeMismatchRemedy(newest.Move)
 			return
 		}
-		if running.Ranges.CountRanges() == move.Target.CountRanges() && !newest.Move.MayHaveEvictions {
+		if running.Ranges.CountRanges() == move.Target.CountRanges() && !newest.Move.MayHaveEvictions && !running.IsForRollback {
 			newest.Move.IsVerified, newest.Move.VerifiedCatalogVersions = true, catalogVersions
 		}
 		onMatch(newest)

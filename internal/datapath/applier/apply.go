@@ -2,6 +2,7 @@ package applier
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -175,6 +176,9 @@ func (t *applyTransaction) applyChanges(ctx context.Context, changes []*change.N
 // removeOwnedChanges omits the changes to owned ranges. A cut drains the stream before the
 // follower serves, so only a write that bypassed the source's fence can arrive for such a range.
 func (t *applyTransaction) removeOwnedChanges(ctx context.Context, changes []*change.NetChange) ([]*change.NetChange, error) {
+	if err := t.checkNotClosing(changes); err != nil {
+		return nil, err
+	}
 	var ranges []int
 	followed := slices.DeleteFunc(changes, func(net *change.NetChange) bool {
 		isOwned := t.owned.Contains(net.Range)
@@ -184,6 +188,20 @@ func (t *applyTransaction) removeOwnedChanges(ctx context.Context, changes []*ch
 		return isOwned
 	})
 	return followed, t.recordDivergence(ctx, ranges, "ignored changes to follower rows of another shard")
+}
+
+// checkNotClosing postpones changes to a range that a rollback has closed on this shard, until that cut is decided. If it is
+// aborted, the shard serves those rows again, and such a change was an eviction (shardmap.Move.MayHaveEvictions).
+func (t *applyTransaction) checkNotClosing(changes []*change.NetChange) error {
+	move := t.Shuffle.View.GetState().Map.Move
+	if move == nil || !move.MayHaveEvictions {
+		return nil
+	}
+	closing := move.GetOwnedRanges(t.Schema.Shard).Subtract(t.owned)
+	if index := slices.IndexFunc(changes, func(net *change.NetChange) bool { return closing.Contains(net.Range) }); index >= 0 {
+		return fmt.Errorf("a change to range %d waits for the decision of its cut", changes[index].Range)
+	}
+	return nil
 }
 
 // writeRows deletes first, so that a unique value is released before another row takes it.

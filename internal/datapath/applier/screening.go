@@ -28,7 +28,7 @@ func (t *applyTransaction) omitFailingRows(ctx context.Context, table *change.Ta
 	if _, err := conn.Exec(ctx, "SAVEPOINT trial"); err != nil {
 		return nil, err
 	}
-	queueUnparking(batch, table, tupleIDs, "true")
+	queueUnparking(batch, t.Schema.RangeLayout, table, tupleIDs, "true")
 	trialError := wrapWriteError(t.Schema, conn.SendBatch(ctx, batch).Close(), table.Index)
 	switch _, err := conn.Exec(ctx, "ROLLBACK TO trial; RELEASE trial"); {
 	case err != nil:

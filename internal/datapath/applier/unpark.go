@@ -3,11 +3,13 @@ package applier
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/change"
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -33,7 +35,7 @@ func (t *applyTransaction) unparkRows(ctx context.Context) (parkedSweep, error) 
 			return parkedSweep{}, err
 		}
 		// A stale row could return to a block that the purger has passed.
-		queueUnparking(batch, table, acceptedIDs, "NOT "+stale.formatCondition(table))
+		queueUnparking(batch, t.Schema.RangeLayout, table, acceptedIDs, "NOT "+stale.formatCondition(table))
 		query := fmt.Sprintf("SELECT %s FROM %s WHERE ctid = ANY ($1)",
 			formatRangeExpression(t.Schema.RangeLayout, table), table.FormatParkedName())
 		batch.Queue(query, tupleIDs).Query(func(rows pgx.Rows) (err error) {
@@ -80,7 +82,11 @@ func needsExplicitCheck(table *change.Table) bool {
 //
 // It also drops a second copy of a row, which a resumed backfill can deliver.
 // Either copy will do: they differ only in columns that the log assigns later.
-func queueUnparking(batch *pgx.Batch, table *change.Table, tupleIDs []pgtype.TID, condition string) {
+//
+// A parked row of a range that the shard serves is a duplicate that an abort has left out. Clients have seen the table without it, so it stays.
+func queueUnparking(batch *pgx.Batch, layout *shardmap.Layout, table *change.Table, tupleIDs []pgtype.TID, condition string) {
+	isFollowed := "get_bit((SELECT readable FROM pgrekey.shard_state), " + formatRangeExpression(layout, table) + ") = 0"
+	condition += " AND " + isFollowed
 	parked := table.FormatParkedName() + " AS parked"
 	insert := fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM", table.QuotedName, table.FormatColumnList())
 	formatMove := func(condition string) string {
@@ -89,8 +95,9 @@ func queueUnparking(batch *pgx.Batch, table *change.Table, tupleIDs []pgtype.TID
 	switch {
 	case needsExplicitCheck(table):
 		for _, index := range table.UniqueIndexes {
-			condition += " AND NOT EXISTS (SELECT " + table.FormatConflictSource(&index, "parked.") + ")"
+			condition += " AND NOT EXISTS (" + formatConflictQuery(table, index) + ")"
 		}
+		batch.Queue("SELECT set_config('enable_sort', 'off', true), set_config('enable_incremental_sort', 'off', true)")
 		statement := formatMove("ctid = $1 AND " + condition)
 		for _, tupleID := range tupleIDs { // Each statement sees the rows before it.
 			batch.Queue(statement, tupleID)
@@ -101,9 +108,23 @@ func queueUnparking(batch *pgx.Batch, table *change.Table, tupleIDs []pgtype.TID
 		batch.Queue(fmt.Sprintf("%s %s WHERE ctid = ANY ($1) AND %s ON CONFLICT DO NOTHING", insert, parked, condition), tupleIDs)
 	}
 	if !table.IsKeyless() {
-		batch.Queue(fmt.Sprintf("DELETE FROM %s WHERE ctid = ANY ($1) AND EXISTS (SELECT FROM ONLY %s AS live WHERE %s OFFSET 0)",
-			parked, table.QuotedName, table.FormatIdentityJoin("live", "parked")), tupleIDs)
+		batch.Queue(fmt.Sprintf("DELETE FROM %s WHERE ctid = ANY ($1) AND %s AND EXISTS (SELECT FROM ONLY %s AS live WHERE %s OFFSET 0)",
+			parked, isFollowed, table.QuotedName, table.FormatIdentityJoin("live", "parked")), tupleIDs)
 	}
+}
+
+// formatConflictQuery returns a query for the rows that conflict in index with the row called parked.
+//
+// The planner can estimate one row also for a prefix of another index, and then reads a whole tenant for each row. So for a deferrable
+// constraint, whose columns have their default order, the query asks for the order of the last one. Sorting must be disabled.
+func formatConflictQuery(table *change.Table, index catalog.UniqueIndex) string {
+	var order string
+	if index.IsDeferrable && !index.IsExclusion && !index.NullsNotDistinct && index.Operators == nil {
+		last := index.Expressions[len(index.Expressions)-1]
+		index.Operators = append(slices.Repeat([]string{"="}, len(index.Expressions)-1), ">=", "<=") // An equality would imply the order.
+		index.Expressions, order = append(slices.Clone(index.Expressions), last), " ORDER BY ("+last+") OFFSET 0"
+	}
+	return "SELECT " + table.FormatConflictSource(&index, "parked.") + order
 }
 
 // listParkedTables returns the index of each table that has a parked row, in ascending order.

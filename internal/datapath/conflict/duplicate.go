@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -13,15 +14,32 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
-// SaveDuplicates durably replaces the rows of the move of schema in fence.DuplicateTable with the shard's parked rows.
-// It fails, and saves nothing, while a parked row has no conflict: the applier has yet to move that row back.
-func SaveDuplicates(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
-	if err := checkAllConflict(ctx, conn, schema); err != nil {
-		return err
+const codeQueryCanceled = "57014"
+
+// ListParkedTables returns the tables of schema that have a parked row.
+func ListParkedTables(ctx context.Context, conn *pgx.Conn, schema *change.Schema) ([]*change.Table, error) {
+	return selectTables(ctx, conn, schema, func(*change.Table) string { return "true" })
+}
+
+// selectTables returns the tables of which a row, with the alias parked, satisfies the result of formatCondition. It runs one statement.
+func selectTables(ctx context.Context, conn *pgx.Conn, schema *change.Schema, formatCondition func(*change.Table) string,
+) ([]*change.Table, error) {
+	conditions := make([]string, len(schema.Tables))
+	for _, table := range schema.Tables {
+		conditions[table.Index] = fmt.Sprintf("EXISTS (SELECT FROM %s AS parked WHERE %s)", table.FormatParkedName(), formatCondition(table))
 	}
+	rows, _ := conn.Query(ctx, "SELECT unnest(array_positions(ARRAY["+strings.Join(conditions, ", ")+"]::boolean[], true)) - 1")
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (*change.Table, error) {
+		tableIndex, err := pgx.RowTo[int](row)
+		return schema.Tables[tableIndex], err
+	})
+}
+
+// SaveDuplicates durably replaces the rows of the move of schema in fence.DuplicateTable with the parked rows of tables.
+func SaveDuplicates(ctx context.Context, conn *pgx.Conn, schema *change.Schema, tables []*change.Table) error {
 	layoutID := schema.RangeLayout.ID
 	statements := []string{fmt.Sprintf("DELETE FROM %s WHERE layout_id = %d", fence.DuplicateTable, layoutID)}
-	for _, table := range schema.Tables {
+	for _, table := range tables {
 		var pairs []string
 		for _, column := range table.Columns {
 			pairs = append(pairs, sqltext.QuoteLiteral(column.Name), "pgrekey.format_value("+sqltext.QuoteIdentifier(column.Name)+")")
@@ -32,21 +50,40 @@ func SaveDuplicates(ctx context.Context, conn *pgx.Conn, schema *change.Schema) 
 	return postgres.ExecuteDurably(conn.PgConn(), func() error { return conn.PgConn().Exec(ctx, strings.Join(statements, ";\n")).Close() })
 }
 
-func checkAllConflict(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
-	batch := &pgx.Batch{}
-	for _, table := range schema.Tables {
+// CheckParkedRows fails while a parked row has no conflict: the applier has yet to move that row back.
+func CheckParkedRows(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
+	return checkConflicts(ctx, conn, schema, "true")
+}
+
+// RecheckParkedRows follows a successful CheckParkedRows. It checks every row that a transaction from minTransactionID on has parked,
+// and the earlier ones for at most timeout.
+func RecheckParkedRows(ctx context.Context, conn *pgx.Conn, schema *change.Schema, minTransactionID uint32, timeout time.Duration) error {
+	if err := checkConflicts(ctx, conn, schema, fmt.Sprintf("age(parked.xmin) <= age('%d'::xid)", minTransactionID)); err != nil {
+		return err
+	}
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d", timeout.Milliseconds())); err != nil {
+			return err
+		}
+		return CheckParkedRows(ctx, conn, schema)
+	})
+	if postgres.GetSQLState(err) == codeQueryCanceled {
+		return nil
+	}
+	return err
+}
+
+// checkConflicts is CheckParkedRows for the rows that satisfy condition.
+func checkConflicts(ctx context.Context, conn *pgx.Conn, schema *change.Schema, condition string) error {
+	tables, err := selectTables(ctx, conn, schema, func(table *change.Table) string {
 		conditions := []string{"true"}
 		for _, index := range table.UniqueIndexes {
 			conditions = append(conditions, "NOT EXISTS (SELECT "+table.FormatConflictSource(&index, "parked.")+")")
 		}
-		query := fmt.Sprintf("SELECT EXISTS (SELECT FROM %s AS parked WHERE %s)", table.FormatParkedName(), strings.Join(conditions, " AND "))
-		batch.Queue(query).QueryRow(func(row pgx.Row) error {
-			var isWaiting bool
-			if err := row.Scan(&isWaiting); err != nil || !isWaiting {
-				return err
-			}
-			return fmt.Errorf("table %s has parked rows without a conflict, which the applier has not moved back yet", table.QuotedName)
-		})
+		return fmt.Sprintf("CASE WHEN %s THEN %s END", condition, strings.Join(conditions, " AND "))
+	})
+	if err == nil && len(tables) > 0 {
+		return fmt.Errorf("table %s has parked rows without a conflict, which the applier has not moved back yet", tables[0].QuotedName)
 	}
-	return conn.SendBatch(ctx, batch).Close()
+	return err
 }

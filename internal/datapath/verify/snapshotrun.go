@@ -49,7 +49,7 @@ func compareTables(ctx context.Context, shardMap *shardmap.Map, open OpenFunc, s
 	if len(scope.tableIndexes) == 0 {
 		return nil
 	}
-	r := &snapshotRun{snapshotScope: scope, shardMap: shardMap, shards: shardMap.ListShards()}
+	r := &snapshotRun{snapshotScope: scope, shardMap: shardMap, shards: shardMap.Move.Verification.ListShards(shardMap)}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	defer r.cancel(nil)
 	for _, shard := range r.shards {

@@ -6,6 +6,7 @@ package mover
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,7 +143,7 @@ func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
 			minGeneration: move.MinGenerations[shard],
 			hasVerifier:   move.IsFencedByRange() && !move.AreStreamsStopped(),
 		}
-		if running := state.Map.GetVerification(); running != nil {
+		if running := state.Map.GetVerification(); running != nil && !slices.Contains(running.OmittedShards, shard) {
 			next.verification = verificationKey{id: running.ID, step: running.Step}
 		}
 		assignments[shard] = next

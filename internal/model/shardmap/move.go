@@ -137,7 +137,9 @@ type Request struct {
 	Span RangeSpan `json:"span,omitzero"`
 	// SkipVerification makes CommandAbort finish without comparing the layouts.
 	SkipVerification bool `json:"skip_verification,omitempty"`
-	IsDone           bool `json:"is_done,omitempty"`
+	// DiscardsFollowerRows lets CommandRetire with SkipVerification close old shards that can have the last copy of a row.
+	DiscardsFollowerRows bool `json:"discards_follower_rows,omitempty"`
+	IsDone               bool `json:"is_done,omitempty"`
 	// Error is the reason that a done request failed, or empty.
 	Error string `json:"error,omitempty"`
 }

@@ -1,6 +1,7 @@
 package shardmap
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
@@ -31,6 +32,10 @@ type Verification struct {
 	SchemaVersion int64            `json:"schema_version"`
 	Ranges        RangeSet         `json:"ranges"`
 	Step          VerificationStep `json:"step"`
+	// IsForRollback is true if a rollback or an abort began it. It can omit shards and checks, so its result serves no other command.
+	IsForRollback bool `json:"is_for_rollback,omitempty"`
+	// OmittedShards has new shards that did not answer, and to which none of Ranges is assigned. Reference tables are then not compared.
+	OmittedShards []string `json:"omitted_shards,omitempty"`
 	// AddedColumnCounts is the result of Map.CountAddedColumns at the beginning, and from StepCompare on at the start of that step.
 	AddedColumnCounts map[string]int `json:"added_column_counts,omitempty"`
 	// ReferencePosition is stored during the comparison of a large reference table.
@@ -60,6 +65,11 @@ func (m *Map) CountAddedColumns() map[string]int {
 		}
 	}
 	return counts
+}
+
+// ListShards returns the shards of shardMap that take part in v, in the order of Map.ListShards.
+func (v *Verification) ListShards(shardMap *Map) []string {
+	return slices.DeleteFunc(shardMap.ListShards(), func(shard string) bool { return slices.Contains(v.OmittedShards, shard) })
 }
 
 // ListComparedColumns omits the columns that table has gained since v began, because the earlier digests lack them.
@@ -99,7 +109,7 @@ func (m *Map) ReplaceRequest(request *Request) {
 		request.Command == CommandRetire && !request.SkipVerification
 	switch running := m.GetVerification(); {
 	case running == nil || !needsVerification:
-	case running.FollowsCopy && request.Command != CommandCutover:
+	case running.FollowsCopy && request.Command != CommandCutover, running.IsForRollback:
 		m.Move.Verification = nil
 	case running.RequestID != 0:
 		running.RequestID = request.ID
@@ -169,6 +179,11 @@ func (m *Move) RecordComparison(ranges, differingRanges RangeSet, mismatch strin
 	} else if m.DifferingRanges == nil {
 		m.Mismatch = ""
 	}
+}
+
+// MayDifferInReferenceTables is true after a comparison has found them unequal, which makes every range differ.
+func (m *Move) MayDifferInReferenceTables() bool {
+	return m.DifferingRanges.CountRanges() == m.Target.CountRanges()
 }
 
 // ListUnverifiedRanges returns the moved ranges that the request may not roll back yet: those

@@ -57,6 +57,7 @@ func (r *Resolver) bindToState(ctx context.Context, state *shardmap.State) (cont
 		_, _ = r.View.WaitUntil(ctx, func(newest *shardmap.State) bool {
 			record := findMigration(newest.Map, seen.ID)
 			return record == nil || record.IsAborted != seen.IsAborted || (record.Proposal == nil) != (seen.Proposal == nil) ||
+				!slices.Equal(listRemainingShards(newest.Map), listRemainingShards(state.Map)) ||
 				slices.ContainsFunc(shards, func(shard string) bool { return newest.Groups[shard] != state.Groups[shard] })
 		})
 	}()
@@ -122,7 +123,7 @@ func (r *Resolver) runOnShards(ctx context.Context, shards []string, run ShardFu
 // publishOutcome relies on the schema lock, which the transaction took on every shard before the
 // proposal: where it is free the transaction has ended, and the schema version says how.
 func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) error {
-	id, shards := shardMap.Migration.ID, shardMap.ListShards()
+	id, shards := shardMap.Migration.ID, listRemainingShards(shardMap)
 	isCommitted := make([]bool, len(shards))
 	err := r.runOnShards(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
 		if isLocked, err := fence.IsSchemaLocked(ctx, conn); err != nil {
