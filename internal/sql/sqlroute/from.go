@@ -201,6 +201,9 @@ func (a *analyzer) analyzeJoin(join *pg.JoinExpr, outer *scope, preceding namesp
 	}
 
 	if join.Alias != nil {
+		if joined.unqualified.isIncomplete && len(join.Alias.Colnames) > 0 { // The names hide which columns are read.
+			joined.unqualified.markViewColumns("", nil)
+		}
 		aliased := newNamespace(joined.unqualified.applyAlias(join.Alias), joined.relations...)
 		aliased.drivers = joined.drivers
 		return aliased
@@ -220,6 +223,8 @@ func (c condition) mergeJoinColumns(join *pg.JoinExpr, left, right *source) sour
 	}
 	if join.IsNatural {
 		if left.canHaveOtherNames() || right.canHaveOtherNames() {
+			left.markViewColumns("", nil)
+			right.markViewColumns("", nil)
 			return source{isIncomplete: true}
 		}
 		for _, column := range left.columns {
@@ -232,6 +237,8 @@ func (c condition) mergeJoinColumns(join *pg.JoinExpr, left, right *source) sour
 	for _, name := range names {
 		leftColumn, _ := left.findColumn(name)
 		rightColumn, _ := right.findColumn(name)
+		left.markViewColumns(name, nil)
+		right.markViewColumns(name, nil)
 		c.addEquality(leftColumn.term, rightColumn.term)
 		merged.columns = append(merged.columns, sourceColumn{
 			name: name, term: selectMergedTerm(join.Jointype, leftColumn.term, rightColumn.term),

@@ -17,6 +17,8 @@ type sourceColumn struct {
 	term *term
 	// expression computes an output column in its query's select list. It may be nil.
 	expression *pg.Node
+	// viewColumn is nil unless the column is that of a view.
+	viewColumn *viewColumn
 }
 
 // source is a FROM item or a query's output.

@@ -21,6 +21,7 @@ type expandedView struct {
 	item      *pg.Node
 	reference *pg.RangeVar
 	output    *source
+	columns   []*viewColumn
 	// isNested is true if another view reads it, whose owner then needs the privilege.
 	isNested bool
 	// relations has the sharded tables that the view reads, also through other views.
@@ -70,6 +71,7 @@ func (a *analyzer) analyzeView(item *pg.Node, view *catalog.Relation) namespace 
 	columns.view = view
 	expanded := &a.expandedViews[viewIndex]
 	expanded.output, expanded.relations = columns, a.relations[firstRelationIndex:]
+	expanded.columns = trackViewColumns(columns, view.ViewColumns)
 	if level.isRowWise {
 		expanded.rowWiseItems = query.GetSelectStmt().FromClause
 	}
@@ -81,6 +83,7 @@ func (a *analyzer) addViewReference(level *scope, node *pg.Node) {
 	if a.expandedViews == nil {
 		return
 	}
+	level.markViewReads(node)
 	for _, argument := range node.GetFuncCall().GetArgs() {
 		if fields := argument.GetColumnRef().GetFields(); len(fields) > 1 && isStar(argument) {
 			a.setViewReference(argument, level.findVisibleSource(getString(fields[len(fields)-2])), true)
@@ -101,6 +104,10 @@ func (a *analyzer) setViewReference(node *pg.Node, item *source, isWholeRow bool
 
 // keepOutputNames forgets the references that can name an output column of statement instead.
 func (a *analyzer) keepOutputNames(statement *pg.SelectStmt) {
+	if a.expandedViews == nil {
+		return
+	}
+	a.unmarkOutputNames(statement)
 	for _, item := range slices.Concat(statement.DistinctClause, statement.GroupClause, statement.SortClause) {
 		if item = cmp.Or(item.GetSortBy().GetNode(), item); getBareName(item) != "" {
 			delete(a.viewReferences, item)
@@ -149,17 +156,17 @@ func (a *analyzer) finishViews(hasInnerConditions bool) {
 
 const privilegeCheckAlias = "pgrekey_privilege_check"
 
-// addViewPrivilegeCheck keeps view in the statement's range table, so that PostgreSQL still requires SELECT on it.
+// addViewPrivilegeCheck keeps view in the statement's range table, so that PostgreSQL still requires SELECT on its columns.
 func (a *analyzer) addViewPrivilegeCheck(view expandedView) {
 	name := sqltext.Identifier{view.output.view.Schema, view.output.view.Name}.Sanitize()
 	clauses := listTopWhereClauses(view.item.GetRangeSubselect().Subquery.GetSelectStmt())
-	addConjunct(clauses[0], a.parseExpression("NOT EXISTS (SELECT FROM "+name+" AS "+privilegeCheckAlias+" WHERE false)"))
+	addConjunct(clauses[0], a.parseExpression("NOT EXISTS (SELECT "+view.formatReadColumns()+" FROM "+name+" AS "+privilegeCheckAlias+" WHERE false)"))
 }
 
 // removeViewPrivilegeCheck is the visitor for a statement that must not lock, because the check has the locking clause of its view.
 func removeViewPrivilegeCheck(node *pg.Node) bool {
 	if statement := node.GetSelectStmt(); statement != nil && isViewPrivilegeCheck(statement) {
-		statement.FromClause = nil
+		statement.TargetList, statement.FromClause = nil, nil
 	}
 	return true
 }
@@ -172,5 +179,6 @@ func isViewPrivilegeCheck(statement *pg.SelectStmt) bool {
 	}
 	return statement.FromClause[0].GetRangeVar().GetAlias().GetAliasname() == privilegeCheckAlias && statement.WithClause == nil &&
 		statement.IntoClause == nil && !containsNode(func(node *pg.Node) bool { return node.GetAConst() == nil },
-		slices.Concat(listResults(statement), statement.GroupClause, []*pg.Node{statement.LimitCount, statement.LimitOffset})...)
+		slices.Concat(slices.DeleteFunc(listResults(statement), isCheckedColumn), statement.GroupClause,
+			[]*pg.Node{statement.LimitCount, statement.LimitOffset})...)
 }
