@@ -12,7 +12,7 @@
 
 The overrides miss `CURRENT_TIMESTAMP`, `NOTIFY`, qualified calls, parsed expressions and functions with `SET search_path`. [Wrappers](time-wrappers.md) cover the reads of the time among those,
 and `plan` names the rest by the routers' own analysis. They are off for a statement that reads `search_path`, which they would change,
-except by an unqualified call of `current_schema()` or `current_schemas()`: those two have overrides that return the client's values.
+except by an unqualified `current_schema()`, `current_schemas()`, `current_setting()` or `pg_settings`: those have overrides that return the client's values.
 
 **Notifications.** The coordinator is never prepared, so the first shard that notifies becomes the coordinator and runs unchanged. The others store theirs in a table.
 A table follows savepoints and `EXCEPTION` blocks, which messages to the router do not, and an agent can still send them if the router crashes after the commit.

@@ -30,13 +30,15 @@ var timeTriggers = map[string]string{
 	"ambiguous":   "IF NEW.rounded IS NULL THEN NEW.rounded := CURRENT_TIMESTAMP; END IF",
 	"overridden": `NEW.at := (jsonb_build_object('at', Now ()) ->> 'at')::timestamptz + NEW.tenant_id * interval '0';
 		NEW.later := NEW.at + interval '1 hour'; IF NEW.rounded IS NULL THEN NEW.rounded := transaction_timestamp(); END IF`,
-	"mixed":           "NEW.at := CURRENT_TIMESTAMP; NEW.later := call_now() + interval '1 hour'",
-	"dynamic":         "EXECUTE 'SELECT now()' INTO NEW.at",
-	"own_path":        "NEW.at := call_now()",
-	"nesting":         "INSERT INTO nested VALUES (NEW.customer_id, NEW.tenant_id)",
-	"nested":          "NEW.at := call_now()",
-	"compared":        "IF NEW.at < CURRENT_TIMESTAMP THEN NEW.at := '-infinity'; END IF",
-	"variable":        "DECLARE copied timestamptz; BEGIN NEW.at := now(); copied := NEW.at; NEW.later := copied + interval '1 hour'; END",
+	"mixed":    "NEW.at := CURRENT_TIMESTAMP; NEW.later := call_now() + interval '1 hour'",
+	"dynamic":  "EXECUTE 'SELECT now()' INTO NEW.at",
+	"own_path": "NEW.at := call_now()",
+	"nesting":  "INSERT INTO nested VALUES (NEW.customer_id, NEW.tenant_id)",
+	"nested":   "NEW.at := call_now()",
+	"compared": "IF NEW.at < CURRENT_TIMESTAMP THEN NEW.at := '-infinity'; END IF",
+	"variable": "DECLARE copied timestamptz; BEGIN NEW.at := now(); copied := NEW.at; NEW.later := copied + interval '1 hour'; END",
+	"path_reading": "NEW.note := concat(now()); NEW.at := NEW.note; " +
+		"NEW.note := current_setting('search_path') || ' ' || (SELECT setting FROM pg_settings WHERE name = 'search_path')",
 	"chained":         "NEW.at := now()",
 	"chained_keyword": "NEW.at := CURRENT_TIMESTAMP",
 }
@@ -60,6 +62,10 @@ func buildTimeSchema() string {
 		CREATE FUNCTION bind_now() RETURNS timestamptz LANGUAGE sql STABLE RETURN now();
 		CREATE FUNCTION admit_now() RETURNS timestamptz LANGUAGE plpgsql SECURITY DEFINER
 			SET search_path = pgrekey_override, pg_catalog AS 'BEGIN RETURN statement_timestamp(); END';
+		CREATE FUNCTION read_paths() RETURNS text LANGUAGE sql STABLE AS $$
+			SELECT concat_ws(' ', setting, current_setting('search_path', true), current_schema()) FROM pg_settings WHERE name = 'search_path' $$;
+		CREATE FUNCTION read_qualified_path() RETURNS text LANGUAGE sql STABLE AS $$
+			SELECT setting FROM pg_catalog.pg_settings WHERE name = 'search_path' $$;
 		CREATE TABLE called (customer_id bigint, tenant_id bigint, at timestamptz DEFAULT call_now(),
 			rounded timestamp(3), later timestamptz);
 		CREATE TABLE located (LIKE called INCLUDING DEFAULTS, schema_name text DEFAULT current_schema);
@@ -126,6 +132,8 @@ func listOneTimeScripts() []string {
 		"SELECT now(), call_now(), admit_now() FROM items WHERE NOT is_past(now())",
 		"BEGIN; SELECT now(); SET LOCAL search_path = ''; SELECT public.call_now(); END",
 		"SELECT call_now(), nullif(current_schema(), 'public'), nullif(current_schemas(false), '{public}'), call_now() FROM items",
+		"BEGIN; SET LOCAL search_path = public; SELECT call_now(), nullif(current_setting('search_path'), 'public'), nullif(read_paths(), " +
+			"'public public public') FROM items; INSERT INTO path_reading VALUES (:a, 1), (:b, 1) RETURNING at, nullif(note, 'public public'); END",
 		"BEGIN; SELECT now(); INSERT INTO called VALUES (:a, 1), (:b, 1) RETURNING at; SELECT nullif(current_schema, 'public'); END",
 		"BEGIN; SELECT now(); INSERT INTO defaulted SELECT * FROM (SELECT customer_id, tenant_id FROM items WHERE customer_id = :a) s" +
 			returnTimes + "; END",
@@ -195,6 +203,8 @@ func TestRun_TransactionHasOneTime(t *testing.T) {
 			"INSERT INTO nesting VALUES (:a, 2), (:b, 2)",
 			"INSERT INTO located VALUES (:a, 2), (:b, 2)",
 			"SELECT call_now(), current_schema FROM items",
+			"SELECT call_now(), pg_catalog.current_setting('search_path') FROM items",
+			"SELECT call_now(), read_qualified_path() FROM items",
 			"SELECT tstzrange('now', NULL) FROM items",
 			"SELECT is_past('now') FROM items",
 			"SELECT now() - 'now' FROM items",

@@ -1,5 +1,5 @@
 -- Stored code resolves an unqualified call by search_path. For one statement, a router can put the schema pgrekey_override
--- before pg_catalog. It has no other objects, because they would hide the application's. See journal/function-overrides.md.
+-- before pg_catalog. Its objects have built-in names, because others would hide the application's. See journal/function-overrides.md.
 CREATE SCHEMA IF NOT EXISTS pgrekey_override;
 
 CREATE OR REPLACE FUNCTION pgrekey_override.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
@@ -12,14 +12,28 @@ CREATE OR REPLACE FUNCTION pgrekey_override.statement_timestamp() RETURNS timest
 RETURN CASE pg_catalog.current_setting('pgrekey.shares_time', true)
     WHEN 'true' THEN pgrekey.statement_timestamp() ELSE pg_catalog.statement_timestamp() END;
 
--- Returns the result for the search_path that enable_overrides has replaced.
+-- Returns the search_path that enable_overrides has replaced, unless a function has set its own.
+CREATE OR REPLACE FUNCTION pgrekey_override.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE WHEN pg_catalog.lower($1 COLLATE pg_catalog."C") = 'search_path' AND $2 IS NOT NULL
+        AND pg_catalog.current_setting('search_path') = pg_catalog.current_setting('pgrekey.override_search_path', true)
+    THEN pg_catalog.current_setting('pgrekey.client_search_path', true) ELSE pg_catalog.current_setting($1, $2) END;
+
+CREATE OR REPLACE FUNCTION pgrekey_override.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+RETURN pgrekey_override.current_setting($1, false);
+
+CREATE OR REPLACE VIEW pgrekey_override.pg_settings WITH (security_invoker) AS
+SELECT name, CASE name WHEN 'search_path' THEN pgrekey_override.current_setting('search_path') ELSE setting END AS setting,
+    unit, category, short_desc, extra_desc, context, vartype, source, min_val, max_val, enumvals, boot_val, reset_val,
+    sourcefile, sourceline, pending_restart
+FROM pg_catalog.pg_settings;
+GRANT SELECT ON pgrekey_override.pg_settings TO PUBLIC;
+
 CREATE OR REPLACE FUNCTION pgrekey_override.current_schemas(boolean) RETURNS name[] LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
     present_path pg_catalog.text := pg_catalog.current_setting('search_path');
     schema_names pg_catalog.name[];
 BEGIN
-    PERFORM pg_catalog.set_config('search_path', pg_catalog.current_setting('pgrekey.client_search_path', true), true)
-    WHERE pg_catalog.current_setting('pgrekey.shares_time', true) OPERATOR(pg_catalog.<>) '';
+    PERFORM pg_catalog.set_config('search_path', pgrekey_override.current_setting('search_path'), true);
     schema_names := pg_catalog.current_schemas($1);
     PERFORM pg_catalog.set_config('search_path', present_path, true);
     RETURN schema_names;
@@ -50,13 +64,14 @@ RETURN ARRAY[
     set_config('pgrekey.shares_time', shares_time::text, true),
     set_config('pgrekey.notify_mode', notify_mode, true),
     set_config('pgrekey.client_search_path', current_setting('search_path'), true),
-    set_config('search_path', CASE WHEN 'pg_catalog' = ANY (current_schemas(false))
+    set_config('pgrekey.override_search_path', set_config('search_path', CASE WHEN 'pg_catalog' = ANY (current_schemas(false))
         -- The functions of the schemas before pg_catalog keep their precedence.
         THEN regexp_replace(current_setting('search_path'), '(?<=^|,)(?=[[:space:]]*"?pg_catalog"?[[:space:]]*(?:,|$))', 'pgrekey_override,', 'i')
-        ELSE concat_ws(', ', 'pgrekey_override, pg_catalog', nullif(current_setting('search_path'), '')) END, true)];
+        ELSE concat_ws(', ', 'pgrekey_override, pg_catalog', nullif(current_setting('search_path'), '')) END, true), true)];
 
 CREATE OR REPLACE FUNCTION pgrekey.disable_overrides() RETURNS text[] LANGUAGE sql
 RETURN ARRAY[
     set_config('pgrekey.shares_time', '', true),
     set_config('pgrekey.notify_mode', '', true),
+    set_config('pgrekey.override_search_path', '', true),
     set_config('search_path', current_setting('pgrekey.client_search_path'), true)];

@@ -91,6 +91,9 @@ func (i *effectIndex) addReadSettings(sql string) {
 func (c *CodeEffects) scanState() Effects {
 	var text strings.Builder
 	for _, reached := range c.sources {
+		if reached.resolvesNamesLate {
+			reached.sql = maskPathReads(reached.sql)
+		}
 		text.WriteString(normalizeCode(reached.sql))
 	}
 	effects := scanSessionState(text.String())

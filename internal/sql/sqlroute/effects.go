@@ -149,7 +149,7 @@ func (a *analyzer) inspectEffects(node *pg.Node) {
 			name := call.Args[0].GetAConst().GetSval().GetSval() + call.Args[0].GetTypeCast().GetArg().GetAConst().GetSval().GetSval()
 			if name == fencesql.TransactionTimeSetting || name == fencesql.StatementTimeSetting {
 				a.effects.ReadsTimeSetting = true
-			} else {
+			} else if !strings.EqualFold(name, searchPathSetting) || len(call.Funcname) > 1 || a.expandedViews != nil { // It has an override.
 				a.effects.ReadSettings = appendDistinct(a.effects.ReadSettings, parseSettingName(strings.ToLower(name)))
 			}
 		}

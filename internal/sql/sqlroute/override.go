@@ -26,6 +26,32 @@ func maskOverridableCalls(sql string) string {
 	})
 }
 
+// pathReadPattern matches the reads of search_path for which an override returns the client's value, unless they are qualified.
+var pathReadPattern = regexp.MustCompile(
+	`(?i)([."]\s*)?\b(current_setting\s*\(\s*'search_path'|current_schemas?\s*\(|pg_settings\b)`)
+
+// maskPathReads removes those reads from sql, which must resolve its names when it runs. An update of pg_settings remains.
+func maskPathReads(sql string) string {
+	if strings.Contains(normalizeCode(sql), " update pg_settings ") {
+		return sql
+	}
+	return pathReadPattern.ReplaceAllStringFunc(sql, func(read string) string {
+		switch {
+		case read[0] == '.', read[0] == '"':
+			return read
+		case strings.Contains(read, "("):
+			return "concat("
+		}
+		return "pg_config"
+	})
+}
+
+// readsPathFromView reports whether text, a result of normalizeCode, can read search_path from pg_settings.
+func readsPathFromView(text string) bool {
+	return (strings.Contains(text, " pg_settings") || strings.Contains(text, " pg_show_all_settings ")) &&
+		!strings.Contains(text, " update pg_settings ") && (strings.Contains(text, searchPathSetting) || !strings.Contains(text, "name = '"))
+}
+
 // usesSearchPath reports whether the code would see or undo the search_path of the overrides.
 func (e *Effects) usesSearchPath() bool {
 	return slices.Contains(e.ReadSettings, searchPathSetting) || slices.Contains(e.LocalSettings, searchPathSetting) ||
@@ -52,6 +78,9 @@ func selectTimeEffects(plainEffects, maskedEffects Effects) Effects {
 // scanFunction returns the direct effects of a function that a statement calls.
 func scanFunction(function *catalog.Function) Effects {
 	body := maskTimeWrappers(function.Body)
+	if function.ResolvesNamesLate {
+		body = maskPathReads(body)
+	}
 	if masked := maskOverridableCalls(body); masked != body && function.ResolvesNamesLate && !function.HasOwnSearchPath {
 		return selectTimeEffects(scanCode(body), scanCode(masked))
 	}

@@ -59,7 +59,7 @@ func scanSessionState(text string) (effects Effects) {
 			effects.sessionChange = change.cause
 		}
 	}
-	if strings.Contains(text, " current_schema") {
+	if strings.Contains(text, " current_schema") || readsPathFromView(text) {
 		effects.ReadSettings = []string{searchPathSetting}
 	}
 	effects.ReadsSequenceState = sequenceStatePattern.MatchString(text)
