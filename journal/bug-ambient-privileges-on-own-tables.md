@@ -15,6 +15,6 @@ It gives each table a statement trigger that admits only the owner and `pgrekey_
 **Cost.** One trigger call for each statement that writes such a table; not measured. A backup role that lacks `BYPASSRLS` or `pg_read_all_data` must exclude the schema.
 
 **Still open.** Sequences have neither triggers nor policies, so a member of `pg_write_all_data` can call `setval` on pgrekey's. It can also lock the tables, as it can the application's.
-A member of `pg_read_all_data` with `BYPASSRLS` can read every table. Any role that logs in to a shard can call the functions that routers call as that role, such as `record_commit` and `add_lookup_entries`.
+A member of `pg_read_all_data` with `BYPASSRLS` can read every table. Any role that logs in to a shard can call [some of the functions](bug-any-role-records-commit-tags.md) that routers call as that role.
 
 **Tests:** `data-writer-runs-sql-as-superuser`, `default-table-privileges-expose-fence`, `parked-rows-bypass-row-security`, `TestProtection_*` in package `fence`.

@@ -19,16 +19,12 @@
       is_intermittent: true
 - title: "Roles that log in to a shard"
   failures:
-    - script: limits/unprivileged-role-records-commit-tag
-      verdict: "expected count of tags 0,"
+    - script: limits/data-reader-reads-router-secret
+      verdict: "expected count of readable secrets 0,"
 - title: "A renamed role's open session"
   failures:
     - script: limits/session-of-renamed-role-continues-as-successor
       verdict: "expected 42501 or the end of the renamed role's session,"
-- title: "Column privileges of a view"
-  failures:
-    - script: limits/hint-skips-column-privileges-of-view
-      verdict: "expected SQLSTATE 42501 for the view's column amount,"
 - title: "A terminated commit"
   failures:
     - script: leads/terminated-commit-is-read-and-then-lost

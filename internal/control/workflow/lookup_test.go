@@ -160,6 +160,12 @@ func TestLookup_NeverMissesARow(t *testing.T) {
 	}
 	_, err := owner.Exec(t.Context(), "ALTER TABLE orders ALTER customer_id TYPE text")
 	require.ErrorContains(t, err, "used in a trigger definition")
+
+	f.executeSQL(owner, `SET LOCAL ROLE pg_monitor; SET LOCAL pgrekey.reports_lookup_entries = on; SET LOCAL pgrekey.receipt_proof = '';
+		SELECT pgrekey.require_lookup_entry(77, 0, true)`)
+	var receiptCount int
+	require.NoError(t, owner.QueryRow(t.Context(), "SELECT count(*) FROM pgrekey.lookup_receipt WHERE value_hash = 77").Scan(&receiptCount))
+	require.Zero(t, receiptCount, "only a router may store a receipt")
 }
 
 // countCalls makes each new shard count its calls of the functions of the index, and returns a function that reads and resets their sum.

@@ -15,8 +15,10 @@ const CodeMissingEntry = "PR010"
 // The statements of a router.
 const (
 	// BeginReportsSQL promises that the transaction commits only after the entries that are reported until EndReportsSQL are durable.
-	BeginReportsSQL = "SET LOCAL pgrekey.reports_lookup_entries = on"
-	EndReportsSQL   = "SET LOCAL pgrekey.reports_lookup_entries = off"
+	// The shard stores receipts for them only if the parameter is a fence.ComputeReceiptProof.
+	BeginReportsSQL = "SELECT pg_catalog.set_config('pgrekey.reports_lookup_entries', 'on', true), " +
+		"pg_catalog.set_config('pgrekey.receipt_proof', $1, true)"
+	EndReportsSQL = "SET LOCAL pgrekey.reports_lookup_entries = off"
 	// FindRangesSQL has the router's epoch, a result of ListAssertedRanges and an array of hashes as parameters.
 	FindRangesSQL = "SELECT pgrekey.find_lookup_ranges($1::bigint, $2::varbit, $3::bigint[])"
 	// AddEntriesSQL has the arrays of a Batch as parameters. It needs READ COMMITTED.

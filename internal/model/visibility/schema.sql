@@ -188,7 +188,19 @@ BEGIN
     END IF;
 END $$;
 
-REVOKE EXECUTE ON FUNCTION pgrekey.summarize_commits FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION pgrekey.summarize_commits, pgrekey.record_commit FROM PUBLIC;
+
+-- A tag that its peer lacks would make every later fan-out fail, so the caller must prove that it is a router.
+CREATE OR REPLACE FUNCTION pgrekey.record_authorized_commit(proof text, own_shard integer, shards integer[], seed bigint, epoch bigint,
+                                                            is_relocation boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM FROM pgrekey.router_secret WHERE proof = encode(sha256(convert_to(secret || ' commit ' || pg_backend_pid(), 'UTF8')), 'hex');
+    IF NOT FOUND THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only a pgrekey router can record a commit on several shards';
+    END IF;
+    PERFORM pgrekey.record_commit(own_shard, shards, seed, epoch, is_relocation);
+END $$;
 
 -- Precedes a statement that reads a reference table, and returns when the write that another shard may already show has ended here.
 -- Those writes run one at a time. It raises after timeout_ms, or if the transaction's snapshot cannot advance.

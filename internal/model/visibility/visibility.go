@@ -123,7 +123,8 @@ func GetCutEpoch(shardMap *shardmap.Map) int64 {
 }
 
 // FormatRecords returns, for each of the shards of one transaction, the statement that stores its tags.
-func FormatRecords(shardMap *shardmap.Map, shards []string, isRelocation bool) map[string]string {
+// proofs has the fence.ComputeCommitProof of each shard.
+func FormatRecords(shardMap *shardmap.Map, shards, proofs []string, isRelocation bool) map[string]string {
 	epoch := GetCutEpoch(shardMap) // Before the first cut, a router with an older map misses no owner.
 	numbers, seed := computeShardNumbers(shardMap, shards), rand.Int64()
 	var elements []string
@@ -132,8 +133,8 @@ func FormatRecords(shardMap *shardmap.Map, shards []string, isRelocation bool) m
 	}
 	array, records := strings.Join(elements, ","), make(map[string]string, len(shards))
 	for index, shard := range shards {
-		records[shard] = fmt.Sprintf("SELECT pgrekey.record_commit(%d, '{%s}', %d, %d, %t)",
-			numbers[index], array, seed, epoch, isRelocation)
+		records[shard] = fmt.Sprintf("SELECT pgrekey.record_authorized_commit('%s', %d, '{%s}', %d, %d, %t)",
+			proofs[index], numbers[index], array, seed, epoch, isRelocation)
 	}
 	return records
 }

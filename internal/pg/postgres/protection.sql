@@ -5,7 +5,7 @@ DECLARE
     public_relations CONSTANT name[] := '{shard_state, range_state, commit_tag, commit_summary, reference_writer, reference_copy_layout,
         row_departure, row_return, has_row_returns, digest_override, declared_sequence, sequences, pg_sequences}';
     -- The SECURITY DEFINER functions, other than those of triggers, that PUBLIC cannot execute.
-    private_functions CONSTANT name[] := '{emit_marker, summarize_commits}';
+    private_functions CONSTANT name[] := '{emit_marker, summarize_commits, record_commit}';
     own_schema CONSTANT oid := to_regnamespace('pgrekey');
     statement text;
 BEGIN

@@ -139,6 +139,10 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	if err != nil {
 		return err
 	}
+	proofs, err := c.router.computeCommitProofs(c.request.routerCtx, tx.Pinned)
+	if err != nil {
+		return refuseRetry(err)
+	}
 	participants := make([]twophase.Participant, len(tx.Pinned))
 	for index, p := range tx.Pinned {
 		participants[index] = committer{p, c.client}
@@ -148,9 +152,10 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	}
 	coordinator, commit := tx.Pinned[0].shard, twophase.NewTransaction(participants)
 	tx.Pinned[0].watchCoordinator()
-	addTags(commit, c.router.View.GetState().Map, tx.Pinned)
+	addTags(commit, c.router.View.GetState().Map, tx.Pinned, proofs)
 	prepareTime := time.Now()
 	if err := commit.Prepare(c.listCommitPrologue(), c.router.finishedCommits.takeCommits(coordinator)); err != nil {
+		c.router.forgetRefusedSecrets(tx.Pinned)
 		return refuseRetry(err)
 	}
 	if time.Since(prepareTime) >= deferredHandlerTimeout && tx.canCatchDeferredHandlerTimeout() {

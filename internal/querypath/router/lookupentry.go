@@ -7,6 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
@@ -24,7 +25,8 @@ func (p *participant) beginEntryReports(e *execution) {
 	if p.mode == txn.ModeJoin && e.getKind() == sqlroute.KindWrite && e.shardMap.HasLookups() &&
 		len(e.shardMap.FindLayout(p.shard).Lookups) > 0 {
 		p.reportsEntries = true
-		p.queueCommand(lookupindex.BeginReportsSQL)
+		// It need not wait for the secret: without a receipt, the shard only reports the entry again.
+		p.queueTextStep(lookupindex.BeginReportsSQL, fence.ComputeReceiptProof(p.getCachedSecret(), p.connection.GetProcessID()))
 	}
 }
 

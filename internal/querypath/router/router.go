@@ -169,6 +169,7 @@ func Run(acceptCtx context.Context, options Options) error {
 		r.lockMonitor.Run(ctx)
 	})
 	goroutines.Go(func() { r.runDefinitionsRefresh(ctx) })
+	goroutines.Go(func() { r.runSecretPrefetch(ctx) })
 	goroutines.Go(func() { r.runRenumberingRefresh(ctx) })
 	if r.AdminListener != nil {
 		goroutines.Go(func() { r.serveAdmin(ctx) })

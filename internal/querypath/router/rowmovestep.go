@@ -1,18 +1,11 @@
 package router
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
-	"github.com/pgrekey/pgrekey/internal/shard/adminquery"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
-
-// secretReadTimeout ends the wait for a silent primary, so that the next attempt can use its successor.
-const secretReadTimeout = 2 * time.Second
 
 // rowMoveStep authorizes one step of a row move, which does what the client's role may not.
 type rowMoveStep struct {
@@ -37,22 +30,8 @@ func (r *rowMoveStep) loadSecret(shards *shardConnector, shard string) error {
 	if !r.includesShard(shard) {
 		return nil
 	}
-	if _, isLoaded := shards.router.shardSecrets.Load(shard); isLoaded {
-		return nil
-	}
-	secret, err := shards.router.readShardSecret(shards.request.ctx, shard)
-	if err != nil {
-		return &transientError{cause: fmt.Errorf("authorize a row move on shard %s: %w", shard, err)}
-	}
-	shards.router.shardSecrets.Store(shard, secret)
-	return nil
-}
-
-func (r *router) readShardSecret(ctx context.Context, shard string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, secretReadTimeout)
-	defer cancel()
-	result, err := r.queryAsAdministrator(ctx, adminquery.Request{Kind: adminquery.KindRouterSecret, Shard: shard})
-	return result.RouterSecret, err
+	_, err := shards.router.loadShardSecret(shards.request.ctx, shard)
+	return err
 }
 
 // queueAuthorization precedes the step's statement, in its subtransaction. r may be nil.
@@ -60,8 +39,7 @@ func (r *rowMoveStep) queueAuthorization(p *participant) {
 	if !r.includesShard(p.shard) {
 		return
 	}
-	secret, _ := p.shards.router.shardSecrets.Load(p.shard)
-	proof := fence.ComputeRouterProof(secret.(string), p.connection.GetProcessID())
+	proof := fence.ComputeRouterProof(p.getCachedSecret(), p.connection.GetProcessID())
 	p.queueTextStep(fence.AuthorizeRowMove, proof, strconv.FormatBool(r.movesInsertedRows))
 	if r.beginsDepartures {
 		p.queueCommand(fence.BeginDepartures)

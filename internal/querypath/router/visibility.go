@@ -163,11 +163,11 @@ func (p *participant) waitForReport() {
 }
 
 // addTags makes commit store the tags of the transaction of participants.
-func addTags(commit *twophase.Transaction, shardMap *shardmap.Map, participants []*participant) {
+func addTags(commit *twophase.Transaction, shardMap *shardmap.Map, participants []*participant, proofs []string) {
 	shards, isRelocation := make([]string, len(participants)), canRelocateRow(participants)
 	for index, p := range participants {
 		shards[index] = p.shard
 	}
 	commit.Label = visibility.FormatLabel(shardMap, shards[0], isRelocation)
-	commit.LastStatements = visibility.FormatRecords(shardMap, shards, isRelocation)
+	commit.LastStatements = visibility.FormatRecords(shardMap, shards, proofs, isRelocation)
 }

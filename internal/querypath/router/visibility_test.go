@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 const (
@@ -78,7 +79,13 @@ func (c *cluster) listTransfers(writerCount int) (transactions []func(int) strin
 // The returned function runs COMMIT PREPARED or ROLLBACK PREPARED.
 func (c *cluster) preparePartly(shards []string, movesRows bool, statements ...string) (finish func(command string)) {
 	shardMap := c.view.GetState().Map
-	records := visibility.FormatRecords(shardMap, shards, movesRows)
+	var proofs []string
+	for _, shard := range shards {
+		secret, err := fence.ReadRouterSecret(c.t.Context(), c.admins[shard])
+		require.NoError(c.t, err)
+		proofs = append(proofs, fence.ComputeCommitProof(secret, c.admins[shard].PgConn().PID()))
+	}
+	records := visibility.FormatRecords(shardMap, shards, proofs, movesRows)
 	name := "'pgrekey:test:" + visibility.FormatLabel(shardMap, shards[0], movesRows) + "'"
 	for index, end := range []string{"COMMIT", "PREPARE TRANSACTION " + name} {
 		executeSQL(c.t, c.admins[shards[index]],

@@ -1,6 +1,7 @@
 package fence_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -34,6 +35,21 @@ func TestProtection_RefusesPredefinedRoles(t *testing.T) {
 	}
 	s.requireCode("", s.conn, "SET ROLE reader; SET row_security = off; TABLE pgrekey.range_state; SET row_security = on")
 	require.Empty(t, s.queryNames("SELECT table_name FROM pgrekey.parked_duplicate"))
+}
+
+func TestProtection_RefusesTagsWithoutProof(t *testing.T) {
+	t.Parallel()
+	s := newShard(t)
+	secret, err := fence.ReadRouterSecret(t.Context(), s.conn)
+	require.NoError(t, err)
+	processID := s.conn.PgConn().PID()
+	const recordFormat = "SET LOCAL ROLE pg_monitor; SELECT pgrekey.record_authorized_commit(%s, 0, '{0,1}', 15, 1, false)"
+	for _, proof := range []string{
+		"NULL", "'" + fence.ComputeCommitProof(secret, processID+1) + "'", "'" + fence.ComputeRouterProof(secret, processID) + "'",
+	} {
+		s.requireCode(codeInsufficientPrivilege, s.conn, fmt.Sprintf(recordFormat, proof))
+	}
+	s.requireCode("", s.conn, fmt.Sprintf(recordFormat, "'"+fence.ComputeCommitProof(secret, processID)+"'"))
 }
 
 func TestProtection_UpgradeRevokesEarlierGrants(t *testing.T) {

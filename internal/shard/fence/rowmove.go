@@ -52,6 +52,16 @@ func ComputeRouterProof(secret string, processID uint32) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s%d", secret, processID)))
 }
 
+// ComputeCommitProof is ComputeRouterProof for the tags of a commit. It appears in SQL text, and authorizes no row move.
+func ComputeCommitProof(secret string, processID uint32) string {
+	return ComputeRouterProof(secret+" commit ", processID)
+}
+
+// ComputeReceiptProof is ComputeRouterProof for the receipts of lookup entries. The application's code can read it.
+func ComputeReceiptProof(secret string, processID uint32) string {
+	return ComputeRouterProof(secret+" receipt ", processID)
+}
+
 // formatDeparture returns the statement of the row trigger that replaces its other checks during the statement of a row move.
 func (i *installer) formatDeparture(tableName string) string {
 	layouts := []*shardmap.Layout{i.ownLayout}

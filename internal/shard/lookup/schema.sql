@@ -31,8 +31,11 @@ BEGIN
     IF current_setting('pgrekey.reports_lookup_entries', true) = 'on' THEN
         -- The router stores the entry before it commits this transaction. client_min_messages cannot hide INFO.
         RAISE INFO '% %', entry_hash, entry_range USING ERRCODE = 'PR010';
+        -- A receipt without its entry would hide later rows from lookups, so only a router can store one.
         IF uses_receipt THEN
-            INSERT INTO pgrekey.lookup_receipt VALUES (entry_hash, entry_range);
+            INSERT INTO pgrekey.lookup_receipt SELECT entry_hash, entry_range FROM pgrekey.router_secret
+            WHERE current_setting('pgrekey.receipt_proof', true)
+                = encode(sha256(convert_to(secret || ' receipt ' || pg_backend_pid(), 'UTF8')), 'hex');
         END IF;
     ELSIF current_setting('session_replication_role') = 'replica' AND EXISTS (SELECT FROM pgrekey.shard_state WHERE range_layout_id IS NOT NULL) THEN
         -- An applier writes only follower rows. The cut that opens their range first flushes the queue.
