@@ -17,7 +17,14 @@ const absenceTimeout = 3 * time.Second
 
 // listAbsentShards returns those of shards that do not commit, or whose agent does not answer.
 func (w *Workflow) listAbsentShards(ctx context.Context, shards []string) []string {
-	progress := w.collectProgress(ctx, w.Shuffle.View.GetState())
+	progress, stopped := w.collectProgress(ctx, w.Shuffle.View.GetState()), w.listShardsWithoutCommit(ctx, shards)
+	return slices.DeleteFunc(slices.Clone(shards), func(shard string) bool {
+		return !slices.Contains(stopped, shard) && progress.hosts[shard].GetEpoch() > 0
+	})
+}
+
+// listShardsWithoutCommit returns those of shards that do not commit within absenceTimeout.
+func (w *Workflow) listShardsWithoutCommit(ctx context.Context, shards []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, absenceTimeout)
 	defer cancel()
 	hasCommitted := fanout.CollectResults(shards, func(shard string) (bool, error) {
@@ -26,7 +33,7 @@ func (w *Workflow) listAbsentShards(ctx context.Context, shards []string) []stri
 			return err
 		})
 	})
-	return slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return hasCommitted[shard] && progress.hosts[shard].GetEpoch() > 0 })
+	return slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return hasCommitted[shard] })
 }
 
 // listOmittedShards returns shardmap.Verification.OmittedShards for a verification of ranges.

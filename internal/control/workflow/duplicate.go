@@ -85,16 +85,19 @@ func saveDuplicates(ctx context.Context, conn *pgx.Conn, schema *change.Schema) 
 	if isPrepared, err := applier.IsPrepared(ctx, conn); err != nil || !isPrepared {
 		return err
 	}
-	return postgres.RunRestricted(ctx, conn, func(restricted *pgx.Conn) error {
-		tables, err := conflict.ListParkedTables(ctx, restricted, schema)
-		if err != nil || len(tables) == 0 {
-			return err
-		}
-		if err := fence.CreateDuplicateTable(ctx, conn); err != nil {
-			return err
-		}
-		return conflict.SaveDuplicates(ctx, restricted, schema, tables)
+	var tables []*change.Table
+	err := postgres.RunRestricted(ctx, conn, func(restricted *pgx.Conn) (err error) {
+		tables, err = conflict.ListParkedTables(ctx, restricted, schema)
+		return err
 	})
+	if err != nil || len(tables) == 0 {
+		return err
+	}
+	if err := fence.CreateDuplicateTable(ctx, conn); err != nil {
+		return err
+	}
+	// Only a later call of RunRestricted grants that table to its session.
+	return postgres.RunRestricted(ctx, conn, func(restricted *pgx.Conn) error { return conflict.SaveDuplicates(ctx, restricted, schema, tables) })
 }
 
 // countDuplicates returns the number of rows in fence.DuplicateTable on shards.

@@ -64,7 +64,7 @@ func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
 // hasLostOldShard returns the argument of checkRetirement. It asks the shards only if the result matters. shardMap may be nil.
 func (w *Workflow) hasLostOldShard(ctx context.Context, shardMap *shardmap.Map, request *shardmap.Request) bool {
 	return request.Command == shardmap.CommandRetire && request.SkipVerification && shardMap != nil && shardMap.Move != nil &&
-		shardMap.Move.DifferingRanges.CountRanges() > 0 && len(w.listAbsentShards(ctx, shardMap.Current.Shards)) > 0
+		shardMap.Move.DifferingRanges.CountRanges() > 0 && len(w.listShardsWithoutCommit(ctx, shardMap.Current.Shards)) > 0
 }
 
 // checkRetirement lets request skip its verification if the last comparison of every range has matched. Each range has had one,
