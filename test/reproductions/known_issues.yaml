@@ -21,10 +21,6 @@
   failures:
     - script: limits/data-reader-reads-router-secret
       verdict: "expected count of readable secrets 0,"
-- title: "A renamed role's open session"
-  failures:
-    - script: limits/session-of-renamed-role-continues-as-successor
-      verdict: "expected 42501 or the end of the renamed role's session,"
 - title: "A terminated commit"
   failures:
     - script: leads/terminated-commit-is-read-and-then-lost

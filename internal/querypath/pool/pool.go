@@ -15,7 +15,6 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
-	"github.com/pgrekey/pgrekey/internal/pg/scram"
 )
 
 const (
@@ -47,6 +46,8 @@ type Request struct {
 	Shard string
 	// User must have been passed to SetKeys.
 	User string
+	// Login is nil, or keeps a session from continuing as another role with the name User.
+	Login *Login
 	// SettingsSQL gives a new session the settings that the holder needs. The
 	// holder must not change a setting beyond the end of its transaction.
 	SettingsSQL string
@@ -80,7 +81,7 @@ type Pool struct {
 	options Options
 
 	mutex      sync.RWMutex
-	keys       map[string]scram.Keys
+	keys       map[string]*userKeys
 	loginTimes map[string]*atomic.Int64
 	servers    map[string]*server
 	rolePools  map[Key]*rolePool
@@ -92,7 +93,7 @@ type Pool struct {
 func New(ctx context.Context, options Options) *Pool {
 	p := &Pool{
 		ctx: ctx, options: options, loginTimes: map[string]*atomic.Int64{},
-		keys: map[string]scram.Keys{}, servers: map[string]*server{}, rolePools: map[Key]*rolePool{}, holds: map[string]switchoverHold{},
+		keys: map[string]*userKeys{}, servers: map[string]*server{}, rolePools: map[Key]*rolePool{}, holds: map[string]switchoverHold{},
 	}
 	go p.watchState(p.closeDeposedServers)
 	go p.watchState((&resizer{pool: p, meanUsedCounts: map[string]float64{}}).resizeRolePools)
@@ -102,20 +103,6 @@ func New(ctx context.Context, options Options) *Pool {
 	return p
 }
 
-// SetKeys follows each login of a client. It sets the keys that new connections of user authenticate with.
-func (p *Pool) SetKeys(user string, keys scram.Keys) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.keys[user] = keys
-	p.getLoginTime(user).Store(int64(readClock()))
-}
-
-func (p *Pool) getKeys(user string) scram.Keys {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return p.keys[user]
-}
-
 // Acquire returns a connection outside a transaction. The caller must Release it.
 // An error wraps ErrUnavailable or ErrExhausted, is the cause of ctx, or is the
 // *pgwire.Error with which the server refused the role or the settings.
@@ -123,6 +110,9 @@ func (p *Pool) Acquire(ctx context.Context, request Request) (*Connection, error
 	rolePool, err := p.findRolePool(Key{shard: request.Shard, user: request.User})
 	if err != nil {
 		return nil, err
+	}
+	if request.Login != nil {
+		return rolePool.acquireForLogin(ctx, request)
 	}
 	return rolePool.acquireConnection(ctx, request)
 }
@@ -182,6 +172,7 @@ func (p *Pool) findRolePool(key Key) (*rolePool, error) {
 	if p.rolePools[key] == nil {
 		p.rolePools[key] = newRolePool(p.servers[key.shard], key.user)
 		p.rolePools[key].definition.loginTime = p.getLoginTime(key.user)
+		p.rolePools[key].definition.user = p.getUserKeys(key.user)
 	}
 	return p.rolePools[key], nil
 }

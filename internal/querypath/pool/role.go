@@ -2,6 +2,7 @@ package pool
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,9 @@ type roleDefinition struct {
 	expiryTime atomic.Int64
 	// version increases with each change of text. Only a connection that was dialed at the current version is used.
 	version atomic.Int64
+	// identity is nil until text has had an OID.
+	identity atomic.Pointer[roleIdentity]
+	user     *userKeys
 
 	mutex   sync.Mutex
 	text    string
@@ -63,6 +67,9 @@ func (c *Connection) readRoleDefinition() {
 		definition.version.Add(1)
 	}
 	definition.text, definition.isKnown = text, true
+	if oid, _, isFound := strings.Cut(strings.TrimPrefix(text, "("), ","); isFound {
+		definition.setIdentity(&roleIdentity{shard: c.owner.server.shard, oid: oid})
+	}
 	definition.expiryTime.Store(int64(readTime + roleDefinitionLifetime))
 }
 

@@ -18,6 +18,7 @@ type shardConnector struct {
 
 	memory         *sessionMemory
 	user           string
+	login          pool.Login
 	customSettings customSettings
 	// preferredShard answers the statements that any shard can answer, or is empty.
 	preferredShard string
@@ -74,7 +75,7 @@ func (c *shardConnector) acquireOutsideTransaction(shard string) (*participant, 
 // acquireConnection completes request with the session's role and state. A switchover waits for
 // the connections in use, so it must admit the requests that their session needs to release them.
 func (c *shardConnector) acquireConnection(request pool.Request) (*pool.Connection, error) {
-	request.User = c.user
+	request.User, request.Login = c.user, &c.login
 	if request.CustomSettings == nil {
 		request.CustomSettings = c.customSettings.getRequest(nil)
 	}

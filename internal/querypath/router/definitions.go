@@ -2,9 +2,11 @@ package router
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/recovery"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
@@ -114,7 +116,9 @@ func (r *router) refreshDefinitions(ctx context.Context, mapVersion int64) (err 
 	// The stored version must never exceed that of the planner's definitions. A shard that is about to commit has earlier ones.
 	version, previousVersion := max(mapVersion, result.SchemaVersion), r.definitionsVersion.Load()
 	r.definitionsVersion.Store(min(version, previousVersion))
-	r.planner.SetDefinitions(result.Definitions)
+	if recovery.Run(r.Logger, "analysis of the definitions", func() { r.planner.SetDefinitions(result.Definitions) }) {
+		return errors.New("the analysis of the definitions panicked")
+	}
 	if version != previousVersion {
 		r.oidMaps.Clear()
 	}

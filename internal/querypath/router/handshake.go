@@ -12,12 +12,15 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pg/scram"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 )
 
 // handshake negotiates the protocol and TLS with a new client, and authenticates it.
 type handshake struct {
 	router *router
 	client *clientConn
+	// login is the result of authenticateUser.
+	login pool.Login
 }
 
 // readStartupMessage answers the requests that can precede the StartupMessage. After a CancelRequest it returns io.EOF.
@@ -96,7 +99,7 @@ func (h *handshake) authenticateUser(ctx context.Context, user string) error {
 	} else if err != nil {
 		return err
 	}
-	h.router.pool.SetKeys(user, keys)
+	h.login = h.router.pool.SetKeys(user, keys)
 	h.client.sendMessage(&pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
 	h.client.sendMessage(&pgproto3.AuthenticationOk{})
 	return nil

@@ -136,7 +136,7 @@ func (b *readBatch) exchangeMessages() int {
 	}
 	defer b.releaseConnection(connection, time.Now())
 	p := &participant{shards: b.shards, connection: connection, shard: key.shard}
-	if p.loadOIDMap(false) != nil || !b.queueReads(p) || connection.Send() != nil {
+	if connection.GetKeysVersion() > key.keysVersion || p.loadOIDMap(false) != nil || !b.queueReads(p) || connection.Send() != nil {
 		return 0
 	}
 	for completedCount := 0; ; {

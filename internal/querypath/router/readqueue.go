@@ -36,7 +36,10 @@ const (
 )
 
 // readQueueKey has what the sessions of one batch must have in common.
-type readQueueKey struct{ shard, user, settingsSQL string }
+type readQueueKey struct {
+	shard, user, settingsSQL string
+	keysVersion              int64
+}
 
 type readQueues struct {
 	mutex  sync.RWMutex
@@ -82,6 +85,7 @@ type readQueue struct {
 func (x *executor) runPointRead(e *execution) error {
 	queue := x.router.readQueues.getQueue(readQueueKey{
 		shard: e.route.Targets[0].Shard, user: x.shards.user, settingsSQL: x.transaction.Effective.SettingsSQL,
+		keysVersion: x.shards.login.GetKeysVersion(),
 	})
 	joined, index := queue.admitRead(x.shards, batchMember{sender: x.sender, client: x.client, execution: e})
 	if joined == nil {

@@ -87,6 +87,7 @@ func (s *session) runStartup(isOverLimit bool) error {
 	if err := h.authenticateUser(s.request.routerCtx, s.shards.user); err != nil {
 		return err
 	}
+	s.shards.login = h.login
 	if database := cmp.Or(startup.Parameters["database"], s.shards.user); database != shardMap.Database {
 		return pgwire.NewError(codeUndefinedDatabase, "database %q does not exist", database).
 			AddHint(fmt.Sprintf("The router serves only database %q.", shardMap.Database))
@@ -100,6 +101,7 @@ func (s *session) runStartup(isOverLimit bool) error {
 	if err := s.router.waitForDefinitions(); err != nil {
 		return err
 	}
+	s.shards.login.Complete()
 	s.control.resetTransaction()
 	s.client.reader.MaxMessageBytes, s.client.reader.Admitter = maxMessageBytes, s.client
 	_, _ = rand.Read(s.cancelKey[:]) // It never fails.

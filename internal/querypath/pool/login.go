@@ -1,0 +1,146 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pg/scram"
+)
+
+// Connections are pooled by the name of their role, which can pass to another role while a session is open. So before a session
+// uses a connection that can have later keys than its own, it checks that the name still has its OID on one shard.
+
+const roleOIDSQL = "SELECT (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = %s)"
+
+// roleIdentity is the OID of a role on one shard.
+type roleIdentity struct{ shard, oid string }
+
+// userKeys is what new connections of one user authenticate with.
+type userKeys struct {
+	// keys requires Pool.mutex. version increases with each change of it.
+	keys    scram.Keys
+	version atomic.Int64
+	// identity is the latest roleDefinition.identity of any shard.
+	identity atomic.Pointer[roleIdentity]
+	// replacementCount increases whenever a shard reports another OID than before.
+	replacementCount atomic.Int64
+}
+
+// setIdentity requires the mutex of d.
+func (d *roleDefinition) setIdentity(identity *roleIdentity) {
+	if previous := d.identity.Swap(identity); previous != nil && *previous != *identity {
+		d.user.replacementCount.Add(1)
+	}
+	d.user.identity.Store(identity)
+}
+
+// Login identifies the role of one client session. It is not safe for concurrent use.
+type Login struct {
+	user *userKeys
+	// keysVersion is the latest userKeys.version that is known to belong to the role.
+	keysVersion int64
+	identity    *roleIdentity
+	// replacementCount is that of user when identity was set.
+	replacementCount int64
+}
+
+// GetKeysVersion returns the highest Connection.GetKeysVersion that the session may use without Request.Login.
+func (l *Login) GetKeysVersion() int64 { return l.keysVersion }
+
+// GetKeysVersion returns the version of the latest keys that the connection can have authenticated with.
+func (c *Connection) GetKeysVersion() int64 { return c.owner.definition.user.version.Load() }
+
+// Complete follows a login, which can have used the results of other sessions instead of a connection.
+func (l *Login) Complete() {
+	if l.identity == nil {
+		l.identity, l.replacementCount = l.user.identity.Load(), l.user.replacementCount.Load()
+	}
+}
+
+// SetKeys follows each login of a client. It sets the keys that new connections of user authenticate with.
+func (p *Pool) SetKeys(user string, keys scram.Keys) Login {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	stored := p.getUserKeys(user)
+	stored.setKeys(keys.AddPassword(p.getPassword(user)))
+	p.getLoginTime(user).Store(int64(readClock()))
+	return Login{user: stored, keysVersion: stored.version.Load()}
+}
+
+// getUserKeys requires mutex.
+func (p *Pool) getUserKeys(user string) *userKeys {
+	if p.keys[user] == nil {
+		p.keys[user] = &userKeys{}
+	}
+	return p.keys[user]
+}
+
+func (u *userKeys) setKeys(keys scram.Keys) {
+	if keys != u.keys {
+		u.keys = keys
+		u.version.Add(1)
+	}
+}
+
+// getPassword returns the password of user in the map, which only attached shards need, or "".
+func (p *Pool) getPassword(user string) string {
+	if role := p.options.View.GetState().Map.FindRole(user); role != nil {
+		return role.Password
+	}
+	return ""
+}
+
+// getKeys precedes each authentication. A new password in the map changes the keys without a login.
+func (p *Pool) getKeys(user string) scram.Keys {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	stored := p.getUserKeys(user)
+	stored.setKeys(stored.keys.AddPassword(p.getPassword(user)))
+	return stored.keys
+}
+
+// acquireForLogin is acquireConnection for a request with a Login.
+func (r *rolePool) acquireForLogin(ctx context.Context, request Request) (*Connection, error) {
+	for login := request.Login; ; {
+		connection, err := r.acquireConnection(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		keysVersion := connection.GetKeysVersion()
+		if keysVersion <= login.keysVersion {
+			if identity := r.definition.identity.Load(); identity != nil {
+				login.identity, login.replacementCount = identity, login.user.replacementCount.Load()
+			}
+			return connection, nil
+		}
+		connection.Release()
+		if err := r.server.pool.checkIdentity(ctx, request); err != nil {
+			return nil, err
+		}
+		login.keysVersion = keysVersion
+	}
+}
+
+// checkIdentity returns a FATAL error unless request.User still names the role of request.Login.
+func (p *Pool) checkIdentity(ctx context.Context, request Request) error {
+	login := request.Login
+	if identity := login.identity; identity != nil && p.options.View.GetState().Map.FindLayout(identity.shard) != nil {
+		connection, err := p.Acquire(ctx, Request{Shard: identity.shard, User: request.User, IsInTransaction: request.IsInTransaction})
+		if err != nil {
+			return err
+		}
+		defer connection.Release()
+		values, err := connection.queryWithTimeout(fmt.Sprintf(roleOIDSQL, sqltext.QuoteLiteral(request.User)))
+		if err != nil && pgwire.GetCode(err) == "" || err == nil && values[0] == identity.oid {
+			return err
+		}
+	} else if login.replacementCount == login.user.replacementCount.Load() { // The session was idle until its shard was retired.
+		return nil
+	}
+	refusal := pgwire.NewError("28000", "role %q has a new password, and may not be the role with which this session logged in", request.User)
+	refusal.SetSeverity(pgwire.SeverityFatal)
+	return refusal.AddHint("Connect again.")
+}
