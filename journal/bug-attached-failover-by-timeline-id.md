@@ -12,7 +12,10 @@ Found by an independent tester (a model).
 The first version tested the primary at every probe. A second tester (a model) showed that a standby's restart during the drill then caused the takeover (`drill-standby-takes-over-after-standby-restart`).
 The leader now remembers that the primary has committed since the promotion.
 
-**Not fixed:** a drill takes over a shard without a synchronous standby (`drill-standby-takes-over-asynchronous-shard`), whose deposed primary can always commit, and one whose primary cannot commit when a leader first sees the drill.
+A drill still took over a shard without a synchronous standby (`drill-standby-takes-over-asynchronous-shard`). With `allow_asynchronous_failover`, a local commit now counts as the primary's commit,
+and `cluster attach` refuses a list with two such primaries. So a failover of such a shard must stop the old primary first; otherwise the leader logs that `cluster attach` is needed.
+
+**Not fixed:** a drill takes over a shard whose primary cannot commit when a leader first sees the drill. That is how a failover looks.
 
 **Cost.** A failover from a silent primary is followed up to 1 s later.
 

@@ -13,9 +13,9 @@ import (
 const commitProbeTimeout = time.Second
 
 // canCommitThroughStandbys reports whether the server at serverIndex of attachment is a primary
-// whose synchronous standbys acknowledge a commit, which a deposed primary's do not.
+// whose synchronous standbys acknowledge a commit, which a deposed primary's do not. It must have at least minStandbyCount of them.
 func canCommitThroughStandbys(ctx context.Context, connector *postgres.Connector, attachment *shardmap.Attachment, serverIndex int,
-	database string,
+	database string, minStandbyCount int,
 ) bool {
 	ctx, cancel := context.WithTimeout(ctx, commitProbeTimeout)
 	defer cancel()
@@ -25,7 +25,7 @@ func canCommitThroughStandbys(ctx context.Context, connector *postgres.Connector
 	}
 	defer conn.Close(ctx)
 	result, err := readProbe(ctx, conn)
-	if err != nil || result.Timeline == 0 || result.SystemID != attachment.SystemID || result.countSynchronousStandbys() == 0 ||
+	if err != nil || result.Timeline == 0 || result.SystemID != attachment.SystemID || result.countSynchronousStandbys() < minStandbyCount ||
 		result.ConnectedStandbyCount < result.countSynchronousStandbys() {
 		return false
 	}
@@ -35,5 +35,5 @@ func canCommitThroughStandbys(ctx context.Context, connector *postgres.Connector
 
 // CanCommit reports whether the primary of group commits through its synchronous standbys.
 func (i *Inspector) CanCommit(ctx context.Context, group *shardmap.Group) bool {
-	return canCommitThroughStandbys(ctx, i.connector, group.Attachment, group.PrimaryIndex, i.database)
+	return canCommitThroughStandbys(ctx, i.connector, group.Attachment, group.PrimaryIndex, i.database, 1)
 }

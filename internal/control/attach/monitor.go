@@ -132,7 +132,11 @@ func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address
 	attachment, database := group.Attachment, m.View.GetState().Settings.Database
 	index := slices.Index(attachment.Addresses, address)
 	canCommit := func(serverIndex int) bool {
-		return canCommitThroughStandbys(ctx, m.Connector, attachment, serverIndex, database)
+		minStandbyCount := 1
+		if serverIndex == group.PrimaryIndex && attachment.AllowsAsynchronousFailover {
+			minStandbyCount = 0 // Only its shutdown deposes a primary without synchronous standbys.
+		}
+		return canCommitThroughStandbys(ctx, m.Connector, attachment, serverIndex, database, minStandbyCount)
 	}
 	switch {
 	case index < 0 || result.SystemID != attachment.SystemID || result.Timeline < attachment.Timeline:
@@ -145,6 +149,8 @@ func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address
 		return canCommit(index) && !canCommit(group.PrimaryIndex)
 	case canCommit(group.PrimaryIndex): // The standby was promoted beside a working primary, as in a drill.
 		*forkedTimeline = result.Timeline
+		m.Logger.Warn("a server was promoted beside a primary that still commits; to use it, stop that primary and run `pgrekey cluster attach`",
+			"shard", group.Name, "address", address, "timeline", result.Timeline)
 		return false
 	}
 	return true
