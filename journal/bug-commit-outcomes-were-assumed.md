@@ -16,8 +16,15 @@ Such a trigger, and a commit on several shards, [restore the modes](bug-early-de
 
 A writable coordinator was considered for the third. It is not enough, because every participant stores tags.
 
-**Not fixed:** `pg_terminate_backend` on a backend that waits for its standbys exposes its commit for the rest of the read lease.
-Only a commit through the standbys after every read would prevent that.
+**Partly fixed:** `pg_terminate_backend` on a backend that waits for its standbys exposed its commit for the rest of the read lease.
+The backend sends a warning first, on which its router now revokes the lease until a later heartbeat (`terminated-commit-is-read-and-then-lost`).
+That leaves a read that overtakes the warning, and the other routers (`terminated-commit-is-read-through-other-router`). They need a trace on the server that precedes the commit's visibility:
+
+| Trace | Verdict |
+|---|---|
+| The backend's locks, or `sessions_killed` | They change only afterwards |
+| A flushed position beyond the last heartbeat | True after any write, so nearly every read would wait for a commit through the standbys |
+| The size of the server's log, which has the warning | Exact only without `logging_collector`, and every read would have to return it. Not built |
 
 **Cost:** one or two more steps in the round trip of a `COMMIT`, and one to three in that of a two-phase commit. An autocommit write whose code can change the setting takes a second round trip. Not measured.
 

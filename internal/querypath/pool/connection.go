@@ -240,6 +240,7 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 				return message, nil
 			}
 			c.isCommitNotReplicated = true
+			c.owner.server.revokeLease()
 		case pgwire.TypeReadyForQuery:
 			c.finishBatch(message.GetBody()[0])
 			return message, nil

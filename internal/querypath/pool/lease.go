@@ -77,10 +77,7 @@ func (c *Connection) RequireLease(ctx context.Context) error {
 func (c *Connection) ConfirmByHeartbeat(ctx context.Context) error {
 	server, answerTime := c.owner.server, readClock()
 	server.recordUse(answerTime)
-	select {
-	case server.isHeartbeatRequested <- struct{}{}:
-	default:
-	}
+	server.requestHeartbeat()
 	return c.waitForLease(ctx, answerTime+shardmap.ReadLeaseDuration)
 }
 
@@ -136,10 +133,28 @@ func (s *server) extendLease(incarnation string, expiry time.Duration) *lease {
 		current = &lease{incarnation: incarnation}
 		s.lease.Store(current)
 	}
-	current.expiry.Store(max(current.expiry.Load(), int64(expiry)))
+	if expiry-shardmap.ReadLeaseDuration > s.revocationTime {
+		current.expiry.Store(max(current.expiry.Load(), int64(expiry)))
+	}
 	close(s.leaseRenewed)
 	s.leaseRenewed = make(chan struct{})
 	return current
+}
+
+// revokeLease makes every answer wait for a later heartbeat, because the server exposes a commit that its standbys can lack.
+func (s *server) revokeLease() {
+	s.mutex.Lock()
+	s.revocationTime = readClock()
+	s.lease.Load().expiry.Store(0)
+	s.mutex.Unlock()
+	s.requestHeartbeat()
+}
+
+func (s *server) requestHeartbeat() {
+	select {
+	case s.isHeartbeatRequested <- struct{}{}:
+	default:
+	}
 }
 
 // recordUse keeps the heartbeats running. It rarely writes, so that concurrent requests share the cache line.

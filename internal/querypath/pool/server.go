@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -55,6 +56,8 @@ type server struct {
 
 	// lease is that of the most recent heartbeat. It changes only under mutex.
 	lease atomic.Pointer[lease]
+	// revocationTime is the readClock of the last revokeLease. It requires mutex.
+	revocationTime time.Duration
 	// drainState changes only under Pool.mutex.
 	drainState atomic.Int32
 	// lastUseTime is a value of readClock.
