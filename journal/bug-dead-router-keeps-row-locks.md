@@ -7,8 +7,9 @@ TCP sends no keepalive while an answer is unacknowledged, so the session lasted 
 
 Each agent now reads `/proc/net/tcp` every 5 s, and ends a session that waits for its client after 7 unanswered retransmissions or window probes. The lock then ended after 27 s.
 
-**Not covered:** attached shards, whose sockets no agent sees.
+No agent sees the sockets of an attached shard, where an idle transaction even kept its locks for the two hours of the default keepalive.
+The router now sets the keepalives in its sessions there, and a `tcp_user_timeout` of 30 s in each transaction that writes or locks, unless the server has one. Other transactions can still be read slowly.
 
-**Cost:** that read. Not measured.
+**Cost:** that read. On attached shards, one more step in the round trip of a write, and such a transaction fails if its client stops reading a large result for 30 s. Not measured.
 
-**Tests:** the script `router-power-loss-keeps-row-locks`, and `TestListDeadPeers`.
+**Tests:** the scripts `router-power-loss-keeps-row-locks` and `router-power-loss-keeps-row-locks-on-attached-shard`, and `TestListDeadPeers`.

@@ -45,12 +45,15 @@ func (r *rolePool) dialServer() (*Connection, error) {
 	return connection, nil
 }
 
+// IsAttached reports whether the server is that of an attached shard.
+func (c *Connection) IsAttached() bool { return c.owner.server.login.Name != "" }
+
 func (c *Connection) startSession() error {
 	if err := c.startTLS(); err != nil {
 		return err
 	}
 	pool := c.owner.server.pool
-	c.batch = pgwire.AppendEncoded(nil, &pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{
+	parameters := map[string]string{
 		"user":                        c.owner.user,
 		"database":                    c.owner.server.database,
 		postgres.RoutedSetting:        "on",
@@ -61,7 +64,11 @@ func (c *Connection) startSession() error {
 		"client_min_messages": "notice",
 		// Makes Interrupt, or the router's exit, end a running statement and release its locks.
 		"client_connection_check_interval": "100ms",
-	}})
+	}
+	if c.IsAttached() { // By default, the idle transaction of a router that has lost power would keep its locks for two hours.
+		parameters["tcp_keepalives_idle"], parameters["tcp_keepalives_interval"], parameters["tcp_keepalives_count"] = "10", "2", "5"
+	}
+	c.batch = pgwire.AppendEncoded(nil, &pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: parameters})
 	if err := c.writeBatch(); err != nil {
 		return err
 	}
