@@ -21,7 +21,11 @@ The documented restore of a whole shard is such data too. So a foreign vote wins
 | Refuse a timeline above the recorded one | A map from `--force-new-cluster` lacks legitimate ones, and a read adds no timeline |
 | Let a replica that cannot start vote as empty | A busy port and one old disk would then lose commits |
 
-**Not covered:** `postgres --single` or `pg_resetwal` on the previous primary's own data, and any restore with `--replicas 1`.
+`postgres --single` and `pg_resetwal` leave `postmaster.opts` unchanged. An old file copy of the primary to which the first had written won an election, and after the second the replica could not start, so no election ended.
+The agent now passes `wal_log_hints=on` on the command line only. With data checksums it changes nothing, but a primary records it in `pg_control`, and both programs reset it.
+Foreign data that fails to start three times votes as an empty disk. The scripts are `single-user-backup-wins-election` and `wal-reset-of-primary-blocks-election`.
+
+**Not covered:** those programs on data that a release before 0.3 started last or with `wal_log_hints` in `ALTER SYSTEM`, and any restore with `--replicas 1`.
 
 **Cost:** a primary that was started by hand, or a file copy of a primary on a standby's host, needs a base backup. With a second lost disk, the election then stops and logs the remedy.
 

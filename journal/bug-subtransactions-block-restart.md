@@ -12,6 +12,12 @@ That takes three restarts, because a shutdown that creates a restart point does 
 
 **Cost:** such an election took 8 s on an empty shard, and replays the WAL since the last checkpoint up to four times. With an archive, the agent then asks for a new base backup.
 
-**Not covered:** PostgreSQL's log must reach the agent's file, so not with `logging_collector`.
+With `logging_collector` the agent missed both messages. It now reads the file that `current_logfiles` names, as text, CSV or JSON, and adds `stderr` to a `log_destination` of only `syslog`.
 
-**Test:** the script `subtransactions-block-restart-after-power-loss`.
+One such standby also answered no probe, so the controller lacked a quorum of witnesses and started no election after the primary's host had failed.
+A standby that refuses each probe with `57P03` is now a witness after 3 s of the primary's silence. Witnesses only prevent needless elections; safety rests on the votes and the leases.
+The longer timeout spares a briefly paused primary, because before version 18 the refusal does not tell a missing snapshot from a long replay.
+
+**Not covered:** a `log_min_messages` above `log`, or translated messages.
+
+**Tests:** the scripts `subtransactions-block-restart-after-power-loss`, `collected-log-blocks-restart-after-power-loss` and `standby-without-snapshot-blocks-failover`; `starting_witness.txt`.

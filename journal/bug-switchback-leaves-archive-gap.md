@@ -8,11 +8,15 @@ Found by an independent tester (a model).
 
 **Fix.** The primary keeps that slot too.
 
-**Not fixed:** a replica that is rewound or rebuilt during the archive's outage loses the slot, and leaves the same gap if it is promoted before the outage ends (`failback-leaves-gap-in-wal-archive`).
+A replica that was rewound or rebuilt during the outage lost the slot, and left the same gap (`failback-leaves-gap-in-wal-archive`). No slot can start before the last restart point.
+Such a standby now copies the earlier unarchived segments from the primary to files outside `pg_wal`, is not ready until it has them, and queues them after its promotion.
+Hard links into `pg_wal` were rejected, because PostgreSQL recycles a segment in place.
 
-**Cost.** Negligible by reasoning; not measured.
+**Not covered:** a failover to a standby that is still copying, and more unarchived WAL than `max_slot_wal_keep_size`. The agent logs both.
 
-**Tests:** `switchback-leaves-gap-in-wal-archive`.
+**Cost.** A rebuild during an outage also copies the unarchived WAL. Not measured.
 
-That script passes in about 5% of its runs (15 of 240). In the two passes that were traced, the base backup had also received the old segments, probably because the replica's slot on the new primary had not advanced yet.
+**Tests:** `switchback-leaves-gap-in-wal-archive` and `failback-leaves-gap-in-wal-archive`.
+
+Without the fix, the second script passed in about 5% of its runs (15 of 240). In the two passes that were traced, the base backup had also received the old segments, probably because the replica's slot on the new primary had not advanced yet.
 The first guess, that the other host's archiver outlived its switchover, was wrong: waiting for that host did not prevent the passes.

@@ -3,15 +3,6 @@
   failures:
     - script: limits/attach-accepts-omitted-shard-without-sequence
       verdict: "expected row count 3,"
-- title: "A drill on an asynchronous shard"
-  failures:
-    - script: elections/drill-standby-takes-over-asynchronous-shard
-      verdict: "expected rows on the primary 1 2,"
-- title: "A rebuilt replica during an outage of the WAL archive"
-  failures:
-    - script: operations/failback-leaves-gap-in-wal-archive
-      verdict: "expected row count after the restore 13,"
-      is_intermittent: true
 - title: "Duplicate generated keys after some DDL"
   failures:
     - script: limits/other-router-misses-new-trigger
@@ -23,7 +14,7 @@
       verdict: "expected count of readable secrets 0,"
 - title: "A terminated commit"
   failures:
-    - script: leads/terminated-commit-is-read-and-then-lost
+    - script: leads/terminated-commit-is-read-through-other-router
       verdict: "expected balance 1 after a read of 1,"
       is_intermittent: true
 - title: "Locks that two clients can hold"
@@ -57,19 +48,6 @@
   failures:
     - script: queries/column-grant-fails-between-cuts
       verdict: "expected sum 400,"
-- title: "A standby that restarts beside over 64 savepoints"
-  failures:
-    - script: elections/standby-without-snapshot-blocks-failover
-      verdict: "expected a failover within 30 s,"
-- title: "A disk that is lost in `provisioning`"
-  failures:
-    - script: history/lost-disk-in-provisioning-blocks-move
-      verdict: "expected phase streaming within 60 s"
-      is_intermittent: true
-- title: "A missing `shared_preload_libraries` entry"
-  failures:
-    - script: elections/missing-library-destroys-restarted-replicas
-      verdict: "expected a refusal while every replica runs,"
 - title: "A gathered write beside busy rows"
   failures:
     - script: gathered/gathered-write-starves-beside-new-rows

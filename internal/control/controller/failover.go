@@ -122,7 +122,11 @@ func (m *failoverMonitor) monitorReplicas(ctx context.Context, group *shardmap.G
 		}
 		leaderCtx, interval := m.exchangeWatermark(name, decider), decisionInterval
 		prober.selectReplicas(ctx, state, group, leaderCtx != nil, decider.GetAnswerTime(group.PrimaryIndex))
-		switch decision := decider.Decide(time.Now(), group); {
+		decision := decider.Decide(time.Now(), group)
+		if isProvisioning(state, group) {
+			decision = decider.DecideForUnusedGroup(time.Now(), group, decision)
+		}
+		switch {
 		case leaderCtx == nil:
 			interval = failover.ProbeInterval
 		case decision.Step != nil:
@@ -136,9 +140,19 @@ func (m *failoverMonitor) monitorReplicas(ctx context.Context, group *shardmap.G
 		case <-replaced:
 		case <-time.After(interval):
 		case probe := <-prober.probes:
-			decider.RecordProbe(probe.time, group, probe.replicaIndex, probe.Probe)
+			if probe.isRefusal {
+				decider.RecordRefusal(probe.time, probe.replicaIndex)
+			} else {
+				decider.RecordProbe(probe.time, group, probe.replicaIndex, probe.Probe)
+			}
 		}
 	}
+}
+
+// isProvisioning reports whether nothing had been stored in group at the revision of state.
+func isProvisioning(state *shardmap.State, group *shardmap.Group) bool {
+	return state.Map != nil && state.Map.Move != nil && state.Map.Move.Phase == shardmap.PhaseProvisioning &&
+		state.Map.Move.Target.ID == group.LayoutID
 }
 
 func (m *failoverMonitor) applyDecision(ctx context.Context, group *shardmap.Group, decision failover.Decision) {

@@ -2,10 +2,12 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgrekey/pgrekey/internal/base/tcputil"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
@@ -21,6 +23,8 @@ const (
 	backgroundProbeInterval = 2 * failover.ProbeInterval
 	overdueAnswerAge        = backgroundProbeInterval + 100*time.Millisecond
 	fullProbeDuration       = 5 * time.Second
+	// cannotConnectNowState is the SQLSTATE of a server that is starting or stopping.
+	cannotConnectNowState = "57P03"
 )
 
 // probeQuery returns the fields of failover.Probe. $1 is the number of synchronous standbys.
@@ -43,6 +47,8 @@ type replicaProbe struct {
 	failover.Probe
 	replicaIndex int
 	time         time.Time
+	// isRefusal is true, with a zero Probe, if the replica accepts no connection yet.
+	isRefusal bool
 }
 
 // groupProber probes the replicas of one group.
@@ -102,10 +108,19 @@ func (p *groupProber) probeReplica(ctx context.Context, state *shardmap.State, g
 		if conn, err := pgx.ConnectConfig(ctx, connConfig); err == nil {
 			p.repeatProbe(ctx, conn, group.CountSynchronousStandbys(), replicaIndex)
 			_ = conn.Close(ctx) // The connection has failed or ctx has ended.
+		} else if serverErr, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverErr.Code == cannotConnectNowState {
+			p.sendProbe(ctx, replicaProbe{replicaIndex: replicaIndex, time: time.Now(), isRefusal: true})
 		}
 		if p.waitForNextProbe(ctx) != nil {
 			return
 		}
+	}
+}
+
+func (p *groupProber) sendProbe(ctx context.Context, probe replicaProbe) {
+	select {
+	case p.probes <- probe:
+	case <-ctx.Done():
 	}
 }
 
@@ -120,10 +135,7 @@ func (p *groupProber) repeatProbe(ctx context.Context, conn *pgx.Conn, synchrono
 		if err != nil {
 			return
 		}
-		select {
-		case p.probes <- replicaProbe{Probe: probe, replicaIndex: replicaIndex, time: time.Now()}:
-		case <-ctx.Done():
-		}
+		p.sendProbe(ctx, replicaProbe{Probe: probe, replicaIndex: replicaIndex, time: time.Now()})
 		if p.waitForNextProbe(ctx) != nil {
 			return
 		}

@@ -59,6 +59,10 @@ type walArchive struct {
 	firstPending string
 	// completedTimeline is the last timeline whose earlier history files were queued.
 	completedTimeline uint32
+	// isCopying is true if the last check left unarchived segments to copy. The standby is then not ready.
+	isCopying bool
+	// checkedAttachment is the server.attachment of the last check. Another one can follow a base backup or a rewind.
+	checkedAttachment *replicastep.Attachment
 }
 
 func newWALArchive(instance *postgres.Instance, shard string, settings map[string]string) *walArchive {
@@ -71,34 +75,30 @@ func newWALArchive(instance *postgres.Instance, shard string, settings map[strin
 	return archive
 }
 
-// isDue reports whether runCheck has work, at most once in archiveCheckInterval.
-func (a *walArchive) isDue() bool {
-	if time.Since(a.checkTime) < archiveCheckInterval {
+// isDue reports whether runCheck has work, at most once in archiveCheckInterval for each attachment, which is nil on a primary.
+func (a *walArchive) isDue(attachment *replicastep.Attachment) bool {
+	if time.Since(a.checkTime) < archiveCheckInterval && !a.isCopying && attachment == a.checkedAttachment {
 		return false
 	}
-	a.checkTime = time.Now()
+	a.checkTime, a.isCopying, a.checkedAttachment = time.Now(), false, attachment
 	return a.isEnabled || fileutil.IsPresent(a.instance.GetDataPath("pg_replslot", a.slotName))
 }
 
 // retainPending advances the slot of standby to the first segment that its primary has not archived.
-func (a *walArchive) retainPending(ctx context.Context, standby *pgx.Conn, primaryConfig *pgx.ConnConfig) error {
-	if !a.isEnabled {
-		return a.dropSlot(ctx, standby)
-	}
+// It returns the start of the slot, or nil if that was lost.
+func (a *walArchive) retainPending(ctx context.Context, standby, primary *pgx.Conn) (retainedLSN *string, err error) {
 	if _, err := standby.Exec(ctx, createSlotSQL, a.slotName); err != nil {
-		return err
+		return nil, err
 	}
-	primary, err := pgx.ConnectConfig(ctx, primaryConfig)
-	if err != nil {
-		return err
-	}
-	defer primary.Close(ctx)
 	var startLSN string
 	if err := primary.QueryRow(ctx, firstPendingQuery).Scan(&a.firstPending, &startLSN); err != nil {
-		return err
+		return nil, err
 	}
-	_, err = standby.Exec(ctx, advanceSlotSQL, a.slotName, startLSN)
-	return err
+	if _, err := standby.Exec(ctx, advanceSlotSQL, a.slotName, startLSN); err != nil {
+		return nil, err
+	}
+	err = standby.QueryRow(ctx, "SELECT min(restart_lsn)::text FROM pg_replication_slots WHERE slot_name = $1", a.slotName).Scan(&retainedLSN)
+	return retainedLSN, err
 }
 
 func (a *walArchive) dropSlot(ctx context.Context, conn *pgx.Conn) error {
@@ -158,16 +158,30 @@ func (a *walArchive) finishPromotion(timeline uint32) error {
 
 // runCheck is the periodic work of a ready instance. primaryConfig is nil on the primary of timeline.
 func (a *walArchive) runCheck(ctx context.Context, ownConfig, primaryConfig *pgx.ConnConfig, timeline uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
+	checkCtx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
 	defer cancel()
-	conn, err := pgx.ConnectConfig(ctx, ownConfig)
+	conn, err := pgx.ConnectConfig(checkCtx, ownConfig)
 	if err != nil {
 		return err
 	}
-	defer conn.Close(ctx)
+	defer conn.Close(checkCtx)
+	if !a.isEnabled {
+		return a.dropSlot(checkCtx, conn)
+	}
 	if primaryConfig == nil {
 		// A primary keeps the slot too, because as a standby it would delete its unarchived segments before it could create one.
-		return errors.Join(a.retainPending(ctx, conn, ownConfig), a.finishPromotion(timeline))
+		queueErr := a.queueCopiedSegments()
+		_, err := a.retainPending(checkCtx, conn, conn)
+		return errors.Join(queueErr, err, a.finishPromotion(timeline))
 	}
-	return a.retainPending(ctx, conn, primaryConfig)
+	primary, err := pgx.ConnectConfig(checkCtx, primaryConfig)
+	if err != nil {
+		return err
+	}
+	defer primary.Close(checkCtx)
+	retainedLSN, err := a.retainPending(checkCtx, conn, primary)
+	if err != nil || retainedLSN == nil {
+		return err
+	}
+	return a.copyUnretained(ctx, checkCtx, primary, *retainedLSN)
 }

@@ -119,7 +119,7 @@ func (b *rebuilder) prepareBackupBatch(
 	}
 	var streamingIndexes []int
 	for index, member := range group.Replicas {
-		if slices.Contains(streamingNames, formatStandbyName(b.self.shard, index, member.Generation)) {
+		if slices.Contains(streamingNames, formatApplicationName(formatStandbyName(b.self.shard, index, member.Generation))) {
 			streamingIndexes = append(streamingIndexes, index)
 		}
 	}

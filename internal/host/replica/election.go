@@ -37,7 +37,10 @@ func (v *voter) voteWithoutData(ctx context.Context, group *shardmap.Group) erro
 
 func (v *voter) voteWithData(ctx context.Context, group *shardmap.Group) error {
 	vote, err := v.prepareVote(ctx, group)
-	if err != nil {
+	if err != nil && v.files.hasForeignWAL() && v.supervisor.failureCount >= maxFailureCount {
+		// Such data counts as an empty disk anyway, and after pg_resetwal it cannot start as a standby.
+		return errors.Join(err, v.self.castVote(ctx, group, shardmap.Vote{}))
+	} else if err != nil {
 		return err
 	}
 	if sourceIndex, isNeeded := failover.FindWALSource(group, v.self.index); isNeeded && vote.IsCaughtUp {
@@ -72,6 +75,10 @@ func (v *voter) becomePrimary(ctx context.Context, group *shardmap.Group) error 
 				v.self.updateGroup(ctx, failover.StartElection(group.Term, false)))
 		}
 		v.supervisor.server.promotedTerm = group.Term
+		// The standbys release every segment that the published primary does not list as unarchived.
+		if err := v.archive.queueCopiedSegments(); err != nil || v.archive.isCopying {
+			v.logger.Warn("the archive can lack WAL of an earlier primary; take a new base backup", "error", err)
+		}
 		v.logger.Info("promoted the instance", "term", group.Term, "timeline", group.LastTimeline)
 	}
 	return v.self.updateGroup(ctx, failover.PublishWinner(group.Term))

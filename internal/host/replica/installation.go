@@ -34,6 +34,12 @@ func SelectInstallation(ctx context.Context, node *config.Node) (*postgres.Insta
 	if err := installation.CheckSettings(ctx, node.Postgres.Settings); err != nil {
 		return nil, fmt.Errorf("PostgreSQL %d refuses postgres.settings: %w", installation.MajorVersion, err)
 	}
+	checker := &postgres.Instance{
+		Installation: installation, Credentials: node.Credentials, Directory: filepath.Join(node.GetDirectory(), "library_check"),
+	}
+	if err := checker.CheckLibraries(ctx, node.Postgres.Settings); err != nil {
+		return nil, fmt.Errorf("PostgreSQL %d refuses the libraries of postgres.settings: %w", installation.MajorVersion, err)
+	}
 	return installation, nil
 }
 

@@ -39,7 +39,7 @@ func (r *replacer) promoteLearner(ctx context.Context, group *shardmap.Group) er
 		return err
 	}
 	index, server := group.Replacement.Index, &r.supervisor.server
-	server.excludedName = formatStandbyName(r.self.shard, index, group.Replicas[index].Generation)
+	server.excludedName = formatApplicationName(formatStandbyName(r.self.shard, index, group.Replicas[index].Generation))
 	err := r.excludeStandby(ctx, group)
 	if err == nil {
 		err = r.self.updateGroup(ctx, failover.PromoteLearner(group.Term, learner))
@@ -92,7 +92,7 @@ func (r *replacer) waitForLearner(ctx context.Context, group *shardmap.Group) er
 		return err
 	}
 	name := formatStandbyName(r.self.shard, group.Replacement.Index, group.Replacement.Replica.Generation)
-	if err := waitUntilTrue(ctx, conn, hasFlushedQuery, name, flushedLSN); err != nil {
+	if err := waitUntilTrue(ctx, conn, hasFlushedQuery, formatApplicationName(name), flushedLSN); err != nil {
 		return fmt.Errorf("wait for the new replica to flush the primary's WAL: %w", err)
 	}
 	return nil

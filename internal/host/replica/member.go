@@ -33,9 +33,11 @@ func (g *groupMember) buildConnConfig(member shardmap.Replica) *pgx.ConnConfig {
 }
 
 func (g *groupMember) buildWALSource(primary *pgx.ConnConfig, isSynchronous bool) physical.Source {
-	source := physical.Source{Config: primary, Slot: g.formatOwnName(), ApplicationName: g.formatOwnName(), IsSynchronous: isSynchronous}
+	source := physical.Source{
+		Config: primary, Slot: g.formatOwnName(), ApplicationName: g.formatOwnApplicationName(), IsSynchronous: isSynchronous,
+	}
 	if !isSynchronous {
-		source.ApplicationName += incompleteNameSuffix
+		source.ApplicationName = g.formatOwnName() + incompleteNameSuffix
 	}
 	return source
 }
@@ -58,6 +60,10 @@ func (g *groupMember) formatPrimaryAddress(group *shardmap.Group) string {
 
 func (g *groupMember) formatOwnName() string {
 	return formatStandbyName(g.shard, g.index, g.member.Generation)
+}
+
+func (g *groupMember) formatOwnApplicationName() string {
+	return formatApplicationName(g.formatOwnName())
 }
 
 func (g *groupMember) listPeerNames(group *shardmap.Group) (names []string) {

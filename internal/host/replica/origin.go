@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // A position orders two replicas only if elected primaries of their shard wrote both WALs. Anything else, such as a backup
@@ -49,7 +50,8 @@ func (d *dataFiles) markForeignWAL() (bool, error) {
 	recordedID, _ := os.ReadFile(d.getSystemIDPath())
 	lastOptions, _ := os.ReadFile(d.instance.GetDataPath("postmaster.opts"))
 	isOtherSystem := len(recordedID) > 0 && string(recordedID) != strconv.FormatUint(origin.SystemID, 10)
-	wasStartedByHand := bytes.Contains(lastOptions, []byte("postgres")) && !bytes.Contains(lastOptions, []byte("--cluster_name="))
+	wasStartedByHand := bytes.Contains(lastOptions, []byte("postgres")) && !bytes.Contains(lastOptions, []byte("--cluster_name=")) ||
+		bytes.Contains(lastOptions, []byte(postgres.StartMarkerArgument)) && !origin.HasWALLogHints
 	if wasUnelectedPrimary := origin.WasPrimary && (wasStartedByHand || !d.hasMarker(promotedMarker)); !isOtherSystem && !wasUnelectedPrimary {
 		return false, nil
 	}

@@ -35,7 +35,7 @@ func (p *primaryRole) createPrimary(ctx context.Context, group *shardmap.Group) 
 		return newForeignDataError(p.instance.Directory)
 	}
 	if !p.instance.HasData() {
-		if err := p.template.copyTemplate(ctx); err != nil {
+		if err := p.template.copyTemplate(ctx, group.LastTimeline); err != nil {
 			return err
 		}
 	}

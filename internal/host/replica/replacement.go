@@ -58,19 +58,21 @@ func (r *replacer) fencePredecessors(ctx context.Context, group *shardmap.Group,
 	}
 	var isListed bool
 	err := primary.QueryRow(ctx, `SELECT $1 = ANY (regexp_split_to_array(current_setting('synchronous_standby_names'), '[(), ]+'))`,
-		r.self.formatOwnName()).Scan(&isListed)
+		r.self.formatOwnApplicationName()).Scan(&isListed)
 	if err != nil {
 		return err
 	}
 	if !isListed {
 		return errors.New("the primary's agent has not yet added this replica to synchronous_standby_names")
 	}
-	var names []string
+	var names, applicationNames []string
 	for generation := range r.self.member.Generation {
 		names = append(names, formatStandbyName(r.self.shard, r.self.index, generation))
+		applicationNames = append(applicationNames, names[generation], formatApplicationName(names[generation]))
 	}
 	// A sender that started before the reload may not have processed it.
-	_, err = primary.Exec(ctx, "SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_replication WHERE application_name = ANY ($1)", names)
+	_, err = primary.Exec(ctx, "SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_replication WHERE application_name = ANY ($1)",
+		applicationNames)
 	if err != nil {
 		return fmt.Errorf("disconnect the replaced replica: %w", err)
 	}

@@ -92,6 +92,7 @@ func (r *replica) run(ctx context.Context) {
 			r.disk.recordDisk(termCtx, group)
 			r.replacer.finishReplacement(termCtx, group)
 			r.checkArchive(termCtx, group)
+			isReady = !r.archive.isCopying
 		}
 		if termCtx.Err() == nil {
 			r.health.recordResult(isReady, group.Election != nil, err)
@@ -102,7 +103,7 @@ func (r *replica) run(ctx context.Context) {
 }
 
 func (r *replica) checkArchive(ctx context.Context, group *shardmap.Group) {
-	if !r.archive.isDue() {
+	if !r.archive.isDue(r.supervisor.server.attachment) {
 		return
 	}
 	var primaryConfig *pgx.ConnConfig

@@ -87,7 +87,7 @@ func (r *restarter) acquireRestartLock(ctx context.Context, group *shardmap.Grou
 		return false, err
 	}
 	var otherCount int
-	err = primary.QueryRow(ctx, otherStandbysQuery, r.self.formatOwnName(), messageLSN).Scan(&otherCount)
+	err = primary.QueryRow(ctx, otherStandbysQuery, r.self.formatOwnApplicationName(), messageLSN).Scan(&otherCount)
 	return err == nil && otherCount >= group.CountSynchronousStandbys(), err
 }
 

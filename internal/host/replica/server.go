@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -209,7 +210,7 @@ func (s *supervisor) readStartupTitle() (title string) {
 
 // hasRecentlyLogged reads the log, because a server that is not consistent answers no query.
 func (s *supervisor) hasRecentlyLogged(message string) bool {
-	runs := strings.Split(postgres.ReadLogTail(s.getLogPath()), "starting PostgreSQL")
+	runs := strings.Split(postgres.ReadLogTail(cmp.Or(s.findCollectedLog(), s.getLogPath())), startingMessage)
 	return strings.Contains(runs[len(runs)-1], message)
 }
 

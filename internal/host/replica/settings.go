@@ -20,7 +20,11 @@ import (
 // maxSingleMachineBufferBytes leaves the memory of a development machine to its other programs.
 const maxSingleMachineBufferBytes = 1 << 30
 
-// formatStandbyName returns the application_name and the slot name of a replica.
+// formatApplicationName returns the name under which a replica acknowledges commits, for the result of formatStandbyName.
+// Releases before 0.3 used that result itself, with a password that their backups and clones still have.
+func formatApplicationName(standbyName string) string { return standbyName + "_v3" }
+
+// formatStandbyName returns the slot name of a replica.
 func formatStandbyName(shard string, replicaIndex, generation int) string {
 	if generation == 0 {
 		return fmt.Sprintf("%s_replica%d", shard, replicaIndex)
@@ -50,6 +54,10 @@ func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limi
 	for name, value := range c.manager.Node.Postgres.Settings {
 		settings[strings.ToLower(name)] = value
 	}
+	delete(settings, "wal_log_hints") // See postgres.StartMarkerArgument.
+	if strings.EqualFold(strings.TrimSpace(settings["log_destination"]), "syslog") {
+		settings["log_destination"] = "syslog, stderr" // hasRecentlyLogged needs a file.
+	}
 	if c.instance.IsStandby() {
 		raiseStandbyLimits(settings, physical.Directory(c.instance.GetDataPath()))
 	}
@@ -62,14 +70,16 @@ func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limi
 	// A standby has the setting too, so that no commit after its promotion is acknowledged without a quorum.
 	if count := group.CountSynchronousStandbys(); count > 0 {
 		names := c.self.listPeerNames(group)
-		if index := slices.Index(names, excludedName); index >= 0 {
-			names[index] += excludedNameSuffix
+		for index, name := range names {
+			if names[index] = formatApplicationName(name); names[index] == excludedName {
+				names[index] += excludedNameSuffix
+			}
 		}
 		settings["synchronous_standby_names"] = fmt.Sprintf("ANY %d (%s)", count, strings.Join(names, ", "))
 	}
 	settings["primary_conninfo"], settings["update_process_title"] = "", "on" // readStartupTitle needs the title.
 	if primaryAddress != "" {
-		settings["primary_conninfo"] = c.instance.FormatPrimaryConnection(primaryAddress, c.self.database, c.self.formatOwnName())
+		settings["primary_conninfo"] = c.instance.FormatPrimaryConnection(primaryAddress, c.self.database, c.self.formatOwnApplicationName())
 		settings["primary_slot_name"] = c.self.formatOwnName()
 		if installation.MajorVersion >= 17 {
 			settings["sync_replication_slots"] = "on"

@@ -2,12 +2,15 @@ package replica
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -18,8 +21,12 @@ import (
 // A standby that starts from a checkpoint during which a transaction had over 64 subtransactions accepts no connection
 // until a primary logs a later snapshot. If every replica restarts like that, they must vote and promote without SQL.
 
-// consistentMessage is logged when the data files are usable, with or without a snapshot.
-const consistentMessage = "consistent recovery state reached"
+// startingMessage is the first message of each postmaster.
+const startingMessage = "starting PostgreSQL"
+
+// consistentPattern matches the message that the data files are usable, with or without a snapshot, as text, CSV or JSON.
+// With log_error_verbosity = verbose, the SQLSTATE precedes the text.
+var consistentPattern = regexp.MustCompile(`(LOG:  (00000: )?|,LOG,00000,"|"message":")consistent recovery state reached`)
 
 func (s *supervisor) getLogPath() string {
 	return filepath.Join(s.instance.Directory, postgres.LogFileName)
@@ -34,23 +41,38 @@ func (s *supervisor) measureLog() int64 {
 	return information.Size()
 }
 
+// findCollectedLog returns the path of the file that logging_collector writes, or "".
+func (s *supervisor) findCollectedLog() string {
+	content, _ := os.ReadFile(s.instance.GetDataPath("current_logfiles")) // A server without the collector deletes it.
+	line, _, _ := strings.Cut(string(content), "\n")
+	_, path, isFound := strings.Cut(line, " ")
+	if isFound && !filepath.IsAbs(path) {
+		return s.instance.GetDataPath(path)
+	}
+	return path
+}
+
 // hasLoggedConsistency returns false if it cannot tell.
-func (s *supervisor) hasLoggedConsistency() bool {
+func (s *supervisor) hasLoggedConsistency() (isConsistent bool) {
 	if s.server.logOffset == nil {
 		return false
 	}
-	file, err := os.Open(s.getLogPath())
+	path, offset := s.getLogPath(), *s.server.logOffset
+	if collectedPath := s.findCollectedLog(); collectedPath != "" {
+		path, offset = collectedPath, 0
+	}
+	file, err := os.Open(path)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	for lines := bufio.NewScanner(io.NewSectionReader(file, *s.server.logOffset, s.measureLog())); lines.Scan(); {
-		// With log_error_verbosity = verbose, the SQLSTATE precedes the message.
-		if strings.Contains(strings.Replace(lines.Text(), "LOG:  00000: ", "LOG:  ", 1), "LOG:  "+consistentMessage) {
-			return true
+	for lines := bufio.NewReader(io.NewSectionReader(file, offset, math.MaxInt64-offset)); ; {
+		line, _, err := lines.ReadLine()
+		if err != nil {
+			return isConsistent && errors.Is(err, io.EOF)
 		}
+		isConsistent = isConsistent && !bytes.Contains(line, []byte(startingMessage)) || consistentPattern.Match(line)
 	}
-	return false
 }
 
 // readPositionWithoutSQL is stopReceiving for a standby that lacks a snapshot. It reads the position that a clean shutdown records.

@@ -56,7 +56,7 @@ func (s *standbyRole) followPrimary(ctx context.Context, group *shardmap.Group) 
 	case replicastep.CaughtUp:
 		if !attached.HasCaughtUp {
 			attached.HasCaughtUp = true
-			if err := requestAcknowledgement(ctx, s.self.buildConnConfig(group.GetPrimary()), s.self.formatOwnName()); err != nil {
+			if err := requestAcknowledgement(ctx, s.self.buildConnConfig(group.GetPrimary()), s.self.formatOwnApplicationName()); err != nil {
 				s.logger.Debug("cannot make the standby report its position", "error", err)
 			}
 		}
@@ -117,7 +117,7 @@ func (s *standbyRole) isAlreadyStreaming(ctx context.Context, primary *pgx.Conn)
 		return false
 	}
 	var isStreaming bool
-	err := primary.QueryRow(ctx, isStreamingQuery, s.self.formatOwnName()).Scan(&isStreaming)
+	err := primary.QueryRow(ctx, isStreamingQuery, s.self.formatOwnApplicationName()).Scan(&isStreaming)
 	s.supervisor.server.isConfigured = err == nil && isStreaming
 	return s.supervisor.server.isConfigured
 }

@@ -57,8 +57,8 @@ type templateCopier struct {
 	files    *dataFiles
 }
 
-// copyTemplate creates the data directory of a first primary.
-func (c *templateCopier) copyTemplate(ctx context.Context) error {
+// copyTemplate creates the data directory of a first primary, on lastTimeline or a later one.
+func (c *templateCopier) copyTemplate(ctx context.Context, lastTimeline uint32) error {
 	templatePath, err := c.manager.prepareTemplate(ctx, c.self.database)
 	if err != nil {
 		return err
@@ -70,7 +70,7 @@ func (c *templateCopier) copyTemplate(ctx context.Context) error {
 	if err := errors.Join(c.instance.CreateDirectory(), c.files.removeStaging()); err != nil {
 		return err
 	}
-	if err := c.stageTemplate(ctx, templatePath); err != nil {
+	if err := c.stageTemplate(ctx, templatePath, lastTimeline); err != nil {
 		return errors.Join(err, c.files.removeStaging())
 	}
 	if err := errors.Join(fileutil.Sync(filepath.Dir(c.instance.Directory)), os.RemoveAll(c.instance.GetDataPath())); err != nil {
@@ -79,7 +79,7 @@ func (c *templateCopier) copyTemplate(ctx context.Context) error {
 	return fileutil.RenameDurably(c.files.getStagingPath(), c.instance.GetDataPath())
 }
 
-func (c *templateCopier) stageTemplate(ctx context.Context, templatePath string) error {
+func (c *templateCopier) stageTemplate(ctx context.Context, templatePath string, lastTimeline uint32) error {
 	stagingPath := c.files.getStagingPath()
 	if err := os.CopyFS(stagingPath, os.DirFS(templatePath)); err != nil {
 		return err
@@ -89,7 +89,7 @@ func (c *templateCopier) stageTemplate(ctx context.Context, templatePath string)
 	if err != nil {
 		return err
 	}
-	staged, timeline := physical.Directory(stagingPath), replicastep.ComputeFirstTimeline(c.self.shard)
+	staged, timeline := physical.Directory(stagingPath), max(replicastep.ComputeFirstTimeline(c.self.shard), lastTimeline)
 	if err := errors.Join(staged.AssignSystemID(), staged.WriteFirstHistory(timeline)); err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ const (
 	silenceTimeout = 1500 * time.Millisecond
 	// minWitnessDuration lets the probes of the primary resume after a partition that also hid a standby.
 	minWitnessDuration = 3 * ProbeInterval
+	// startingWitnessTimeout replaces silenceTimeout if the quorum needs a standby that accepts no connection, whose WAL is unknown.
+	startingWitnessTimeout = 3 * time.Second
 	// maxProbeGap is the longest time between two answers of a responsive standby.
 	maxProbeGap = time.Second
 	// replicationStallTimeout applies to a primary that answers but reaches none of its standbys.
@@ -68,6 +70,8 @@ type replicaHistory struct {
 	diskWaitSince time.Time
 	// changeTime is the same for any change of probe. The replay of a backlog is no sign of a live primary.
 	changeTime time.Time
+	// refusalTime is when the replica last refused a probe because it was starting, in a run that began at refusingSince.
+	refusalTime, refusingSince time.Time
 }
 
 // Decider is a controller's state for one group. Only the leader applies its decisions. All times are from one monotonic clock.
@@ -129,6 +133,28 @@ func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex
 	}
 }
 
+// RecordRefusal records that the replica at replicaIndex is running but accepts no connection yet.
+// A standby without a snapshot stays in that state while it acknowledges commits, and can vote.
+func (d *Decider) RecordRefusal(now time.Time, replicaIndex int) {
+	history := &d.replicas[replicaIndex]
+	if now.Sub(history.refusalTime) > maxProbeGap {
+		history.refusingSince = now
+	}
+	history.refusalTime = now
+}
+
+// countStartingWitnesses counts the standbys that have refused every probe during startingWitnessTimeout of the primary's silence.
+func (d *Decider) countStartingWitnesses(now time.Time, group *shardmap.Group) (count int) {
+	silenceDuration := min(now.Sub(d.termTime), now.Sub(d.replicas[group.PrimaryIndex].answerTime))
+	for index, standby := range d.replicas {
+		isRefusing := index != group.PrimaryIndex && now.Sub(standby.refusalTime) <= maxProbeGap && now.Sub(standby.answerTime) > maxProbeGap
+		if isRefusing && min(silenceDuration, now.Sub(standby.refusingSince)) > startingWitnessTimeout {
+			count++
+		}
+	}
+	return count
+}
+
 // Decide returns the next step for group, if any.
 func (d *Decider) Decide(now time.Time, group *shardmap.Group) Decision {
 	if group.Term != d.term {
@@ -180,8 +206,9 @@ func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
 	isSilent := now.Sub(d.termTime) > silenceTimeout && (now.Sub(primary.answerTime) > silenceTimeout || !primary.probe.IsPrimary)
 	isDiskStalled := !primary.diskWaitSince.IsZero() && primary.answerTime.Sub(primary.diskWaitSince) > diskStallTimeout &&
 		now.Sub(d.termTime) > diskStallTimeout
+	startingCount := d.countStartingWitnesses(now, group)
 	switch quorum := countQuorum(group); {
-	case isSilent && hasSeenWholeSilence && witnessCount >= quorum:
+	case isSilent && (hasSeenWholeSilence || startingCount > 0) && witnessCount+startingCount >= quorum:
 		return Decision{Step: StartElection(group.Term, false), Reason: "the primary is silent"}
 	case isDiskStalled && witnessCount >= quorum:
 		return Decision{Step: StartElection(group.Term, false), Reason: "the primary cannot write its WAL"}

@@ -23,6 +23,8 @@ const tickInterval = 50 * time.Millisecond
 //	                                           replica I answers each probe from now on
 //	replicas N                                 the group has N replicas, at most 5
 //	silence I                                  replica I stops answering
+//	refuse I                                   replica I refuses each probe from now on, because it is starting
+//	unused                                     no client has written to the group
 //	run DURATION                               time passes, with probes and decisions
 //	suspend DURATION                           time passes without the controller running
 //	crash                                      the primary's agent starts an election
@@ -43,6 +45,8 @@ type scenario struct {
 	answers     [5]*failover.Probe
 	isGrowing   [5]bool
 	isReplaying [5]bool
+	isRefusing  [5]bool
+	isUnused    bool
 	reason      string
 }
 
@@ -75,9 +79,11 @@ func (s *scenario) executeCommand(line string) {
 	case "replicas":
 		s.scan(arguments, "%d", &index)
 		s.group, s.decider = newGroup(index), failover.NewDecider(index)
-	case "silence":
+	case "silence", "refuse":
 		s.scan(arguments, "%d", &index)
-		s.answers[index] = nil
+		s.answers[index], s.isRefusing[index] = nil, command == "refuse"
+	case "unused":
+		s.isUnused = true
 	case "run":
 		for range s.parseDuration(arguments) / tickInterval {
 			s.tick()
@@ -112,6 +118,9 @@ func (s *scenario) executeCommand(line string) {
 func (s *scenario) tick() {
 	s.now, s.tickCount = s.now.Add(tickInterval), s.tickCount+1
 	for index, probe := range s.answers {
+		if probe == nil && s.isRefusing[index] {
+			s.decider.RecordRefusal(s.now, index)
+		}
 		if probe == nil || s.tickCount%int(failover.ProbeInterval/tickInterval) != 0 {
 			continue
 		}
@@ -128,6 +137,9 @@ func (s *scenario) tick() {
 		s.decider.RecordProbe(s.now, s.group, index, *probe)
 	}
 	decision := s.decider.Decide(s.now, s.group)
+	if s.isUnused {
+		decision = s.decider.DecideForUnusedGroup(s.now, s.group, decision)
+	}
 	if s.reason = decision.Reason; decision.Step != nil {
 		require.NoError(s.t, decision.Step(s.group))
 	}
@@ -144,6 +156,8 @@ func (s *scenario) findHighestStandbyLSN() (lsn uint64) {
 
 func (s *scenario) describeGroup() string {
 	switch election := s.group.Election; {
+	case s.group.TimelineStart.Timeline == 0:
+		return fmt.Sprintf("term %d: new", s.group.Term)
 	case election == nil:
 		return fmt.Sprintf("term %d: primary %d", s.group.Term, s.group.PrimaryIndex)
 	case election.WinnerIndex == nil:

@@ -18,7 +18,7 @@ const controlFileName = "global/pg_control"
 // The offsets of the fields of ControlFileData, in versions 15 to 18. That of the checksum differs between them.
 const (
 	stateOffset, recoveryLSNOffset, recoveryTimelineOffset = 16, 136, 144
-	standbyLimitsOffset                                    = 180
+	walLogHintsOffset, standbyLimitsOffset                 = 176, 180
 	minChecksumOffset, maxControlBytes                     = 256, 512
 	stateShutDownInRecovery, stateInArchiveRecovery        = 2, 5
 )
@@ -69,6 +69,8 @@ type Origin struct {
 	SystemID uint64
 	// WasPrimary is false for a standby, and for a base backup that has not been started.
 	WasPrimary bool
+	// HasWALLogHints is the wal_log_hints of the last primary. pg_resetwal clears it.
+	HasWALLogHints bool
 }
 
 // ReadOrigin can fail while a server writes the control file.
@@ -80,6 +82,7 @@ func (d Directory) ReadOrigin() (Origin, error) {
 	isPrimaryState := slices.Contains(primaryStates, binary.NativeEndian.Uint32(content[stateOffset:]))
 	return Origin{
 		SystemID: binary.NativeEndian.Uint64(content), WasPrimary: isPrimaryState && !fileutil.IsPresent(d.getPath("backup_label")),
+		HasWALLogHints: content[walLogHintsOffset] != 0,
 	}, nil
 }
 

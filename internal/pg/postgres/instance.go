@@ -219,7 +219,7 @@ func (i *Instance) writeFile(path, content string) error {
 func (i *Instance) FormatPrimaryConnection(address, database, applicationName string) string {
 	host, port := splitAddress(address)
 	escape := strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace
-	return fmt.Sprintf("host='%s' port=%d user='%s' dbname='%s' application_name='%s' passfile=../"+passwordFileName+" "+
+	return fmt.Sprintf("host='%s' port=%d user='%s' dbname='%s' application_name='%s' passfile=%s "+
 		"sslmode=verify-ca sslrootcert=ca.crt sslcert=/nonexistent gssencmode=disable",
-		escape(host), port, escape(i.Credentials.AdministratorUser), escape(database), escape(applicationName))
+		escape(host), port, escape(i.Credentials.AdministratorUser), escape(database), escape(applicationName), i.getPasswordFilePath())
 }

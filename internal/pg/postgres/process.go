@@ -30,6 +30,13 @@ const (
 	logTailSize  = 1000
 )
 
+// StartMarkerArgument changes nothing on a server with data checksums, but a primary records it in its control file.
+// postgres --single and pg_resetwal, which leave postmaster.opts unchanged, reset it there.
+const StartMarkerArgument = "--wal_log_hints=on"
+
+// inheritedDirectoryPath is where a postmaster that Start has started finds Instance.Directory.
+const inheritedDirectoryPath = "/proc/self/fd/3"
+
 // formatClusterName returns the cluster_name, which PostgreSQL shows in the title of every child process.
 func (i *Instance) formatClusterName() string {
 	digest := sha256.Sum256([]byte(i.Directory))
@@ -50,15 +57,31 @@ func (i *Instance) Start() (*process.Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	if command.directoryFile == nil {
+		if command.directoryFile, err = os.Open(i.Directory); err != nil {
+			return nil, err
+		}
+		passFile(command.Cmd, command.directoryFile)
+	}
 	defer command.closeDirectory()
 	logFile, err := os.OpenFile(filepath.Join(i.Directory, LogFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
-	command.Args = append(command.Args, "-D", filepath.Join(command.Directory, DataDirectoryName), "--cluster_name="+i.formatClusterName())
+	command.Args = append(command.Args, "-D", filepath.Join(command.Directory, DataDirectoryName), "--cluster_name="+i.formatClusterName(),
+		StartMarkerArgument)
 	command.Stdout, command.Stderr, command.SysProcAttr.Pdeathsig = logFile, logFile, 0
 	return process.Start(command.Cmd)
+}
+
+// getPasswordFilePath returns a path that leads nowhere on a copy of the host whose server is started by hand.
+// Such a copy could otherwise acknowledge commits under the standby's name.
+func (i *Instance) getPasswordFilePath() string {
+	if pid := i.FindPostmasterPID(); pid != 0 && !strings.Contains(process.ReadCommandLine(pid), StartMarkerArgument) {
+		return "../" + passwordFileName // A release before 0.3 has started it without that descriptor.
+	}
+	return filepath.Join(inheritedDirectoryPath, passwordFileName)
 }
 
 // FindPostmasterPID returns the pid of the running postmaster, or 0.

@@ -7,7 +7,9 @@
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/subtransactions.bash"
 verbosity=verbose; [[ ! ${WITHOUT_TRIGGER:-} ]] || verbosity=default
-start_cluster --shards 1 --replicas 3 --postgres-setting "log_error_verbosity=$verbosity" <<<"CREATE TABLE orders (customer_id bigint, id bigint)"
+flags=(--postgres-setting "log_error_verbosity=$verbosity")
+[[ ! ${IS_COLLECTED:-} || ${WITHOUT_TRIGGER:-} ]] || flags=(--postgres-setting logging_collector=on --postgres-setting "log_destination=${LOG_DESTINATION:-csvlog}")
+start_cluster --shards 1 --replicas 3 "${flags[@]}" <<<"CREATE TABLE orders (customer_id bigint, id bigint)"
 run_sql "INSERT INTO orders VALUES (1, 0)"
 open_transaction_over_checkpoint 70
 mapfile -t agent_pids < <(get_cluster_status '.agents[].pid')
