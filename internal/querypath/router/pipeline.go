@@ -164,6 +164,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	b.fenceArguments.encodeValues(e.shardMap.Epoch, &target.Destination)
 	p.queueMirrorWait()
 	b.queuePrologue(e, p, target)
+	b.queueRangeSetLock(e, p, target)
 	p.watchOtherConnections(e, b.router.readClock())
 	b.transaction.queueLockMirrors(p)
 	b.transaction.queueIdleTimeout(e, p)
@@ -188,6 +189,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	e.keys.queueSelection(p, "")
 	e.conflicts.queueEpilogue(p)
 	p.queueVisibilityEpilogue(e)
+	queueRangeSetCheck(e, p, target)
 	if p.needsEffectCheck(e) {
 		p.queueEffectCheck()
 	}

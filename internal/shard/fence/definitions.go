@@ -63,6 +63,7 @@ var definitions = []string{
 	deferredTriggerSQL,
 	timeSQL,
 	departureSQL,
+	rangeSetSQL,
 	twophase.SchemaSQL,
 	twophase.NotificationSQL,
 	overrideSQL,

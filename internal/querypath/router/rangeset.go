@@ -1,0 +1,25 @@
+package router
+
+import (
+	"strconv"
+
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// The write assertion locks no set of ranges. These steps keep a cut from changing the outcome of a statement that waits for a row.
+
+// queueRangeSetLock follows the write assertion.
+func (b *batchSender) queueRangeSetLock(e *execution, p *participant, target *sqlroute.Target) {
+	if e.takesLock && target.Ranges != nil && e.portal.statement.plan.InsertsRows() {
+		p.queueStep(pool.Statement{SQL: fence.LockRangeSet}, &b.fenceArguments.Arguments)
+	}
+}
+
+// queueRangeSetCheck follows the client's statement.
+func queueRangeSetCheck(e *execution, p *participant, target *sqlroute.Target) {
+	if e.takesLock && target.Ranges != nil && e.route.CanMissMovingRow {
+		p.queueTextStep(fence.AssertNoNewRange, strconv.FormatInt(e.shardMap.Epoch, 10))
+	}
+}

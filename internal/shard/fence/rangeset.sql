@@ -1,0 +1,30 @@
+-- assert_writable does not lock a set of ranges, so a cut can pass while a statement on such a set waits for a row.
+
+-- Follows assert_writable before an INSERT, whose row trigger locks no range for a row that ON CONFLICT locks or skips.
+-- For a large set it locks the whole shard instead, which every freeze locks too, so that the server's lock table cannot fill.
+CREATE OR REPLACE FUNCTION pgrekey.lock_range_set(router_epoch bigint, asserted_ranges varbit) RETURNS void
+LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    max_lock_count CONSTANT integer := 64;
+    range_index integer;
+BEGIN
+    IF bit_count(asserted_ranges) <= max_lock_count THEN
+        LOOP
+            range_index := position(B'1' IN asserted_ranges) - 1;
+            EXIT WHEN range_index < 0;
+            PERFORM pgrekey.lock_range(range_index, router_epoch);
+            asserted_ranges := set_bit(asserted_ranges, range_index, 0);
+        END LOOP;
+        RETURN;
+    END IF;
+    IF NOT pg_try_advisory_xact_lock_shared(1380339267, -1) THEN
+        RAISE EXCEPTION 'a range of this shard is being frozen' USING ERRCODE = 'PR002';
+    END IF;
+    PERFORM pgrekey.assert_readable(router_epoch, NULL, asserted_ranges);
+    IF EXISTS (SELECT FROM pgrekey.range_state AS state WHERE mode = 'frozen' AND get_bit(asserted_ranges, state.range_index) = 1) THEN
+        RAISE EXCEPTION 'a range of the statement is frozen' USING ERRCODE = 'PR002';
+    END IF;
+    IF current_setting('transaction_isolation') <> 'read committed' THEN
+        PERFORM pgrekey.refuse_stale_snapshot();
+    END IF;
+END $$;

@@ -1,0 +1,21 @@
+# A cut passes a statement on a set of ranges
+
+Found by an independent tester (a model), with plain use and no fault.
+
+**How it showed.**
+
+- A cut discarded the row locks of a multi-row `ON CONFLICT DO UPDATE ... WHERE`, so two clients held one row and an acknowledged update was overwritten.
+- A multi-row `ON CONFLICT DO NOTHING` that waited through a cut conflicted with a follower row, and omitted its own.
+- An `UPDATE` that waited for a row skipped it, if the holder changed its key into a range that the shard had gained meanwhile.
+
+**Cause.** The write assertion does not lock a set of ranges. It relied on the statement's filter and on the row trigger. An `INSERT` has no filter, and no trigger fires for a row that `ON CONFLICT` skips.
+The filter has the ranges of the router's map, so it took the row in the new range for a follower row.
+
+**Fix.** An `INSERT` on a set locks its ranges first, or the whole shard if they are more than 64. Any other write or locking read on a set is repeated if the shard has gained a range during it.
+A check inside the filter would be exact, but would call a function for every follower row.
+
+**Cost.** One more step for such statements during a move. A cut also waits for a transaction that has inserted into more than 64 other ranges of the shard. Not measured.
+
+**Not tried.** The search for a generated key also judges a row by the router's ranges after a wait, of at most 55 ms.
+
+**Tests:** `cut-ignores-row-locks-of-conditional-upsert`, `insert-on-conflict-skips-row-after-waiting-through-cut`, `write-skips-row-that-enters-newly-cut-range` and `TestLockRangeSet_ExcludesAFreezeWithABoundedNumberOfLocks`.
