@@ -61,8 +61,8 @@ func listScripts(t *testing.T) (names []string) {
 	return names
 }
 
-// runScript returns the exit status of the script and the last line of its standard output.
-func runScript(t *testing.T, name string, environment []string) (exitStatus int, verdict string) {
+// runScript returns the exit status of the script, the last line of its standard output, and the refusals that it accepted.
+func runScript(t *testing.T, name string, environment []string) (exitStatus int, verdict string, refusals []string) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(interruptContext, scriptTimeout)
 	defer cancel()
@@ -79,20 +79,21 @@ func runScript(t *testing.T, name string, environment []string) (exitStatus int,
 		require.NoError(t, err)
 	}
 	text := strings.TrimSpace(output.String())
-	return exitStatus, text[strings.LastIndexByte(text, '\n')+1:]
+	return exitStatus, text[strings.LastIndexByte(text, '\n')+1:], listRefusals(errorOutput.String())
 }
 
 // runScripts runs the scripts as subtests, at most jobCount at a time, and waits for them.
 func runScripts(t *testing.T, names []string, jobCount int, environment []string) {
 	t.Helper()
-	expectedFailures := readExpectedFailures(t)
+	expectedFailures, permittedRefusals := readExpectedFailures(t), readPermittedRefusals(t)
 	var group errgroup.Group
 	group.SetLimit(jobCount)
 	for _, name := range names {
 		group.Go(func() error {
 			t.Run(name, func(t *testing.T) {
-				exitStatus, verdict := runScript(t, name, environment)
+				exitStatus, verdict, refusals := runScript(t, name, environment)
 				require.NoError(t, checkOutcome(expectedFailures[name], exitStatus, verdict))
+				require.NoError(t, checkRefusals(permittedRefusals[name], refusals))
 			})
 			return nil
 		})
