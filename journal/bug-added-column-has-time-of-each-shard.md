@@ -7,7 +7,7 @@
 **Cause.** The shards received DDL unchanged.
 
 **Fix.** Those expressions get the transaction's time as a constant, and a `SET DEFAULT` in the same statement restores the client's default. It has no cost.
-During a move, such a column is still refused. The default of a domain still reads its shard's time.
+During a move, such a column is still refused. A domain's default becomes such a constant too, which a second statement drops (`added-domain-column-stores-time-of-each-shard`). A domain that the same transaction has just created is not recognized.
 A function that the expression calls gets the time as in a query, from the setting and the overrides. The statement's own calls are qualified first, or the catalogs would store an override
 (`added-column-stores-function-time-of-each-shard`, `added-columns-store-stored-code-time-of-each-shard`).
 

@@ -11,8 +11,9 @@ A write that names an unknown column first waits for a new read. `COPY TO` witho
 
 **Rejected.** Adopting the key without a migration: the row triggers must report it, and the stored values must be compared.
 
-**Cost.** One more round trip for such a `COPY`, and one read of the definitions before the error for a misspelled column. Not measured.
+**Cost.** One more round trip for such a `COPY`, and one read of the definitions before the error for a misspelled column.
+That read takes 21 ms instead of 19 with 10 tables, and 188 ms instead of 148 with 510 (the best of 12 runs).
 
-**Not covered.** An index that is added directly to existing columns goes unnoticed for up to 5 s.
+**Not covered.** An index that is added directly to existing columns goes unnoticed for up to 5 s (`directly-indexed-generated-key-is-not-checked`). Noticing it at once would take an event trigger, which needs a superuser, or a catalog query in each write.
 
 **Tests:** `directly-added-generated-key-is-not-checked` (passes by the refusal), `TestMigration_FollowsDirectlyAddedColumns`.

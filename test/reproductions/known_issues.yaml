@@ -5,8 +5,8 @@
       verdict: "expected row count 3,"
 - title: "Duplicate generated keys after some DDL"
   failures:
-    - script: limits/other-router-misses-new-trigger
-      verdict: "expected in attempt"
+    - script: limits/directly-indexed-generated-key-is-not-checked
+      verdict: "expected SQLSTATE 23505 for the second row,"
       is_intermittent: true
 - title: "Roles that log in to a shard"
   failures:

@@ -103,6 +103,10 @@ SELECT json_build_object(
             ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = pg_class.oid AND NOT attisdropped ORDER BY attnum))
         FROM pg_class JOIN application_schema ON application_schema.oid = relnamespace WHERE relkind = 'c'),
     'time_domains', (SELECT json_agg(typname ORDER BY typname) FROM pg_type WHERE oid >= 16384 AND typcategory = 'D'),
+    'domain_time_defaults', (
+        SELECT json_object_agg(typname, pg_get_expr(typdefaultbin, 0)) FROM pg_type AS domain
+        WHERE oid >= 16384 AND typdefaultbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [0-8] '
+            AND NOT EXISTS (SELECT FROM pg_type WHERE typname = domain.typname AND oid <> domain.oid)),
     'type_code', (
         SELECT json_agg(json_build_object('kind', kind, 'name', name, 'cast_context', cast_context, 'type_sources', (
             WITH RECURSIVE source (class_oid, object_oid) AS (

@@ -31,9 +31,11 @@ type DDL struct {
 
 	// timeTemplate is empty, or SQL with the times of the transaction and of the statement as $1 and $2.
 	timeTemplate string
+	// defaultRemovals has the statements that drop the defaults which only timeTemplate has.
+	defaultRemovals string
 	// calledEffects has those of the functions that compute the values of existing rows.
 	calledEffects Effects
-	// TimePrologue and TimeEpilogue are empty, or the SQL before and after the statement that gives those functions the transaction's time.
+	// TimePrologue and TimeEpilogue are empty, or the SQL before and after the statement that ShareTime needs.
 	TimePrologue, TimeEpilogue string
 }
 

@@ -65,6 +65,7 @@ type schema struct {
 	unlistedKeys        map[string][]unlistedKey
 	referencingColumns  map[tableColumn][]tableColumn
 	locators            map[*catalog.Table][]locator
+	domainTimeDefaults  map[string]string
 	overrides           []catalog.Override
 	typeCode            []typeCode
 	effects             effectIndex
@@ -93,6 +94,7 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 		s.relationNames[name.name] = (isReference || !isListed) && named.table != nil && named.table.IsReference
 	}
 	s.overrides, s.compositeFields = definitions.Overrides, definitions.CompositeFields
+	s.domainTimeDefaults = definitions.DomainTimeDefaults
 	s.locators = listLocators(tables)
 	s.addFunctions(definitions.Functions)
 	s.addImplicitCode(definitions)

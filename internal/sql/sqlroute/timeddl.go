@@ -31,6 +31,13 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 		command := node.GetAlterTableCmd()
 		commands = append(commands, node)
 		expression, name := findStoredExpression(command), command.Def.GetColumnDef().GetColname()
+		if domainSQL := a.schema.findDomainTimeDefault(command); domainSQL != "" && alteration.Objtype == pg.ObjectType_OBJECT_TABLE {
+			if d.CallsUserFunction = d.CallsUserFunction || command.MissingOk; !command.MissingOk || !hasColumnAt(table, alteration.Cmds, index, name) {
+				d.addDomainDefault(a, alteration, command.Def.GetColumnDef(), domainSQL)
+				isChanged = true
+			}
+			continue
+		}
 		walkNodes(a.resolveTimeFunction, expression)
 		if !containsNode(isTimeRead, expression) {
 			continue
@@ -54,6 +61,39 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 		d.timeTemplate = strings.ReplaceAll(a.formatTree(statement), "pgrekey."+statementTimeName+"()", "pgrekey.now($2)")
 	}
 	return a.err
+}
+
+// findDomainTimeDefault returns the default that command gives an added column by its domain, if that reads the time, or "".
+func (s *schema) findDomainTimeDefault(command *pg.AlterTableCmd) string {
+	column := command.Def.GetColumnDef()
+	hasExpression := func(node *pg.Node) bool {
+		return node.GetConstraint().GetContype() == pg.ConstrType_CONSTR_DEFAULT || node.GetConstraint().GetContype() == pg.ConstrType_CONSTR_GENERATED
+	}
+	if command.Subtype != pg.AlterTableType_AT_AddColumn || column.TypeName.ArrayBounds != nil || slices.ContainsFunc(column.Constraints, hasExpression) {
+		return ""
+	}
+	return s.domainTimeDefaults[getString(column.TypeName.Names[len(column.TypeName.Names)-1])]
+}
+
+// addDomainDefault gives column a default that is domainSQL with the transaction's time. Only a second statement can drop that,
+// because PostgreSQL runs the DROP DEFAULT of a statement before its ADD COLUMN.
+func (d *DDL) addDomainDefault(a *analyzer, alteration *pg.AlterTableStmt, column *pg.ColumnDef, domainSQL string) {
+	expression := a.parseExpression(domainSQL)
+	a.replaceTimeReads(expression, 1)
+	column.Constraints = append(column.Constraints,
+		&pg.Node{Node: &pg.Node_Constraint{Constraint: &pg.Constraint{Contype: pg.ConstrType_CONSTR_DEFAULT, RawExpr: expression}}})
+	isSetDefault := func(node *pg.Node) bool {
+		command := node.GetAlterTableCmd()
+		return command.Subtype == pg.AlterTableType_AT_ColumnDefault && command.Name == column.Colname && command.Def != nil
+	}
+	if slices.ContainsFunc(alteration.Cmds, isSetDefault) {
+		return
+	}
+	removal := &pg.AlterTableCmd{Subtype: pg.AlterTableType_AT_ColumnDefault, Name: column.Colname, Behavior: pg.DropBehavior_DROP_RESTRICT}
+	d.defaultRemovals += a.formatTree(&pg.Node{Node: &pg.Node_AlterTableStmt{AlterTableStmt: &pg.AlterTableStmt{
+		Relation: alteration.Relation, Objtype: alteration.Objtype, MissingOk: alteration.MissingOk,
+		Cmds: []*pg.Node{{Node: &pg.Node_AlterTableCmd{AlterTableCmd: removal}}},
+	}}}) + ";"
 }
 
 // qualifyOverridableCall is a visitor that keeps the catalogs from storing a call of a function of override.go.
@@ -97,13 +137,13 @@ func (d *DDL) StoresTime() bool { return d.timeTemplate != "" }
 // ShareTime returns the statement that stores the given texts in place of now() and statement_timestamp().
 func (d *DDL) ShareTime(transactionTime, statementTime string) *DDL {
 	shared, times := *d, []literal{literal(sqltext.QuoteLiteral(transactionTime)), literal(sqltext.QuoteLiteral(statementTime))}
-	shared.SQL = insertLiterals(d.timeTemplate, times, 1)
+	shared.SQL, shared.TimeEpilogue = insertLiterals(d.timeTemplate, times, 1), d.defaultRemovals
 	if d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting {
 		shared.TimePrologue = insertLiterals(fencesql.FormatSetTime(nil, nil, false), times, 1)
 	}
 	if d.calledEffects.HasOverridableTime {
 		shared.TimePrologue += ";" + fencesql.FormatEnableOverrides(true, fencesql.NotifyDirectly)
-		shared.TimeEpilogue = fencesql.DisableOverrides + ";"
+		shared.TimeEpilogue += fencesql.DisableOverrides + ";"
 	}
 	return &shared
 }
