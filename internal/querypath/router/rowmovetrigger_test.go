@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
@@ -151,4 +152,35 @@ func (c *cluster) checkRowMoveRefusals(t *testing.T, bindKeys func(string) strin
 	} {
 		requireCode(t, "42501", tryExecute(t, direct, sql))
 	}
+}
+
+// The application's code runs while the statement of a row move is authorized, and the router cannot find every call in it.
+func TestRowMove_AuthorizesNoCallOfTheApplication(t *testing.T) {
+	t.Parallel()
+	postgrestest.RunOnEachVersion(t, func(t *testing.T) {
+		c := startClusterWithSchema(t, 2, 0, router.Options{}, "CREATE TABLE salaries (customer_id bigint, tenant_id bigint)")
+		executeSQL(t, c.openConnection(), fmt.Sprintf("INSERT INTO salaries VALUES (%d, 1)", c.findCustomer(0)))
+		secret, err := fence.ReadRouterSecret(t.Context(), c.admins[shardmap.FormatShardName(1, 0)])
+		require.NoError(t, err)
+		direct := c.connectTo(c.servers[0].Address)
+		beginDepartures := func() {
+			executeSQL(t, direct, "BEGIN")
+			_, err := direct.Exec(t.Context(), fence.AuthorizeRowMove, fence.ComputeRouterProof(secret, direct.PgConn().PID()), true)
+			require.NoError(t, err)
+			executeSQL(t, direct, fence.BeginDepartures)
+		}
+		for _, call := range []string{
+			"begin_departures()", "end_departures()", "begin_arrivals('[]', 'app')", "begin_trigger_suppression(true)",
+		} {
+			beginDepartures()
+			requireCode(t, "42501", tryExecute(t, direct, "DO $$ BEGIN PERFORM pgrekey."+call+"; END $$"))
+			executeSQL(t, direct, "ROLLBACK")
+		}
+		beginDepartures()
+		const departRows = "SELECT pgrekey.depart_row(tableoid, ctid, 'UPDATE', %s) FROM salaries"
+		executeSQL(t, direct, fmt.Sprintf(departRows, "'{}'"))
+		executeSQL(t, direct, "UPDATE salaries SET tenant_id = 2; "+fmt.Sprintf(departRows, "NULL"))
+		require.Equal(t, []int{2}, queryColumn[int](t, direct, "SELECT tenant_id FROM salaries"))
+		require.Empty(t, queryColumn[string](t, direct, fence.EndDepartures))
+	})
 }

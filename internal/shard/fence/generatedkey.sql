@@ -118,8 +118,12 @@ BEGIN
     IF supplied >= present_value + is_called::integer OR definition.seqcache > 1 THEN
         -- The position itself must reach the value, because cuts and changes of class continue from the positions.
         supplied := least(supplied + definition.seqincrement - 1, greatest(supplied, definition.end_value - definition.seqincrement));
-        IF NOT EXISTS (SELECT FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER')
-                           AND has_any_column_privilege(oid, filled, 'INSERT, UPDATE')) THEN
+        -- Any owner can name any sequence in a default, so that owner or the writer must also be allowed to use the sequence.
+        IF NOT EXISTS (SELECT FROM pg_roles, pg_class AS filled_table
+                       WHERE filled_table.oid = filled AND pg_has_role(session_user, pg_roles.oid, 'MEMBER')
+                           AND has_any_column_privilege(pg_roles.oid, filled, 'INSERT, UPDATE')
+                           AND (has_sequence_privilege(relowner, target, 'USAGE, UPDATE')
+                                OR has_sequence_privilege(pg_roles.oid, target, 'USAGE, UPDATE'))) THEN
             RAISE insufficient_privilege
                 USING MESSAGE = format('permission denied to advance sequence %s past a supplied value', target::regclass);
         END IF;

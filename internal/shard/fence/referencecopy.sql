@@ -86,7 +86,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgrekey.begin_trigger_suppression(is_suppressed boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    DELETE FROM pgrekey.authorized_row_move WHERE transaction_id = pg_current_xact_id();
+    DELETE FROM pgrekey.authorized_row_move WHERE transaction_id = pg_current_xact_id() AND NOT is_departing;
     PERFORM pgrekey.require_authorization(FOUND);
     PERFORM set_config('session_replication_role', 'replica', true) WHERE is_suppressed;
 END $$;

@@ -24,6 +24,8 @@ REVOKE EXECUTE ON FUNCTION pgrekey.emit_marker FROM PUBLIC;
 
 -- No row of these two tables is ever committed. The first has the transactions that may run one step of a row move.
 CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.authorized_row_move (transaction_id xid8 PRIMARY KEY, moves_inserted_rows boolean NOT NULL);
+-- The application's code runs while this is true. The other steps consume their authorization before any such code can commit a write.
+ALTER TABLE pgrekey.authorized_row_move ADD COLUMN IF NOT EXISTS is_departing boolean NOT NULL DEFAULT false;
 CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.departed_row (transaction_id xid8, relation oid, keyspace_ids json, row_text text);
 CREATE INDEX IF NOT EXISTS departed_row_index ON pgrekey.departed_row (transaction_id);
 
@@ -48,27 +50,40 @@ END $$;
 CREATE OR REPLACE FUNCTION pgrekey.begin_departures() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    UPDATE pgrekey.authorized_row_move SET is_departing = true WHERE transaction_id = pg_current_xact_id() AND NOT is_departing;
+    PERFORM pgrekey.require_authorization(FOUND);
     PERFORM set_config('pgrekey.row_move_xid', authorized_row_move.xmin::text, true),
         set_config('pgrekey.row_move_ranges', readable::text, true), pgrekey.emit_marker('pgrekey_row_move', readable::text)
     FROM pgrekey.authorized_row_move, pgrekey.shard_state WHERE transaction_id = pg_current_xact_id();
-    PERFORM pgrekey.require_authorization(FOUND);
+END $$;
+
+-- Reports whether the calling transaction has written a visible row, whose xmin is writer. No subtransaction precedes its parent.
+CREATE OR REPLACE FUNCTION pgrekey.is_own_write(writer xid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    own_id CONSTANT bigint := pg_current_xact_id()::text;
+    distance CONSTANT bigint := (writer::text::bigint - own_id) & 4294967295;
+BEGIN
+    RETURN CASE WHEN distance < 2147483648 THEN pg_xact_status((own_id + distance)::text::xid8) = 'in progress' ELSE false END;
 END $$;
 
 -- If the statement has updated tuple again, the call for the later version moves the row.
+-- The row trigger calls it as the client, so the client's code can too. That code cannot select a row which the transaction has not written,
+-- nor keep one from the router: end_arrivals discards only the rows without keyspace_ids, for which this STRICT function does nothing.
 CREATE OR REPLACE FUNCTION pgrekey.depart_row(relation regclass, tuple tid, operation text, keyspace_ids json) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
     -- Each change of session_replication_role discards the session's plans.
     has_delete_code CONSTANT boolean := EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation)
         OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 8 <> 0 AND tgname !~ '^[!~]?pgrekey_');
 BEGIN
     PERFORM pgrekey.emit_marker('pgrekey_parking', 'begin') FROM pgrekey.authorized_row_move
-    WHERE transaction_id = pg_current_xact_id() AND (moves_inserted_rows OR operation = 'UPDATE' OR pg_trigger_depth() > 1);
+    WHERE transaction_id = pg_current_xact_id() AND is_departing AND (moves_inserted_rows OR operation = 'UPDATE' OR pg_trigger_depth() > 1);
     IF NOT FOUND THEN
         PERFORM pgrekey.raise_refusal('PR003', format('the shard key of the new row of table %s belongs to another shard', relation));
     END IF;
     PERFORM set_config('session_replication_role', 'replica', true) WHERE has_delete_code;
-    EXECUTE format('WITH removed AS (DELETE FROM ONLY %s AS stored WHERE ctid = $1 RETURNING pgrekey.format_value(stored.*))
+    EXECUTE format('WITH removed AS (DELETE FROM ONLY %s AS stored WHERE ctid = $1 AND pgrekey.is_own_write(xmin)
+                                     RETURNING pgrekey.format_value(stored.*))
                     INSERT INTO pgrekey.departed_row SELECT pg_current_xact_id(), $2, $3, * FROM removed', relation)
         USING tuple, relation, keyspace_ids;
     PERFORM set_config('session_replication_role', 'origin', true) WHERE has_delete_code;
@@ -130,12 +145,13 @@ BEGIN
     END LOOP;
 END $$;
 
--- Returns each departed row as a sqlroute.MovedRow.
+-- Returns each departed row as a sqlroute.MovedRow. The rows have columns that the client may not read, so it must be a statement of its own.
 CREATE OR REPLACE FUNCTION pgrekey.end_departures() RETURNS SETOF json
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off
 SET jit = off SET xmloption = content SET array_nulls = on AS $$
 BEGIN
-    DELETE FROM pgrekey.authorized_row_move WHERE transaction_id = pg_current_xact_id();
+    DELETE FROM pgrekey.authorized_row_move
+    WHERE transaction_id = pg_current_xact_id() AND is_departing AND current_query() = 'SELECT pgrekey.end_departures()';
     PERFORM pgrekey.require_authorization(FOUND);
     PERFORM set_config('pgrekey.row_move_xid', '', true), pgrekey.emit_marker('pgrekey_row_move', ''),
         pgrekey.check_remaining_referrers(array_agg(relation), array_agg(row_text))
@@ -217,7 +233,7 @@ DECLARE
     obstacle regclass;
     parking record;
 BEGIN
-    DELETE FROM pgrekey.authorized_row_move WHERE transaction_id = pg_current_xact_id();
+    DELETE FROM pgrekey.authorized_row_move WHERE transaction_id = pg_current_xact_id() AND NOT is_departing;
     PERFORM pgrekey.require_authorization(FOUND);
     SELECT array_agg(format('%I.%I', VARIADIC "table")::regclass::oid), array_agg("text") INTO relations, row_texts
     FROM json_to_recordset(moved_rows) AS ("table" text[], "text" text);

@@ -27,6 +27,7 @@ type schemaDependence struct {
 
 func (a *analyzer) inspectSchemaDependence(node *pg.Node) {
 	a.inspectUnlistedKeys(node)
+	a.inspectKeywordCall(node)
 	table := a.findWrittenTable(node)
 	if reference := node.GetRangeVar(); reference != nil {
 		table = a.schema.findRelation(reference, a.searchPath).table

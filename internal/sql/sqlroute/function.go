@@ -137,6 +137,8 @@ func (s *schema) scanHiddenSQL(result *hiddenSQL, sql string, argumentNames []st
 		switch {
 		case current.isWord(effectKeywords...) && !previous.isSymbol("."):
 			cause = "contains " + strings.ToUpper(name)
+		case name == reservedSchema && isQualifier:
+			cause = "contains PGREKEY"
 		case name == "", previous.isSymbol("&") && current.text[0] == '"':
 			cause = "contains an identifier with escapes"
 		case isRelation && !isReference && !isQualifier:

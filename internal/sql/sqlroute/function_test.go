@@ -123,3 +123,45 @@ func FuzzPlanner_SetDefinitions(f *testing.F) {
 		}
 	})
 }
+
+func TestPlanner_GetPlan_RefusesReservedSchema(t *testing.T) {
+	t.Parallel()
+	shardMap, planner := createMap(t, listTestTables(), stateNoneMoved), sqlroute.NewPlanner()
+	planner.SetDefinitions(&catalog.Definitions{Functions: []catalog.Function{
+		{Schema: "public", Name: "quoted", Language: "sql", Body: `SELECT "pgrekey".end_arrivals()`},
+		{Schema: "public", Name: "qualified", Language: "sql", Body: "SELECT shop.pgrekey.end_arrivals()"},
+	}})
+	for _, sql := range []string{
+		"SELECT quoted()", "SELECT qualified()",
+		"CREATE FUNCTION f() RETURNS void LANGUAGE sql SET search_path = 'pgrekey' AS 'SELECT end_arrivals()'",
+		`CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM "pgrekey" . end_arrivals (); END $$`,
+	} {
+		_, err := planner.GetPlan(shardMap, defaultSearchPath, sql)
+		requireRefusal(t, err, "0A000", "")
+	}
+	searchPath := sqlroute.ParseSearchPath("public, PGREKEY", "app")
+	for _, sql := range []string{"SELECT ('lines'::regclass).list_row_columns", "INSERT INTO lines VALUES (1), (2)", "COPY lines FROM STDIN"} {
+		_, err := planner.GetPlan(shardMap, searchPath, sql)
+		requireRefusal(t, err, "0A000", "search_path")
+	}
+	_, err := planner.GetPlan(shardMap, searchPath, "RESET search_path")
+	require.NoError(t, err)
+}
+
+func TestPlanner_GetPlan_ChecksFunctionsNamedByKeywords(t *testing.T) {
+	t.Parallel()
+	shardMap := createMap(t, listTestTables(), stateNoneMoved)
+	for name, arguments := range map[string]string{
+		"json_value": "'1', 'a'", "json_query": "'1', 'a'", "json_exists": "'1', 'a'", "json": "'1'", "json_scalar": "1",
+		"json_serialize": "'1'", "json_array": "1", "json_arrayagg": "1", "json_object": "", "merge_action": "",
+	} {
+		planner, sql := sqlroute.NewPlanner(), "SELECT "+name+"("+arguments+")"
+		_, err := planner.GetPlan(shardMap, defaultSearchPath, sql)
+		require.NoError(t, err, sql)
+		planner.SetDefinitions(&catalog.Definitions{Functions: []catalog.Function{
+			{Schema: "public", Name: name, Language: "sql", Body: "SELECT count(*) FROM lines"},
+		}})
+		_, err = planner.GetPlan(shardMap, defaultSearchPath, sql)
+		requireRefusal(t, err, "0A000", "names relation lines")
+	}
+}

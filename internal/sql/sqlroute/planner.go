@@ -153,6 +153,9 @@ func (p *Planner) createPlan(tables *schema, searchPath SearchPath, sql string) 
 	if err != nil {
 		return nil, err
 	}
+	if err := checkReservedSchema(statement, searchPath); err != nil {
+		return nil, err
+	}
 	plan := &Plan{SQL: sql, planner: p, schema: tables}
 	switch isDDL, isAdditive := classifyDDL(statement); {
 	case isDDL:
