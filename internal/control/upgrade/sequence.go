@@ -16,11 +16,11 @@ import (
 
 // releaseIntervals lets a new shard that has never owned a range begin near the values of the old ones.
 // Every other shard keeps its intervals until the next cut, or until one of them is almost used up.
-func releaseIntervals(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+func releaseIntervals(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, sourceLimits sequence.Limits) error {
 	if !hasFirstFormat(shardMap) || shardMap.Current.HasShard(shard) || shardMap.Move.EverMoved.CountRanges() > 0 {
 		return nil
 	}
-	return sequence.ReleaseIntervals(ctx, conn, shardMap.Sequences)
+	return sequence.ReleaseIntervals(ctx, conn, shardMap.Sequences, sourceLimits)
 }
 
 // readableSequencesQuery omits the sequences of other tools, which can have been created since the attachment.
@@ -51,7 +51,8 @@ func ReadSequences(ctx context.Context, cluster *sequence.Cluster) ([]shardmap.S
 		return nil, err
 	}
 	upgraded := sequence.UpgradeRecords(cluster.Map, shards)
-	if len(cluster.Map.Sequences) == 0 {
+	if move := cluster.Map.Move; len(cluster.Map.Sequences) == 0 ||
+		cluster.Map.Current.UsesExistingFunction() && (move == nil || move.EverMoved.CountRanges() == 0) {
 		if err := readDeclaredMaxValues(ctx, cluster, upgraded.Sequences); err != nil {
 			return nil, err
 		}
@@ -80,7 +81,9 @@ func readDeclaredMaxValues(ctx context.Context, cluster *sequence.Cluster, seque
 	})
 	for index := range sequences {
 		// Unequal values are the ends of the shards' intervals, and no limit of the application.
-		if values := slices.Compact(maxValues[sequences[index].Name]); len(values) == 1 {
+		// An aborted move can have issued values above the limit, which then cannot return.
+		values := slices.Compact(maxValues[sequences[index].Name])
+		if len(values) == 1 && (len(cluster.Map.Sequences) == 0 || sequences[index].NextValue <= values[0]) {
 			sequences[index].MaxValue = min(sequences[index].MaxValue, values[0])
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 	"github.com/pgrekey/pgrekey/internal/shard/lookup"
+	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 )
 
 // hasFirstFormat reports whether release 0.1.0 stored shardMap. Later formats have its columns, sequences and digests already converted.
@@ -42,8 +43,8 @@ func CompleteTables(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map)
 }
 
 // ConvertShard upgrades shard on the administrator's conn. shardMap is the result of CompleteTables.
-// After a crash all steps run again, so each must be idempotent.
-func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+// sourceLimits is from the first shard of ListShards. After a crash all steps run again, so each must be idempotent.
+func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, sourceLimits sequence.Limits) error {
 	if version, err := fence.ReadFormatVersion(ctx, conn); err != nil || version == 0 {
 		return err // The move installs the present format on a new shard that has none.
 	}
@@ -56,7 +57,7 @@ func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, s
 		func() error { return storedtime.InstallWrappers(ctx, conn, shardMap.Tables) },
 		func() error { return lookup.UpgradeSchema(ctx, conn, layout, shardMap.Tables) },
 		func() error { return applier.UpgradeSchema(ctx, conn) },
-		func() error { return releaseIntervals(ctx, conn, shardMap, shard) },
+		func() error { return releaseIntervals(ctx, conn, shardMap, shard, sourceLimits) },
 		// This step is the last, because it records the effects of the others.
 		func() error { return drift.UpgradeRecords(ctx, conn, hasFirstFormat(shardMap)) },
 	} {

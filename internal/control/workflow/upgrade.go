@@ -10,6 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/control/upgrade"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 )
 
 // upgradeFormats returns when the map and the shards have the present formats, or ctx has ended.
@@ -41,8 +42,11 @@ func (d *driver) attemptUpgrade(ctx context.Context) error {
 	}
 	required, optional := upgrade.ListShards(shardMap)
 	var completedMap *shardmap.Map
+	var sourceLimits sequence.Limits
 	err = d.runOnPrimaries(ctx, required[:min(len(required), 1)], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
-		completedMap, err = upgrade.CompleteTables(ctx, conn, shardMap)
+		if completedMap, err = upgrade.CompleteTables(ctx, conn, shardMap); err == nil {
+			sourceLimits, err = sequence.ReadLimits(ctx, conn, shardMap.Sequences)
+		}
 		return err
 	})
 	if err != nil {
@@ -50,7 +54,7 @@ func (d *driver) attemptUpgrade(ctx context.Context) error {
 	}
 	var catalogs upgrade.Catalogs
 	convertShard := func(ctx context.Context, conn *pgx.Conn, shard string) (err error) {
-		if err = upgrade.ConvertShard(ctx, conn, completedMap, shard); err == nil && shard == required[0] {
+		if err = upgrade.ConvertShard(ctx, conn, completedMap, shard, sourceLimits); err == nil && shard == required[0] {
 			catalogs, err = upgrade.ReadCatalogs(ctx, conn, shardMap)
 		}
 		return err

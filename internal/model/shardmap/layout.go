@@ -125,3 +125,13 @@ func (l *Layout) ListRangesByShard() []int {
 
 // ListAllRanges returns every range, in ascending order.
 func (l *Layout) ListAllRanges() []int { return l.ListRanges(keyspace.FullInterval) }
+
+// UsesExistingFunction reports whether l places rows by the application's own key function.
+func (l *Layout) UsesExistingFunction() bool {
+	for _, key := range l.TableKeys {
+		if len(key.Columns) > 0 && key.Columns[0].Function != nil {
+			return true
+		}
+	}
+	return false
+}

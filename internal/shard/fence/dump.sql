@@ -34,7 +34,8 @@ CREATE OR REPLACE FUNCTION pgrekey.find_declared_sequence(
 LANGUAGE plpgsql STABLE STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     SELECT CASE WHEN seqincrement = applied_increment THEN declared_increment ELSE seqincrement END,
-        CASE WHEN seqmax = applied_max THEN declared_max ELSE seqmax END,
+        -- A declared_max that interleaving has raised was the end of one shard's interval.
+        CASE WHEN seqmax = applied_max AND (stage <> 'interleaved' OR declared_max > seqmax) THEN declared_max ELSE seqmax END,
         CASE WHEN seqstart::numeric - declared_start BETWEEN 0 AND applied_increment - 1 THEN declared_start ELSE seqstart END
     INTO increment, max_value, start_value
     FROM pg_sequence LEFT JOIN pgrekey.altered_sequence ON relation = seqrelid WHERE seqrelid = sequence_oid;

@@ -76,16 +76,27 @@ func MarkCopied(ctx context.Context, conn *pgx.Conn, sequences []shardmap.Sequen
 	return nil
 }
 
-// ReleaseIntervals is MarkCopied for a new shard that has not used the intervals that format version 1 gave it.
-func ReleaseIntervals(ctx context.Context, conn *pgx.Conn, sequences []shardmap.Sequence) error {
-	positions, err := readPositions(ctx, conn)
-	for _, sequence := range sequences {
-		if state := positions[sequence.Name]; err == nil && state != nil && state.MinValue > 1 {
-			_, err = conn.Exec(ctx, "ALTER SEQUENCE "+state.Name+" MINVALUE 1 START 1 RESTART")
-		}
+// Limits has the options MINVALUE, MAXVALUE and START of the sequences of one shard, by name.
+type Limits map[string]string
+
+// ReadLimits returns the Limits of sequences on the shard of conn, in any format version.
+func ReadLimits(ctx context.Context, conn *pgx.Conn, sequences []shardmap.Sequence) (limits Limits, err error) {
+	names := make([]string, len(sequences))
+	for index, sequence := range sequences {
+		names[index] = sequence.Name
 	}
-	if err != nil {
-		return err
+	err = conn.QueryRow(ctx, `SELECT jsonb_object_agg(name, format('MINVALUE %s MAXVALUE %s START %s', seqmin, seqmax, seqstart))
+		FROM unnest($1::text[]) AS name JOIN pg_sequence ON seqrelid = to_regclass(name)`, names).Scan(&limits)
+	return limits, err
+}
+
+// ReleaseIntervals is MarkCopied for a new shard that has not used the intervals that format version 1 gave it.
+// It replaces them with sourceLimits, those of the old shard whose schema it has copied.
+func ReleaseIntervals(ctx context.Context, conn *pgx.Conn, sequences []shardmap.Sequence, sourceLimits Limits) error {
+	for name, options := range sourceLimits {
+		if _, err := conn.Exec(ctx, "ALTER SEQUENCE IF EXISTS "+name+" "+options+" RESTART"); err != nil {
+			return err
+		}
 	}
 	return MarkCopied(ctx, conn, sequences)
 }
