@@ -204,6 +204,9 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 		case other.WALLevel != "logical":
 			i.addProblem(group.Name, fmt.Sprintf("wal_level is %s on %s, so changes cannot be decoded there", other.WALLevel, address),
 				"set wal_level = logical and restart the server")
+		case other.Timeline == 0 && readerNamePattern.MatchString(other.SynchronousStandbyNames):
+			i.addProblem(group.Name, fmt.Sprintf("synchronous_standby_names = '%s' on standby %s would count the stream of a move as a standby "+
+				"after its promotion", other.SynchronousStandbyNames, address), "list the application_name of each standby there")
 		case other.SynchronousStandbyNames == "" && primary.SynchronousStandbyNames != "":
 			i.addWarning(group.Name, "standby %s has no synchronous_standby_names; its failover must set them before it promotes the server",
 				address)

@@ -278,8 +278,9 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 	}
 	for _, group := range a.groups {
 		previous := stored.Groups[group.Name].Attachment
-		if group.Attachment.SystemID != previous.SystemID || !group.Attachment.SharesAddress(previous) ||
-			group.Attachment.Timeline < previous.Timeline && !a.inspector.CanCommit(ctx, group) {
+		isSameShard := group.Attachment.SystemID == previous.SystemID &&
+			(group.Attachment.Timeline >= previous.Timeline || a.inspector.CanCommit(ctx, group))
+		if !group.Attachment.SharesAddress(previous) || !isSameShard && !a.isUpgradedShard(ctx, stored, group) {
 			return fmt.Errorf("the DSN of shard %s leads to another shard or to a deposed primary; keep the order of the shards, "+
 				"and at least one of %v", group.Name, previous.Addresses)
 		}

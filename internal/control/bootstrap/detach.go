@@ -33,7 +33,7 @@ func (s *Session) DetachServers(ctx context.Context, includesAll bool) ([]string
 	if len(names) == 0 && !state.Map.IsDetached {
 		return nil, errors.New("the cluster has no attached shard")
 	}
-	includesCurrent := includesAll || state.Map.IsDetached || usesExistingFunction(state.Map.Current)
+	includesCurrent := includesAll || state.Map.IsDetached || state.Map.Current.UsesExistingFunction()
 	if !includesCurrent {
 		names = slices.DeleteFunc(names, state.Map.Current.HasShard)
 	}
@@ -41,6 +41,9 @@ func (s *Session) DetachServers(ctx context.Context, includesAll bool) ([]string
 		if err := s.checkSavedDuplicates(ctx, state); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.checkMapIsCurrent(ctx, state); err != nil {
+		return nil, err
 	}
 	shardMap, err := s.store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
 		if shardMap.Move != nil || shardMap.LastLayoutID != state.Map.LastLayoutID || shardMap.Current.ID != state.Map.Current.ID {
@@ -76,6 +79,30 @@ func (s *Session) DetachServers(ctx context.Context, includesAll bool) ([]string
 	return names, nil
 }
 
+// checkMapIsCurrent refuses to detach shards that another cluster has taken over, which the leader notices only when it starts.
+func (s *Session) checkMapIsCurrent(ctx context.Context, state *shardmap.State) error {
+	const format = "the controllers' map is out of date, because %s; detach the shards in the cluster that has the later map"
+	if state.Map.StaleReason != "" {
+		return fmt.Errorf(format, state.Map.StaleReason)
+	}
+	groups := maps.Clone(state.Groups)
+	maps.DeleteFunc(groups, func(name string, group *shardmap.Group) bool {
+		return group.Attachment == nil || !state.Map.Current.HasShard(name)
+	})
+	// The detachment itself reports a shard that does not answer.
+	headers, _ := readHeaders(ctx, s.openPrimaries(&shardmap.State{Groups: groups}, state.Map.Database))
+	newest, err := s.store.LoadState(ctx) // It follows the reads, so a current map has at least their epochs.
+	if err != nil {
+		return err
+	}
+	for shard, header := range headers {
+		if header.Epoch-1 > newest.Map.Epoch { // A tentative copy is one epoch ahead.
+			return fmt.Errorf(format, fmt.Sprintf("shard %s has seen epoch %d, and the map has epoch %d", shard, header.Epoch, newest.Map.Epoch))
+		}
+	}
+	return nil
+}
+
 // detachShards restores the databases of shards. state precedes the update that has returned shardMap.
 func (s *Session) detachShards(ctx context.Context, state *shardmap.State, shardMap *shardmap.Map, shards []string) error {
 	// A shard's schema has the decisions that the others' prepared transactions need.
@@ -105,16 +132,6 @@ func (s *Session) checkSavedDuplicates(ctx context.Context, state *shardmap.Stat
 		}
 		return err
 	})
-}
-
-// usesExistingFunction reports whether layout places rows by the application's own key function.
-func usesExistingFunction(layout *shardmap.Layout) bool {
-	for _, key := range layout.TableKeys {
-		if len(key.Columns) > 0 && key.Columns[0].Function != nil {
-			return true
-		}
-	}
-	return false
 }
 
 func detachShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/change"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
 // termNamePrefix and the term form the application_name of the workers of an attached shard.
@@ -58,7 +59,7 @@ func (a *shardAccess) close() {
 }
 
 func (a *shardAccess) buildTCPConfig(address string) *pgx.ConnConfig {
-	config := a.mover.Connector.WithLogin(a.group.GetLogin()).BuildConfig(address, a.shardMap.Database)
+	config := shardconn.BuildGroupConnector(a.mover.Connector, a.shardMap, a.group).BuildConfig(address, a.shardMap.Database)
 	if a.group.Attachment != nil {
 		config.RuntimeParams["application_name"] = termNamePrefix + strconv.FormatInt(a.term, 10)
 	}

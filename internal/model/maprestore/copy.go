@@ -78,7 +78,9 @@ func (c *Copy) GetVersion() int64 {
 
 // IsEquivalent reports whether a restore from other, which may be nil, is as good as one from c.
 func (c *Copy) IsEquivalent(other *Copy) bool {
-	hasSameServers := func(a, b GroupCopy) bool { return a.Timeline == b.Timeline && slices.Equal(a.Addresses, b.Addresses) }
+	hasSameServers := func(a, b GroupCopy) bool {
+		return a.SystemID == b.SystemID && a.Timeline == b.Timeline && slices.Equal(a.Addresses, b.Addresses)
+	}
 	return other != nil && maps.EqualFunc(c.Groups, other.Groups, hasSameServers) &&
 		reflect.DeepEqual(omitVolatileFields(*c.Map), omitVolatileFields(*other.Map))
 }

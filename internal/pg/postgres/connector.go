@@ -71,6 +71,8 @@ type Connector struct {
 	template    *pgx.ConnConfig
 	// login is nil for managed servers.
 	login *auth.Login
+	// validateServer may be nil.
+	validateServer pgconn.ValidateConnectFunc
 }
 
 // NewConnector returns a connector for the servers of the cluster that credentials belongs to.
@@ -120,6 +122,13 @@ func (c *Connector) WithLogin(login *auth.Login) *Connector {
 	return &Connector{credentials: c.credentials, template: c.template, login: login}
 }
 
+// WithValidation returns a connector whose connections fail if validateServer does.
+func (c *Connector) WithValidation(validateServer pgconn.ValidateConnectFunc) *Connector {
+	validating := *c
+	validating.validateServer = validateServer
+	return &validating
+}
+
 // IsAttached reports whether the connector is for attached servers.
 func (c *Connector) IsAttached() bool { return c.login != nil }
 
@@ -130,7 +139,7 @@ func (c *Connector) GetCredentials() *auth.Credentials { return c.credentials }
 func (c *Connector) BuildConfig(address, database string) *pgx.ConnConfig {
 	connConfig := c.template.Copy()
 	connConfig.Host, connConfig.Port = splitAddress(address)
-	connConfig.Database = database
+	connConfig.Database, connConfig.ValidateConnect = database, c.validateServer
 	if c.login != nil {
 		connConfig.User, connConfig.Password, connConfig.TLSConfig = c.login.Name, c.login.Password, c.login.BuildTLSConfig(connConfig.Host)
 		if c.login.SSLMode == auth.SSLModePrefer {

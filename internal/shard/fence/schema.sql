@@ -60,6 +60,9 @@ CREATE TABLE IF NOT EXISTS pgrekey.map_copy (
 );
 INSERT INTO pgrekey.map_copy DEFAULT VALUES ON CONFLICT DO NOTHING;
 
+CREATE OR REPLACE FUNCTION pgrekey.get_shard_name() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+AS 'SELECT shard FROM pgrekey.map_copy';
+
 -- Returns true, or raises unless the shard serves reads of the one range, of the
 -- set of ranges or, if both are null, of all its ranges, and became their owner
 -- no later than router_epoch. STABLE, so that it uses the caller's snapshot.

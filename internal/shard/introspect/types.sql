@@ -7,8 +7,9 @@ type_component (type_oid, component_oid) AS MATERIALIZED (
               WHERE attnum > 0 AND NOT attisdropped AND reltype <> 0
 ), text_format_type (type_oid) AS (
     -- xml_send omits the declaration and a newline. The receive functions of the next three types refuse the empty
-    -- value. No function reads a circle with a negative radius, so the trigger of such columns has to refuse one.
-    SELECT oid FROM pg_type WHERE oid = ANY ('{xml,tsquery,int2vector,oidvector,circle}'::regtype[]) OR typsend = 0 OR typreceive = 0
+    -- value. No function reads a circle with a negative radius, or the output of some jsonpath values, so the trigger
+    -- of such columns has to refuse them.
+    SELECT oid FROM pg_type WHERE oid = ANY ('{xml,tsquery,int2vector,oidvector,circle,jsonpath}'::regtype[]) OR typsend = 0 OR typreceive = 0
     UNION
     SELECT container.type_oid FROM type_component AS container JOIN text_format_type ON component_oid = text_format_type.type_oid
 )

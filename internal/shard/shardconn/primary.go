@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -17,5 +18,21 @@ func ConnectToPrimary(ctx context.Context, connector *postgres.Connector, state 
 	if err != nil {
 		return nil, err
 	}
-	return connector.WithLogin(group.GetLogin()).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
+	return BuildGroupConnector(connector, state.Map, group).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
+}
+
+// BuildGroupConnector returns the connector for the servers of group. It refuses an attached server that has another shard of shardMap.
+func BuildGroupConnector(connector *postgres.Connector, shardMap *shardmap.Map, group *shardmap.Group) *postgres.Connector {
+	if connector = connector.WithLogin(group.GetLogin()); group.Attachment == nil {
+		return connector
+	}
+	return connector.WithValidation(func(ctx context.Context, conn *pgconn.PgConn) error {
+		return shardMap.CheckShardName(group.Name, func(sql string) (string, error) {
+			results, err := conn.Exec(ctx, sql).ReadAll()
+			if err != nil {
+				return "", err
+			}
+			return string(results[0].Rows[0][0]), nil
+		})
+	})
 }

@@ -41,7 +41,7 @@ type Standbys struct {
 func ListStandbys(connector *postgres.Connector, state *shardmap.State, group *shardmap.Group) Standbys {
 	standbys := Standbys{synchronousCount: group.CountSynchronousStandbys()}
 	for _, address := range state.ListServerAddresses(group)[1:] {
-		standbys.configs = append(standbys.configs, connector.WithLogin(group.GetLogin()).BuildConfig(address, state.Map.Database))
+		standbys.configs = append(standbys.configs, BuildGroupConnector(connector, state.Map, group).BuildConfig(address, state.Map.Database))
 	}
 	return standbys
 }

@@ -72,7 +72,8 @@ func (p *Primaries) RunOnAllShards(ctx context.Context, shards []string, run Sha
 
 func (p *Primaries) buildConfig(state *shardmap.State, group *shardmap.Group) *pgx.ConnConfig {
 	shardMap := cmp.Or(state.Map, &shardmap.Map{}) // The initialization of a cluster precedes its map.
-	config := p.Connector.WithLogin(group.GetLogin()).BuildConfig(state.FormatPrimaryAddress(group), cmp.Or(p.Database, shardMap.Database))
+	connector := BuildGroupConnector(p.Connector, state.Map, group)
+	config := connector.BuildConfig(state.FormatPrimaryAddress(group), cmp.Or(p.Database, shardMap.Database))
 	if role := shardMap.FindRole(p.Role); role != nil {
 		config.User, config.Password = role.Name, role.Password
 	}
