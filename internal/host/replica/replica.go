@@ -143,7 +143,21 @@ func (r *replica) reconcileInstance(ctx context.Context, group *shardmap.Group) 
 			return false, err
 		}
 	}
+	if err := r.recordRestore(ctx, group); err != nil {
+		return false, err
+	}
 	return r.executeAction(ctx, group, replicastep.ChooseAction(r.observeInstance(), group))
+}
+
+// recordRestore precedes the start of a data directory, and so the election that would adopt its timeline.
+func (r *replica) recordRestore(ctx context.Context, group *shardmap.Group) error {
+	if r.supervisor.server.postmaster != nil || group.IsRestored || group.TimelineStart.Timeline == 0 {
+		return nil
+	}
+	if timeline := r.files.getDataDirectory().FindLastTimeline(); timeline > group.LastTimeline {
+		return r.self.updateGroup(ctx, failover.RecordRestore(timeline))
+	}
+	return nil
 }
 
 func (r *replica) observeInstance() replicastep.Observation {

@@ -134,3 +134,15 @@ func getPreferredIndex(group *shardmap.Group) int {
 func isPlanned(group *shardmap.Group) bool {
 	return group.Switchover != nil && group.Switchover.Failure == ""
 }
+
+// RecordRestore sets Group.IsRestored if a replica has a timeline that no election has assigned, as a recovery from the WAL archive creates.
+// It applies in any term.
+func RecordRestore(timeline uint32) Step {
+	return func(group *shardmap.Group) error {
+		if group.IsRestored || group.TimelineStart.Timeline == 0 || timeline <= group.LastTimeline {
+			return ErrObsolete
+		}
+		group.IsRestored = true
+		return nil
+	}
+}

@@ -52,3 +52,13 @@ func TestReplacement_OfAGroupWithoutDataIsImmediate(t *testing.T) {
 	require.Equal(t, "d", group.GetPrimary().Host)
 	require.ErrorIs(t, failover.PublishFirstPrimary(1, 1, 300)(group), failover.ErrObsolete)
 }
+
+func TestRecordRestore_RequiresAnUnassignedTimeline(t *testing.T) {
+	t.Parallel()
+	group := newServingGroup()
+	group.LastTimeline = 3
+	require.ErrorIs(t, failover.RecordRestore(3)(group), failover.ErrObsolete)
+	require.False(t, group.IsRestored)
+	require.NoError(t, failover.RecordRestore(4)(group))
+	require.True(t, group.IsRestored)
+}

@@ -72,6 +72,9 @@ func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shard
 			return result.ranges
 		}
 	}
+	if hasRestoredIndexShard(r.client.shards.router.View.GetState(), layout, hashes) {
+		return nil
+	}
 	if r.err == nil {
 		r.err = r.client.storeLookupEntries() // The transaction must find its own rows.
 	}
@@ -93,6 +96,14 @@ func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shard
 		r.err = err
 	}
 	return ranges
+}
+
+// hasRestoredIndexShard reports whether the entries of one of hashes can be incomplete.
+func hasRestoredIndexShard(state *shardmap.State, layout *shardmap.Layout, hashes []int64) bool {
+	return slices.ContainsFunc(hashes, func(hash int64) bool {
+		group := state.Groups[lookupindex.FindIndexShard(layout, hash)]
+		return group != nil && group.IsRestored
+	})
 }
 
 // areIndexShardsOwners reports whether each index shard of hashes owns a range.

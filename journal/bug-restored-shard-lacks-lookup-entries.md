@@ -1,0 +1,18 @@
+# A restored shard lacked the lookup entries of other shards' rows
+
+Found by an independent tester (a model).
+
+**How it showed.** One shard was restored without its last WAL segment. Reads by a lookup column then missed half of an intact shard's rows, also new ones.
+
+**Cause.** The restored shard had lost entries, for which the intact shard still had receipts.
+
+**Fix.** A recovery from the archive creates a timeline that no election has assigned. An agent that finds one sets `IsRestored` in the group before it starts the server.
+Routers send a statement whose lookup would read that shard to every shard.
+
+**Rejected.** Rebuilding the entries: it needs a scan of every shard, and the same fan-out meanwhile. A move does that scan.
+
+**Limits.** If the archive lacks the history file of the last assigned timeline, the recovery reuses an assigned number and is not detected. Neither is a restore under an earlier release.
+
+**Cost.** Those lookups run on every shard until the next move, also after a restore that lost nothing. Not measured.
+
+**Tests:** `restored-shard-hides-rows-of-intact-shard`, `TestRecordRestore_RequiresAnUnassignedTimeline`.
