@@ -17,7 +17,7 @@ It then skips the writes of rules too, deletes consecutive rows in one statement
 A definer function would let a copy store rows on which the client has no privilege, as after a cascade. It was rejected, because any function of the client
 can send the `INFO` message of a report, and would so write every reference table. Such a write is refused with `0A000` instead of `42501` or `XX001`.
 
-**Not fixed:** `FOR UPDATE` without `OF` in a join still locks the reference rows on one shard only. Refusing it would break queries that only mean the sharded rows.
+`FOR UPDATE` without `OF` in a join has [its own fix](bug-join-locked-one-reference-copy.md).
 
 **Cost.** Each copy takes one more statement for the authorization. If the table has triggers, rules or foreign keys to other reference tables, the connection also loses its cached plans. Not measured.
 

@@ -19,7 +19,7 @@
       is_intermittent: true
 - title: "Locks that two clients can hold"
   failures:
-    - script: limits/join-locks-reference-row-on-one-shard
+    - script: limits/repeatable-read-join-locks-reference-row-on-one-shard
       verdict: "expected SQLSTATE 55P03 for the second lock,"
 - title: "A locking join with `LIMIT`"
   failures:
@@ -40,10 +40,6 @@
       verdict: "expected count of transaction IDs 1,"
     - script: limits/computed-now-is-time-of-each-shard
       verdict: "expected count of times 1,"
-- title: "A join along a deferred foreign key"
-  failures:
-    - script: limits/join-misses-row-under-deferred-foreign-key
-      verdict: "expected count of the join 1,"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts

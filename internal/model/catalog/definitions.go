@@ -8,6 +8,8 @@ type Definitions struct {
 	// ForeignKeyActions omits NO ACTION and RESTRICT.
 	ForeignKeyActions []ForeignKeyAction `json:"foreign_key_actions"`
 	Overrides         []Override         `json:"overrides"`
+	// DeferrableForeignKeys has the names of those constraints, by Table.FormatName.
+	DeferrableForeignKeys map[string][]string `json:"deferrable_foreign_keys"`
 	// CompositeFields has the fields of each composite type, by its Column.TypeName.
 	CompositeFields map[string][]string `json:"composite_fields"`
 	// TimeDomains has the unqualified names of the domains over date and time types.

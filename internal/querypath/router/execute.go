@@ -63,6 +63,9 @@ func (x *executor) routeExecution(e *execution) error {
 	if err != nil {
 		return err
 	}
+	if x.transaction.HasEarlierWrite {
+		plan = plan.WithEarlierWrite()
+	}
 	if e.keys.needsProposedSearch {
 		if err := x.redirectProposedRows(e, plan, request); err != nil {
 			return err
@@ -119,6 +122,9 @@ func (p *participant) holdsLock(target *sqlroute.Target) bool {
 func (x *executor) finishRouting(e *execution) error {
 	if e.route.WritesReferenceTable {
 		return admitReferenceWrite(e)
+	}
+	if e.needsReferenceLocks(x.transaction) {
+		return errNeedsReferenceLocks
 	}
 	if canDisableSynchronousCommit(e.portal.statement.plan.GetEffects()) {
 		e.deferCommit() // A commit at Sync would run deferred triggers after postgres.CommitGuard.

@@ -35,8 +35,11 @@ func (g *gatherer) runStatement(refusal error) (err error) {
 	defer g.memory.Release()
 	e, st := g.execution, g.execution.portal.statement
 	for isDivided := false; !isDivided; {
-		shardMap := e.shardMap
-		if g.gather, err = st.plan.NewGather(shardMap, st.parameterCount); err != nil {
+		shardMap, newGather := e.shardMap, st.plan.NewGather
+		if g.transaction.HasEarlierWrite {
+			newGather = st.plan.NewGatherAfterWrite
+		}
+		if g.gather, err = newGather(shardMap, st.parameterCount); err != nil {
 			return err
 		} else if g.gather == nil {
 			return refusal

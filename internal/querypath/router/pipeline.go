@@ -56,7 +56,11 @@ func (x *executor) executeOnShards(e *execution) (err error) {
 	if sqlroute.AllowsGather(err) && !e.isStreamed {
 		return x.divideStatement(e, err)
 	}
-	err = x.executeAsSteps(e, err)
+	if errors.Is(err, errNeedsReferenceLocks) {
+		err = (&referenceLocker{executor: x, execution: e}).runStatement()
+	} else {
+		err = x.executeAsSteps(e, err)
+	}
 	if serverError, isFound := errors.AsType[*pgwire.Error](err); isFound && serverError.Position != 0 {
 		return x.preparer.correctPosition(e.portal.statement, serverError)
 	}

@@ -89,11 +89,10 @@ func (s *session) sendPrefetchedReply(executed *portal, rowLimit int) error {
 	}
 	suspension := pgwire.AppendMessage(nil, pgwire.TypePortalSuspended)
 	s.client.output = append(s.client.output, bytes.TrimSuffix(reply, suspension)...)
-	isCursor := executed.cursor != nil
-	if err := s.executePortal(executed, max(0, rowLimit-1), false); err != nil || !isCursor {
+	if err := s.executePortal(executed, max(0, rowLimit-1), false); err != nil {
 		return err
 	}
-	if preceding, tag := cutCommandTag(s.client.output); tag != nil { // The shard has counted the rows of the second fetch.
+	if preceding, tag := cutCommandTag(s.client.output); tag != nil { // It counts the rows of the second fetch.
 		rowCount := parseRowCount(tag) + 1
 		s.client.output = preceding
 		s.client.sendCommandTag(formatCommandTag(selectCommandTag, rowCount))

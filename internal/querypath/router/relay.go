@@ -132,6 +132,10 @@ func (r *replyRelay) sendBufferedRows(suspended *portal, rowLimit int) {
 		}
 		var message pgwire.Message
 		message, suspended.bufferedReply = pgwire.SplitMessage(suspended.bufferedReply)
+		if message.GetType() == pgwire.TypeCommandComplete && bytes.HasPrefix(message.GetBody(), []byte(selectCommandTag)) {
+			r.client.sendCommandTag(formatCommandTag(selectCommandTag, rowCount)) // As in PostgreSQL, it counts the rows of this fetch.
+			continue
+		}
 		r.client.output = append(r.client.output, message...)
 		if message.GetType() == pgwire.TypeDataRow {
 			rowCount++

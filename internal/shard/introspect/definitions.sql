@@ -137,6 +137,11 @@ SELECT json_build_object(
         JOIN application_relation AS child ON child.oid = conrelid,
         LATERAL (VALUES ('UPDATE', confupdtype), ('DELETE', confdeltype)) AS actions (cause, action)
         WHERE action IN ('c', 'n', 'd')),
+    'deferrable_foreign_keys', (
+        SELECT json_object_agg(formatted_name, names) FROM (
+            SELECT formatted_name, array_agg(conname ORDER BY conname) AS names
+            FROM pg_constraint JOIN application_relation AS child ON child.oid = conrelid
+            WHERE contype = 'f' AND condeferrable GROUP BY formatted_name) AS by_table),
     'overrides', (
         WITH key_type AS (
             SELECT oid, typname FROM pg_type

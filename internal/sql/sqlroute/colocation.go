@@ -19,17 +19,20 @@ type locator struct {
 	uniqueKey *catalog.UniqueIndex
 	// columns corresponds to uniqueKey.Columns.
 	columns []string
+	// isDeferrable is true for a part of a deferrable foreign key. While a transaction violates that key, the part can identify a row
+	// with another shard key. A whole key then identifies no row.
+	isDeferrable bool
 }
 
 // listLocators returns the locators of each sharded table.
-func listLocators(tables []catalog.Table) map[*catalog.Table][]locator {
+func listLocators(tables []catalog.Table, deferrableForeignKeys map[string][]string) map[*catalog.Table][]locator {
 	locators, uniqueKeys := map[*catalog.Table][]locator{}, map[string][]locator{}
 	for tableIndex := range tables {
 		table := &tables[tableIndex]
 		for index, key := range table.UniqueIndexes {
 			isTotal := len(key.Columns) == len(key.Expressions) && key.Predicate == "" && key.Operators == nil
 			if isTotal && !key.IsExclusion && !key.IsDeferrable && !key.IsUnchecked && !table.IsReference {
-				locators[table] = append(locators[table], locator{&table.UniqueIndexes[index], key.Columns})
+				locators[table] = append(locators[table], locator{&table.UniqueIndexes[index], key.Columns, false})
 			}
 		}
 		uniqueKeys[table.FormatName()] = locators[table]
@@ -39,7 +42,8 @@ func listLocators(tables []catalog.Table) map[*catalog.Table][]locator {
 		for _, foreignKey := range table.ForeignKeys {
 			for _, referenced := range uniqueKeys[foreignKey.ReferencedTable] {
 				if columns := listReferencingColumns(table, foreignKey, referenced.columns); columns != nil && !foreignKey.IsUnvalidated {
-					locators[table] = append(locators[table], locator{referenced.uniqueKey, columns})
+					isDeferrable := len(columns) < len(foreignKey.Columns) && slices.Contains(deferrableForeignKeys[table.FormatName()], foreignKey.Name)
+					locators[table] = append(locators[table], locator{referenced.uniqueKey, columns, isDeferrable})
 				}
 			}
 		}

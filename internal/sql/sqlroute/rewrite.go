@@ -35,6 +35,8 @@ type variant struct {
 	// omitsReferenceRows empties the fragments with referenceAlias.
 	omitsReferenceRows bool
 	selection          selectionStep
+	// returnsReferenceKeys is the variant of Plan.FormatReferenceKeys.
+	returnsReferenceKeys bool
 }
 
 type rewrittenText struct {
@@ -157,6 +159,9 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	}
 	if isSelection {
 		a.rewriteForSelection(statement, top.scope, merge, selected.selection, firstFenceParameter)
+	}
+	if selected.returnsReferenceKeys {
+		a.appendReferenceKeys(statement.GetSelectStmt(), top.scope, firstFenceParameter)
 	}
 	if selected.isMerged {
 		a.rewriteForMerge(statement.GetSelectStmt(), merge)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -66,6 +67,8 @@ type schema struct {
 	referencingColumns  map[tableColumn][]tableColumn
 	locators            map[*catalog.Table][]locator
 	domainTimeDefaults  map[string]string
+	// getSchemaAfterWrite returns the same schema without its deferrable locators.
+	getSchemaAfterWrite func() *schema
 	overrides           []catalog.Override
 	typeCode            []typeCode
 	effects             effectIndex
@@ -95,7 +98,8 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 	}
 	s.overrides, s.compositeFields = definitions.Overrides, definitions.CompositeFields
 	s.domainTimeDefaults = definitions.DomainTimeDefaults
-	s.locators = listLocators(tables)
+	s.locators = listLocators(tables, definitions.DeferrableForeignKeys)
+	s.getSchemaAfterWrite = sync.OnceValue(func() *schema { return newSchemaAfterWrite(tables, definitions) })
 	s.addFunctions(definitions.Functions)
 	s.addImplicitCode(definitions)
 	s.addUnlistedKeys()

@@ -55,6 +55,8 @@ type State[P Participant] struct {
 	SnapshotMap *shardmap.Map
 	// HasQueried is true once PostgreSQL would have taken a snapshot.
 	HasQueried bool
+	// HasEarlierWrite is true if a statement before the running one can have changed rows. hasWrite includes the running one.
+	HasEarlierWrite, hasWrite bool
 	// settingShards has, for each setting that stored code has set, the shard, or "" if there are several.
 	settingShards map[string]string
 }
@@ -93,6 +95,7 @@ func (tx *State[P]) IsSingleStatement(isLast bool) bool { return isLast && tx.Is
 // RecordStatement precedes each statement of the client.
 func (tx *State[P]) RecordStatement(plan *sqlroute.Plan) {
 	tx.HasQueried = tx.HasQueried || plan.Kind.IsRouted() || plan.Copy != nil || plan.Kind == sqlroute.KindAdvisoryCall
+	tx.HasEarlierWrite, tx.hasWrite = tx.hasWrite, tx.hasWrite || plan.Kind == sqlroute.KindWrite || plan.Kind == sqlroute.KindCopyIn
 }
 
 var kindsAllowedAfterFailure = []sqlroute.Kind{sqlroute.KindCommit, sqlroute.KindRollback, sqlroute.KindRollbackTo, sqlroute.KindEmpty}
