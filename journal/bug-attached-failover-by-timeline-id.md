@@ -13,7 +13,10 @@ The first version tested the primary at every probe. A second tester (a model) s
 The leader now remembers that the primary has committed since the promotion.
 
 A drill still took over a shard without a synchronous standby (`drill-standby-takes-over-asynchronous-shard`). With `allow_asynchronous_failover`, a local commit now counts as the primary's commit,
-and `cluster attach` refuses a list with two such primaries. So a failover of such a shard must stop the old primary first; otherwise the leader logs that `cluster attach` is needed.
+so a failover of such a shard must stop the old primary first; otherwise the leader logs that `cluster attach` is needed.
+
+A third tester (a model) showed two more takeovers. A new leader that found the primary restarting knew nothing of the drill (`drill-standby-takes-over-after-controller-restart`), so the group now records it.
+And a restore of the map chose the highest timeline (`attach-restores-map-onto-drill-standby`). Every `cluster attach` now refuses a list in which a primary on a lower timeline has the standbys that its commits need.
 
 **Not fixed:** a drill takes over a shard whose primary cannot commit when a leader first sees the drill. That is how a failover looks.
 

@@ -198,9 +198,9 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 		case other.SystemID != primary.SystemID, other.Timeline == primary.Timeline && !other.StartTime.Equal(primary.StartTime):
 			i.addProblem(group.Name, fmt.Sprintf("server %s is not a standby of primary %s", address, addresses[group.PrimaryIndex]),
 				"list only one shard's servers in each DSN")
-		case other.Timeline != 0 && other.Timeline < primary.Timeline && other.countSynchronousStandbys()+primary.countSynchronousStandbys() == 0:
-			i.addProblem(group.Name, fmt.Sprintf("servers %s and %s are both primaries without synchronous standbys",
-				address, addresses[group.PrimaryIndex]), "stop or omit the one that must not get the writes")
+		case other.Timeline != 0 && other.Timeline < primary.Timeline && other.ConnectedStandbyCount >= other.countSynchronousStandbys():
+			i.addProblem(group.Name, fmt.Sprintf("server %s was promoted beside primary %s, which can still commit",
+				addresses[group.PrimaryIndex], address), "stop or omit the one that must not get the writes")
 		case other.WALLevel != "logical":
 			i.addProblem(group.Name, fmt.Sprintf("wal_level is %s on %s, so changes cannot be decoded there", other.WALLevel, address),
 				"set wal_level = logical and restart the server")

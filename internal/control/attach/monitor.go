@@ -104,11 +104,16 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	defer cancelRead()
 	result, err := readProbe(readCtx, conn)
 	seen := m.View.GetState().Groups[s.shard]
-	if err != nil || seen == nil || !m.mustRecord(ctx, seen, s.address, &result, forkedTimeline) {
+	if err != nil || seen == nil {
 		return err
 	}
+	*forkedTimeline = cmp.Or(*forkedTimeline, seen.Attachment.ForkedTimelines[s.address])
+	if !m.mustRecord(ctx, seen, s.address, &result, forkedTimeline) {
+		return m.storeForkedTimeline(ctx, seen, s.address, *forkedTimeline)
+	}
 	group, err := m.Store.UpdateGroup(ctx, s.shard, func(group *shardmap.Group) error {
-		if group.Term != seen.Term || !slices.Contains(group.Attachment.Addresses, s.address) {
+		if group.Term != seen.Term || !slices.Contains(group.Attachment.Addresses, s.address) ||
+			group.Attachment.ForkedTimelines[s.address] != seen.Attachment.ForkedTimelines[s.address] {
 			return errUnchanged
 		}
 		attachment := group.Attachment
@@ -123,14 +128,34 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	return err
 }
 
+// storeForkedTimeline lets the next leader know of a drill, even if the primary is then down. A timeline of 0 ends the drill.
+func (m *Monitor) storeForkedTimeline(ctx context.Context, seen *shardmap.Group, address string, timeline uint32) error {
+	if timeline == seen.Attachment.ForkedTimelines[address] {
+		return nil
+	}
+	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
+		if group.Term != seen.Term {
+			return errUnchanged
+		}
+		timelines := map[string]uint32{}
+		maps.Copy(timelines, group.Attachment.ForkedTimelines)
+		if timelines[address] = timeline; timeline == 0 {
+			delete(timelines, address)
+		}
+		group.Attachment.ForkedTimelines = timelines
+		return nil
+	})
+	return err
+}
+
 // mustRecord reports whether the server at address has replaced the primary of group, or is that primary with another quorum.
 // forkedTimeline is 0, or the server's timeline if the primary has committed since the server's promotion. It then lacks commits for good.
 func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address string, result *probe, forkedTimeline *uint32) bool {
-	if result.Timeline != *forkedTimeline {
-		*forkedTimeline = 0
-	}
 	attachment, database := group.Attachment, m.View.GetState().Settings.Database
 	index := slices.Index(attachment.Addresses, address)
+	if result.Timeline != *forkedTimeline || index == group.PrimaryIndex {
+		*forkedTimeline = 0
+	}
 	canCommit := func(serverIndex int) bool {
 		minStandbyCount := 1
 		if serverIndex == group.PrimaryIndex && attachment.AllowsAsynchronousFailover {

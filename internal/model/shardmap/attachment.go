@@ -18,6 +18,9 @@ type Attachment struct {
 	SystemID string `json:"system_id"`
 	// Timeline is that of the primary. Only a server on a higher timeline replaces it.
 	Timeline uint32 `json:"timeline"`
+	// ForkedTimelines has, by address, the timeline of each server that was promoted beside a primary that kept committing.
+	// It lacks commits while it is on that timeline. Only the leader reads the field, so a change does not increase Group.Term.
+	ForkedTimelines map[string]uint32 `json:"forked_timelines,omitempty"`
 	// SynchronousStandbyCount is the number in the primary's synchronous_standby_names.
 	SynchronousStandbyCount int `json:"synchronous_standby_count"`
 	// AgentHost is the Host.Name of the agent that runs the shard's reader and applier.
