@@ -101,7 +101,8 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	p.beginBatch()
 	p.queueCommand(disableTimeoutSQL)
 	p.commitsWrite, p.seesLaterCommits = true, true
-	if p.hasDeferredCommitSetting { // The guard restores the setting.
+	runsTriggers := p.hasDeferredCommitSetting || p.hasDeferredMarker
+	if runsTriggers { // The guard restores the setting, and a returned row must fail the transaction before it commits.
 		p.statementStep = p.stepCount
 		p.queueSingleUseCommand(p.shards.transaction.formatDeferredTriggerRun())
 	}
@@ -109,7 +110,7 @@ func (p *participant) commitTransaction(client *clientConn) error {
 		p.queueCommand(twophase.SendOwnNotificationsSQL)
 	}
 	p.queueCommand(postgres.CommitGuard)
-	if !p.hasDeferredCommitSetting {
+	if !runsTriggers {
 		p.statementStep = p.stepCount
 	}
 	p.queueCommand("COMMIT")

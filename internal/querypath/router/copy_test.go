@@ -118,3 +118,24 @@ func TestRun_CopyFromReportsErrorBeforeEnd(t *testing.T) {
 		require.Equal(t, []int{0}, queryColumn[int](t, conn, "SELECT count(*) FROM items"))
 	}
 }
+
+func TestRun_EmptyCopyFiresStatementTriggers(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE DOMAIN amount AS integer NOT NULL;
+		CREATE TABLE entries (id serial, customer_id bigint, tenant_id bigint, amount amount);
+		CREATE TABLE plans (id integer PRIMARY KEY);
+		CREATE FUNCTION check_window() RETURNS trigger LANGUAGE plpgsql AS
+			$$ BEGIN IF current_setting('application_name') = 'late' THEN RAISE 'closed'; END IF; RETURN NULL; END $$;
+		CREATE TRIGGER check_window BEFORE INSERT ON entries EXECUTE FUNCTION check_window();
+		CREATE TRIGGER check_window AFTER INSERT ON plans EXECUTE FUNCTION check_window()`, "plans")
+	conn := c.openConnection()
+	for _, target := range []string{"entries", "entries (amount)", "plans"} {
+		executeSQL(t, conn, "SET application_name = early")
+		tag, err := conn.PgConn().CopyFrom(t.Context(), strings.NewReader(""), "COPY "+target+" FROM STDIN")
+		require.NoError(t, err, target)
+		require.Equal(t, "COPY 0", tag.String())
+		executeSQL(t, conn, "SET application_name = late")
+		_, err = conn.PgConn().CopyFrom(t.Context(), strings.NewReader(""), "COPY "+target+" FROM STDIN")
+		requireCode(t, "P0001", err)
+	}
+}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -34,12 +35,17 @@ func (r *copyRunner) receiveCopyRows(operation *copyOperation, isLast bool) erro
 	}
 	batches, stopReading := r.startCopyReader(operation)
 	defer stopReading()
+	hasStoredBatch := false
 	for batch := range batches {
-		if batch.err != nil || len(batch.arguments.Values) == 0 {
+		switch {
+		case batch.err != nil:
 			return batch.err
-		}
-		if operation.rowCount > 0 {
-			if err := insert.plan.CheckDivisible(sqlroute.Division{HasRowsInSeveralParts: true}); err != nil {
+		case len(batch.arguments.Values) == 0 && hasStoredBatch:
+			return nil
+		case len(batch.arguments.Values) == 0:
+			return r.fireStatementTriggers(operation, isLast)
+		case hasStoredBatch:
+			if err := cmp.Or(insert.plan.CheckDivisible(sqlroute.Division{HasRowsInSeveralParts: true}), operation.CheckBatches()); err != nil {
 				return err
 			}
 		}
@@ -52,8 +58,21 @@ func (r *copyRunner) receiveCopyRows(operation *copyOperation, isLast bool) erro
 		if err := r.storeBatch(&execution{portal: bound, copy: operation, isLast: isLast && batch.isEnd}); err != nil {
 			return operation.explainBatchError(batch, err)
 		}
+		hasStoredBatch = true
 	}
 	return nil
+}
+
+// fireStatementTriggers completes a COPY without rows.
+func (r *copyRunner) fireStatementTriggers(operation *copyOperation, isLast bool) error {
+	if operation.EmptyInsertSQL == "" {
+		return nil
+	}
+	insert, err := r.preparer.createSimpleStatement(operation.EmptyInsertSQL)
+	if err != nil {
+		return err
+	}
+	return r.executeForCopy(&execution{portal: &portal{statement: insert}, copy: &copyOperation{Copy: &sqlroute.Copy{}}, isLast: isLast})
 }
 
 // explainBatchError replaces the violation of a foreign key whose row can be in a later batch.

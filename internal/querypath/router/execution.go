@@ -71,7 +71,8 @@ func (e *execution) deferCommit() { e.isLast = false }
 
 // selectMode sets the fields that follow from the transaction and the route of the attempt.
 func (e *execution) selectMode(tx *transaction) (err error) {
-	if canCatchSignal(e.portal.statement.plan) {
+	// The commit checks the deferred triggers' writes for returned rows.
+	if plan := e.portal.statement.plan; canCatchSignal(plan) || plan.CanQueueDeferredWrite() {
 		e.deferCommit()
 	}
 	e.isBuffered = e.isStep || e.isPrefetch

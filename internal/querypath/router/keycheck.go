@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -155,7 +156,7 @@ func (c *keyCheck) resolveDuplicates(plan *sqlroute.Plan, duplicates []duplicate
 	case len(duplicates) == 0:
 		return nil
 	case c.addRedirects(arbitrated):
-		return errRedirected
+		return cmp.Or[error](checkRedirects(plan, arbitrated), errRedirected)
 	case arbitrated != nil:
 		return arbitrated[0].newRefusal("ON CONFLICT").AddHint("Give the key as a constant or a parameter in a plain VALUES list.")
 	case handled != nil:
@@ -163,6 +164,18 @@ func (c *keyCheck) resolveDuplicates(plan *sqlroute.Plan, duplicates []duplicate
 			AddHint("Add the columns of the shard key to the index.")
 	}
 	return duplicates[0].newViolation()
+}
+
+// checkRedirects refuses to send the rows of duplicates to other shards if their triggers need the shard of their own key.
+func checkRedirects(plan *sqlroute.Plan, duplicates []duplicateKey) error {
+	if len(duplicates) == 0 {
+		return nil
+	}
+	if name := plan.FindRedirectObstacle(duplicates[0].reports.table); name != "" {
+		return duplicates[0].newRefusal("ON CONFLICT").
+			AddHint("Trigger " + name + " uses the rows of the proposed row's shard. Propose the shard key of the stored row, or use UPDATE.")
+	}
+	return nil
 }
 
 // addRedirects reports whether any of duplicates needs a new redirect.

@@ -11,7 +11,7 @@ import (
 // queueOverrides precedes the statement of e, and reports whether queueOverridesEnd must follow it.
 func queueOverrides(e *execution, p *participant) (isEnabled bool) {
 	effects := e.portal.statement.plan.GetEffects()
-	sharesTime, mode := e.timeSource == txn.TimeShared && effects.HasOverridableTime, selectNotifyMode(e, p, effects)
+	sharesTime, mode := e.timeSource == txn.TimeShared && e.getTimeEffects().HasOverridableTime, selectNotifyMode(e, p, effects)
 	if isEnabled = sharesTime || mode != fencesql.NotifyDirectly; isEnabled {
 		p.queueCommand(fencesql.FormatEnableOverrides(sharesTime, mode))
 	}

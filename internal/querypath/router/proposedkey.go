@@ -50,11 +50,15 @@ func (x *executor) redirectProposedRows(e *execution, plan *sqlroute.Plan, reque
 			keyReport{operation: "INSERT", keyJSON: string(keyJSON), hash: hash})
 	}
 	duplicates, err := search.findDuplicates(allReports)
-	if err == nil {
-		e.keys.addRedirects(duplicates)
-		e.keys.needsProposedSearch = false
+	if err != nil {
+		return err
 	}
-	return err
+	e.keys.addRedirects(duplicates)
+	e.keys.needsProposedSearch = false
+	// A conflicting row on the only target of the statement moves no row.
+	return checkRedirects(plan, slices.DeleteFunc(duplicates, func(duplicate duplicateKey) bool {
+		return len(e.route.Targets) == 1 && e.route.Targets[0].Shard == duplicate.holder.Shard
+	}))
 }
 
 // appendKeyReport adds key to the element of allReports for the index called name.

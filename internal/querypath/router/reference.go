@@ -25,6 +25,9 @@ func admitReferenceWrite(e *execution) error {
 }
 
 func hasSameOwners(earlier, later *shardmap.Move) bool {
+	if !earlier.IsFencedByRange() {
+		return !later.IsFencedByRange() || !later.HasMovedRanges()
+	}
 	return later.IsFencedByRange() && earlier.HasSameOwners(later)
 }
 
@@ -62,19 +65,26 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 	if computeRoute(step.shardMap, e.route); len(e.route.Targets) == 0 {
 		return nil
 	}
+	plan := e.portal.statement.plan
+	outcome := sqlroute.ReferenceOutcome{ShardMap: step.shardMap, RowCount: step.countWrittenRows(), ChangeCount: len(changes)}
+	if err := plan.ReferenceWrite.CheckCopies(outcome); err != nil {
+		return err
+	}
 	if err := step.participants[0].runCommands(fence.FormatReferenceWriteEnd(len(changes))); err != nil || len(changes) == 0 {
 		return err
 	}
-	effects := e.portal.statement.plan.GetEffects()
+	effects := plan.GetEffects()
 	bound := bindInternalCall(fencesql.ApplyReferenceChanges, "["+strings.Join(changes, ",")+"]", strconv.FormatBool(effects.HasShardedReferenceCode))
 	copies := &execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute, holdsReferenceLock: true, rowMove: &rowMoveStep{}}}
-	copies.repeatsNotifications = effects.HasOverridableNotify
+	copies.repeatsNotifications, copies.timeEffects = effects.HasOverridableNotify, &plan.ReferenceWrite.TimeEffects
 	_, err = w.steps.runStep(copies)
 	omitContext(err)
-	if err == nil && step.conflicts.hasParkedRows && !hasSameOwners(step.shardMap.Move, copies.shardMap.Move) {
+	// A shard that was a follower in its step has left the actions and the triggers to the owner, which can have been a follower too.
+	skipsFollowerRows := step.conflicts.hasParkedRows || copies.conflicts.hasParkedRows || effects.HasShardedReferenceCode
+	if err == nil && skipsFollowerRows && !hasSameOwners(step.shardMap.Move, copies.shardMap.Move) {
 		return newRetryableError("a cutover changed the owner of rows that refer to the reference table while the statement ran")
 	}
-	if pgwire.GetCode(err) == codeForeignKeyViolation && e.portal.statement.plan.CommandTag == "INSERT" {
+	if pgwire.GetCode(err) == codeForeignKeyViolation && plan.CommandTag == "INSERT" {
 		return pgwire.NewError(codeNotSupported, "the copies of a reference table store its rows one at a time, "+
 			"so a row cannot refer to a later one: %v", err).
 			AddHint("Put referenced rows first, or defer the constraint.")

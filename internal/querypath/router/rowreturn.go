@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +31,45 @@ var errRowReturned = &transientError{cause: errors.New("a referenced row can hav
 const rowReturnRetention = time.Hour
 
 // rowReturnHistory has the time of the last returned row that a router has seen. The zero value has none.
-type rowReturnHistory struct{ expiryTime atomic.Pointer[time.Time] }
+type rowReturnHistory struct {
+	expiryTime atomic.Pointer[time.Time]
+	mutex      sync.Mutex
+	// observations is by shard.
+	observations map[string]returnObservation
+}
+
+// returnObservation is a result of fence.CountRowReturns, with the time at which the router first got it.
+type returnObservation struct {
+	count string
+	time  time.Time
+}
+
+// hasReturnSince reports whether a row can have returned to shard after startTime. The answer is exact once the router has
+// seen the latest count, so the retry of a transaction gets false unless another row returns.
+func (h *rowReturnHistory) hasReturnSince(shards *shardConnector, shard string, startTime time.Time) bool {
+	count, err := readRowReturnCount(shards, shard)
+	if err != nil {
+		return true
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.observations == nil {
+		h.observations = map[string]returnObservation{}
+	}
+	if count != h.observations[shard].count {
+		h.observations[shard] = returnObservation{count, time.Now()}
+	}
+	return h.observations[shard].time.After(startTime)
+}
+
+func readRowReturnCount(shards *shardConnector, shard string) (string, error) {
+	p, err := shards.acquireOutsideTransaction(shard)
+	if err != nil {
+		return "", err
+	}
+	defer p.releaseConnection()
+	return p.queryText(fence.CountRowReturns)
+}
 
 func (h *rowReturnHistory) recordReturn() {
 	h.expiryTime.Store(new(time.Now().Add(rowReturnRetention)))
@@ -83,12 +122,7 @@ type rowReturnCounts map[string]string
 
 // checkShard returns a transientError unless no row has returned to shard during the attempt, which has been undone.
 func (c *rowReturnCounts) checkShard(shards *shardConnector, shard string) error {
-	p, err := shards.acquireOutsideTransaction(shard)
-	if err != nil {
-		return err
-	}
-	defer p.releaseConnection()
-	count, err := p.queryText(fence.CountRowReturns)
+	count, err := readRowReturnCount(shards, shard)
 	if err != nil || count == (*c)[shard] {
 		return err
 	}

@@ -33,6 +33,8 @@ type stepOptions struct {
 	repeatsNotifications bool
 	// holdsReferenceLock is true if every other write to a reference table waits for the step.
 	holdsReferenceLock bool
+	// timeEffects replaces the plan's reads of the time, unless it is nil.
+	timeEffects *sqlroute.Effects
 	// computeRoute replaces the plan's routing, unless it is nil.
 	computeRoute func(*shardmap.Map, *sqlroute.Route)
 }

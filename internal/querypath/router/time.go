@@ -74,6 +74,10 @@ type statementClock struct {
 	routedPlan *sqlroute.Plan
 }
 
+func (e *execution) getTimeEffects() *sqlroute.Effects {
+	return cmp.Or(e.timeEffects, e.portal.statement.plan.GetEffects())
+}
+
 // timeSelector gives each statement the time of its transaction.
 type timeSelector struct {
 	router      *router
@@ -86,7 +90,7 @@ func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 	c := &t.transaction.clock
 	c.forgetUndoneOwner()
 	plan, targets := e.portal.statement.plan, e.route.Targets
-	effects, isAlone := plan.GetEffects(), t.transaction.IsSingleStatement(e.isLast)
+	effects, isAlone := e.getTimeEffects(), t.transaction.IsSingleStatement(e.isLast)
 	e.timeSource = txn.TimeUnused
 	if isAlone && len(targets) == 1 && !c.isDecided() {
 		return nil
@@ -108,6 +112,9 @@ func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 	case txn.TimeShared:
 		if err := c.readValue(t.router); err != nil {
 			return err
+		} else if e.timeEffects != nil { // Only stored code reads the time.
+			e.route.NeedsTimeSetting = true
+			return nil
 		}
 		request := e.portal.buildRequest()
 		request.IsRowList = e.isShardCopy()
@@ -132,7 +139,7 @@ func (t *timeSelector) findShardTimeRead(e *execution) (string, error) {
 			return "a parameter or a value of COPY is the text 'now'", nil
 		}
 	}
-	effects := st.plan.GetEffects()
+	effects := e.getTimeEffects()
 	if len(e.route.Targets) > 1 {
 		return cmp.Or(effects.TransactionTimeRead, effects.StatementTimeRead), nil
 	}
@@ -168,7 +175,7 @@ func (r *router) formatClock(reading time.Duration) []byte {
 
 // queueTime precedes the statement of e on p.
 func (c *transactionClock) queueTime(e *execution, p *participant) {
-	effects := e.portal.statement.plan.GetEffects()
+	effects := e.getTimeEffects()
 	sql := effects.SetTimeSQL
 	if e.timeSource != txn.TimeShared && c.value != nil && sql != "" {
 		p.queueCommand(resetStatementTimeSQL)

@@ -20,6 +20,8 @@ type transaction struct {
 	migration *sessionMigration
 	// hasVisibleConflict is true if a statement has reported fence.CodeVisibleConflict.
 	hasVisibleConflict bool
+	// hasLiveDeferredConflict is true if resolveDeferredConflicts has found a conflict with a row that its owner still has.
+	hasLiveDeferredConflict bool
 	// timeoutDeadline is the value of readClock at which transaction_timeout expires, or zero.
 	timeoutDeadline time.Duration
 	// hasAppliedInitialTimeout is true once timeoutDeadline includes the setting at the start of the transaction.

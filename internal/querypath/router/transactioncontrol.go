@@ -1,6 +1,8 @@
 package router
 
 import (
+	"time"
+
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
@@ -58,7 +60,9 @@ func (tc *transactionControl) commitTransaction() error {
 		if err := tc.coordinator.resolveDeferredConflicts(); err != nil {
 			return err
 		}
+		startTime := time.Now()
 		if err := tc.coordinator.commitPinned(); err != nil {
+			err = tc.coordinator.reviewDeferredForeignKeys(startTime, err)
 			return tc.transaction.reviewCommitFailure(tc.router.View.GetState().Map, err)
 		}
 	}

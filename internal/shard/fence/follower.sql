@@ -182,7 +182,8 @@ BEGIN
                 EXECUTE format('SELECT bool_or(is_owned) FROM (SELECT %s AS is_owned %s LIMIT $2) AS sample',
                                foreign_key.is_owned, foreign_key.referrers) INTO has_live_row USING old_row, max_count;
             END IF;
-            IF has_live_row AND foreign_key.is_deferrable THEN
+            -- Until the commit, the stream can deliver more referring rows. In that last call, a report proves a violation.
+            IF foreign_key.is_deferrable AND (has_live_row OR NOT is_deferred AND foreign_key.action = 'a') THEN
                 PERFORM pgrekey.report_deferred_conflict(relation, operation, old_row);
             END IF;
             CONTINUE WHEN has_live_row IS NOT FALSE; -- It is null without referring rows.

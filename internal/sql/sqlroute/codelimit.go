@@ -36,7 +36,7 @@ func ListCodeLimits(tables []catalog.Table, definitions *catalog.Definitions, ta
 			limits = append(limits, CodeLimit{&code, "passes setting " + names[0] + " from row to row", "set it in the application", false})
 		}
 		for _, trigger := range s.findIndivisibleTriggers(&code) {
-			if len(code.Events) > 0 && !trigger.needsAssignedKey && !trigger.groupsByKey(tableKeys[code.Table]) {
+			if len(code.Events) > 0 && !trigger.needsAssignedKey && trigger.cause != causeUpdatesOnce && !trigger.groupsByKey(tableKeys[code.Table]) {
 				limits = append(limits, CodeLimit{&code, trigger.cause, "handle each row by itself, or group by the new key", false})
 				break
 			}

@@ -31,7 +31,11 @@ type Copy struct {
 	ShardSQL string
 	// NeedsAllRows is true if a foreign key or a trigger relates the rows of one statement to each other.
 	NeedsAllRows bool
+	// EmptyInsertSQL fires the statement triggers for a COPY without rows. It is empty if the table has none.
+	EmptyInsertSQL string
 
+	// batchRefusal is the result of CheckBatches.
+	batchRefusal *Error
 	insertPrefix string
 	// intervalInputs has, by column index, the results of formatIntervalInput that are not empty.
 	intervalInputs map[int]string
@@ -115,7 +119,10 @@ func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *
 	}
 	if columnList := strings.Join(columns, ", "); statement.IsFrom {
 		p.Kind, p.Copy.ColumnCount = KindCopyIn, len(columns)
-		p.Copy.insertPrefix = "INSERT INTO " + table.FormatName() + " (" + columnList + ") OVERRIDING SYSTEM VALUE VALUES "
+		insertSQL := "INSERT INTO " + table.FormatName() + " (" + columnList + ") OVERRIDING SYSTEM VALUE "
+		if p.Copy.insertPrefix = insertSQL + "VALUES "; p.schema.effects.hasInsertStatementTrigger(table) {
+			p.Copy.EmptyInsertSQL = insertSQL + "SELECT " + strings.Join(slices.Repeat([]string{"NULL"}, len(columns)), ", ") + " WHERE false"
+		}
 		p.Copy.intervalInputs = map[int]string{}
 		for _, column := range table.Columns {
 			if input := formatIntervalInput(column.TypeName); input != "" {
@@ -125,6 +132,7 @@ func (p *Plan) analyzeCopyTable(statement *pg.CopyStmt, searchPath SearchPath) *
 		isSelfReference := func(key catalog.ForeignKey) bool { return key.ReferencedTable == table.FormatName() }
 		p.Copy.NeedsAllRows = slices.ContainsFunc(table.ForeignKeys, isSelfReference) ||
 			p.schema.indivisibleTriggers[table.GetRootName()] != nil
+		p.Copy.addRowTriggers(&p.schema.effects, table)
 		if !table.IsReference && p.schema.findRelation(statement.Relation, searchPath).policies == nil {
 			a.planShardCopy(p.Copy, table, columns)
 		}

@@ -25,6 +25,8 @@ type tableEvent struct {
 // firedCode is code that a tableEvent runs, or the action of a foreign key.
 type firedCode struct {
 	effects Effects
+	// code is nil unless the effects are those of an element of catalog.Definitions.ImplicitCode.
+	code *CodeEffects
 	// defaultOf is the column if the code is a default.
 	defaultOf      string
 	writes         []tableEvent
@@ -124,7 +126,7 @@ func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
 	fired.effects.addEffects(code.scanState(), subject)
 	fired.effects.addEffects(Effects{rowMoveObstacle: code.findRowMoveObstacle()}, subject)
 	fired.effects.addEffects(s.scanOverridableEffects(code), subject)
-	fired.runsForEachRow = code.Kind != "rule" && !code.isStatementTrigger()
+	fired.code, fired.runsForEachRow = code, code.Kind != "rule" && !code.isStatementTrigger()
 	fired.effects.hasDeferredWrite = code.IsDeferrable &&
 		(code.UnsafeCause != "" || slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.IsWrite || use.IsInsert }))
 	for _, use := range code.Uses {

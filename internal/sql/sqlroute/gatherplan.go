@@ -217,7 +217,7 @@ func (g *gatherPlanner) isSelfContained(nodes ...*pg.Node) bool {
 // isVolatile also inspects the subqueries of nodes.
 func (a *analyzer) isVolatile(nodes ...*pg.Node) (isFound bool) {
 	walkNodes(func(node *pg.Node) bool {
-		isFound = isFound || node.GetFuncCall() != nil && a.schema.classifyFunction(node.GetFuncCall()) == classVolatile
+		isFound = isFound || a.schema.isVolatileCall(node.GetFuncCall())
 		return !isFound
 	}, nodes...)
 	return isFound

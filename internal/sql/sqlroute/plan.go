@@ -113,6 +113,8 @@ type Plan struct {
 	Settings []Setting
 	// Copy is nil unless the statement is a COPY.
 	Copy *Copy
+	// ReferenceWrite is nil unless the statement writes a reference table.
+	ReferenceWrite *ReferenceWrite
 	// Cursor is nil unless the statement is DECLARE, FETCH or MOVE.
 	Cursor *Cursor
 	// DDL is nil unless Kind is KindDDL.

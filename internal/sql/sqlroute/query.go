@@ -107,7 +107,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	}
 	switch {
 	case a.writesReferenceTable:
-		return p.analyzeReferenceWrite(a)
+		return p.analyzeReferenceWrite(a, statement)
 	case a.locksReferenceTable:
 		return newRefusal("Use FOR SHARE, or update the row.", "a row lock on a reference table would exist on only one shard")
 	case a.writeCount > 0:

@@ -3,6 +3,8 @@ package sqlroute
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
@@ -15,11 +17,11 @@ func (p *Plan) ReadsReferenceCopy() bool {
 }
 
 // analyzeReferenceWrite fills the plan of a statement that writes a reference table.
-func (p *Plan) analyzeReferenceWrite(a *analyzer) *Error {
+func (p *Plan) analyzeReferenceWrite(a *analyzer, statement *pg.Node) *Error {
 	if len(a.relations) > 0 || slices.ContainsFunc(a.insertedRows, func(row *relation) bool { return !row.table.IsReference }) {
 		return newRefusal("Use separate statements, in one transaction.", "a write to a reference table cannot use a sharded table")
 	}
-	p.Kind, p.query.writesReferenceTable = KindWrite, true
+	p.Kind, p.query.writesReferenceTable, p.ReferenceWrite = KindWrite, true, newReferenceWrite(a, statement)
 	return nil
 }
 

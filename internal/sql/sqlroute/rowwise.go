@@ -18,6 +18,10 @@ type rowwiseChecker struct {
 	groupings [][]string
 	// joinsByPrimaryKey is true if a join pairs the versions of each row, provided that no row changes its primary key.
 	joinsByPrimaryKey bool
+	// hasUpdate is true if there is an UPDATE, and hasCumulativeUpdate if a value of its SET list reads a column that the list assigns.
+	hasUpdate, hasCumulativeUpdate bool
+	// hasConstantGenerator is true if a subquery or a function in FROM calls a generator, and does not run for each changed row.
+	hasConstantGenerator bool
 	// aliases is the result of listColumnAliases for the current statement.
 	aliases []string
 }
@@ -52,12 +56,45 @@ func (c *rowwiseChecker) checkStatement(statement *pg.Node, ignoresDuplicates bo
 			!c.usesTransitionTable(insert.OnConflictClause.GetTargetList()...)
 	case *pg.Node_UpdateStmt:
 		update := typed.UpdateStmt
+		c.hasUpdate, c.hasCumulativeUpdate = true, c.hasCumulativeUpdate || isCumulativeUpdate(update)
 		return c.checkWith(update.WithClause) && c.checkSource(update.FromClause, update.WhereClause, true) &&
 			!c.usesTransitionTable(update.TargetList...)
 	case *pg.Node_DeleteStmt:
 		return c.checkWith(typed.DeleteStmt.WithClause) && c.checkSource(typed.DeleteStmt.UsingClause, typed.DeleteStmt.WhereClause, true)
 	}
 	return false
+}
+
+func isCumulativeUpdate(update *pg.UpdateStmt) (isFound bool) {
+	targetName := cmp.Or(update.Relation.Alias.GetAliasname(), update.Relation.Relname)
+	walkNodes(func(node *pg.Node) bool {
+		fields := node.GetColumnRef().GetFields()
+		if len(fields) == 1 || len(fields) > 1 && getString(fields[len(fields)-2]) == targetName {
+			isFound = isFound || slices.ContainsFunc(update.TargetList, func(assignment *pg.Node) bool {
+				return assignment.GetResTarget().Name == getString(fields[len(fields)-1])
+			})
+		}
+		return true
+	}, update.TargetList...)
+	return isFound
+}
+
+// findConstantGenerator sets hasConstantGenerator for a statement that uses a transition table. It follows checkStatement.
+func (c *rowwiseChecker) findConstantGenerator(statement *pg.Node) {
+	walkNodes(func(node *pg.Node) bool {
+		if (node.GetSelectStmt() == nil && node.GetRangeFunction() == nil) || c.usesTransitionTable(node) {
+			return true
+		}
+		var hasGenerator, hasColumn bool
+		walkNodes(func(inner *pg.Node) bool {
+			hasGenerator = hasGenerator || inner.GetFuncCall() != nil && c.schema.isGeneratorCall(inner.GetFuncCall())
+			hasColumn = hasColumn || inner.GetColumnRef() != nil
+			return true
+		}, node)
+		// Without tables of its own, a node with a column is correlated.
+		c.hasConstantGenerator = c.hasConstantGenerator || hasGenerator && (!hasColumn || len(node.GetSelectStmt().GetFromClause()) > 0)
+		return false
+	}, statement)
 }
 
 func (c *rowwiseChecker) checkWith(clause *pg.WithClause) bool {

@@ -16,15 +16,15 @@ import (
 // finds the other triggers. See journal/statement-triggers.md.
 
 const (
-	causeCombinesRows = "combines the rows of its transition table"
-	causeNotifiesOnce = "computes a volatile notification for each statement"
-	causeWritesOnce   = "writes once for each statement"
+	causeCombinesRows  = "combines the rows of its transition table"
+	causeNotifiesOnce  = "computes a volatile notification for each statement"
+	causeWritesOnce    = "writes once for each statement"
+	causeGeneratesOnce = "computes a volatile value once for each statement"
+	causeUpdatesOnce   = "updates a row once for each statement"
 )
 
 // unrepeatableFunctions would make the notifications of a statement trigger differ between shards, so that they are not merged.
-var unrepeatableFunctions = append(
-	strings.Fields(`clock_timestamp timeofday nextval random gen_random_uuid uuid_generate_v4 uuidv4 uuidv7`),
-	backendIdentityFunctions...)
+var unrepeatableFunctions = slices.Concat(generatorFunctions, backendIdentityFunctions)
 
 // indivisibleTrigger is a trigger whose effect can change if its statement is divided.
 type indivisibleTrigger struct {
@@ -35,6 +35,8 @@ type indivisibleTrigger struct {
 	grouping []string
 	// needsAssignedKey is true if grouping is the primary key, so that only a statement that assigns it makes the trigger combine rows.
 	needsAssignedKey bool
+	// isIdempotent is true for causeUpdatesOnce if a second update would store the same values. Such a trigger is never refused.
+	isIdempotent bool
 }
 
 func (t *indivisibleTrigger) groupsByKey(key keyspace.Key) bool {
@@ -70,10 +72,15 @@ func (s *schema) findIndivisibleTriggers(code *CodeEffects) (triggers []indivisi
 		}
 	}
 	for _, grouping := range checker.groupings {
-		triggers = append(triggers, indivisibleTrigger{code, causeCombinesRows, grouping, false})
+		triggers = append(triggers, indivisibleTrigger{CodeEffects: code, cause: causeCombinesRows, grouping: grouping})
 	}
 	if checker.joinsByPrimaryKey {
-		triggers = append(triggers, indivisibleTrigger{code, causeCombinesRows, checker.primaryKey, true})
+		triggers = append(triggers, indivisibleTrigger{
+			CodeEffects: code, cause: causeCombinesRows, grouping: checker.primaryKey, needsAssignedKey: true,
+		})
+	}
+	if checker.hasUpdate { // Each updated row is on one shard, but several batches can reach it.
+		triggers = append(triggers, indivisibleTrigger{CodeEffects: code, cause: causeUpdatesOnce, isIdempotent: !checker.hasCumulativeUpdate})
 	}
 	return triggers
 }
@@ -94,12 +101,30 @@ func explainIndivisible(code *CodeEffects, checker *rowwiseChecker, steps []body
 		case code.isStatementTrigger() && strings.Contains(code.Text, "pg_notify") && !step.startsWith("raise") &&
 			step.containsAny(unrepeatableFunctions...):
 			return causeNotifiesOnce
+		case code.isStatementTrigger() && checker.schema.storesGeneratedValue(code, step, steps):
+			return causeGeneratesOnce
 		}
 		if !isRowwise {
 			return causeCombinesRows
+		} else if checker.hasConstantGenerator && code.canWrite() {
+			return causeGeneratesOnce
 		}
 	}
 	return ""
+}
+
+// storesGeneratedValue reports whether step calls a generator, and its value can reach a row by a setting or by the steps following.
+func (s *schema) storesGeneratedValue(code *CodeEffects, step *bodyStep, following []bodyStep) bool {
+	if step.startsWith("raise") || !s.callsGenerator(step.sql) {
+		return false
+	}
+	names := step.listAssignedVariables()
+	if names == nil && !step.startsWith("if", "elsif", "case", "while", "for", "perform") { // A declaration starts with its variable.
+		names = step.words[:1]
+	}
+	usesValue := func(other bodyStep) bool { return !other.startsWith("raise") && other.containsAny(names...) }
+	return step.containsAny("set_config") || (code.canWrite() || strings.Contains(code.Text, "set_config")) &&
+		slices.ContainsFunc(following, usesValue)
 }
 
 func (s *schema) canStepWrite(step *bodyStep) bool {
@@ -152,15 +177,21 @@ func (p *Plan) CheckDivisible(division Division) error {
 	}
 	for _, trigger := range p.query.indivisibleTriggers {
 		if trigger.isAffectedBy(division) {
-			return newRefusal("Write the rows of one shard key in each statement, or handle each row by itself in the trigger.",
-				"trigger %s of table %s %s, which is not supported in a statement that uses several shards or batches",
-				trigger.Name, trigger.Table, trigger.cause)
+			return trigger.newRefusal()
 		}
 	}
 	return nil
 }
 
+func (t *indivisibleTrigger) newRefusal() error {
+	return newRefusal("Write the rows of one shard key in each statement, or handle each row by itself in the trigger.",
+		"trigger %s of table %s %s, which is not supported in a statement that uses several shards or batches", t.Name, t.Table, t.cause)
+}
+
 func (t *indivisibleTrigger) isAffectedBy(division Division) bool {
+	if t.cause == causeUpdatesOnce {
+		return division.ShardMap == nil && !t.isIdempotent
+	}
 	lacksKey := func(layout *shardmap.Layout) bool { return !t.groupsByKey(layout.TableKeys[t.Table]) }
 	if t.grouping != nil && division.ShardMap != nil && !slices.ContainsFunc(listOwningLayouts(division.ShardMap), lacksKey) {
 		return false

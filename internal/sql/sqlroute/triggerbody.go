@@ -113,7 +113,11 @@ func (c *rowwiseChecker) checkSQL(sql string) bool {
 	}
 	statement, err := parseStatement(sql)
 	c.aliases = listColumnAliases(statement)
-	return err == nil && c.checkStatement(statement, false)
+	if err != nil || !c.checkStatement(statement, false) {
+		return false
+	}
+	c.findConstantGenerator(statement)
+	return true
 }
 
 // checkStep checks a step that uses a transition table. It returns those of following that the caller must still check.

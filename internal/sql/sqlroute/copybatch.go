@@ -1,0 +1,81 @@
+package sqlroute
+
+import (
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+// PostgreSQL fires the AFTER triggers of a COPY after its last row, and the router's batches fire them after each batch.
+// The order matters only if one of the two phases writes a table that the other reads.
+
+// tableAccess has the root names of the tables that some code reads and writes.
+type tableAccess struct {
+	reads, writes  []string
+	hasUnknownCode bool
+}
+
+// addFiredCode adds the uses of fired, and of the code that its writes can run.
+func (t *tableAccess) addFiredCode(index *effectIndex, fired firedCode) {
+	_, writes := index.collectFiredEffects(fired)
+	reached := []firedCode{fired}
+	for _, event := range writes {
+		reached, t.writes = append(reached, index.ofEvent[event]...), appendDistinct(t.writes, event.rootName)
+	}
+	for _, nested := range reached {
+		if nested.code == nil {
+			continue
+		}
+		t.hasUnknownCode = t.hasUnknownCode || nested.code.UnsafeCause != ""
+		for _, use := range nested.code.Uses {
+			if !use.IsInsert {
+				t.reads = appendDistinct(t.reads, use.Table.GetRootName())
+			}
+		}
+	}
+}
+
+func (t *tableAccess) readsWritesOf(other *tableAccess) bool {
+	return slices.ContainsFunc(t.reads, func(name string) bool { return slices.Contains(other.writes, name) })
+}
+
+// addRowTriggers sets NeedsAllRows and batchRefusal for the AFTER ROW triggers of table.
+// A deferrable trigger usually runs at the commit, and unknown code is usually an audit trigger, so neither is refused.
+func (c *Copy) addRowTriggers(index *effectIndex, table *catalog.Table) {
+	insertion := tableAccess{writes: []string{table.GetRootName()}}
+	var triggers []firedCode
+	for _, fired := range index.ofEvent[tableEvent{table.GetRootName(), catalog.EventInsert}] {
+		switch {
+		case fired.code == nil, !fired.runsForEachRow:
+		case fired.code.Kind == "trigger" && !fired.code.IsBeforeRow:
+			triggers = append(triggers, fired)
+		default:
+			insertion.addFiredCode(index, fired)
+		}
+	}
+	for _, fired := range triggers {
+		var access tableAccess
+		access.addFiredCode(index, fired)
+		dependsOnOrder := access.readsWritesOf(&insertion) || insertion.readsWritesOf(&access)
+		c.NeedsAllRows = c.NeedsAllRows || dependsOnOrder || access.hasUnknownCode
+		if dependsOnOrder && !fired.code.IsDeferrable {
+			c.batchRefusal = newRefusal("Divide the rows among several COPY statements.",
+				"trigger %s of table %s must run after the last row of a COPY, but this one is too large for one batch",
+				fired.code.Name, fired.code.Table)
+		}
+	}
+}
+
+// CheckBatches refuses a COPY with several batches if its row triggers can then have another effect.
+func (c *Copy) CheckBatches() error {
+	if c.batchRefusal != nil {
+		return c.batchRefusal
+	}
+	return nil
+}
+
+func (i *effectIndex) hasInsertStatementTrigger(table *catalog.Table) bool {
+	return slices.ContainsFunc(i.ofEvent[tableEvent{table.GetRootName(), catalog.EventInsert}], func(fired firedCode) bool {
+		return fired.code != nil && fired.code.isStatementTrigger()
+	})
+}

@@ -1,0 +1,15 @@
+# Deferred triggers and foreign keys saw follower rows and missed returned rows
+
+Found by an independent tester (a model).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| In a move, the delete of a reference row got a false `23503` at `COMMIT` | The stream delivered a referring row after the statement, which had found none to park | A follower always parks again before the commit. If a row arrives even later, and no owner has one, the error is `40001` |
+| A deferred trigger's `UPDATE` skipped a row that left its shard and returned | Only the client's statements checked for returned rows | The router runs deferred triggers that write before the commit, with that check |
+| A deferred foreign key got a false `23503` for such a row | The same | The error is `40001` if the router first sees the shard's count of returns after the commit began |
+
+Reading that count before each commit would be exact, but would slow every transaction. So a true violation can get `40001` once for each router after a row has returned.
+
+**Cost.** A single statement that can fire a deferred trigger that writes now runs in a transaction, which takes one more round trip. Not measured.
+
+**Tests:** `deferred-foreign-key-fails-on-follower-row`, `deferred-foreign-key-misses-returned-row`, `deferred-trigger-skips-returned-row` and `TestRun_DeferredForeignKeyToReferenceTableKeepsTrueViolations`.

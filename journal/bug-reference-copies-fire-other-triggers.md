@@ -1,0 +1,21 @@
+# The copies of a reference table fired other triggers than the leader
+
+Found by an independent tester (a model). The leader runs the client's statement, and each copy runs one statement for each changed row.
+That is invisible while triggers only write reference tables. Sharded rows got the effects of the copy's statements instead of the client's.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An `UPDATE OF price` trigger overwrote sharded rows when only a name changed | A copy's `UPDATE` set every column | It sets the columns of the client's `SET` list, and `copy_reference_row` the others |
+| A statement trigger wrote once on the leader, and once for each row elsewhere | One statement for each row | Refused, unless the copies also run one statement or the trigger handles each row by itself |
+| A soft-delete trigger wrote sharded rows on the leader only | A skipped row is not reported | Refused if a `BEFORE` trigger that writes a sharded table has `RETURN NULL` or meets `ON CONFLICT`, and for a `DO INSTEAD` rule |
+| A trigger that `ON DELETE SET NULL` fired stored each shard's time | The copies' step had the effects of its internal call | It gets the transaction's time if code can store that in a sharded row |
+| A cascade fired a sharded table's statement trigger on each shard | Only writes of sharded tables checked for such triggers | The same refusal as for those |
+
+The `SET` list of an update by a trigger or a cascade is unknown. A copy refuses such a row if it leaves all columns of an `UPDATE OF` trigger unchanged, and the table has a trigger that writes sharded rows.
+
+Running the client's statement on every copy was rejected, because volatile values and the order of rows differ between shards.
+One replay statement for all rows was not built: it cannot keep the leader's order of rows, on which unique constraints depend.
+
+**Cost.** Some idempotent triggers that gave the right result are now refused. A cascade that reads the time can take one more round trip. Not measured.
+
+**Tests:** `reference-copies-fire-*`, `reference-trigger-that-skips-row-writes-one-shard`, `reference-cascade-stores-time-of-each-shard` and `TestRun_ReferenceCopiesFireTheLeadersTriggers`.
