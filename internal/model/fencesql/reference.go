@@ -7,6 +7,7 @@ const (
 	// CodeNewReferenceCopies marks the INFO message by which the leader includes the new shards before the map does.
 	CodeNewReferenceCopies = "PR039"
 	// ApplyReferenceChanges runs on every other shard. It needs the authorization of a row move.
-	// Its parameters are the JSON array of the changes, and whether the statement's triggers can use a sharded table.
-	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json, $2::boolean)"
+	// Its parameters are the JSON array of the changes, whether the statement's triggers can use a sharded table, and a JSON object
+	// with the SET list of each root table. An empty list stands for the unknown ones of triggers and actions.
+	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json, $2::boolean, $3::jsonb)"
 )

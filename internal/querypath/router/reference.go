@@ -74,7 +74,8 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 		return err
 	}
 	effects := plan.GetEffects()
-	bound := bindInternalCall(fencesql.ApplyReferenceChanges, "["+strings.Join(changes, ",")+"]", strconv.FormatBool(effects.HasShardedReferenceCode))
+	bound := bindInternalCall(fencesql.ApplyReferenceChanges, "["+strings.Join(changes, ",")+"]", strconv.FormatBool(effects.HasShardedReferenceCode),
+		plan.ReferenceWrite.AssignedColumns)
 	copies := &execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute, holdsReferenceLock: true, rowMove: &rowMoveStep{}}}
 	copies.repeatsNotifications, copies.timeEffects = effects.HasOverridableNotify, &plan.ReferenceWrite.TimeEffects
 	_, err = w.steps.runStep(copies)

@@ -113,15 +113,38 @@ BEGIN
     END IF;
 END $$;
 
+-- Refuses an update that code has made, if only its unknown SET list can tell whether it has fired a trigger for UPDATE OF.
+CREATE OR REPLACE FUNCTION pgrekey.check_column_triggers(relation regclass, old_row text, new_row text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    trigger_name name;
+    column_names name[];
+BEGIN
+    FOR trigger_name, column_names IN
+        SELECT tgname, array_agg(attname) FROM pg_trigger JOIN pg_attribute ON attrelid = tgrelid AND attnum = ANY (tgattr)
+        WHERE tgrelid = relation AND tgenabled IN ('O', 'A') AND tgname !~ '^[!~]?pgrekey_' GROUP BY tgname
+    LOOP
+        IF NOT pgrekey.has_changed_column(relation, column_names, ARRAY[old_row], ARRAY[new_row]) THEN
+            RAISE EXCEPTION 'a trigger, a rule or a foreign key can update reference table %, so the other shards cannot tell whether its trigger % has fired',
+                relation, trigger_name
+                USING ERRCODE = 'feature_not_supported', HINT = 'Replace UPDATE OF by a WHEN clause that compares OLD and NEW.';
+        END IF;
+    END LOOP;
+END $$;
+
+DROP FUNCTION IF EXISTS pgrekey.list_reference_statements(json);
+
 -- Returns the statements that store changes, with the parameters old_rows and new_row. Consecutive deletes of one table
 -- are one statement, so that a foreign key between its rows is checked after all of them.
-CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json)
+-- An update sets only the leader's columns if assigned_columns has them, so that it fires the same triggers for UPDATE OF.
+CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json, assigned_columns jsonb)
 RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     change record;
-    -- root and the next four variables describe this relation.
+    -- root and the next five variables describe this relation.
     described_relation regclass;
+    set_list jsonb;
     stored_columns text;
     settable_columns text;
     selection text;
@@ -133,9 +156,12 @@ BEGIN
         IF described_relation IS DISTINCT FROM change.relation THEN
             described_relation := change.relation;
             root := coalesce(pg_partition_root(change.relation), change.relation);
-            SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum),
-                string_agg(quote_ident(attname), ',' ORDER BY attnum) -- copy_reference_row sets the other columns.
-                    FILTER (WHERE attidentity <> 'a' AND has_column_privilege(root, attname, 'UPDATE'))
+            SELECT assigned_columns -> format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')) INTO set_list
+            FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = root;
+            SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum), coalesce( -- copy_reference_row sets the other columns.
+                string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE attidentity <> 'a' AND set_list ? attname),
+                string_agg(quote_ident(attname), ',' ORDER BY attnum)
+                    FILTER (WHERE attidentity <> 'a' AND has_column_privilege(root, attname, 'UPDATE')))
             INTO stored_columns, settable_columns
             FROM pg_attribute WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
             SELECT * INTO selection, is_unique FROM pgrekey.format_reference_selection(change.relation, root, change.key_columns);
@@ -150,6 +176,9 @@ BEGIN
         old_rows := array_append(old_rows, change.old_row);
         CONTINUE WHEN is_unique AND change.new_row IS NULL AND change.next_new_row IS NULL AND change.next_relation = change.relation;
         operation := CASE WHEN change.old_row IS NULL THEN 'INSERT' WHEN change.new_row IS NULL THEN 'DELETE' ELSE 'UPDATE' END;
+        IF operation = 'UPDATE' AND set_list = '[]' THEN
+            PERFORM pgrekey.check_column_triggers(change.relation, change.old_row, change.new_row);
+        END IF;
         statement := format(CASE operation
             WHEN 'INSERT' THEN 'INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %3$s FROM (SELECT ($2::%2$s).*) AS parsed'
             WHEN 'DELETE' THEN 'DELETE FROM %1$s AS pgrekey_stored USING (SELECT pg_catalog.unnest($1)::%2$s AS pgrekey_old) AS earlier WHERE %5$s'
@@ -193,11 +222,12 @@ EXCEPTION WHEN foreign_key_violation THEN
     RAISE;
 END $$;
 
-DROP FUNCTION IF EXISTS pgrekey.apply_reference_changes(json);
+DROP FUNCTION IF EXISTS pgrekey.apply_reference_changes(json), pgrekey.apply_reference_changes(json, boolean);
 
 -- Stores a JSON array of the leader's reports. uses_sharded_table is true if a trigger or rule of the statement can use one.
 -- It keeps the client's search_path, on which a check can depend, and so qualifies every name that it uses while triggers are suppressed.
-CREATE OR REPLACE FUNCTION pgrekey.apply_reference_changes(changes json, uses_sharded_table boolean) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pgrekey.apply_reference_changes(changes json, uses_sharded_table boolean, assigned_columns jsonb)
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     is_suppressed boolean := false;
     step record;
@@ -211,7 +241,7 @@ BEGIN
         INTO is_suppressed FROM pgrekey.describe_changed_relations(changes);
     END IF;
     PERFORM pgrekey.begin_trigger_suppression(is_suppressed);
-    FOR step IN SELECT * FROM pgrekey.list_reference_statements(changes) LOOP
+    FOR step IN SELECT * FROM pgrekey.list_reference_statements(changes, assigned_columns) LOOP
         PERFORM pg_catalog.set_config('pgrekey.reference_row', step.new_text, true),
             pg_catalog.set_config('pgrekey.reference_operation', step.operation, true);
         IF step.is_partition_move THEN

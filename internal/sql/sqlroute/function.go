@@ -269,7 +269,7 @@ func (a *analyzer) findShardDependence(statement *pg.Node) (feature string) {
 		}
 		if node != statement && (node.GetSelectStmt() != nil || node.GetRangeFunction() != nil) {
 			walkNodes(func(inner *pg.Node) bool {
-				if call := inner.GetFuncCall(); call != nil && a.schema.classifyFunction(call) == classVolatile {
+				if a.schema.isVolatileCall(inner.GetFuncCall()) {
 					feature = "a volatile function in a subquery or in FROM"
 				}
 				return feature == "" && !isTypeSource(inner)
