@@ -16,6 +16,7 @@ A check inside the filter would be exact, but would call a function for every fo
 
 **Cost.** One more step for such statements during a move. A cut also waits for a transaction that has inserted into more than 64 other ranges of the shard. Not measured.
 
-**Not tried.** The search for a generated key also judges a row by the router's ranges after a wait, of at most 55 ms.
+**Wrong guess:** that the search for a generated key has the same flaw, since the router judges a found row by its own ranges after a wait. The search always asserts a set of ranges, after its last wait and in a new snapshot,
+and that assertion fails once the shard has gained a range. `TestKeySearch_FailsIfTheShardGainsARangeDuringItsWait` opens a range during the wait, lets the awaited writer store the key there, and gets that refusal without any change.
 
 **Tests:** `cut-ignores-row-locks-of-conditional-upsert`, `insert-on-conflict-skips-row-after-waiting-through-cut`, `write-skips-row-that-enters-newly-cut-range` and `TestLockRangeSet_ExcludesAFreezeWithABoundedNumberOfLocks`.

@@ -14,7 +14,10 @@ const followerSchemaSQL = `CREATE TABLE prices (customer_id bigint, tenant_id bi
 	CREATE TABLE slots (customer_id bigint, tenant_id bigint, slot int UNIQUE DEFERRABLE INITIALLY DEFERRED);
 	CREATE TABLE imports (customer_id bigint, tenant_id bigint, real_tenant_id bigint);
 	CREATE FUNCTION set_tenant() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.tenant_id := NEW.real_tenant_id; RETURN NEW; END';
-	CREATE TRIGGER set_tenant BEFORE INSERT ON imports FOR EACH ROW EXECUTE FUNCTION set_tenant()`
+	CREATE TRIGGER set_tenant BEFORE INSERT ON imports FOR EACH ROW EXECUTE FUNCTION set_tenant();
+	CREATE TABLE orders (id int PRIMARY KEY, customer_id bigint, tenant_id bigint);
+	CREATE TABLE parcels (id int PRIMARY KEY, customer_id bigint, tenant_id bigint, order_id int REFERENCES orders ON DELETE CASCADE);
+	CREATE TABLE labels (customer_id bigint, tenant_id bigint, parcel_id int REFERENCES parcels ON DELETE CASCADE)`
 
 // The cluster has no streams, so a follower row keeps whatever the test gives it.
 func TestRun_WritesBesideFollowerRows(t *testing.T) {
@@ -55,6 +58,21 @@ func TestRun_WritesBesideFollowerRows(t *testing.T) {
 		insertSQL := fmt.Sprintf("INSERT INTO codes SELECT n, 1, %d FROM generate_series(1, 200) AS n", tenantID)
 		requireCode(t, "23505", tryExecute(t, conn, insertSQL))
 		require.Equal(t, make([]int, 100), queryColumn[int](t, conn, insertSQL+" ON CONFLICT DO NOTHING RETURNING code % 2"))
+	})
+
+	t.Run("a reused key loses the follower rows that referred to it", func(t *testing.T) {
+		const insertFormat = "INSERT INTO orders VALUES (1, 1, %d); INSERT INTO parcels VALUES (1, 1, %[1]d, 1)"
+		insertWithFollowers(fmt.Sprintf(insertFormat+"; INSERT INTO labels SELECT 1, %[1]d, 1 FROM generate_series(1, 3000)", movedTenantID))
+		countFollowers := func() []int {
+			return queryColumn[int](t, applier,
+				"SELECT count(*) FROM parcels WHERE tenant_id = $1 UNION ALL SELECT count(*) FROM labels WHERE tenant_id = $1", movedTenantID)
+		}
+		requireCode(t, "23505", tryExecute(t, conn, "INSERT INTO orders VALUES (1, 1, $1)", tenantID))
+		executeSQL(t, conn, "INSERT INTO orders VALUES (1, 1, $1) ON CONFLICT DO NOTHING", tenantID)
+		require.Equal(t, []int{1, 3000}, countFollowers(), "rows that their owner has were parked")
+		executeSQL(t, conn, fmt.Sprintf("DELETE FROM orders; "+insertFormat, tenantID))
+		require.Equal(t, []int{0, 0}, countFollowers())
+		executeSQL(t, conn, "DELETE FROM orders")
 	})
 
 	t.Run("a key that a trigger assigns is refused with the cause", func(t *testing.T) {

@@ -60,6 +60,7 @@ var definitions = []string{
 	rowLockSQL,
 	parkingOriginSQL,
 	followerSQL,
+	formerReferrerSQL,
 	deferredTriggerSQL,
 	timeSQL,
 	departureSQL,

@@ -18,6 +18,8 @@ const (
 	followerTriggerName = `"~pgrekey_check_follower_rows"`
 	// newKeyTriggerName is for a row that can leave its range, and so conflict with a follower row in any unique index.
 	newKeyTriggerName = `"~pgrekey_check_new_key"`
+	// newPartitionKeyTriggerName is newKeyTriggerName for a row that also changes its partition, which sees an INSERT.
+	newPartitionKeyTriggerName = `"~pgrekey_check_new_key_of_partition"`
 	// referrerTriggerName also follows the trigger that skips a copy's own writes to a reference table.
 	referrerTriggerName  = `"~pgrekey_park_referring_rows"`
 	storedRowTriggerName = "pgrekey_report_stored_row"
@@ -146,12 +148,17 @@ func (c *followerCode) listNewKeyStatements(key keyspace.Key) []string {
 	for _, column := range key.Columns {
 		names = append(names, column.Name)
 	}
-	return []string{
+	statements := []string{
 		formatDefinerFunction(c.newKeyFunction, "trigger", "BEGIN "+c.formatParking(indexes, "NEW")+" RETURN NEW; END"),
 		fmt.Sprintf(`CREATE TRIGGER %s BEFORE UPDATE OF %s ON %s FOR EACH ROW
 			WHEN (pg_catalog.record_image_ne(ROW(%s), ROW(%s))) EXECUTE FUNCTION %s`, newKeyTriggerName, sqltext.FormatColumnList("", names),
 			c.table.FormatName(), sqltext.FormatColumnList("OLD.", names), sqltext.FormatColumnList("NEW.", names), c.newKeyFunction),
 	}
+	if c.table.Root == "" {
+		return statements
+	}
+	return append(statements, fmt.Sprintf("CREATE TRIGGER %s BEFORE INSERT ON %s FOR EACH ROW EXECUTE FUNCTION %s",
+		newPartitionKeyTriggerName, c.table.FormatName(), c.newKeyFunction))
 }
 
 // joinConflictQueries calls format with the catalog.Table.FormatConflictSource of each of indexes.
@@ -203,10 +210,15 @@ func (c *followerCode) formatExistence(indexes []catalog.UniqueIndex, qualifier,
 	})
 }
 
+// formatParkableCondition returns the condition that pgrekey_other is a follower row whose conflict no owner has confirmed.
+func (c *followerCode) formatParkableCondition() string {
+	return fmt.Sprintf("CASE WHEN NOT %s THEN %s <> ALL (pgrekey.list_live_row_hashes()) END",
+		c.formatOwnership(), c.formatHash("pgrekey_other."))
+}
+
 // formatParking returns the PL/pgSQL statement that parks the follower rows that conflict with the row in variable.
 func (c *followerCode) formatParking(indexes []catalog.UniqueIndex, variable string) string {
-	isParkable := fmt.Sprintf("CASE WHEN NOT %s THEN %s <> ALL (pgrekey.list_live_row_hashes()) END",
-		c.formatOwnership(), c.formatHash("pgrekey_other."))
+	isParkable := c.formatParkableCondition()
 	calls := c.joinConflictQueries(indexes, "($1).", " ", func(source string) string {
 		return fmt.Sprintf("PERFORM pgrekey.park_follower_rows(%s, %s, NULL, %[1]s, NULL, %[3]s);", sqltext.QuoteLiteral(c.table.FormatName()),
 			sqltext.QuoteLiteral("SELECT pgrekey_other.ctid "+source+" AND "+isParkable), variable)
@@ -234,6 +246,6 @@ func (c *followerCode) formatTriggerBody() string {
         RAISE INFO '%%', %[1]s USING ERRCODE = '`+CodeNoVisibleConflict+`';
     END IF;
     RETURN NEW;
-END`, c.formatReportHash(), c.formatParking(c.indexes, "NEW"),
+END`, c.formatReportHash(), c.formatReferrerParking()+c.formatParking(c.indexes, "NEW"),
 		c.formatExistence(c.table.UniqueIndexes, "NEW.", isConflictReal), hasDeferrableIndex)
 }

@@ -1,0 +1,10 @@
+-- Step 1 of follower.sql for the rows that refer to a key which new_row takes from a follower row. The owner of that key
+-- has released it, so it has changed the referring rows too. The new row's triggers and cascades must not find them.
+-- The router raises the limit on their number unless the owner still has the key.
+CREATE OR REPLACE FUNCTION pgrekey.park_former_referrers(relation regclass, new_row anyelement)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    PERFORM pgrekey.park_follower_rows(child, format('SELECT pgrekey_other.ctid %s AND NOT %s', referrers, is_owned),
+        nullif(current_setting('pgrekey.max_referrer_count', true), '')::bigint, relation, NULL, new_row)
+    FROM pgrekey.list_sharded_referrers(relation);
+END $$;

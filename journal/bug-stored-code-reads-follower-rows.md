@@ -1,0 +1,25 @@
+# Stored code reads follower rows
+
+Found by an independent tester (a model), with plain use and no fault.
+
+**How it showed.** Between cuts, one transaction deleted an invoice with its lines and inserted them for another tenant. A trigger that sums the lines by `invoice_id` also summed the deleted lines' follower rows, and stored a doubled total.
+A cascade reached those rows too, and failed with `0A000`.
+
+**Cause.** Only the client's statement gets the filter of follower rows. Under `--assume-colocated`, code finds rows by another column than the new key, so it matches a follower row whose owner has deleted it or changed that column.
+
+**Fix, for rows with a foreign key.** A write that takes a referenced unique value from a follower row also parks the follower rows that refer to that value. If the owner no longer has the value, the foreign key has forced it to change those rows.
+If it has, the existing question to the owner undoes the attempt. The primary key of a row that is parked already counts too, so that the next level of referring rows follows.
+
+**Cost.** Between cuts, such a conflict searches the referring tables, and parks at most 1,024 rows of each before the owner is asked. An insert into such a referenced table has two more index probes. Not measured.
+
+**Not fixed.** Rows without such a foreign key, or with one that was added during the move (`trigger-without-foreign-key-sums-follower-rows`, which was run against this fix).
+By reading the code, a lagging stream can also deliver or unpark a referring row after the writer's commit and before its delete. None of these was built:
+
+| Option | Verdict |
+|---|---|
+| Park each follower row that the transaction has changed on its owner | Every update and delete between cuts would report its row, and it misses earlier transactions that the stream has not delivered. |
+| Wait for the streams before such code runs | It misses the transaction's own changes, and a stalled stream would block writers. |
+| Refuse such code after a write on another shard | It refuses ordinary transactions on two tenants. |
+| Hide follower rows by a policy | Owners, `BYPASSRLS` roles and cascades ignore it. |
+
+**Tests:** `trigger-sums-deleted-follower-rows` and `TestRun_WritesBesideFollowerRows`.
