@@ -82,6 +82,9 @@ func (m *Migration) ExecuteStatement(ctx context.Context, client Client, stateme
 		}
 		return m.executeOnIncompleteShards(client, incompleteSQL)
 	})
+	if err == nil && statement.AddsColumn() {
+		err = m.checkNewSequences(ctx, client)
+	}
 	return tag, err
 }
 

@@ -14,19 +14,25 @@ import (
 
 // ALTER TABLE computes the default of an added column, and the USING of a new type, for the existing rows.
 // Those expressions get the transaction's time as a constant. A second command then gives the column the client's default.
-// The functions that they call get it as they do in a query, from a setting and the overrides.
+// The functions that they call, and the triggers of TRUNCATE, get it as they do in a query, from a setting and the overrides.
 
 // planSharedTime sets d.timeTemplate if statement stores the time in existing rows. table is nil if the map lacks it.
 func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Table) *Error {
-	alteration := statement.GetAlterTableStmt()
-	if alteration == nil {
-		return nil
+	if truncation := statement.GetTruncateStmt(); truncation != nil {
+		d.calledEffects = a.schema.collectTruncateEffects(truncation, a.searchPath)
 	}
-	var commands []*pg.Node
 	if d.calledEffects.usesSearchPath() {
 		d.calledEffects.disableOverrides()
 	}
 	isChanged := d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting
+	alteration := statement.GetAlterTableStmt()
+	if alteration == nil {
+		if isChanged {
+			d.timeTemplate = d.SQL
+		}
+		return nil
+	}
+	var commands []*pg.Node
 	for index, node := range alteration.Cmds {
 		command := node.GetAlterTableCmd()
 		commands = append(commands, node)
