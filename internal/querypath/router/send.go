@@ -98,7 +98,10 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	case p.mode == txn.ModeAutocommit:
 	case p.mode == txn.ModeJoin:
 		tx.queueReplay(p)
-	case e.getKind() == sqlroute.KindShow || e.usesSequence:
+	case readsTransactionModes(e.portal.statement.plan):
+		tx.queueOpening(p)
+		p.queueCommand(tx.FormatModes()) // The connection has the session's latest defaults.
+	case e.usesSequence:
 		tx.queueOpening(p)
 	default:
 		p.queueCommand("BEGIN READ ONLY")

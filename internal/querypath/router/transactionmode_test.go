@@ -51,3 +51,21 @@ func TestRun_ChainKeepsTheAccessModeOfPostgreSQL(t *testing.T) {
 		}
 	}
 }
+
+func TestRun_ReadsShowTheModesOfTheirTransaction(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 0, router.Options{})
+	routed, direct := c.openConnection(), c.connectTo(c.servers[0].Address)
+	for _, prologue := range []string{
+		"BEGIN", "BEGIN READ ONLY", "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE",
+		"BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY", "BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY; ROLLBACK TO a",
+		"BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY; RELEASE a", "BEGIN; SET transaction_isolation = 'repeatable read'",
+		"BEGIN; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY",
+	} {
+		messages := buildQueries(prologue, "SHOW transaction_isolation", "SHOW transaction_read_only",
+			"SELECT current_setting('transaction_read_only')", "SELECT current_setting('transaction_isolation')",
+			"SELECT current_setting('transaction_deferrable')",
+			"SELECT setting FROM pg_settings WHERE name = 'transaction_read_only'", "ROLLBACK")
+		require.Equal(t, runScript(t, direct, messages), runScript(t, routed, messages), prologue)
+	}
+}
