@@ -23,6 +23,8 @@ attached/settings-of-first-shard-replace-others: ["setting timezone of the datab
 attached/shards-with-different-collations-sort-wrongly: ["order of collation"]
 attached/swapped-attached-address-answers-from-other-shard: ["reaches shard"]
 attached/wildcard-on-standby-stops-commits-after-switchover: ["would count the stream of a move as a standby"]
+clients/dropped-identity-leaves-duplicate-numbers: ["has filled existing rows"]
+clients/dropped-sequence-leaves-duplicate-numbers: ["has filled existing rows"]
 clients/gathered-write-evaluates-volatile-view-twice: ["a volatile function in this condition"]
 clients/moddatetime-stores-time-of-each-shard: ["would get the time of one shard"]
 clients/redirected-upsert-runs-trigger-on-other-shard: ["ON CONFLICT cannot be applied"]
