@@ -8,6 +8,10 @@
     - script: limits/directly-indexed-generated-key-is-not-checked
       verdict: "expected SQLSTATE 23505 for the second row,"
       is_intermittent: true
+- title: "Checks of a moved row"
+  failures:
+    - script: guards/check-of-moved-row-reads-reference-table
+      verdict: "expected no value of table grades,"
 - title: "Roles that log in to a shard"
   failures:
     - script: limits/data-reader-reads-router-secret

@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -53,8 +54,20 @@ func (c *CodeEffects) findRowMoveObstacle() string {
 			return "uses rows of table " + use.Table.FormatName()
 		}
 	}
+	// The privileged role that stores a moved row under row-level security runs its checks, index expressions and generated columns.
+	if c.Kind == "constraint" || c.Kind == "index" || c.Kind == defaultKind {
+		if privilegeStatementPattern.MatchString(c.Text) {
+			return "changes privileges"
+		}
+		if index := slices.IndexFunc(c.Uses, func(use TableUse) bool { return use.IsWrite }); index >= 0 && c.Kind != defaultKind {
+			return "writes table " + c.Uses[index].Table.FormatName()
+		}
+	}
 	return c.UnsafeCause
 }
+
+// privilegeStatementPattern matches CodeEffects.Text.
+var privilegeStatementPattern = regexp.MustCompile(`(^| )(grant|revoke [^;]+ from|reassign owned) `)
 
 // addUnmovableTable records that no row of table can move, if suppressing its triggers would also suppress the check of a constraint.
 func (i *effectIndex) addUnmovableTable(table *catalog.Table) {

@@ -1,0 +1,16 @@
+# The checks of a moved row run as a privileged role
+
+Found by a developer (a model), while looking for other cases of `bug-row-move-authorizes-application-code.md`. Partly fixed.
+
+**How it showed.** A role gave its own table row-level security and a check that calls its function, and updated the shard key. The function granted it another owner's table, or raised a value of a reference table.
+
+**Cause.** The client cannot store a moved row past the `INSERT` policies, so `begin_arrivals` does it as `pgrekey_restricted`, or as the administrator of an attached shard.
+
+**Partial fix.** The router already refused the move if such code had dynamic SQL or read a sharded table. It now also does if the code grants, revokes or reassigns, or if a check or an index expression writes a table.
+
+**Still open.** The code can read any reference table, advance any sequence and call any function that this role can. A generated column's function can also write a reference table or insert a row.
+
+**Rejected.** Refusing every function of the application there would end ordinary updates under row-level security.
+Storing the row as the table's owner is the right mechanism, and was not built: it needs a `SECURITY DEFINER` function for each owner, and fails under `FORCE ROW LEVEL SECURITY`.
+
+**Tests:** `check-of-moved-row-grants-privilege`. `check-of-moved-row-reads-reference-table` still fails.
