@@ -10,6 +10,7 @@ That is invisible while triggers only write reference tables. Sharded rows got t
 | A soft-delete trigger wrote sharded rows on the leader only | A skipped row is not reported | Refused if a `BEFORE` trigger that writes a sharded table has `RETURN NULL` or meets `ON CONFLICT`, and for a `DO INSTEAD` rule |
 | A trigger that `ON DELETE SET NULL` fired stored each shard's time | The copies' step had the effects of its internal call | It gets the transaction's time if code can store that in a sharded row |
 | A cascade fired a sharded table's statement trigger on each shard | Only writes of sharded tables checked for such triggers | The same refusal as for those |
+| A trigger inserted one value of a generated key on two shards | Neither step reported supplied keys | Both report those of inserted rows. An update of such a key is not compared, because the leader's step would meet the old values of the copies |
 
 The `SET` list of an update by a trigger or a cascade is unknown. A copy refuses such a row if it leaves all columns of an `UPDATE OF` trigger unchanged, and the table has a trigger that writes sharded rows.
 
@@ -18,4 +19,4 @@ One replay statement for all rows was not built: it cannot keep the leader's ord
 
 **Cost.** Some idempotent triggers that gave the right result are now refused. A cascade that reads the time can take one more round trip. Not measured.
 
-**Tests:** `reference-copies-fire-*`, `reference-trigger-that-skips-row-writes-one-shard`, `reference-cascade-stores-time-of-each-shard` and `TestRun_ReferenceCopiesFireTheLeadersTriggers`.
+**Tests:** `reference-copies-fire-*`, `reference-trigger-that-skips-row-writes-one-shard`, `reference-cascade-stores-time-of-each-shard`, `reference-trigger-supplies-duplicate-key` and `TestRun_ReferenceCopiesFireTheLeadersTriggers`.

@@ -56,11 +56,12 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 			w.client.output = append(w.client.output, message...)
 		}
 	}
-	leader := step.participants[0].shard
+	leader, reportedKeys := step.participants[0].shard, step.route.ReportedKeys
 	computeRoute := func(shardMap *shardmap.Map, route *sqlroute.Route) {
 		if sqlroute.RouteReferenceCopies(shardMap, leader, hasNewCopies, route); len(route.Targets) == 0 { // The move has ended since.
 			sqlroute.RouteReferenceCopies(step.shardMap, leader, hasNewCopies, route)
 		}
+		route.ReportedKeys = reportedKeys
 	}
 	if computeRoute(step.shardMap, e.route); len(e.route.Targets) == 0 {
 		return nil

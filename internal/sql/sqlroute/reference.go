@@ -22,6 +22,7 @@ func (p *Plan) analyzeReferenceWrite(a *analyzer, statement *pg.Node) *Error {
 		return newRefusal("Use separate statements, in one transaction.", "a write to a reference table cannot use a sharded table")
 	}
 	p.Kind, p.query.writesReferenceTable, p.ReferenceWrite = KindWrite, true, newReferenceWrite(a, statement)
+	p.query.suppliedKeys = slices.DeleteFunc(a.suppliedKeys, func(key suppliedKey) bool { return !key.isInsert })
 	return nil
 }
 
