@@ -15,7 +15,7 @@ Found by an independent tester (a model).
 Pinning a cursor's connection was rejected. asyncpg's `fetchrow` leaves a suspended portal, so its plain reads would cause two-phase commits and lock timeouts.
 
 A portal that locks rows or calls `nextval` was at first exempt, and so had the snapshot of its first `Execute`. Its first row is now fetched in the same way, which locks that row early, as `DECLARE` does.
-`ROLLBACK TO` closes a locking portal of its savepoint, whose stored rows are no longer locked (`*-portal-takes-snapshot-at-first-execute`, `TestRun_PortalWithEffectsHasSnapshotOfBind`).
+`ROLLBACK TO` closes every named portal of its savepoint. Closing only the locking ones let a fan-out return rolled-back rows (`portal-returns-rows-after-rollback-to-savepoint`, `*-portal-takes-snapshot-at-first-execute`, `TestRun_PortalWithEffectsHasSnapshotOfBind`).
 
 **Not fixed:** shards that an earlier version created can still number their columns differently from the old layout. [Attached shards](bug-attached-shards-number-columns-differently.md) are translated.
 

@@ -93,7 +93,7 @@ func (d *dispatcher) executeInRouter(e *execution) (tag string, err error) {
 		err = d.transaction.RollBackToSavepoint(pinnedShards{}, plan, d.transaction.countRetainedParticipants())
 		if err == nil {
 			d.cursors.closeFromDepth(d.transaction.CountSavepoints())
-			d.executor.portals.closeUnlockedPortals(d.transaction.CountSavepoints())
+			d.executor.portals.closeFromDepth(d.transaction.CountSavepoints(), e.portal)
 			d.advisoryLocks.rollBackLocks()
 		}
 	case sqlroute.KindSet:

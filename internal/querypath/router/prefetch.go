@@ -36,12 +36,14 @@ func (ps *portalSet) limitDepth(savepointDepth int) {
 	}
 }
 
-// closeUnlockedPortals follows a ROLLBACK TO that leaves savepointDepth savepoints. It closes the portals whose rows that has unlocked.
-func (ps *portalSet) closeUnlockedPortals(savepointDepth int) {
+// closeFromDepth follows a ROLLBACK TO that leaves savepointDepth savepoints. Its own portal, running, only loses its name.
+func (ps *portalSet) closeFromDepth(savepointDepth int, running *portal) {
 	for name, open := range ps.byName {
-		if open.statement != nil && open.statement.plan.Kind == sqlroute.KindLockingRead && open.savepointDepth >= savepointDepth {
+		if open.savepointDepth < savepointDepth {
+			continue
+		}
+		if delete(ps.byName, name); open != running {
 			ps.closePortal(open)
-			delete(ps.byName, name)
 		}
 	}
 }

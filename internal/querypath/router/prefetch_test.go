@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -24,16 +23,17 @@ func TestRun_PortalWithEffectsHasSnapshotOfBind(t *testing.T) {
 		"row by row":  {&pgproto3.Execute{Portal: "p", MaxRows: 1}, &pgproto3.Execute{Portal: "p", MaxRows: 5}, sync},
 		"nested undo": slices.Concat(buildQueries("RELEASE a; SAVEPOINT b; ROLLBACK TO b"), script{&pgproto3.Execute{Portal: "p"}, sync}),
 		"undo":        slices.Concat(buildQueries("ROLLBACK TO a"), script{&pgproto3.Execute{Portal: "p", MaxRows: 1}, sync}),
+		"undo in a named portal": {
+			&pgproto3.Parse{Query: "ROLLBACK TO a"}, &pgproto3.Bind{DestinationPortal: "r"}, &pgproto3.Execute{Portal: "r"},
+			&pgproto3.Bind{DestinationPortal: "r"}, &pgproto3.Bind{DestinationPortal: "p"}, sync,
+		},
 	}
 	for _, sql := range []string{
 		"SELECT id FROM items " + condition + " ORDER BY id FOR UPDATE", "SELECT id FROM items ORDER BY id FOR SHARE",
-		"SELECT id FROM items ORDER BY id DESC LIMIT 3 FOR UPDATE SKIP LOCKED",
+		"SELECT id FROM items ORDER BY id DESC LIMIT 3 FOR UPDATE SKIP LOCKED", "SELECT id FROM items ORDER BY id",
 		"SELECT id, nextval('tickets') > 0 FROM items " + condition + " ORDER BY id",
 	} {
 		for name, fetch := range fetches {
-			if name == "undo" && !strings.Contains(sql, " FOR ") {
-				continue
-			}
 			var transcripts [2][]string
 			for index, address := range []string{c.servers[2].Address, c.address} {
 				reader, writer := c.connectTo(address), c.connectTo(address)
