@@ -113,6 +113,9 @@ func (tc *transactionControl) setTransactionModes(st *statement) error {
 	if err := tc.checkTransactionMode(st); err != nil {
 		return err
 	}
+	if st.plan.CommandTag == sqlroute.SetConstraintsTag {
+		return tc.coordinator.setConstraintModes(st.plan)
+	}
 	return tc.transaction.SetModes(pinnedShards{}, st.plan)
 }
 
