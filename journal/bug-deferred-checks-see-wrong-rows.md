@@ -10,6 +10,9 @@ Found by an independent tester (a model).
 
 Reading that count before each commit would be exact, but would slow every transaction. So a true violation can get `40001` once for each router after a row has returned.
 
+The first version ran the triggers early in every such commit, which loses the modes that stored code has set by `SET CONSTRAINTS`.
+**Not fixed:** if the schema has such code, a commit on one shard stays plain, and its deferred triggers can still skip a returned row.
+
 **Cost.** A single statement that can fire a deferred trigger that writes now runs in a transaction, which takes one more round trip. Not measured.
 
-**Tests:** `deferred-foreign-key-fails-on-follower-row`, `deferred-foreign-key-misses-returned-row`, `deferred-trigger-skips-returned-row` and `TestRun_DeferredForeignKeyToReferenceTableKeepsTrueViolations`.
+**Tests:** `deferred-foreign-key-fails-on-follower-row`, `deferred-foreign-key-misses-returned-row`, `deferred-trigger-skips-returned-row`, `TestRun_CommitOnOneShardKeepsConstraintModesOfStoredCode` and `TestRun_DeferredForeignKeyToReferenceTableKeepsTrueViolations`.

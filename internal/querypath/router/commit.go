@@ -101,7 +101,7 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	p.beginBatch()
 	p.queueCommand(disableTimeoutSQL)
 	p.commitsWrite, p.seesLaterCommits = true, true
-	runsTriggers := p.hasDeferredCommitSetting || p.hasDeferredMarker
+	runsTriggers := p.hasDeferredCommitSetting || p.needsDeferredWriteCheck
 	if runsTriggers { // The guard restores the setting, and a returned row must fail the transaction before it commits.
 		p.statementStep = p.stepCount
 		p.queueSingleUseCommand(p.shards.transaction.formatDeferredTriggerRun())

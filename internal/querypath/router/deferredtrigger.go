@@ -20,7 +20,7 @@ func (p *participant) queueDeferredMarker(e *execution) {
 	if p.mode != txn.ModeJoin || !plan.CanQueueDeferredWrite() {
 		return
 	}
-	p.hasDeferredMarker = true
+	p.hasDeferredMarker, p.needsDeferredWriteCheck = true, p.needsDeferredWriteCheck || plan.NeedsDeferredWriteCheck()
 	p.hasDeferredSignalHandler = p.hasDeferredSignalHandler || plan.CanDeferSignalHandler()
 	p.queueCommand(fence.QueueDeferredMarker)
 	if p.needsEffectCheck(e) {

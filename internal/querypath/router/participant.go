@@ -48,6 +48,8 @@ type participant struct {
 	canCatchSignal, hasDeferredSignalHandler bool
 	// hasDeferredMarker is true once a statement was preceded by fence.QueueDeferredMarker.
 	hasDeferredMarker bool
+	// needsDeferredWriteCheck is true once a statement had sqlroute.Plan.NeedsDeferredWriteCheck.
+	needsDeferredWriteCheck bool
 	// hasDeferredCommitSetting is true if the commit can run a trigger that changes synchronous_commit.
 	hasDeferredCommitSetting bool
 	relocationRole

@@ -2,6 +2,7 @@ package sqlroute
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -59,6 +60,7 @@ func (s *schema) addImplicitCode(definitions *catalog.Definitions) {
 	s.addGeneratedKeys()
 	s.addCascades(rootNames)
 	for _, code := range codes {
+		s.hasConstraintCommand = s.hasConstraintCommand || strings.Contains(code.Text, "set constraints ")
 		code.suppliedKeys = s.listSuppliedKeys(&code, rootNames[code.Table])
 		if triggers := s.findIndivisibleTriggers(&code); triggers != nil {
 			s.indivisibleTriggers[rootNames[code.Table]] = append(s.indivisibleTriggers[rootNames[code.Table]], triggers...)

@@ -34,6 +34,12 @@ func (p *Plan) CanQueueDeferredWrite() bool {
 	return effects.hasDeferredWrite || effects.HasUnknownCode && p.GetSchemaEffects().hasDeferredWrite
 }
 
+// NeedsDeferredWriteCheck reports whether a commit on one shard must first run the deferred triggers, to check for returned rows.
+// That run would not keep the modes that stored code has set.
+func (p *Plan) NeedsDeferredWriteCheck() bool {
+	return p.CanQueueDeferredWrite() && !p.schema.hasConstraintCommand
+}
+
 // CanDeferSignalHandler reports whether the statement can queue a deferred trigger that reaches code with Effects.CanCatchSignal.
 func (p *Plan) CanDeferSignalHandler() bool {
 	effects := p.GetEffects()

@@ -60,6 +60,8 @@ type schema struct {
 	// implicitCode is by catalog.ImplicitCode.Table, with the root table standing for a partition.
 	implicitCode        map[string][]CodeEffects
 	indivisibleTriggers map[string][]indivisibleTrigger
+	// hasConstraintCommand is true if implicit code has SET CONSTRAINTS.
+	hasConstraintCommand bool
 	// generatedKeys is by the name of the root table.
 	generatedKeys       map[string][]*generatedKey
 	isAssignedByTrigger map[*generatedKey]bool
