@@ -41,7 +41,7 @@ func newAbortCommand(newCommand reshardFactory) *cobra.Command {
 func newRetireCommand(newCommand reshardFactory) *cobra.Command {
 	var isConfirmed bool
 	request := &shardmap.Request{Command: shardmap.CommandRetire}
-	command := newCommand("retire", "Verify, stop the streams and close the old shards for good",
+	command := newCommand("retire", "Verify, stop the streams and close the old shards",
 		func(ctx context.Context, r *reshardInvocation) error {
 			if !isConfirmed {
 				if err := r.confirmAction(ctx, "After retirement the move cannot be rolled back. Retire the old layout?"); err != nil {

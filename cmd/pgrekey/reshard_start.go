@@ -77,7 +77,7 @@ func addLookupFlags(command *cobra.Command, request *lookupindex.Request) {
 
 func newPlanCommand(newCommand reshardFactory) *cobra.Command {
 	var outputPath string
-	command := newPlanningCommand(newCommand, "plan", "Check a move and predict its result, without changing anything",
+	command := newPlanningCommand(newCommand, "plan", "Check a move and predict its result, without starting it",
 		func(ctx context.Context, r *reshardInvocation, request preflight.Request) error {
 			plan, err := r.client.CreatePlan(ctx, request)
 			if err == nil && outputPath != "" {

@@ -27,7 +27,7 @@ func newThrottleCommand(newCommand reshardFactory) *cobra.Command {
 			return r.printThrottle(limits)
 		})
 	flags, limits := command.Flags(), &change.Limits
-	flags.Func("min-rate", "`RATE` that each host copies however slow commits are, such as 20MB/s; 'unlimited' turns the feedback off",
+	flags.Func("min-rate", "`RATE` that each host copies despite slow commits, such as 20MB/s; 'unlimited' turns the feedback off",
 		createRateParser(&limits.MinRate))
 	flags.Func("max-rate", "`RATE` that no host exceeds, or 'unlimited'", createRateParser(&limits.MaxRate))
 	flags.Func("latency-margin", "`DURATION` that the move may add to a commit, such as 2ms", createDurationParser(&limits.LatencyMargin))

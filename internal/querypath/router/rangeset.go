@@ -3,6 +3,7 @@ package router
 import (
 	"strconv"
 
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
@@ -12,7 +13,12 @@ import (
 
 // queueRangeSetLock follows the write assertion.
 func (b *batchSender) queueRangeSetLock(e *execution, p *participant, target *sqlroute.Target) {
-	if e.takesLock && target.Ranges != nil && e.portal.statement.plan.InsertsRows() {
+	switch {
+	case !e.takesLock || !e.portal.statement.plan.InsertsRows() || target.Ranges == nil && target.Range == shardmap.NoRange:
+	case e.route.ConflictRisk == sqlroute.ConflictIsSilent: // The index lacks the new key, so the stored row can be in any range.
+		p.recordLockRequest(shardmap.NoRange)
+		p.queueTextStep(fence.LockOwnedRanges, strconv.FormatInt(e.shardMap.Epoch, 10))
+	case target.Ranges != nil:
 		p.queueStep(pool.Statement{SQL: fence.LockRangeSet}, &b.fenceArguments.Arguments)
 	}
 }
@@ -20,6 +26,6 @@ func (b *batchSender) queueRangeSetLock(e *execution, p *participant, target *sq
 // queueRangeSetCheck follows the client's statement.
 func queueRangeSetCheck(e *execution, p *participant, target *sqlroute.Target) {
 	if e.takesLock && target.Ranges != nil && e.route.CanMissMovingRow {
-		p.queueTextStep(fence.AssertNoNewRange, strconv.FormatInt(e.shardMap.Epoch, 10))
+		p.queueTextStep(fence.AssertNoRangeEntry, strconv.FormatInt(e.shardMap.Epoch, 10))
 	}
 }

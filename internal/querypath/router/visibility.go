@@ -124,7 +124,9 @@ func (p *participant) queueVisibilityPrologue(e *execution) {
 	if p.shards.transaction.SnapshotMap != nil {
 		return // The statement uses an earlier snapshot.
 	}
-	if e.portal.statement.plan.ReadsReferenceCopy() || p.shards.transaction.referenceSnapshot.shard != "" {
+	plan := e.portal.statement.plan
+	if plan.ReadsReferenceCopy() || plan.GetEffects().ReadsReferenceTable && !e.route.WritesReferenceTable && !e.holdsReferenceLock ||
+		p.shards.transaction.referenceSnapshot.shard != "" {
 		timeout := referenceWaitTimeout
 		if p.isPinned() && !p.hasRetrySavepoint {
 			timeout = p.shards.router.HoldTimeout

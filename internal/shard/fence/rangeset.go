@@ -9,7 +9,11 @@ var rangeSetSQL string
 const (
 	// LockRangeSet precedes an INSERT. Its parameters are those of fencesql.WriteAssertion.
 	LockRangeSet = "SELECT pgrekey.lock_range_set($1::bigint, $3::varbit), $2::integer"
-	// AssertNoNewRange follows a write or a locking read, whose filter takes a row that has entered a new range for a follower row.
-	// It raises CodeNotOwner if the shard has gained a range after the map epoch $1.
-	AssertNoNewRange = "SELECT pgrekey.assert_readable($1::bigint, NULL, NULL) FROM pgrekey.shard_state WHERE epoch > $1::bigint"
+	// LockOwnedRanges replaces it if a row in any range of the shard can conflict. Its parameter is the router's map epoch.
+	LockOwnedRanges = "SELECT pgrekey.lock_range_set($1::bigint, NULL)"
+	// AssertNoRangeEntry follows a write or a locking read, and raises CodeNotOwner. Its parameter is the router's map epoch.
+	AssertNoRangeEntry = "SELECT pgrekey.assert_no_range_entry($1::bigint) FROM pgrekey.shard_state WHERE epoch > $1::bigint"
 )
+
+// recordRangeEntry follows the row trigger's lock of the new row's range.
+const recordRangeEntry = "IF TG_OP = 'UPDATE' THEN PERFORM pgrekey.record_range_entry(row_range); END IF;"

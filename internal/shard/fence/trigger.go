@@ -109,7 +109,7 @@ func (i *installer) formatRowCheck(table *catalog.Table) string {
 		admission = admitClient
 		lockOldRange = formatRangeLock(i.formatRowRange(name, "OLD."), sqltext.QuoteLiteral(CodeNotOwner))
 		lockNewRange = formatRangeLock(i.formatRowRange(name, "NEW."),
-			fmt.Sprintf("CASE TG_OP WHEN 'INSERT' THEN '%s' ELSE '%s' END", CodeNotOwner, CodeMisplacedRow))
+			fmt.Sprintf("CASE TG_OP WHEN 'INSERT' THEN '%s' ELSE '%s' END", CodeNotOwner, CodeMisplacedRow)) + recordRangeEntry
 	}
 	return fmt.Sprintf(`
 DECLARE

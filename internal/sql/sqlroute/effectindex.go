@@ -67,6 +67,7 @@ func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffe
 	}
 	for position := range s.tables {
 		index.addTimeChecks(&s.tables[position], s.findDefinition(&s.tables[position]))
+		index.addReferenceChecks(&s.tables[position], tables)
 	}
 	for _, function := range definitions.Functions {
 		index.addReadSettings(function.Body)
@@ -83,6 +84,19 @@ func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffe
 	s.indexPartitionMoves(tables, codes)
 	index.hasDeferredHandler = s.findDeferredHandler(codes)
 	index.hasDeferredCommitSetting = s.findDeferredCommitSetting(definitions, codes)
+}
+
+// addReferenceChecks indexes the checks of the foreign keys from table to a reference table. tables has all by their formatted names.
+func (i *effectIndex) addReferenceChecks(table *catalog.Table, tables map[string]*catalog.Table) {
+	if !slices.ContainsFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool {
+		return tables[key.ReferencedTable] != nil && tables[key.ReferencedTable].IsReference
+	}) {
+		return
+	}
+	for _, event := range []catalog.Event{catalog.EventInsert, catalog.EventUpdate} {
+		key := tableEvent{table.GetRootName(), event}
+		i.ofEvent[key] = append(i.ofEvent[key], firedCode{effects: Effects{ReadsReferenceTable: true}})
+	}
 }
 
 func (i *effectIndex) addReadSettings(sql string) {
@@ -130,6 +144,7 @@ func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
 	fired.effects.hasDeferredWrite = code.IsDeferrable &&
 		(code.UnsafeCause != "" || slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.IsWrite || use.IsInsert }))
 	for _, use := range code.Uses {
+		fired.effects.ReadsReferenceTable = fired.effects.ReadsReferenceTable || use.Table.IsReference
 		for _, event := range catalog.Events {
 			isNamed := strings.Contains(code.Text, strings.ToLower(string(event))+" ")
 			if event == catalog.EventInsert && use.IsInsert || isNamed && use.IsWrite && (!use.IsInsert || code.canIgnoreConflict) {

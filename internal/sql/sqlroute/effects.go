@@ -26,6 +26,8 @@ type Effects struct {
 	CanCatchSignal bool
 	// HasShardedReferenceCode is true if a trigger or rule of a reference table can use a sharded table.
 	HasShardedReferenceCode bool
+	// ReadsReferenceTable is true if stored code or a foreign key can read a reference table.
+	ReadsReferenceTable bool
 	// ReadsCursorView is true if the statement reads pg_cursors.
 	ReadsCursorView bool
 	// ReadSettings has the settings that are read by name, and LocalSettings those that stored code sets for the transaction.
@@ -114,6 +116,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	e.CanCatchLockTimeout = e.CanCatchLockTimeout || other.CanCatchLockTimeout
 	e.CanCatchSignal, e.hasDeferredWrite = e.CanCatchSignal || other.CanCatchSignal, e.hasDeferredWrite || other.hasDeferredWrite
 	e.HasShardedReferenceCode = e.HasShardedReferenceCode || other.HasShardedReferenceCode
+	e.ReadsReferenceTable = e.ReadsReferenceTable || other.ReadsReferenceTable
 	e.ReadsSequenceState = e.ReadsSequenceState || other.ReadsSequenceState
 	e.readsDate, e.ReadsTimeSetting = e.readsDate || other.readsDate, e.ReadsTimeSetting || other.ReadsTimeSetting
 	e.timeCheckedTables = appendDistinct(e.timeCheckedTables, other.timeCheckedTables...)
