@@ -10,6 +10,6 @@ Found by an independent tester (a model).
 The check that each has a conflict runs before the freeze, after a barrier through the streams. In the cut it is repeated for the rows that were parked since, and for the others for at most 250 ms.
 
 **Cost.** Among more duplicates than that time can check, one whose conflict a client ends just before the cut is still saved and reported instead of served.
-If such an abort fails its verification, only another abort ends the move.
+The verification [precedes that cut](bug-abort-failed-after-it-hid-a-duplicate.md).
 
 **Tests:** `abort-revives-saved-duplicate`, `abort-never-saves-many-duplicates`.

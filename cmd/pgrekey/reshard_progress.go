@@ -58,7 +58,8 @@ func describeActivity(status *workflow.Status) activity {
 		return activity{
 			"cutting over", movedCount, max(movedCount, int64(cutover.CountRangesAtPercent(status.RangeCount, request.Percent))), formatRanges,
 		}
-	case request.Command == shardmap.CommandRollback, request.Command == shardmap.CommandAbort && movedCount > 0:
+	case request.Command == shardmap.CommandRollback,
+		request.Command == shardmap.CommandAbort && movedCount > 0 && status.VerificationTotalBytes == 0:
 		return activity{"rolling back", rangeCount - movedCount, rangeCount, formatRanges}
 	}
 	return activity{"verifying", status.VerificationScannedBytes, status.VerificationTotalBytes, movestatus.FormatByteCount}

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -21,10 +22,33 @@ import (
 // duplicateRecheckTimeout bounds the time for which a duplicateCut holds writes to check the earlier duplicates again.
 const duplicateRecheckTimeout = cutover.Deadline / 4
 
+var errUnverifiedDuplicates = errors.New("rows violate a unique index, so the abort verifies before its last cut")
+
+// needsAbortVerification reports whether the abort request of move has yet to compare the layouts.
+func needsAbortVerification(move *shardmap.Move) bool {
+	return move.EverMoved.CountRanges() > 0 && !move.Request.SkipVerification && move.VerifiedAbortID != move.Request.ID
+}
+
+// runAbortCut is runRollbackCut, except that it runs the verification of the abort if a duplicateCut requires that.
+func (d *driver) runAbortCut(ctx context.Context, shardMap *shardmap.Map) error {
+	move := shardMap.Move
+	running := shardMap.GetVerification()
+	// A verification of unverified ranges is that of prepareRollback.
+	if running == nil || running.RequestID == 0 || !needsAbortVerification(move) || move.ListUnverifiedRanges().CountRanges() > 0 {
+		if err := d.runRollbackCut(ctx, shardMap); !errors.Is(err, errUnverifiedDuplicates) {
+			return err
+		}
+	}
+	return d.verifyRanges(ctx, shardMap, move.EverMoved, func(newest *shardmap.Map) { newest.Move.VerifiedAbortID = move.Request.ID })
+}
+
 // duplicateCut is the cutover.Cluster for the last cut of an abort whose remaining ranges all have parked rows on the
 // old layout. No table can hold such a row beside the one that it conflicts with, so it stays parked until saveDuplicates.
 //
 // The cut must take every moved range. After its drain no change is then under way that could end a conflict.
+//
+// Clients no longer see a row that it leaves parked, and can insert its key again. The layouts then differ, and the move cannot
+// continue. So no step that can fail the abort may follow, and the cut fails with errUnverifiedDuplicates before the verification.
 type duplicateCut struct {
 	*driver
 	// minTransactionIDs has, for each old shard, a transaction ID such that every row that an earlier one parked was a real duplicate.
@@ -72,7 +96,15 @@ func (c *duplicateCut) WaitForBarrier(ctx context.Context, shard string, barrier
 func (c *duplicateCut) PrepareFollowers(ctx context.Context, shardMap *shardmap.Map) error {
 	err := c.checkParkedRows(ctx, shardMap, func(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
 		minTransactionID := c.minTransactionIDs[slices.Index(shardMap.Current.Shards, schema.Shard)]
-		return conflict.RecheckParkedRows(ctx, conn, schema, minTransactionID, duplicateRecheckTimeout)
+		err := conflict.RecheckParkedRows(ctx, conn, schema, minTransactionID, duplicateRecheckTimeout)
+		if err != nil || !needsAbortVerification(shardMap.Move) {
+			return err
+		}
+		tables, err := conflict.ListParkedTables(ctx, conn, schema)
+		if err == nil && len(tables) > 0 {
+			return errUnverifiedDuplicates
+		}
+		return err
 	})
 	if err != nil {
 		return err

@@ -28,12 +28,13 @@ const (
 )
 
 // abortMove moves traffic back first, and then verifies the ranges that took writes on the new layout.
+// Only a duplicateCut follows the verification.
 func (d *driver) abortMove(ctx context.Context, shardMap *shardmap.Map) error {
 	move := shardMap.Move
 	if move.HasMovedRanges() {
-		return d.runRollbackCut(ctx, shardMap)
+		return d.runAbortCut(ctx, shardMap)
 	}
-	if move.EverMoved.CountRanges() == 0 || move.Request.SkipVerification {
+	if !needsAbortVerification(move) {
 		return d.enterPhase(ctx, shardMap, shardmap.PhaseAborting)
 	}
 	return d.verifyRanges(ctx, shardMap, move.EverMoved, func(newest *shardmap.Map) { setPhase(newest, shardmap.PhaseAborting) })

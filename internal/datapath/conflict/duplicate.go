@@ -35,17 +35,17 @@ func selectTables(ctx context.Context, conn *pgx.Conn, schema *change.Schema, fo
 	})
 }
 
-// SaveDuplicates durably replaces the rows of the move of schema in fence.DuplicateTable with the parked rows of tables.
+// SaveDuplicates durably adds the parked rows of tables that fence.DuplicateTable lacks, so it is idempotent.
+// It deletes nothing: at format version 2 the cut saved the rows, and one of those may no longer be parked.
 func SaveDuplicates(ctx context.Context, conn *pgx.Conn, schema *change.Schema, tables []*change.Table) error {
-	layoutID := schema.RangeLayout.ID
-	statements := []string{fmt.Sprintf("DELETE FROM %s WHERE layout_id = %d", fence.DuplicateTable, layoutID)}
+	var statements []string
 	for _, table := range tables {
 		var pairs []string
 		for _, column := range table.Columns {
 			pairs = append(pairs, sqltext.QuoteLiteral(column.Name), "pgrekey.format_value("+sqltext.QuoteIdentifier(column.Name)+")")
 		}
-		statements = append(statements, fmt.Sprintf("INSERT INTO %s SELECT %d, %s, jsonb_object(ARRAY[%s]) FROM %s",
-			fence.DuplicateTable, layoutID, sqltext.QuoteLiteral(table.QuotedName), strings.Join(pairs, ", "), table.FormatParkedName()))
+		statements = append(statements, fmt.Sprintf("INSERT INTO %s SELECT %d, %s::text, jsonb_object(ARRAY[%s]) FROM %s EXCEPT ALL TABLE %[1]s",
+			fence.DuplicateTable, schema.RangeLayout.ID, sqltext.QuoteLiteral(table.QuotedName), strings.Join(pairs, ", "), table.FormatParkedName()))
 	}
 	return postgres.ExecuteDurably(conn.PgConn(), func() error { return conn.PgConn().Exec(ctx, strings.Join(statements, ";\n")).Close() })
 }

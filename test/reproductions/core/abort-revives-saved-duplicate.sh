@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# An abort has saved a duplicate, moved its range back and is verifying. A client reads the key, gets one row, and deletes it.
-# Expected: the key has no row, and the other row is only in pgrekey.parked_duplicate. Actual: the saved row is served too.
+# An abort has met a duplicate, and is verifying. A client deletes every row of the key that it sees.
+# Expected: the key has no row, and each row is either deleted or in pgrekey.parked_duplicate. Actual: the saved row is served too.
 # WITHOUT_TRIGGER=1 deletes the row after the abort.
 . "$(dirname "$0")/../lib.sh"
 start_cluster --shards 1 <<<"CREATE TABLE invoices (customer_id bigint, id bigint, tenant_id bigint NOT NULL, PRIMARY KEY (customer_id, id))"
@@ -15,10 +15,12 @@ done
 run_pgrekey reshard throttle --max-rate 10kB
 "$PGREKEY" reshard abort &>/dev/null &
 abort_pid=$!
-wait_until 30 is_move_status '.moved_range_count == 0' || fail_setup "the ranges do not move back"
+wait_until 30 is_move_status '.verification_total_bytes > 0' || fail_setup "the abort does not verify"
 finish_abort() { run_pgrekey reshard throttle --reset; wait "$abort_pid" || true; }
 [[ ${WITHOUT_TRIGGER:-} ]] && finish_abort
-assert_sql "count of deleted rows" 1 "DELETE FROM invoices WHERE customer_id = 1 AND id = 1 RETURNING 1"
+run_sql "DELETE FROM invoices WHERE customer_id = 1 AND id = 1 RETURNING 1"
+deleted_count=$(wc -w <<<"$result")
 sleep 2
 [[ ${WITHOUT_TRIGGER:-} ]] || finish_abort
 assert_sql "row count of the deleted key" 0 "SELECT count(*) FROM invoices WHERE customer_id = 1 AND id = 1"
+assert_equal "count of deleted and saved rows" 2 "$((deleted_count + $(get_move_status '.duplicate_row_count // 0')))"
