@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,9 @@ const (
 	castOperator = "::"
 	defaultKind  = "default of column"
 )
+
+// lockingClausePattern matches a row lock in CodeEffects.Text, which can miss a returned row as a write can.
+var lockingClausePattern = regexp.MustCompile(` for (no key |key )?(update|share) `)
 
 // tableEvent is one kind of write to a root table or to any of its partitions.
 type tableEvent struct {
@@ -141,8 +145,7 @@ func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
 	fired.effects.addEffects(Effects{rowMoveObstacle: code.findRowMoveObstacle()}, subject)
 	fired.effects.addEffects(s.scanOverridableEffects(code), subject)
 	fired.code, fired.runsForEachRow = code, code.Kind != "rule" && !code.isStatementTrigger()
-	fired.effects.hasDeferredWrite = code.IsDeferrable &&
-		(code.UnsafeCause != "" || slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.IsWrite || use.IsInsert }))
+	fired.effects.hasDeferredWrite = code.IsDeferrable && (code.canWrite() || lockingClausePattern.MatchString(code.Text))
 	for _, use := range code.Uses {
 		fired.effects.ReadsReferenceTable = fired.effects.ReadsReferenceTable || use.Table.IsReference
 		for _, event := range catalog.Events {
