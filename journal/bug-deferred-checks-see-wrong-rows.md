@@ -12,6 +12,8 @@ Reading that count before each commit would be exact, but would slow every trans
 
 The first version ran the triggers early in every such commit, which loses the modes that stored code has set by `SET CONSTRAINTS`.
 **Not fixed:** if the schema has such code, a commit on one shard stays plain, and its deferred triggers can still skip a returned row.
+The first version missed two other inputs: the client's `SET CONSTRAINTS`, which also fires the triggers (`set-constraints-skips-returned-row`, `set-constraints-misses-referenced-row`),
+and a deferred trigger that only locks rows (`deferred-trigger-misses-lock-of-returned-row`). Both now have the check. After such a trigger was queued, `SET CONSTRAINTS` takes two more round trips.
 
 **Cost.** A single statement that can fire a deferred trigger that writes now runs in a transaction, which takes one more round trip. Not measured.
 

@@ -3,6 +3,10 @@
   failures:
     - script: limits/attach-accepts-omitted-shard-without-sequence
       verdict: "expected row count 3,"
+- title: "Triggers that read follower rows"
+  failures:
+    - script: limits/trigger-without-foreign-key-sums-follower-rows
+      verdict: "expected sum of the totals 2000,"
 - title: "Duplicate generated keys after some DDL"
   failures:
     - script: limits/directly-indexed-generated-key-is-not-checked
