@@ -40,6 +40,8 @@
       verdict: "expected count of chosen plans 1,"
 - title: "Late snapshots"
   failures:
+    - script: limits/locking-portal-sees-later-own-insert
+      verdict: "expected jobs 1 2 3 4,"
     - script: limits/repeatable-read-takes-no-snapshot-without-table
       verdict: "expected balance 10,"
 - title: "Each shard's own time or transaction ID"

@@ -48,9 +48,29 @@ func (ps *portalSet) closeFromDepth(savepointDepth int, running *portal) {
 	}
 }
 
+// resetLockingPortals precedes a write. A locking read skips the rows that its transaction has changed since the Bind,
+// and a prefetched reply can have those. Such a portal therefore runs at its first Execute, with the snapshot of that.
+func (ps *portalSet) resetLockingPortals() {
+	ps.pending = slices.DeleteFunc(ps.pending, isLockingPortal)
+	for _, open := range ps.byName {
+		if open.prefetchedReply != nil && isLockingPortal(open) {
+			open.closeCursor()
+			open.isStarted, open.bufferedReply, open.prefetchedReply = false, nil, nil
+			open.replyMemory.Release()
+		}
+	}
+}
+
+func isLockingPortal(bound *portal) bool {
+	return bound.statement != nil && bound.statement.plan.Kind == sqlroute.KindLockingRead
+}
+
 // prefetchBeforeStatement precedes each statement of the client. executed is its portal, or nil in a simple query.
 func (s *session) prefetchBeforeStatement(plan *sqlroute.Plan, executed *portal) error {
 	s.portals.pending = slices.DeleteFunc(s.portals.pending, func(bound *portal) bool { return bound == executed })
+	if plan.Kind == sqlroute.KindWrite || plan.Kind == sqlroute.KindCopyIn {
+		s.portals.resetLockingPortals()
+	}
 	if len(s.portals.pending) == 0 || isPlainRead(plan) || plan.Kind == sqlroute.KindCommit || plan.Kind == sqlroute.KindRollback {
 		return nil
 	}
@@ -69,9 +89,12 @@ func (s *session) prefetchPendingPortals() error {
 		bound.isStarted = true
 		err := s.executeStatement(&s.execution)
 		bound.prefetchedReply, s.client.output = bytes.Clone(s.client.output[start:]), s.client.output[:start]
-		if bound.releaseArguments(); err != nil {
+		if err != nil {
 			s.portals.closePortal(bound)
 			return err
+		}
+		if !isLockingPortal(bound) { // That can run again after resetLockingPortals.
+			bound.releaseArguments()
 		}
 		if err := s.client.memory.reserveBytes(s.request.ctx, &bound.memory, len(bound.prefetchedReply)); err != nil {
 			return err
@@ -84,7 +107,7 @@ func (s *session) prefetchPendingPortals() error {
 func (s *session) sendPrefetchedReply(executed *portal, rowLimit int) error {
 	reply := executed.prefetchedReply
 	executed.prefetchedReply = nil
-	executed.memory.Release()
+	executed.releaseArguments()
 	if _, tag := cutCommandTag(reply); tag != nil || rowLimit == 1 {
 		s.client.output = append(s.client.output, reply...)
 		return nil

@@ -50,3 +50,27 @@ func TestRun_PortalWithEffectsHasSnapshotOfBind(t *testing.T) {
 		}
 	}
 }
+
+func TestRun_LockingPortalSkipsRowsOfOwnWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1, router.Options{})
+	first, second := c.findCustomer(0), c.findCustomer(1)
+	sync, bind := &pgproto3.Sync{}, &pgproto3.Bind{DestinationPortal: "p", Parameters: [][]byte{[]byte("0")}}
+	deletion := script{&pgproto3.Parse{Query: "DELETE FROM items WHERE id < 3"}, &pgproto3.Bind{}, &pgproto3.Execute{}}
+	for _, condition := range []string{fmt.Sprint("customer_id = ", first), "true", "id = 1"} {
+		for _, separator := range []script{nil, {sync}} {
+			var transcripts [2][]string
+			for index, address := range []string{c.servers[2].Address, c.address} {
+				conn := c.connectTo(address)
+				executeSQL(t, conn, "DELETE FROM items")
+				executeSQL(t, conn, "INSERT INTO items (id, customer_id, tenant_id) VALUES (1, $1, 1), (2, $2, 1), (3, $1, 1), (4, $2, 1)", first, second)
+				transcripts[index] = runScript(t, conn, slices.Concat(buildQueries("BEGIN"),
+					script{&pgproto3.Parse{Query: "SELECT id FROM items WHERE id > $1 AND " + condition + " ORDER BY id FOR UPDATE"}, bind},
+					separator, deletion, separator,
+					script{&pgproto3.Execute{Portal: "p", MaxRows: 1}, &pgproto3.Execute{Portal: "p", MaxRows: 5}, sync}, buildQueries("COMMIT")))
+				require.NoError(t, conn.Close(t.Context()))
+			}
+			require.Equal(t, transcripts[0], transcripts[1], "%s, %d separators", condition, len(separator))
+		}
+	}
+}
