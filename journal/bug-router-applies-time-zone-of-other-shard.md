@@ -8,6 +8,7 @@ Found by `settings-of-first-shard-replace-others` in a full test run.
 That assumes equal defaults, which `plan` required and `attach` did not.
 
 **Fix.** `attach` refuses shards that differ in a default of `catalog.FixedSettingNames`, for the database or a listed role, from any source.
+If the administrator's own value hides the server's, a session of a listed role reads that (`mover-setting-hides-unequal-time-zones`, from an independent tester (a model)).
 
 **Considered.** Each shard's own default, as in 0.1.0. A session reports one `TimeZone` to its driver, and the router merges groups by their text, so that is wrong for any statement on several shards.
 A refusal at login would need a query on every shard, and would fail every client while an operator runs `ALTER ROLE` on one shard after another.

@@ -25,9 +25,39 @@ func DescribeFixedSettings(ctx context.Context, conn *pgx.Conn, shard string, lo
 	if err := d.addSettings(ctx); err != nil {
 		return Shard{}, fmt.Errorf("describe the settings: %w", err)
 	}
+	if err := d.addHiddenDefaults(ctx, loginRoles); err != nil {
+		return Shard{}, fmt.Errorf("read the settings of a login role: %w", err)
+	}
 	maps.DeleteFunc(d.properties, func(key propertyKey, _ property) bool {
 		return !slices.Contains(catalog.FixedSettingNames, strings.TrimPrefix(key.Aspect, "setting "))
 	})
 	d.sum = sha256.Sum256(fmt.Appendf(nil, "%#v", d.properties)) // fmt sorts the keys.
 	return Shard{shard, d.Description}, nil
+}
+
+// addHiddenDefaults reads each fixed setting that the administrator's own value hides in a session of a login role without such a value.
+func (d *describer) addHiddenDefaults(ctx context.Context, loginRoles []auth.Role) error {
+	for _, name := range d.HiddenSettingNames {
+		index := slices.IndexFunc(loginRoles, func(role auth.Role) bool {
+			_, hasOwnValue := d.properties[propertyKey{"role " + role.Name, "setting " + name}]
+			return !hasOwnValue
+		})
+		if index < 0 || !slices.Contains(catalog.FixedSettingNames, name) {
+			continue
+		}
+		config := d.conn.Config()
+		config.User, config.Password, config.AfterConnect = loginRoles[index].Name, loginRoles[index].Password, nil
+		config.RuntimeParams = map[string]string{"application_name": "pgrekey", "client_encoding": "UTF8"}
+		conn, err := pgx.ConnectConfig(ctx, config)
+		if err != nil {
+			return err
+		}
+		var value string
+		err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting($1)", name).Scan(&value)
+		if _ = conn.Close(ctx); err != nil {
+			return err
+		}
+		d.properties[propertyKey{"the database", "setting " + name}] = property{Value: value, Rule: chooseSettingRule(name)}
+	}
+	return nil
 }
