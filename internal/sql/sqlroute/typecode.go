@@ -124,6 +124,7 @@ func (s *schema) findTypeCode(context sqlContext, sql string, names ...string) s
 			isNamed[parseIdentifierToken(current)] = true
 		}
 	}
+	hasEscapedName := strings.Contains(sql, `U&"`) || strings.Contains(sql, `u&"`)
 	for _, code := range s.typeCode {
 		hasSyntax := false
 		switch code.Kind {
@@ -133,7 +134,8 @@ func (s *schema) findTypeCode(context sqlContext, sql string, names ...string) s
 			hasSyntax = strings.Contains(symbols.String(), castOperator) || isNamed["cast"] || code.CastContext == catalog.CastImplicit ||
 				code.CastContext == catalog.CastAssignment && context != contextQuery
 		}
-		hasType := code.TypeSources == nil || slices.ContainsFunc(code.TypeSources, func(name string) bool { return isNamed[name] })
+		hasType := code.TypeSources == nil || hasEscapedName ||
+			slices.ContainsFunc(code.TypeSources, func(name string) bool { return isNamed[name] })
 		if hasSyntax && hasType && (!code.isUnchecked || context == contextDDL) {
 			return code.describe()
 		}

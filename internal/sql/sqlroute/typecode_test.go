@@ -43,6 +43,7 @@ func TestPlanner_GetPlanRefusesOperatorsAndCastsThatUseShardedTables(t *testing.
 		"SELECT codes[1]::bigint FROM invoices": true, "SELECT CAST('a' AS code)::bigint": true, "SELECT codes FROM invoices": false,
 		"SELECT -codes[1] FROM invoices": true, "SELECT -rate, rate::int FROM currencies": false,
 		"UPDATE lines SET total = grade": true, "SELECT grade FROM lines": false, "UPDATE invoices SET total = 1": false,
+		`SELECT -U&"\0063odes"[1] FROM U&"\0069nvoices"`: true, `SELECT U&"\0063odes"[1] FROM U&"\0069nvoices"`: false,
 		"ALTER TABLE lines ALTER grade TYPE bigint": true, "ALTER TABLE invoices ALTER codes TYPE bigint[] USING codes::bigint[]": true,
 		"ALTER TABLE invoices ADD a bigint DEFAULT @# 1": true, "ALTER TABLE invoices ADD a bigint DEFAULT @! 1": true,
 		"ALTER TABLE invoices ADD a counted": true, "ALTER TABLE invoices ADD a counted DEFAULT 1": false,
