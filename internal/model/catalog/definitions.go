@@ -14,7 +14,8 @@ type Definitions struct {
 	CompositeFields map[string][]string `json:"composite_fields"`
 	// TimeDomains has the unqualified names of the domains over date and time types.
 	TimeDomains []string `json:"time_domains"`
-	// DomainTimeDefaults has, by unqualified name, the default of each domain that reads the time. It omits a name that two types have.
+	// DomainTimeDefaults has, by unqualified name, the default of each domain that reads the time or calls a user's function.
+	// It omits a name whose types have different defaults.
 	DomainTimeDefaults map[string]string `json:"domain_time_defaults"`
 	// TypeCode has an element for each operator and cast of ImplicitCode.
 	TypeCode []TypeCode `json:"type_code"`

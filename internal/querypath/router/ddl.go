@@ -77,10 +77,13 @@ func (d *ddlRunner) beginMigration(st *statement) error {
 			return err
 		}
 		d.transaction.migration = &sessionMigration{Migration: begun, planner: sqlroute.NewPlanner()}
-	} else if len(st.plan.DDL.RetypedColumns) > 0 || st.plan.DDL.CallsUserFunction { // The check needs the present names and definitions.
+	} else if d.transaction.migration.needsPresentSchema(st.plan.DDL) {
 		if err := d.transaction.migration.SynchronizeSchema(d.request.ctx, transactionClient{d.migrator}); err != nil {
 			return err
 		}
+	}
+	if name := st.plan.DDL.ChangedDomain; name != "" {
+		d.transaction.migration.changedDomains = append(d.transaction.migration.changedDomains, name)
 	}
 	shardMap := d.transaction.applyMigration(d.router.View.GetState().Map)
 	if err := d.preparer.refreshPlan(st, shardMap); err != nil {

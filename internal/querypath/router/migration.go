@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -21,6 +22,14 @@ type sessionMigration struct {
 	*migration.Migration
 	// planner keeps the uncommitted schema out of the router's cache.
 	planner *sqlroute.Planner
+	// changedDomains has the sqlroute.DDL.ChangedDomain of the transaction's statements.
+	changedDomains []string
+}
+
+// needsPresentSchema reports whether the plan or the check of statement needs the present names and definitions.
+func (m *sessionMigration) needsPresentSchema(statement *sqlroute.DDL) bool {
+	return len(statement.RetypedColumns) > 0 || statement.CallsUserFunction ||
+		slices.ContainsFunc(statement.AddedTypes, func(name string) bool { return slices.Contains(m.changedDomains, name) })
 }
 
 // migrator keeps the statements of a transaction consistent with the schema that it has made.

@@ -105,8 +105,9 @@ SELECT json_build_object(
     'time_domains', (SELECT json_agg(typname ORDER BY typname) FROM pg_type WHERE oid >= 16384 AND typcategory = 'D'),
     'domain_time_defaults', (
         SELECT json_object_agg(typname, pg_get_expr(typdefaultbin, 0)) FROM pg_type AS domain
-        WHERE oid >= 16384 AND typdefaultbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [0-8] '
-            AND NOT EXISTS (SELECT FROM pg_type WHERE typname = domain.typname AND oid <> domain.oid)),
+        WHERE oid >= 16384 AND typdefaultbin::text ~ ':funcid (1299|2647|2648|[0-9]{5,}) |SQLVALUEFUNCTION :op [0-8] '
+            AND NOT EXISTS (SELECT FROM pg_type WHERE typname = domain.typname
+                AND pg_get_expr(typdefaultbin, 0) IS DISTINCT FROM pg_get_expr(domain.typdefaultbin, 0))),
     'type_code', (
         SELECT json_agg(json_build_object('kind', kind, 'name', name, 'cast_context', cast_context, 'type_sources', (
             WITH RECURSIVE source (class_oid, object_oid) AS (

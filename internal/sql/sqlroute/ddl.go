@@ -21,6 +21,10 @@ type DDL struct {
 	Table string
 	// RetypedColumns names the columns of ALTER COLUMN ... TYPE.
 	RetypedColumns []string
+	// ChangedDomain is the unqualified name of a domain that the statement creates, alters or renames, and AddedTypes has
+	// those of the types of ADD COLUMN that can be one. A domain's default fills such a column.
+	ChangedDomain string
+	AddedTypes    []string
 	// CallsUserFunction is true if the statement computes values of existing rows with a function that DDL can define,
 	// or with the time if a column is missing. Its plan then depends on the preceding DDL.
 	CallsUserFunction bool

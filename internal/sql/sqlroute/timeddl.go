@@ -21,10 +21,11 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 	if truncation := statement.GetTruncateStmt(); truncation != nil {
 		d.calledEffects = a.schema.collectTruncateEffects(truncation, a.searchPath)
 	}
+	d.inspectDomains(a, statement)
 	if d.calledEffects.usesSearchPath() {
 		d.calledEffects.disableOverrides()
 	}
-	isChanged := d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting
+	isChanged := d.needsTimeSetting()
 	alteration := statement.GetAlterTableStmt()
 	if alteration == nil {
 		if isChanged {
@@ -38,7 +39,7 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 		commands = append(commands, node)
 		expression, name := findStoredExpression(command), command.Def.GetColumnDef().GetColname()
 		if domainSQL := a.schema.findDomainTimeDefault(command); domainSQL != "" && alteration.Objtype == pg.ObjectType_OBJECT_TABLE {
-			if d.CallsUserFunction = d.CallsUserFunction || command.MissingOk; !command.MissingOk || !hasColumnAt(table, alteration.Cmds, index, name) {
+			if (!command.MissingOk || !hasColumnAt(table, alteration.Cmds, index, name)) && containsNode(isTimeRead, a.parseExpression(domainSQL)) {
 				d.addDomainDefault(a, alteration, command.Def.GetColumnDef(), domainSQL)
 				isChanged = true
 			}
@@ -69,7 +70,38 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 	return a.err
 }
 
-// findDomainTimeDefault returns the default that command gives an added column by its domain, if that reads the time, or "".
+// needsTimeSetting includes code that reads its shard's time, because a migration wraps its new functions after it has read their definitions.
+func (d *DDL) needsTimeSetting() bool {
+	return d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting || d.calledEffects.readsShardTime()
+}
+
+// inspectDomains sets d.ChangedDomain and d.AddedTypes, and adds the effects of the domains' defaults that fill added columns.
+func (d *DDL) inspectDomains(a *analyzer, statement *pg.Node) {
+	if names := slices.Concat(statement.GetCreateDomainStmt().GetDomainname(), statement.GetAlterDomainStmt().GetTypeName()); len(names) > 0 {
+		d.ChangedDomain = getString(names[len(names)-1])
+	} else if renaming := statement.GetRenameStmt(); slices.Contains([]pg.ObjectType{pg.ObjectType_OBJECT_DOMAIN, pg.ObjectType_OBJECT_TYPE},
+		renaming.GetRenameType()) {
+		d.ChangedDomain = renaming.Newname
+	}
+	if statement.GetAlterTableStmt().GetObjtype() != pg.ObjectType_OBJECT_TABLE {
+		return
+	}
+	for _, node := range statement.GetAlterTableStmt().Cmds {
+		command := node.GetAlterTableCmd()
+		names := command.Def.GetColumnDef().GetTypeName().GetNames()
+		if command.Subtype == pg.AlterTableType_AT_AddColumn && getString(names[0]) != "pg_catalog" {
+			d.AddedTypes = append(d.AddedTypes, getString(names[len(names)-1]))
+		}
+		if domainSQL := a.schema.findDomainTimeDefault(command); domainSQL != "" {
+			var domain DDL // inspectTypeCode has the refusals for a domain.
+			domain.inspectCalls(a.schema, []*pg.Node{a.parseExpression(domainSQL)})
+			d.calledEffects.addEffects(domain.calledEffects, "")
+			d.CallsUserFunction = true
+		}
+	}
+}
+
+// findDomainTimeDefault returns the default that command gives an added column by its domain, if that can read the time, or "".
 func (s *schema) findDomainTimeDefault(command *pg.AlterTableCmd) string {
 	column := command.Def.GetColumnDef()
 	hasExpression := func(node *pg.Node) bool {
@@ -107,7 +139,8 @@ func (a *analyzer) qualifyOverridableCall(node *pg.Node) bool {
 	a.resolveTimeFunction(node)
 	call := node.GetFuncCall()
 	if name := getBuiltinName(call.GetFuncname()); len(call.GetFuncname()) == 1 && (slices.Contains(timeFunctionNames, name) && call.Args == nil ||
-		slices.Contains([]string{"pg_notify", "current_schema", "current_schemas"}, name) && a.schema.findUserFunction(call) == nil) {
+		slices.Contains([]string{"pg_notify", "current_schema", "current_schemas", "current_setting"}, name) &&
+			a.schema.findUserFunction(call) == nil) {
 		call.Funcname = slices.Insert(call.Funcname, 0, pg.MakeStrNode("pg_catalog"))
 	}
 	return true
@@ -144,7 +177,7 @@ func (d *DDL) StoresTime() bool { return d.timeTemplate != "" }
 func (d *DDL) ShareTime(transactionTime, statementTime string) *DDL {
 	shared, times := *d, []literal{literal(sqltext.QuoteLiteral(transactionTime)), literal(sqltext.QuoteLiteral(statementTime))}
 	shared.SQL, shared.TimeEpilogue = insertLiterals(d.timeTemplate, times, 1), d.defaultRemovals
-	if d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting {
+	if d.needsTimeSetting() {
 		shared.TimePrologue = insertLiterals(fencesql.FormatSetTime(nil, nil, false), times, 1)
 	}
 	if d.calledEffects.HasOverridableTime {
