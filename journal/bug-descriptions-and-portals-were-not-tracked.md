@@ -19,6 +19,10 @@ A portal that locks rows or calls `nextval` was at first exempt, and so had the 
 
 **Not fixed:** shards that an earlier version created can still number their columns differently from the old layout. [Attached shards](bug-attached-shards-number-columns-differently.md) are translated.
 
+A further tester (a model) found that the stored rows could be ones that the transaction had since deleted or updated, which PostgreSQL's locking read skips.
+A write now discards them, and the portal runs again at its first `Execute` (`locking-portal-returns-deleted-row`, `TestRun_LockingPortalSkipsRowsOfOwnWrite`).
+**Not fixed:** such a portal then has the later snapshot (`locking-portal-sees-later-own-insert`). Both would need an unexecuted portal on each shard from the `Bind` on, which a fan-out does not have.
+
 **Cost:** one round trip for each named statement that is prepared and bound together, and for a portal that is bound ahead. Not measured.
 
 **Tests:** `jdbc-*`, `TestCreateTables_KeepsColumnNumbers`, `prepared-statement-swaps-columns-after-search-path-change`, `cursor-*`, `row-limit-portals-leak-on-shard`,
