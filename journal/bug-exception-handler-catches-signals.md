@@ -25,3 +25,5 @@ A direct client's handler still catches `assert_failure`.
 **Cost.** Direct clients get `P0004` inside their functions and triggers. Fan-outs with such code no longer probe for locks, so a deadlock between two takes about 1 s instead of 20 ms. Not measured.
 
 **Tests:** `trigger-exception-handler-loses-row-after-move`, `trigger-handler-catches-*`, `assert-failure-handler-loses-row`, `query-canceled-handler-loses-update`, `TestRefusal_IsNotCaughtByAnEnclosingBlock`, `TestRun_ExceptionHandlerCatchesNoErrorOfTheRouter`, `TestRun_DeferredExceptionHandlerCatchesNoLockTimeout`.
+
+A second tester found that the postponed commit made a single write on several shards count as a transaction, which `REPEATABLE READ` refuses. Only a write on one shard now postpones it (`signal-handler-refuses-repeatable-read-write`).

@@ -71,8 +71,8 @@ func (e *execution) deferCommit() { e.isLast = false }
 
 // selectMode sets the fields that follow from the transaction and the route of the attempt.
 func (e *execution) selectMode(tx *transaction) (err error) {
-	// The commit checks the deferred triggers' writes for returned rows.
-	if plan := e.portal.statement.plan; canCatchSignal(plan) || plan.NeedsDeferredWriteCheck() {
+	// The commit checks the deferred triggers' writes for returned rows. A write on several shards always has a separate commit.
+	if plan := e.portal.statement.plan; len(e.route.Targets) == 1 && (canCatchSignal(plan) || plan.NeedsDeferredWriteCheck()) {
 		e.deferCommit()
 	}
 	e.isBuffered = e.isStep || e.isPrefetch
