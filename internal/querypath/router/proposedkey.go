@@ -37,7 +37,10 @@ func (x *executor) redirectProposedRows(e *execution, plan *sqlroute.Plan, reque
 	var allReports []*indexReports
 	var partitionKeys []sqlroute.ProposedKey
 	for _, key := range proposed {
-		partitionKeys = append(partitionKeys, key.ListPartitionKeys(search.shardMap.Tables)...)
+		// A shard outside the transaction is searched with the transaction's initial settings.
+		if !key.UsesSettings || x.transaction.Initial.SettingsSQL == x.transaction.Effective.SettingsSQL {
+			partitionKeys = append(partitionKeys, key.ListPartitionKeys(search.shardMap.Tables)...)
+		}
 	}
 	for _, key := range partitionKeys {
 		if !search.shardMap.NeedsKeyCheck(key.Table, key.Index) ||

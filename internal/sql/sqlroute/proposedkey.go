@@ -20,6 +20,8 @@ type ProposedKey struct {
 	// Values has the text of each of catalog.Table.ListKeyInputs, and Hash is that of the first.
 	Values []string
 	Hash   uint64
+	// UsesSettings is true if the meaning of one of Values can depend on the session's TimeZone or DateStyle.
+	UsesSettings bool
 }
 
 // collectProposedKeys appends the keys of the inserted row r to Request.ProposedKeys.
@@ -29,6 +31,10 @@ func (r *tableReference) collectProposedKeys(in inputs) {
 		for _, name := range names {
 			value, isExact := r.findConstraint(name).evaluateSingle(in)
 			text, hasText := formatProposedValue(value)
+			if !isExact && len(key.Values) > 0 {
+				text, hasText = r.findConstraint(name).readTimeText(in)
+				isExact, key.UsesSettings = true, true
+			}
 			if !isExact || !hasText {
 				break
 			}
@@ -40,6 +46,20 @@ func (r *tableReference) collectProposedKeys(in inputs) {
 			*in.request.ProposedKeys = append(*in.request.ProposedKeys, key)
 		}
 	}
+}
+
+// readTimeText returns the client's text of the only value of c, if that is a date or a timestamp other than "now" or the like.
+func (c constraint) readTimeText(in inputs) (text string, hasText bool) {
+	timeTypes := []keyspace.Type{keyspace.TypeDate, keyspace.TypeTimestamp, keyspace.TypeTimestampTZ}
+	if !c.isSingleValue() || !slices.Contains(timeTypes, c[0].casts[0]) || !c[0].hasColumnType(in) {
+		return "", false
+	}
+	value, hasText := c[0].readValue(in)
+	if c[0].parameter != nil && in.literals == nil {
+		parameterText, isBinary, _ := in.getParameter(c[0].parameter.index)
+		value, hasText = datum{text: parameterText}, !isBinary
+	}
+	return string(value.text), hasText && value.valueType == "" && bytes.ContainsAny(value.text, "0123456789") && !IsRelativeDay(value.text)
 }
 
 // formatProposedValue returns a text of value that every session reads alike, unless value is null or outside the years 1 to 9999.
