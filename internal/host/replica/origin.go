@@ -21,6 +21,9 @@ const (
 	foreignWALFileName = "pgrekey_foreign_wal"
 	// systemIDFileName is beside the data directory, and has the system identifier with which the replica was last ready.
 	systemIDFileName = "system_id"
+	// withoutHintsMarker means that the last start found a primary's control file without wal_log_hints, as a release before 0.3
+	// leaves it. A start replaces postmaster.opts before it changes that state, so their difference then shows no other program.
+	withoutHintsMarker = "without_wal_log_hints"
 )
 
 // shardNamePattern captures the shard in the postgresql.conf of any replicated instance, and so in each of its backups.
@@ -51,17 +54,17 @@ func (d *dataFiles) markForeignWAL() (bool, error) {
 	lastOptions, _ := os.ReadFile(d.instance.GetDataPath("postmaster.opts"))
 	isOtherSystem := len(recordedID) > 0 && string(recordedID) != strconv.FormatUint(origin.SystemID, 10)
 	wasStartedByHand := bytes.Contains(lastOptions, []byte("postgres")) && !bytes.Contains(lastOptions, []byte("--cluster_name=")) ||
-		bytes.Contains(lastOptions, []byte(postgres.StartMarkerArgument)) && !origin.HasWALLogHints
+		bytes.Contains(lastOptions, []byte(postgres.StartMarkerArgument)) && !origin.HasWALLogHints && !d.hasMarker(withoutHintsMarker)
 	if wasUnelectedPrimary := origin.WasPrimary && (wasStartedByHand || !d.hasMarker(promotedMarker)); !isOtherSystem && !wasUnelectedPrimary {
-		return false, nil
+		return false, d.setMarker(withoutHintsMarker, origin.WasPrimary && !origin.HasWALLogHints)
 	}
 	return true, errors.Join(d.instance.WriteDataFile(foreignWALFileName, ""), fileutil.Sync(d.instance.GetDataPath()))
 }
 
 // adoptWAL precedes a promotion, which makes this WAL the history of the shard.
 func (d *dataFiles) adoptWAL() error {
-	if !d.hasForeignWAL() {
-		return nil
+	if err := d.setMarker(withoutHintsMarker, false); err != nil || !d.hasForeignWAL() {
+		return err
 	}
 	return errors.Join(removeIfPresent(d.getSystemIDPath()), fileutil.Sync(d.instance.Directory),
 		os.Remove(d.instance.GetDataPath(foreignWALFileName)), fileutil.Sync(d.instance.GetDataPath()))
