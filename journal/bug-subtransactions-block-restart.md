@@ -18,6 +18,6 @@ One such standby also answered no probe, so the controller lacked a quorum of wi
 A standby that refuses each probe with `57P03` is now a witness after 3 s of the primary's silence. Witnesses only prevent needless elections; safety rests on the votes and the leases.
 The longer timeout spares a briefly paused primary, because before version 18 the refusal does not tell a missing snapshot from a long replay.
 
-**Not covered:** a `log_min_messages` above `log`, or translated messages.
+**Not covered:** a `log_min_messages` above `log`, translated messages, or [a `log_directory` outside the instance's directory](bug-shared-log-file-misleads-election.md).
 
 **Tests:** the scripts `subtransactions-block-restart-after-power-loss`, `collected-log-blocks-restart-after-power-loss` and `standby-without-snapshot-blocks-failover`; `starting_witness.txt`.

@@ -64,6 +64,18 @@
     - script: failover/power-loss-before-former-primary-caught-up
       verdict: "expected a write within 3000 ms"
       is_intermittent: true
+- title: "A power loss with an external `log_directory`"
+  failures:
+    - script: elections/external-log-directory-blocks-restart-after-power-loss
+      verdict: "expected a primary within 40 s of the restart,"
+      is_intermittent: true
+- title: "A dead router on attached shards"
+  failures:
+    - script: failover/busy-dead-router-keeps-row-lock-on-attached-shard
+      verdict: "expected an update of both rows within 60 s,"
+      is_intermittent: true
+    - script: failover/dead-router-keeps-advisory-lock-on-attached-shard
+      verdict: "expected the end of the dead router's lock within 75 s,"
 - title: "Sessions that end early"
   failures:
     - script: clients/password-change-breaks-open-sessions

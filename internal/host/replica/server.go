@@ -141,6 +141,9 @@ func (s *supervisor) startServer(group *shardmap.Group, primaryAddress string) (
 	if err := s.writeConfiguration(group, primaryAddress); err != nil {
 		return err
 	}
+	if err := removeIfPresent(s.instance.GetDataPath(collectedLogListName)); err != nil { // It is that of an earlier postmaster.
+		return err
+	}
 	s.server = server{isConfigured: true, logOffset: new(s.measureLog())}
 	s.server.postmaster, err = s.instance.Start()
 	return err

@@ -21,6 +21,9 @@ import (
 // A standby that starts from a checkpoint during which a transaction had over 64 subtransactions accepts no connection
 // until a primary logs a later snapshot. If every replica restarts like that, they must vote and promote without SQL.
 
+// collectedLogListName is the file of the data directory in which logging_collector lists its log files.
+const collectedLogListName = "current_logfiles"
+
 // startingMessage is the first message of each postmaster.
 const startingMessage = "starting PostgreSQL"
 
@@ -41,13 +44,28 @@ func (s *supervisor) measureLog() int64 {
 	return information.Size()
 }
 
-// findCollectedLog returns the path of the file that logging_collector writes, or "".
+// findCollectedLog returns the path of the file to which the collector of this postmaster has written, or "".
+// It ignores a file outside Instance.Directory: other instances can write to that, and no line names its instance.
 func (s *supervisor) findCollectedLog() string {
-	content, _ := os.ReadFile(s.instance.GetDataPath("current_logfiles")) // A server without the collector deletes it.
+	listPath := s.instance.GetDataPath(collectedLogListName)
+	content, _ := os.ReadFile(listPath) // It is missing without the collector.
 	line, _, _ := strings.Cut(string(content), "\n")
 	_, path, isFound := strings.Cut(line, " ")
-	if isFound && !filepath.IsAbs(path) {
-		return s.instance.GetDataPath(path)
+	if !isFound {
+		return ""
+	}
+	if !filepath.IsAbs(path) {
+		path = s.instance.GetDataPath() + "/" + path // filepath.Join would resolve ".." before symbolic links.
+	}
+	path, pathErr := filepath.EvalSymlinks(path)
+	directory, directoryErr := filepath.EvalSymlinks(s.instance.Directory)
+	if pathErr != nil || directoryErr != nil || !strings.HasPrefix(path, directory+"/") {
+		return ""
+	}
+	logInformation, logErr := os.Stat(path) //nolint:gosec // The path is in the instance's directory.
+	listInformation, listErr := os.Stat(listPath)
+	if logErr != nil || listErr != nil || logInformation.ModTime().Before(listInformation.ModTime()) {
+		return "" // The file can still end with the messages of an earlier postmaster.
 	}
 	return path
 }

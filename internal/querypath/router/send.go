@@ -12,11 +12,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
-// unacknowledgedTimeoutSQL ends the transaction of a router that has lost power, whose socket no agent sees on an attached shard.
-// It is only for transactions with locks, because Linux also applies the timeout to a client that has stopped reading.
-const unacknowledgedTimeoutSQL = "SELECT pg_catalog.set_config('tcp_user_timeout', '30s', true) " +
-	"WHERE pg_catalog.current_setting('tcp_user_timeout') = '0'"
-
 // fenceArguments has the three fence parameters of one target, in binary format.
 type fenceArguments struct {
 	pgwire.Arguments
@@ -121,9 +116,6 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 		p.queueCommand(probeLockTimeoutSQL)
 	} else if p.hasOwnLockTimeout {
 		p.queueSingleUseCommand(tx.formatLockTimeout())
-	}
-	if p.connection.IsAttached() && !p.holdsLock(target) {
-		p.queueCommand(unacknowledgedTimeoutSQL)
 	}
 	if e.route.CanMissMovingRow {
 		p.recordLockRequest(target.Range)

@@ -9,6 +9,10 @@
 verbosity=verbose; [[ ! ${WITHOUT_TRIGGER:-} ]] || verbosity=default
 flags=(--postgres-setting "log_error_verbosity=$verbosity")
 [[ ! ${IS_COLLECTED:-} || ${WITHOUT_TRIGGER:-} ]] || flags=(--postgres-setting logging_collector=on --postgres-setting "log_destination=${LOG_DESTINATION:-csvlog}")
+if [[ ${HAS_EXTERNAL_LOG_DIRECTORY:-} ]]; then
+    install -d -m 777 "$work_directory/collected_logs"
+    flags+=(--postgres-setting "log_directory=$work_directory/collected_logs")
+fi
 start_cluster --shards 1 --replicas 3 "${flags[@]}" <<<"CREATE TABLE orders (customer_id bigint, id bigint)"
 run_sql "INSERT INTO orders VALUES (1, 0)"
 open_transaction_over_checkpoint 70
