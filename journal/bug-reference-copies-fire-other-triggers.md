@@ -20,3 +20,5 @@ One replay statement for all rows was not built: it cannot keep the leader's ord
 **Cost.** Some idempotent triggers that gave the right result are now refused. A cascade that reads the time can take one more round trip. Not measured.
 
 **Tests:** `reference-copies-fire-*`, `reference-trigger-that-skips-row-writes-one-shard`, `reference-cascade-stores-time-of-each-shard`, `reference-trigger-supplies-duplicate-key` and `TestRun_ReferenceCopiesFireTheLeadersTriggers`.
+
+A second tester found that the check of `UPDATE OF` triggers refused a cascade beside any trigger that writes sharded rows. It now runs only if that trigger has a column list (`unrelated-update-of-trigger-refuses-reference-delete`).

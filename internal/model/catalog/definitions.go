@@ -61,6 +61,8 @@ type ImplicitCode struct {
 	IsDeferrable bool `json:"is_deferrable"`
 	// IsBeforeRow is true for a trigger that is BEFORE and FOR EACH ROW.
 	IsBeforeRow bool `json:"is_before_row"`
+	// HasColumnList is true for a trigger with UPDATE OF.
+	HasColumnList bool `json:"has_column_list"`
 	// TransitionTables has the names in the REFERENCING clause of a trigger.
 	TransitionTables []string `json:"transition_tables"`
 }

@@ -15,7 +15,7 @@ import (
 func (b *batchSender) queueRangeSetLock(e *execution, p *participant, target *sqlroute.Target) {
 	switch {
 	case !e.takesLock || !e.portal.statement.plan.InsertsRows() || target.Ranges == nil && target.Range == shardmap.NoRange:
-	case e.route.ConflictRisk == sqlroute.ConflictIsSilent: // The index lacks the new key, so the stored row can be in any range.
+	case e.shardMap.Move.IsFencedByRange() && e.portal.statement.plan.CanLockRowOfAnyRange(e.shardMap.Move):
 		p.recordLockRequest(shardmap.NoRange)
 		p.queueTextStep(fence.LockOwnedRanges, strconv.FormatInt(e.shardMap.Epoch, 10))
 	case target.Ranges != nil:

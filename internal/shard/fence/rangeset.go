@@ -9,7 +9,7 @@ var rangeSetSQL string
 const (
 	// LockRangeSet precedes an INSERT. Its parameters are those of fencesql.WriteAssertion.
 	LockRangeSet = "SELECT pgrekey.lock_range_set($1::bigint, $3::varbit), $2::integer"
-	// LockOwnedRanges replaces it if a row in any range of the shard can conflict. Its parameter is the router's map epoch.
+	// LockOwnedRanges replaces it if the statement can lock a row in any range of the shard. Its parameter is the router's map epoch.
 	LockOwnedRanges = "SELECT pgrekey.lock_range_set($1::bigint, NULL)"
 	// AssertNoRangeEntry follows a write or a locking read, and raises CodeNotOwner. Its parameter is the router's map epoch.
 	AssertNoRangeEntry = "SELECT pgrekey.assert_no_range_entry($1::bigint) FROM pgrekey.shard_state WHERE epoch > $1::bigint"

@@ -196,6 +196,8 @@ SELECT json_build_object(
                 kind = 'trigger' AND EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgdeferrable),
                 'is_before_row', kind = 'trigger' AND EXISTS (
                     SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgtype & 3 = 3),
+                'has_column_list', kind = 'trigger' AND EXISTS (
+                    SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgattr::text <> ''),
                 'events', ARRAY(
                     SELECT write_name FROM (VALUES ('INSERT', 4, '3'), ('UPDATE', 16, '2'), ('DELETE', 8, '4')) AS write (write_name, bit, rule_type)
                     WHERE CASE kind

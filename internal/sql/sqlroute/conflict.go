@@ -28,6 +28,8 @@ type indexedWrite struct {
 	tableName string
 	index     *catalog.UniqueIndex
 	risk      ConflictRisk
+	// canLockWithoutWrite is true if ON CONFLICT DO UPDATE can lock the conflicting row and leave it unchanged.
+	canLockWithoutWrite bool
 }
 
 // addIndexedWrites records the unique indexes of table and its partitions for an INSERT or UPDATE. Either argument may be nil.
@@ -38,12 +40,20 @@ func (a *analyzer) addIndexedWrites(table *catalog.Table, conflict *pg.OnConflic
 	// DO UPDATE without a condition writes the other row, which the fence refuses for a follower row.
 	canSkip := conflict != nil && (conflict.Action == pg.OnConflictAction_ONCONFLICT_NOTHING || conflict.WhereClause != nil)
 	rootName := table.GetRootName()
+	canLockWithoutWrite := conflict.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE &&
+		(canSkip || slices.ContainsFunc(a.schema.effects.ofEvent[tableEvent{rootName, catalog.EventUpdate}], func(fired firedCode) bool {
+			return fired.code != nil && fired.code.IsBeforeRow && skippedRowPattern.MatchString(fired.code.Text)
+		}))
 	for tableIndex := range a.schema.tables {
 		member := &a.schema.tables[tableIndex]
 		if member != table && (!table.IsPartitioned || member.Root != rootName) {
 			continue
 		}
+		firstPosition := len(a.indexedWrites)
 		a.addTableIndexes(member, func(index *catalog.UniqueIndex) bool { return canSkip && canBeArbiter(index, conflict.Infer) })
+		for position := firstPosition; canLockWithoutWrite && position < len(a.indexedWrites); position++ {
+			a.indexedWrites[position].canLockWithoutWrite = canBeArbiter(a.indexedWrites[position].index, conflict.Infer)
+		}
 	}
 }
 

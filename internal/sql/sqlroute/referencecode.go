@@ -52,7 +52,9 @@ func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
 		w.addTimeEffects(event)
 		if event.event == catalog.EventUpdate && !w.isRunOnce(event) {
 			delete(assignedColumns, event.rootName)
-			if slices.ContainsFunc(a.schema.effects.ofEvent[event], w.writesShardedRows) {
+			if slices.ContainsFunc(a.schema.effects.ofEvent[event], func(fired firedCode) bool {
+				return w.writesShardedRows(fired) && fired.code.HasColumnList
+			}) {
 				assignedColumns[event.rootName] = []string{}
 			}
 		}
