@@ -20,7 +20,9 @@ finish_abort() { run_pgrekey reshard throttle --reset; wait "$abort_pid" || true
 [[ ${WITHOUT_TRIGGER:-} ]] && finish_abort
 run_sql "DELETE FROM invoices WHERE customer_id = 1 AND id = 1 RETURNING 1"
 deleted_count=$(wc -w <<<"$result")
+((deleted_count > 0)) || report_fault "a deleted row" "no row"
 sleep 2
 [[ ${WITHOUT_TRIGGER:-} ]] || finish_abort
+assert_equal "phase" aborted "$(get_move_status .phase)"
 assert_sql "row count of the deleted key" 0 "SELECT count(*) FROM invoices WHERE customer_id = 1 AND id = 1"
 assert_equal "count of deleted and saved rows" 2 "$((deleted_count + $(get_move_status '.duplicate_row_count // 0')))"
