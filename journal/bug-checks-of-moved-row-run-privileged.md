@@ -13,4 +13,6 @@ Found by a developer (a model), while looking for other cases of `bug-row-move-a
 **Rejected.** Refusing every function of the application there would end ordinary updates under row-level security.
 Storing the row as the table's owner is the right mechanism, and was not built: it needs a `SECURITY DEFINER` function for each owner, and fails under `FORCE ROW LEVEL SECURITY`.
 
-**Tests:** `check-of-moved-row-grants-privilege`. `check-of-moved-row-reads-reference-table` still fails.
+**Regression.** The first version also matched the word "grant" in a string, such as an error message, and refused ordinary updates. A reviewer (a model) found that, and strings are now ignored.
+
+**Tests:** `check-of-moved-row-grants-privilege`, `word-grant-in-check-blocks-key-update`. `check-of-moved-row-reads-reference-table` still fails.

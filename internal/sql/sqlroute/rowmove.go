@@ -3,6 +3,7 @@ package sqlroute
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -56,7 +57,7 @@ func (c *CodeEffects) findRowMoveObstacle() string {
 	}
 	// The privileged role that stores a moved row under row-level security runs its checks, index expressions and generated columns.
 	if c.Kind == "constraint" || c.Kind == "index" || c.Kind == defaultKind {
-		if privilegeStatementPattern.MatchString(c.Text) {
+		if slices.ContainsFunc(c.sources, hasPrivilegeStatement) {
 			return "changes privileges"
 		}
 		if index := slices.IndexFunc(c.Uses, func(use TableUse) bool { return use.IsWrite }); index >= 0 && c.Kind != defaultKind {
@@ -66,8 +67,22 @@ func (c *CodeEffects) findRowMoveObstacle() string {
 	return c.UnsafeCause
 }
 
-// privilegeStatementPattern matches CodeEffects.Text.
+// privilegeStatementPattern matches lower-case tokens, each followed by a space.
 var privilegeStatementPattern = regexp.MustCompile(`(^| )(grant|revoke [^;]+ from|reassign owned) `)
+
+// hasPrivilegeStatement ignores strings and quoted identifiers. Code that could execute a string has an UnsafeCause.
+func hasPrivilegeStatement(reached reachedSQL) bool {
+	var text strings.Builder
+	tokens := lexer{sql: reached.sql}
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		if current.kind == tokenWord || current.kind == tokenSymbol {
+			text.WriteString(strings.ToLower(current.text) + " ")
+		} else {
+			text.WriteString("? ")
+		}
+	}
+	return privilegeStatementPattern.MatchString(text.String())
+}
 
 // addUnmovableTable records that no row of table can move, if suppressing its triggers would also suppress the check of a constraint.
 func (i *effectIndex) addUnmovableTable(table *catalog.Table) {
