@@ -1,25 +1,105 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
-- title: "An omitted last shard"
-  failures:
-    - script: limits/attach-accepts-omitted-shard-without-sequence
-      verdict: "expected row count 3,"
 - title: "Triggers that read follower rows"
   failures:
     - script: limits/trigger-without-foreign-key-sums-follower-rows
       verdict: "expected sum of the totals 2000,"
-- title: "Duplicate generated keys after some DDL"
+    - script: limits/trigger-sums-follower-rows-that-arrive-after-reuse
+      verdict: "expected total 1,"
+      is_intermittent: true
+- title: "Triggers of reference tables that write sharded rows"
+  failures:
+    - script: limits/reference-row-trigger-reads-partial-statement
+      verdict: "expected totals 1|30 1|30 2|30 2|30,"
+    - script: limits/reference-trigger-loses-returned-id-on-copies
+      verdict: "expected versions 1|2 2|2,"
+    - script: limits/reference-row-trigger-generates-value-on-each-shard
+      verdict: "expected subscriptions with the plan's revision 2,"
+    - script: limits/reference-trigger-updates-generated-key-to-duplicate
+      verdict: "expected SQLSTATE 23505 for two rows with one primary key,"
+- title: "Triggers in a large `COPY`"
+  failures:
+    - script: limits/copy-statement-trigger-reads-partial-table
+      verdict: "expected number of last lines 1,"
+    - script: limits/large-copy-fires-deferrable-trigger-between-batches
+      verdict: "expected totals 30,"
+    - script: limits/large-copy-fires-dynamic-trigger-between-batches
+      verdict: "expected totals 30,"
+- title: "Deferred triggers beside `SET CONSTRAINTS` or equal names"
+  failures:
+    - script: limits/deferred-trigger-skips-returned-row-beside-set-constraints
+      verdict: "expected line count and total 1 5,"
+    - script: limits/two-phase-commit-loses-constraint-mode-of-stored-code
+      verdict: "expected total 30,"
+    - script: limits/constraint-with-same-name-makes-deferred-trigger-immediate
+      verdict: "expected total 30,"
+- title: "An old map while the shards are down"
+  failures:
+    - script: operations/stale-map-catches-up-while-shards-are-down
+      verdict: "expected after "
+      is_intermittent: true
+- title: "An omitted last shard"
+  failures:
+    - script: limits/attach-accepts-omitted-shard-without-sequence
+      verdict: "expected row count 3,"
+- title: "A failover during an outage of the WAL archive"
+  failures:
+    - script: limits/failover-to-rebuilt-standby-leaves-archive-gap
+      verdict: "expected row count after the restore 9,"
+      is_intermittent: true
+    - script: limits/archive-outage-beyond-retention-leaves-gap
+      verdict: "expected row count after the restore 13,"
+      is_intermittent: true
+- title: "A lost slot beside a suspected last copy"
+  failures:
+    - script: operations/lost-slot-deletes-suspected-last-copy
+      verdict: "expected a copy of the acknowledged row after the recopy,"
+      is_intermittent: true
+- title: "Copies of a replica"
+  failures:
+    - script: operations/clone-with-host-address-acknowledges-commits
+      verdict: "expected the acknowledged row on a standby,"
+      is_intermittent: true
+    - script: operations/single-user-backup-of-first-release-wins-election
+      verdict: "expected row count on the primary 2,"
+      is_intermittent: true
+- title: "Writes that the fence exempts"
+  failures:
+    - script: limits/administrator-write-bypasses-fence
+      verdict: "expected total after an acknowledged INSERT on a retired shard 150,"
+    - script: limits/subscription-writes-one-copy-of-reference-table
+      verdict: "expected count of invoices with a rate 2,"
+- title: "DDL without a router"
   failures:
     - script: limits/directly-indexed-generated-key-is-not-checked
       verdict: "expected SQLSTATE 23505 for the second row,"
       is_intermittent: true
-- title: "Checks of a moved row"
+    - script: limits/directly-created-trigger-reads-one-shard
+      verdict: "expected count of earlier invoices 2,"
+      is_intermittent: true
+    - script: limits/directly-created-sequence-repeats-values
+      verdict: "expected count of distinct numbers 2,"
+      is_intermittent: true
+- title: "A fan-out beside two commits"
+  failures:
+    - script: limits/fan-out-sees-deleted-row-and-its-replacement
+      verdict: "expected at most one row,"
+      is_intermittent: true
+- title: "Code that runs with every owner's rights"
   failures:
     - script: guards/check-of-moved-row-reads-reference-table
       verdict: "expected no value of table grades,"
+    - script: guards/owner-code-reads-other-owners-table-in-move
+      verdict: "expected reads of the other owner's table: none,"
 - title: "Roles that log in to a shard"
   failures:
     - script: limits/data-reader-reads-router-secret
       verdict: "expected count of readable secrets 0,"
+    - script: guards/data-writer-changes-own-sequences
+      verdict: "expected SQLSTATE 42501 for each setval,"
+- title: "A renamed role on attached shards"
+  failures:
+    - script: limits/renamed-role-continues-as-successor-on-attached-shards
+      verdict: "expected 42501 or the end of the renamed role's session,"
 - title: "A terminated commit"
   failures:
     - script: leads/terminated-commit-is-read-through-other-router
@@ -29,6 +109,9 @@
   failures:
     - script: limits/repeatable-read-join-locks-reference-row-on-one-shard
       verdict: "expected SQLSTATE 55P03 for the second lock,"
+    - script: leads/seventeenth-advisory-lock-ends-before-commit-in-router-crash
+      verdict: "expected under one advisory lock the second read to return 0,"
+      is_intermittent: true
 - title: "A locking join with `LIMIT`"
   failures:
     - script: limits/locking-join-misses-short-lived-row
@@ -50,20 +133,29 @@
       verdict: "expected count of transaction IDs 1,"
     - script: limits/computed-now-is-time-of-each-shard
       verdict: "expected count of times 1,"
+    - script: limits/partition-move-trigger-reads-shard-time-in-dynamic-sql
+      verdict: "expected count of times 1,"
+    - script: limits/reference-cascade-stores-statement-time-of-each-shard
+      verdict: "expected numbers of transaction and statement times 1|1,"
+    - script: leads/other-router-stores-shard-time-after-new-trigger
+      verdict: "expected in attempt"
+      is_intermittent: true
+    - script: limits/deferred-trigger-stores-routers-query
+      verdict: "expected start of the audited query INSERT INTO orders,"
+- title: "False errors"
+  failures:
+    - script: limits/unique-index-fails-on-lagging-follower-row
+      verdict: "expected success of CREATE UNIQUE INDEX"
+      is_intermittent: true
+    - script: guards/policy-fails-on-lagging-follower-row
+      verdict: "expected row count 40,"
+      is_intermittent: true
+    - script: limits/gathered-read-computes-unjoined-row
+      verdict: "expected ratio 5,"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts
       verdict: "expected sum 400,"
-- title: "A gathered write beside busy rows"
-  failures:
-    - script: gathered/gathered-write-starves-beside-new-rows
-      verdict: "expected one of two runs to succeed,"
-      is_intermittent: true
-- title: "A failover that needs a rewind"
-  failures:
-    - script: failover/power-loss-before-former-primary-caught-up
-      verdict: "expected a write within 3000 ms"
-      is_intermittent: true
 - title: "A power loss with an external `log_directory`"
   failures:
     - script: elections/external-log-directory-blocks-restart-after-power-loss
@@ -76,6 +168,20 @@
       is_intermittent: true
     - script: failover/dead-router-keeps-advisory-lock-on-attached-shard
       verdict: "expected the end of the dead router's lock within 75 s,"
+- title: "A stored value that is not valid input"
+  failures:
+    - script: limits/stored-invalid-value-stops-copy
+      verdict: "expected the copy to finish,"
+- title: "A gathered write beside busy rows"
+  failures:
+    - script: gathered/gathered-write-starves-beside-new-rows
+      verdict: "expected one of two runs to succeed,"
+      is_intermittent: true
+- title: "A failover that needs a rewind"
+  failures:
+    - script: failover/power-loss-before-former-primary-caught-up
+      verdict: "expected a write within 3000 ms"
+      is_intermittent: true
 - title: "Sessions that end early"
   failures:
     - script: clients/password-change-breaks-open-sessions
