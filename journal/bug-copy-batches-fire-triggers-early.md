@@ -13,3 +13,6 @@ A `COPY` that exceeds one batch is refused, except in three cases that are nearl
 **Cost.** Such a `COPY` is buffered, and limited to 32 MiB and a million values. Not measured.
 
 **Tests:** `copy-fires-after-triggers-between-batches`, `copy-runs-statement-update-for-each-batch`, `TestCopy_CheckBatches` and `TestRun_EmptyCopyFiresStatementTriggers`.
+
+A second tester found that a statement trigger which reads its own table still runs after each batch, because `addRowTriggers` skips it (`copy-statement-trigger-reads-partial-table`). Not yet attempted.
+`large-copy-fires-deferrable-trigger-between-batches` and `large-copy-fires-dynamic-trigger-between-batches` show the limit of a million values. All three are expected failures.

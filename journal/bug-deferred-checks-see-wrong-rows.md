@@ -18,3 +18,5 @@ and a deferred trigger that only locks rows (`deferred-trigger-misses-lock-of-re
 **Cost.** A single statement that can fire a deferred trigger that writes now runs in a transaction, which takes one more round trip. Not measured.
 
 **Tests:** `deferred-foreign-key-fails-on-follower-row`, `deferred-foreign-key-misses-returned-row`, `deferred-trigger-skips-returned-row`, `TestRun_CommitOnOneShardKeepsConstraintModesOfStoredCode` and `TestRun_DeferredForeignKeyToReferenceTableKeepsTrueViolations`.
+
+A second tester found that `current_query()` in a deferred trigger is now the router's call of `run_deferred_triggers`; in 0.2.0 it was NULL (`deferred-trigger-stores-routers-query`, an expected failure).

@@ -22,3 +22,13 @@ One replay statement for all rows was not built: it cannot keep the leader's ord
 **Tests:** `reference-copies-fire-*`, `reference-trigger-that-skips-row-writes-one-shard`, `reference-cascade-stores-time-of-each-shard`, `reference-trigger-supplies-duplicate-key` and `TestRun_ReferenceCopiesFireTheLeadersTriggers`.
 
 A second tester found that the check of `UPDATE OF` triggers refused a cascade beside any trigger that writes sharded rows. It now runs only if that trigger has a column list (`unrelated-update-of-trigger-refuses-reference-delete`).
+
+**Still open,** found by independent testers (models), and not yet attempted. Each has an expected failure.
+
+| Script | Cause |
+|---|---|
+| `reference-trigger-loses-returned-id-on-copies` | A copy skips a trigger's write to a reference table, so `RETURNING INTO` gives NULL and `FOUND` is false |
+| `reference-row-trigger-reads-partial-statement` | A copy fires an `AFTER` trigger after each row's own statement |
+| `reference-row-trigger-generates-value-on-each-shard` | `explainDifference` looks for generated values only in statement triggers |
+| `reference-trigger-updates-generated-key-to-duplicate` | Only inserted keys are compared across shards |
+| `reference-cascade-stores-statement-time-of-each-shard` | The leader's step probably counts as a statement on one shard |

@@ -15,3 +15,6 @@ The opposite case, a shard that is older than the map after an asynchronous fail
 **Cost.** Two connections to each shard after a change of leader. A shard that has not answered this leader adds 0.5 s to each step. Not measured.
 
 **Tests:** `stale-controller-abort-reopens-retired-layout` (passes by the refusal), `stale-map-is-replaced-by-restore`.
+
+**Still open.** An independent tester (a model) found that `compareEpochs` compares only numbers, and that commands are accepted before any shard was compared. About 30 commands while the shards are down raise an old map past their epochs.
+`abort` then reopens the retired layout, and `cleanup` deletes the later writes (`stale-map-catches-up-while-shards-are-down`, an expected failure). Not yet attempted.

@@ -23,3 +23,5 @@ By reading the code, a lagging stream can also deliver or unpark a referring row
 | Hide follower rows by a policy | Owners, `BYPASSRLS` roles and cascades ignore it. |
 
 **Tests:** `trigger-sums-deleted-follower-rows` and `TestRun_WritesBesideFollowerRows`.
+
+A second tester reproduced the case of a lagging stream, also under plain load. Referrers that arrive after the key is reused are stored under the live parent (`trigger-sums-follower-rows-that-arrive-after-reuse`, an expected failure).
