@@ -19,3 +19,20 @@ Each bug's file has its own cost. This one measures them together.
 | Between cuts: sum of the table | 176 (168 to 180) | 177 (174 to 182) |
 
 Only the ranges of the update between cuts do not overlap: it is 7% slower. The table has no trigger, rule or further unique index, and the sum has no condition, so the fixes for those are not measured.
+
+The same method, in another sitting, for the fixes of release 0.3.0:
+
+| Workload | 8f56f16, release 0.2.0 | cc5dd91, release 0.3.0 |
+|---|---|---|
+| Point read | 6,929 (6,862 to 7,629) | 7,064 (6,228 to 7,752) |
+| Update | 6,755 (6,552 to 7,432) | 6,478 (5,520 to 7,235) |
+| Update in a transaction | 3,335 (3,051 to 3,406) | 3,022 (2,631 to 3,265) |
+| Two updates, mostly on two shards | 1,372 (1,171 to 1,373) | 1,252 (1,045 to 1,257) |
+| Sum of the table | 1,052 (1,009 to 1,080) | 1,002 (996 to 1,029) |
+| Between cuts: point read | 6,466 (6,132 to 6,900) | 6,076 (6,024 to 6,172) |
+| Between cuts: update | 4,980 (4,677 to 5,205) | 4,833 (4,334 to 5,013) |
+| Between cuts: update in a transaction | 2,574 (2,415 to 2,658) | 2,404 (2,195 to 2,594) |
+| Between cuts: two updates | 945 (917 to 1,113) | 924 (850 to 1,080) |
+| Between cuts: sum of the table | 171 (162 to 186) | 174 (169 to 183) |
+
+The medians of the writes are 2 to 9% lower, which fits their additional step, but all ranges overlap.
