@@ -8,7 +8,7 @@ import (
 )
 
 // FormatVersion is the version of the JSON form of Map.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // OldestFormatVersion is the lowest version that this program can upgrade.
 const OldestFormatVersion = 1
