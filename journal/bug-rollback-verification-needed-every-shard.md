@@ -9,6 +9,8 @@ Found by an independent tester (a model).
 **Fix.** A rollback first verifies the ranges of the new shards that answer. Such a verification, like the last one of an abort, omits the absent new shards that have none of its ranges,
 and then also the reference tables. A rollback ignores the old shards' definitions. Neither result counts for a cutover.
 
-**Cost.** 3 s to find an absent shard, up to twice. A cutover after such a rollback verifies again. A shard that fails in the middle of the verification is still waited for, and the status names it.
+**Cost.** 3 s to find an absent shard, up to twice. A cutover after such a rollback verifies again.
+If a new shard is absent for 15 s in the middle of such a verification, it begins again without that shard. A shorter limit would lose hours of progress to one failover.
+The watch commits on each new shard every 3 s. Not measured.
 
-**Tests:** `upgraded-rollback-waits-for-unused-new-shard`, `upgraded-rollback-fails-on-index-of-old-shard`, `TestWorkflow_VerifiesAndRollsBackTheRangesOfTheOtherShards`.
+**Tests:** `upgraded-rollback-waits-for-unused-new-shard`, `upgraded-rollback-fails-on-index-of-old-shard`, `TestWorkflow_VerifiesAndRollsBackTheRangesOfTheOtherShards`, `TestWorkflow_RestartsARollbacksVerificationWithoutALostShard`.

@@ -8,12 +8,17 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
-// absenceTimeout is the time in which a shard must commit, or else count as absent.
-const absenceTimeout = 3 * time.Second
+const (
+	// absenceTimeout is the time in which a shard must commit, or else count as absent.
+	absenceTimeout = 3 * time.Second
+	// lossTimeout is how long a rollback's verification waits for an absent shard. It is longer than a failover, because the restart loses the progress.
+	lossTimeout = 15 * time.Second
+)
 
 // listAbsentShards returns those of shards that do not commit, or whose agent does not answer.
 func (w *Workflow) listAbsentShards(ctx context.Context, shards []string) []string {
@@ -60,4 +65,42 @@ func (w *Workflow) selectVerifiableRanges(ctx context.Context, shardMap *shardma
 		return ranges
 	}
 	return selected
+}
+
+// verifyForRollback advances the verification of ranges by one step, and watches the running one for a lost new shard.
+func (d *driver) verifyForRollback(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet) error {
+	watchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for timeutil.Sleep(watchCtx, absenceTimeout) == nil {
+			d.endVerificationOfLostShard(watchCtx, shardMap)
+		}
+	}()
+	err := d.verifyRanges(ctx, shardMap, d.selectVerifiableRanges(ctx, shardMap, ranges), func(*shardmap.Map) {})
+	if cancel(); err != nil {
+		d.endVerificationOfLostShard(ctx, shardMap)
+	}
+	return err
+}
+
+// endVerificationOfLostShard ends the rollback's verification of shardMap if new shards of it are absent for lossTimeout,
+// and the next verification can omit them.
+func (d *driver) endVerificationOfLostShard(ctx context.Context, shardMap *shardmap.Map) {
+	move, running := shardMap.Move, shardMap.GetVerification()
+	if running == nil || !running.IsForRollback || move.MayDifferInReferenceTables() {
+		return
+	}
+	absentShards := slices.DeleteFunc(running.ListShards(shardMap), shardMap.Current.HasShard)
+	for deadline := time.Now().Add(lossTimeout); time.Now().Before(deadline); {
+		absentShards = d.listAbsentShards(ctx, absentShards)
+		remainingRanges := running.Ranges
+		for _, shard := range absentShards {
+			remainingRanges = remainingRanges.Subtract(move.GetAssignedRanges(shard))
+		}
+		if len(absentShards) == 0 || remainingRanges.CountRanges() == 0 || timeutil.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+	}
+	err := d.updateVerification(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.Verification = nil })
+	d.Logger.Warn("restarting the verification without the shards that do not answer", "shards", absentShards, "error", err)
 }

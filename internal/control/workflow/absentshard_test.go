@@ -21,11 +21,22 @@ func (f *fixture) killShard(shard string) {
 
 func TestWorkflow_VerifiesAndRollsBackTheRangesOfTheOtherShards(t *testing.T) {
 	t.Parallel()
+	testRollbackWithoutShard(t, false)
+}
+
+func TestWorkflow_RestartsARollbacksVerificationWithoutALostShard(t *testing.T) {
+	t.Parallel()
+	testRollbackWithoutShard(t, true)
+}
+
+func testRollbackWithoutShard(t *testing.T, isLostInVerification bool) {
 	f := newFixture(t, formatInvoiceSchema(100)+formatEventSchema(50)+"; CREATE TABLE reference_rates (id integer PRIMARY KEY)")
 	f.startMove()
 	f.runRequest(shardmap.CommandCutover, 100)
 	lost := f.layouts[1][0]
-	f.killShard(lost)
+	if !isLostInVerification {
+		f.killShard(lost)
+	}
 	shardMap, err := f.store.UpdateMap(t.Context(), func(shardMap *shardmap.Map) error {
 		shardMap.Move.RequireVerification(shardMap.Move.Moved)
 		return nil
@@ -33,6 +44,11 @@ func TestWorkflow_VerifiesAndRollsBackTheRangesOfTheOtherShards(t *testing.T) {
 	require.NoError(t, err)
 	lostRanges := shardMap.Move.GetAssignedRanges(lost)
 	f.submitRequest(shardmap.CommandRollback, 0)
+	if isLostInVerification {
+		_, err = f.store.view.WaitUntil(t.Context(), func(state *shardmap.State) bool { return state.Map.GetVerification() != nil })
+		require.NoError(t, err)
+		f.killShard(lost)
+	}
 	f.waitUntil("the other ranges have moved back", func(status *workflow.Status) bool {
 		require.Empty(t, status.Request.Error)
 		return status.MovedRangeCount <= lostRanges.CountRanges()
