@@ -9,7 +9,7 @@ Found by an independent tester (a model).
 **Fix.** A layout that the running command closes without a verification is skipped.
 
 A shard that was lost while a transactional migration committed blocked both in the same way, because the outcome was read from every shard. It is now read from the same remaining ones.
-If the lost shard was the coordinator of that commit, the others' prepared transactions stay in doubt, like those of any transaction.
+A lost coordinator is [another bug](bug-lost-coordinator-owned-no-range.md).
 
 **Cost.** Negligible by reasoning; not measured.
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
@@ -135,6 +136,7 @@ func (p *participant) relayNotices(client *clientConn) {
 // commitAcrossShards succeeds only when every shard has committed, so that the client's next read sees every part.
 func (c *commitCoordinator) commitAcrossShards() error {
 	tx := c.transaction
+	moveOwnerFirst(tx.Pinned, c.router.View.GetState().Map.Move)
 	moveNotifierFirst(tx.Pinned)
 	notifications, err := readQueuedNotifications(tx.Pinned)
 	if err != nil {
@@ -186,6 +188,15 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	}
 	c.router.finishedCommits.addCommit(coordinator, commit.Secret)
 	return nil
+}
+
+// moveOwnerFirst makes a participant that owns a range the coordinator. The move must be able to end without a lost shard that owns none,
+// and the loss of a coordinator leaves the other participants prepared. move may be nil.
+func moveOwnerFirst(participants []*participant, move *shardmap.Move) {
+	isOwner := func(p *participant) bool { return move.IsFencedByRange() && move.GetOwnedRanges(p.shard).CountRanges() > 0 }
+	if index := slices.IndexFunc(participants, isOwner); index > 0 {
+		participants[0], participants[index] = participants[index], participants[0]
+	}
 }
 
 // listCommitPrologue checks the deferred constraints, which can wait for locks. It then restores synchronous_commit,
