@@ -14,6 +14,6 @@ While any shard differs, a catalog query that names `attnum` runs on one that do
 **Cost.** Each router reads every attached shard at its start, after each migration and once a minute. The first read delays logins by at most 1 s.
 Those catalog queries need a shard with the first one's numbers. Not measured.
 
-**Not covered.** A router that has never reached the first shard translates nothing.
+A router that started while the first shard was down translated nothing. Until it has read a shard and the first one, it now reports that shard's columns as computed ones, so `updateRow` fails.
 
-**Tests:** `jdbc-updates-wrong-column-on-attached-shards`, `TestRenumbering_TranslateColumn`.
+**Tests:** `jdbc-updates-wrong-column-on-attached-shards`, `jdbc-updates-wrong-column-without-first-shard`, `TestRenumbering_TranslateColumn`.

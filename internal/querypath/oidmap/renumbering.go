@@ -8,7 +8,7 @@ import (
 )
 
 // Renumbering converts one shard's column numbers to those of a model shard. It has the tables in which they differ, by the shard's OID.
-// It stays right when both shards add or drop a column.
+// It stays right when both shards add or drop a column. An empty Renumbering means that the numbers are unknown.
 type Renumbering map[uint32]droppedNumbers
 
 // droppedNumbers has the sorted numbers of a table's dropped columns.
@@ -35,7 +35,11 @@ func NewRenumbering(ownTables, modelTables []catalog.ColumnNumbers) (renumbering
 }
 
 // TranslateColumn translates, in place, the number in the six bytes of a RowDescription that have a table's OID and a column's number.
+// If the numbers are unknown it clears the bytes, as for a computed column.
 func (r Renumbering) TranslateColumn(column []byte) {
+	if len(r) == 0 {
+		clear(column)
+	}
 	dropped, isFound := r[binary.BigEndian.Uint32(column)]
 	number := int(int16(binary.BigEndian.Uint16(column[4:]))) //nolint:gosec // Two's complement.
 	if !isFound || number <= 0 {

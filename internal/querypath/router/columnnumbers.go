@@ -32,6 +32,8 @@ type renumberings struct {
 	sync.Map
 	// isLoaded is closed after the first read.
 	isLoaded chan struct{}
+	// seenShards has the shards that a refresh has tried to read.
+	seenShards sync.Map
 }
 
 func (r *renumberings) getPointer(shard string) *atomic.Pointer[oidmap.Renumbering] {
@@ -65,7 +67,7 @@ func (r *router) runRenumberingRefresh(ctx context.Context) {
 	}
 }
 
-// refreshRenumberings reports whether every shard has answered. Any other keeps its renumbering.
+// refreshRenumberings reports whether every shard has answered. Any other keeps its renumbering, which is unknown at first.
 func (r *router) refreshRenumberings(ctx context.Context, shardMap *shardmap.Map) (isComplete bool) {
 	ctx, cancel := context.WithTimeout(ctx, definitionsReadTimeout)
 	defer cancel()
@@ -76,6 +78,11 @@ func (r *router) refreshRenumberings(ctx context.Context, shardMap *shardmap.Map
 	shards, state := shardMap.Current.Shards, r.View.GetState()
 	if move := shardMap.Move; move != nil && state.IsAttached(move.Target) {
 		shards = shardMap.ListShards()
+	}
+	for index, shard := range shards {
+		if _, isSeen := r.renumberings.seenShards.LoadOrStore(shard, true); !isSeen && index > 0 {
+			r.renumberings.getPointer(shard).Store(&oidmap.Renumbering{})
+		}
 	}
 	modelTables, err := readNumbers(shards[0])
 	if err != nil {
@@ -102,7 +109,8 @@ func (c *shardConnector) selectCatalogShard(shardMap *shardmap.Map, plan *sqlrou
 	owners := shardMap.AppendDestinations(nil, keyspace.FullInterval, keyspace.FullInterval)
 	ownerCount := len(owners)
 	owners = slices.DeleteFunc(owners, func(owner shardmap.Destination) bool {
-		return c.router.renumberings.getPointer(owner.Shard).Load() != nil
+		renumbering := c.router.renumberings.getPointer(owner.Shard).Load()
+		return renumbering != nil && len(*renumbering) > 0
 	})
 	isPreferred := func(owner shardmap.Destination) bool { return owner.Shard == preferredShard }
 	if len(owners) == ownerCount || len(owners) == 0 || slices.ContainsFunc(owners, isPreferred) {

@@ -15,5 +15,5 @@ for index in 0 1; do
         "ALTER TABLE invoices DROP COLUMN IF EXISTS legacy" "INSERT INTO invoices VALUES ($index, 500, 0, 0)"
 done
 attach_servers 0 1 <<<"SELECT"
-run_java_client UpdateRows.java "$dsn"
+run_java_client UpdateRows.java "$dsn" 0
 assert_sql "amount|paid|refunded" "500|9|0 500|9|0" "SELECT amount, paid, refunded FROM invoices ORDER BY customer_id"
