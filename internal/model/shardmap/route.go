@@ -25,6 +25,14 @@ func (m *Map) GetServingLayout() *Layout {
 	return m.Current
 }
 
+// ListFallbackShards returns the new shards if they own every range. They then answer what the serving layout would, if that is lost.
+func (m *Map) ListFallbackShards() []string {
+	if m.Move.IsFencedByRange() && m.Move.IsFullyMoved() {
+		return m.Move.Target.Shards
+	}
+	return nil
+}
+
 // AppendDestinations appends the shards that together own each row exactly once,
 // of the rows whose id is in currentIDs under Current and in targetIDs under
 // Move.Target. targetIDs is ignored if no move is running.

@@ -22,6 +22,8 @@ type shardConnector struct {
 	customSettings customSettings
 	// preferredShard answers the statements that any shard can answer, or is empty.
 	preferredShard string
+	// isRetrying is true while runWithRetry repeats an attempt.
+	isRetrying bool
 	// advisoryLockShard is the shard of advisoryLocks.lockHolder, or empty.
 	advisoryLockShard string
 	// sessionMirrorKeys has the session-level advisory locks, oldest first; see advisorymirror.go.
@@ -114,6 +116,9 @@ func (c *shardConnector) selectAnyShard(shardMap *shardmap.Map) string {
 	}
 	if layout := shardMap.GetServingLayout(); !layout.HasShard(c.preferredShard) || c.router.pool.IsUnresponsive(c.preferredShard) {
 		candidates := slices.DeleteFunc(slices.Clone(layout.Shards), c.router.pool.IsUnresponsive)
+		if len(candidates) == 0 || c.isRetrying {
+			candidates = append(candidates, slices.DeleteFunc(slices.Clone(shardMap.ListFallbackShards()), c.router.pool.IsUnresponsive)...)
+		}
 		if len(candidates) == 0 {
 			candidates = layout.Shards
 		}

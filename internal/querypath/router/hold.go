@@ -24,6 +24,8 @@ func (c *shardConnector) runWithRetry(attempt func(*shardmap.Map) error) error {
 	if c.router.heldRequestCount.Add(1) > int64(c.router.MaxHeldRequestCount) {
 		return newRetryableError("the router already holds %d requests, which is its limit: %v", c.router.MaxHeldRequestCount, err)
 	}
+	c.isRetrying = true
+	defer func() { c.isRetrying = false }()
 	deadline := time.Now().Add(c.router.HoldTimeout)
 	for delay := minRetryDelay; isTransient(err); delay = min(delay*3/2, maxRetryDelay) {
 		if !c.transaction.canContinue() {
