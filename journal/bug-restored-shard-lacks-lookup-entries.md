@@ -11,8 +11,9 @@ Routers send a statement whose lookup would read that shard to every shard.
 
 **Rejected.** Rebuilding the entries: it needs a scan of every shard, and the same fan-out meanwhile. A move does that scan.
 
-**Limits.** If the archive lacks the history file of the last assigned timeline, the recovery reuses an assigned number and is not detected. Neither is a restore under an earlier release.
+**Limits.** A restore under 0.2.0 or earlier is not detected.
+The first fix missed an archive without the history file of the last assigned timeline, where the recovery reuses that number. The agent now also finds `restore_command` in `postmaster.opts`, where the manual's command leaves it.
 
 **Cost.** Those lookups run on every shard until the next move, also after a restore that lost nothing. Not measured.
 
-**Tests:** `restored-shard-hides-rows-of-intact-shard`, `TestRecordRestore_RequiresAnUnassignedTimeline`.
+**Tests:** `restored-shard-hides-rows-of-intact-shard`, `restore-with-reused-timeline-hides-rows`, `TestRecordRestore_RequiresAnUnassignedTimeline`.

@@ -154,8 +154,9 @@ func (r *replica) recordRestore(ctx context.Context, group *shardmap.Group) erro
 	if r.supervisor.server.postmaster != nil || group.IsRestored || group.TimelineStart.Timeline == 0 {
 		return nil
 	}
-	if timeline := r.files.getDataDirectory().FindLastTimeline(); timeline > group.LastTimeline {
-		return r.self.updateGroup(ctx, failover.RecordRestore(timeline))
+	directory := r.files.getDataDirectory()
+	if timeline, hasReadArchive := directory.FindLastTimeline(), directory.HasReadArchive(); timeline > group.LastTimeline || hasReadArchive {
+		return r.self.updateGroup(ctx, failover.RecordRestore(timeline, hasReadArchive))
 	}
 	return nil
 }

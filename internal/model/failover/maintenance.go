@@ -136,10 +136,10 @@ func isPlanned(group *shardmap.Group) bool {
 }
 
 // RecordRestore sets Group.IsRestored if a replica has a timeline that no election has assigned, as a recovery from the WAL archive creates.
-// It applies in any term.
-func RecordRestore(timeline uint32) Step {
+// If the archive lacks a history file, that reuses an assigned timeline, and only hasReadArchive shows it. It applies in any term.
+func RecordRestore(timeline uint32, hasReadArchive bool) Step {
 	return func(group *shardmap.Group) error {
-		if group.IsRestored || group.TimelineStart.Timeline == 0 || timeline <= group.LastTimeline {
+		if group.IsRestored || group.TimelineStart.Timeline == 0 || timeline <= group.LastTimeline && !hasReadArchive {
 			return ErrObsolete
 		}
 		group.IsRestored = true

@@ -57,8 +57,8 @@ func TestRecordRestore_RequiresAnUnassignedTimeline(t *testing.T) {
 	t.Parallel()
 	group := newServingGroup()
 	group.LastTimeline = 3
-	require.ErrorIs(t, failover.RecordRestore(3)(group), failover.ErrObsolete)
+	require.ErrorIs(t, failover.RecordRestore(3, false)(group), failover.ErrObsolete)
 	require.False(t, group.IsRestored)
-	require.NoError(t, failover.RecordRestore(4)(group))
+	require.NoError(t, failover.RecordRestore(4, false)(group))
 	require.True(t, group.IsRestored)
 }

@@ -1,6 +1,7 @@
 package physical
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -25,6 +26,12 @@ func (d Directory) FindLastTimeline() uint32 {
 		return 0
 	}
 	return timelines[len(timelines)-1]
+}
+
+// HasReadArchive reports whether the last start of the directory had the option restore_command, which no agent sets.
+func (d Directory) HasReadArchive() bool {
+	options, _ := os.ReadFile(d.getPath("postmaster.opts")) // A copy has no such file.
+	return bytes.Contains(options, []byte("restore_command="))
 }
 
 // WriteFirstHistory creates the history file of a timeline without a parent, and queues it for archiving. Standbys and backups request it.
