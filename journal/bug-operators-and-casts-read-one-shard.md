@@ -9,6 +9,7 @@ Reading the code found the same in queries, views, functions and policies, in an
 
 **Fix.** The router refuses SQL that has the syntax of such an operator or cast, and names a type, relation or function that can yield its operand's type. `pg_depend` gives those names.
 Refusing by the symbol alone was rejected: one cast to `integer` would have refused every `::integer`, also in drivers' catalog queries.
+An operator `*` on built-in types at first made routers refuse `SELECT *`. A `*` without a right operand no longer counts.
 
 **Cost.** `--assume-colocated` no longer admits an operator or a cast that names a sharded table. A schema without one pays only for a larger definitions query. Not measured.
 

@@ -117,7 +117,9 @@ func (s *schema) findTypeCode(context sqlContext, sql string, names ...string) s
 	}
 	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
 		if current.kind == tokenSymbol {
-			symbols.WriteString(current.text)
+			if !isWildcard(current, tokens) || isNamed["operator"] || isNamed["using"] {
+				symbols.WriteString(current.text)
+			}
 			continue
 		}
 		if symbols.WriteByte(' '); current.kind == tokenWord || current.text[0] == '"' {
@@ -141,6 +143,15 @@ func (s *schema) findTypeCode(context sqlContext, sql string, names ...string) s
 		}
 	}
 	return ""
+}
+
+// isWildcard reports whether current is a * without a right operand in remaining. Only OPERATOR() and ORDER BY USING have an operator like that.
+func isWildcard(current token, remaining lexer) bool {
+	if !current.isSymbol("*") {
+		return false
+	}
+	next := remaining.readToken()
+	return next.kind == tokenEnd || next.isSymbol(",);") || next.isWord("from")
 }
 
 // inspectTypeCode refuses a statement with the text sql if it, or a view that it reads, can call an element of schema.typeCode.

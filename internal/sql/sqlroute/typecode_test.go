@@ -23,6 +23,8 @@ const typeCodeSQL = `CREATE TYPE code AS ENUM ('a'); CREATE DOMAIN checked_code 
 	CREATE CAST (code AS bigint) WITH FUNCTION count_code; CREATE CAST (grade AS bigint) WITH FUNCTION count_grade AS ASSIGNMENT;
 	CREATE OPERATOR @# (RIGHTARG = bigint, FUNCTION = count_lines); CREATE OPERATOR @% (RIGHTARG = bigint, FUNCTION = find_rate);
 	CREATE OPERATOR @! (RIGHTARG = bigint, FUNCTION = run_query); CREATE OPERATOR - (RIGHTARG = code, FUNCTION = count_code);
+	CREATE FUNCTION scale_lines(text, bigint) RETURNS bigint RETURN count_lines($2);
+	CREATE OPERATOR * (LEFTARG = text, RIGHTARG = bigint, FUNCTION = scale_lines);
 	CREATE FUNCTION apply_operator(bigint) RETURNS bigint RETURN @# $1;
 	CREATE OPERATOR @& (RIGHTARG = bigint, FUNCTION = apply_operator);
 	CREATE AGGREGATE add_all(bigint) (SFUNC = int8pl, STYPE = bigint, COMBINEFUNC = add_counts);
@@ -48,6 +50,8 @@ func TestPlanner_GetPlanRefusesOperatorsAndCastsThatUseShardedTables(t *testing.
 		"ALTER TABLE invoices ADD a bigint DEFAULT @# 1": true, "ALTER TABLE invoices ADD a bigint DEFAULT @! 1": true,
 		"ALTER TABLE invoices ADD a counted": true, "ALTER TABLE invoices ADD a counted DEFAULT 1": false,
 		"ALTER TABLE invoices ALTER total TYPE numeric USING @% total": false, "ALTER TABLE lines ADD a bigint": false,
+		"SELECT *, lines.* FROM lines": false, "SELECT count(*) FROM lines": false, "DELETE FROM currencies RETURNING *": false,
+		"SELECT 'a'::text * id FROM lines": true, "SELECT 'a'::text OPERATOR(public.*) id FROM lines": true,
 		"DROP CAST (code AS bigint)": false,
 	} {
 		plan, err := planner.GetPlan(shardMap, defaultSearchPath, sql)
