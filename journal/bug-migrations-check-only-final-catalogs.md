@@ -11,9 +11,8 @@ Found by an independent tester (a model). A migration compared the catalogs befo
 | A direct rewrite that was uncommitted during `cutover` was lost | The catalog version shows only committed DDL | The version is not read while a transaction holds the exclusive lock of a table whose catalog rows it has updated |
 | The streams failed for good with "unexpected duplicate for tablespace" | The helper view of `ownerddl.sql` logged a row between two versions of its `pg_class` row, after a `ROLLBACK TO` had freed that row's address | The view has no row, so decoding never looks it up |
 
-**Not fixed:** a migration that writes rows of a table between two of its own `ALTER TABLE`, after a
-`ROLLBACK TO` around DDL, can probably still meet the decoding error. Its script had stopped failing before this change, also with 1 to 25 added columns,
-so the error was not reproduced again.
+A migration that writes rows between two of its own `ALTER TABLE`, after a `ROLLBACK TO` around DDL, still meets the decoding error if `pg_class` is vacuumed meanwhile.
+That is a bug of PostgreSQL: it repeats on plain servers of versions 15 and 18. It was wrongly listed as stopping the streams for good. They treat it as a gap, and copy the source again (`undecodable-migration-stops-stream`).
 
 **Cost:** a migration that has read a table keeps its locks while it waits for another, so it can fail with `55P03` where it used to succeed.
 A rollback that is slow for another reason also aborts a migration. Not measured.
