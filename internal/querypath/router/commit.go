@@ -193,7 +193,9 @@ func (c *commitCoordinator) commitAcrossShards() error {
 // moveOwnerFirst makes a participant that owns a range the coordinator. The move must be able to end without a lost shard that owns none,
 // and the loss of a coordinator leaves the other participants prepared. move may be nil.
 func moveOwnerFirst(participants []*participant, move *shardmap.Move) {
-	isOwner := func(p *participant) bool { return move.IsFencedByRange() && move.GetOwnedRanges(p.shard).CountRanges() > 0 }
+	isOwner := func(p *participant) bool {
+		return move.IsFencedByRange() && move.GetOwnedRanges(p.shard).CountRanges() > 0
+	}
 	if index := slices.IndexFunc(participants, isOwner); index > 0 {
 		participants[0], participants[index] = participants[index], participants[0]
 	}
