@@ -14,8 +14,10 @@ Found by an independent tester (a model).
 `ENABLE ALWAYS` on the existing triggers was rejected, because every ordinary write would evaluate the condition that exempts pgrekey's own sessions.
 Adding the fence before the first check of `attach` was rejected, because a wrong key function would then refuse the application's writes.
 
-**Not fixed:** the administrator is exempt, because the documented repairs need that. A reference table's guard is a statement trigger, which a subscription's worker does not fire.
+The first fix exempted the administrator for the documented repair, so that role's bulk load into a retired shard was still lost. Now only `pgrekey.is_routed` exempts a session, and a repair sets it.
+A subscription's worker fires no statement trigger, so it wrote one copy of a reference table. A row trigger now refuses that worker whenever the table has other copies. The applier evaluates its `WHEN` clause.
 
 **Tests:** `write-with-replication-origin-is-lost`, `replica-role-write-bypasses-fence`, `new-partition-has-no-fence`, `new-reference-partition-diverges`, `row-committed-during-attach-is-invisible`,
+`administrator-write-bypasses-fence`, `subscription-writes-one-copy-of-reference-table`,
 `first-cut-ignores-open-direct-transaction`, `prepared-direct-transaction-blocks-its-session` and `TestDirectClient_IsFencedAlsoAsAReplica`.
 The first of them granted its privilege on one server only, which the plan now refuses, so it grants it on both.

@@ -200,7 +200,7 @@ func (f *fixture) executeSQL(conn *pgx.Conn, sql string, arguments ...any) int64
 func (f *fixture) corruptShards(primaries []*pgx.Conn, sql string, arguments ...any) (rowCount int64) {
 	f.t.Helper()
 	for _, conn := range primaries {
-		f.executeSQL(conn, "SET session_replication_role = replica")
+		f.executeSQL(conn, "SET session_replication_role = replica; SET pgrekey.is_routed = on")
 		rowCount += f.executeSQL(conn, sql, arguments...)
 	}
 	return rowCount

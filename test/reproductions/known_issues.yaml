@@ -62,12 +62,6 @@
     - script: operations/single-user-backup-of-first-release-wins-election
       verdict: "expected row count on the primary 2,"
       is_intermittent: true
-- title: "Writes that the fence exempts"
-  failures:
-    - script: limits/administrator-write-bypasses-fence
-      verdict: "expected total after an acknowledged INSERT on a retired shard 150,"
-    - script: limits/subscription-writes-one-copy-of-reference-table
-      verdict: "expected count of invoices with a rate 2,"
 - title: "DDL without a router"
   failures:
     - script: limits/directly-indexed-generated-key-is-not-checked

@@ -17,7 +17,7 @@ func TestUpgrade_VerifiesFollowerRowsBeforeTheNextCut(t *testing.T) {
 	f.runCommands(startMove+" --wait", "reshard cutover")
 	dsns, err := f.ListPrimaryDSNs(f.ctx, tempcluster.LayoutCurrent)
 	require.NoError(t, err)
-	_, err = f.executeOnShard(dsns[0], `SET session_replication_role = replica;
+	_, err = f.executeOnShard(dsns[0], `SET session_replication_role = replica; SET pgrekey.is_routed = on;
 		DELETE FROM public.invoices WHERE ctid = (SELECT min(ctid) FROM public.invoices)`)
 	require.NoError(t, err)
 	time.Sleep(soakDuration) // The first release discards that change.

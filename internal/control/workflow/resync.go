@@ -128,7 +128,7 @@ func (d *driver) checkReferenceLeader(ctx context.Context, shardMap *shardmap.Ma
 		}
 	}
 	return newRefusalError("the reference tables of shard %s, which orders their writes, differ from those of all other shards; "+
-		"correct them there, as the administrator and with session_replication_role = replica", leader)
+		"correct them there, as the administrator with session_replication_role = replica and pgrekey.is_routed = on", leader)
 }
 
 // listDifferingReferenceCopies holds no write, so it can also return one of shards that equals leader.

@@ -74,8 +74,8 @@ func runOnShards(ctx context.Context, dsns []string, taskCount int64,
 }
 
 func (d *Dataset) copyRows(ctx context.Context, conn *pgx.Conn, keys []history.Key) error {
-	// The rows satisfy the foreign keys by construction.
-	if _, err := conn.Exec(ctx, "SET session_replication_role = replica"); err != nil {
+	// The rows satisfy the foreign keys and the fence by construction.
+	if _, err := conn.Exec(ctx, "SET session_replication_role = replica; SET pgrekey.is_routed = on"); err != nil {
 		return err
 	}
 	var lines [][]any

@@ -37,6 +37,9 @@ var evaluationSQL string
 //go:embed rowlock.sql
 var rowLockSQL string
 
+//go:embed subscription.sql
+var subscriptionSQL string
+
 //go:embed postmaster.sql
 var postmasterSQL string
 
@@ -53,6 +56,7 @@ var definitions = []string{
 	referenceSQL,
 	referenceCopySQL,
 	newPartitionSQL,
+	subscriptionSQL,
 	rowMoveSQL,
 	rowMoveOwnersSQL,
 	generatedKeySQL,

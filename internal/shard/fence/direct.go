@@ -19,16 +19,27 @@ const admitClient = "IF pg_catalog.current_setting('" + postgres.RoutedSetting +
 	"THEN is_locked := pgrekey.admit_direct_write(); END IF;"
 
 // formatReplicaTrigger returns the statements that replace or drop the copy of a trigger of table which fires for a direct client with
-// session_replication_role = replica. The administrator is exempt, for repairs. trigger is its quoted name, and level is ROW or STATEMENT.
+// session_replication_role = replica. A repair by hand sets postgres.RoutedSetting. trigger is its quoted name, and level is ROW or STATEMENT.
 func formatReplicaTrigger(table *catalog.Table, trigger string, isNeeded bool, events, level, function string) string {
 	name := sqltext.QuoteIdentifier(strings.Trim(trigger, `"`) + "_replica")
 	if !isNeeded {
 		return fmt.Sprintf("DROP TRIGGER IF EXISTS %s ON %s", name, table.FormatName())
 	}
 	return fmt.Sprintf(`CREATE OR REPLACE TRIGGER %s %s ON %s FOR EACH %s
-		WHEN (pg_catalog.current_setting('%s', true) IS DISTINCT FROM 'on' AND SESSION_USER <> pgrekey.get_administrator())
+		WHEN (pg_catalog.current_setting('%s', true) IS DISTINCT FROM 'on')
 		EXECUTE FUNCTION %s; ALTER TABLE ONLY %[3]s ENABLE REPLICA TRIGGER %[1]s`,
 		name, events, table.FormatName(), level, postgres.RoutedSetting, function)
+}
+
+// formatSubscriptionTriggers returns the statements that make a reference table refuse the writes of a subscription, if it has other copies.
+func (i *installer) formatSubscriptionTriggers(table *catalog.Table) string {
+	const function = "pgrekey.refuse_subscription()"
+	if table.IsPartitioned { // Each partition has its own.
+		return ""
+	}
+	hasCopies := i.rangeLayout != nil || len(i.ownLayout.Shards) > 1
+	return formatReplicaTrigger(table, "pgrekey_refuse_subscription", hasCopies, "AFTER INSERT OR UPDATE OR DELETE", "ROW", function) + ";\n" +
+		formatReplicaTrigger(table, "pgrekey_refuse_subscription_truncate", hasCopies, "BEFORE TRUNCATE", "STATEMENT", function)
 }
 
 // DirectWriter is a client that has written to a shard without a router during the running move.

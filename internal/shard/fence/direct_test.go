@@ -27,5 +27,7 @@ func TestDirectClient_IsFencedAlsoAsAReplica(t *testing.T) {
 	s.requireCode("", loader, "COMMIT")
 	require.NoError(t, s.freezeRanges(11))
 	s.requireCode(fence.CodeRefusedStatement, loader, updateFirstRow)
-	s.requireCode("", loader, "RESET SESSION AUTHORIZATION; "+updateFirstRow)
+	s.requireCode("", loader, "RESET SESSION AUTHORIZATION")
+	s.requireCode(fence.CodeRefusedStatement, loader, updateFirstRow)
+	s.requireCode("", loader, "SET pgrekey.is_routed = on; "+updateFirstRow)
 }

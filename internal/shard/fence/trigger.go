@@ -49,7 +49,8 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	}
 	isInMove := i.rangeLayout != nil
 	if table.IsReference {
-		return statements[0] + ";\n" + formatReferenceTriggers(table, isInMove) + ";\n" + i.formatFollowerCode(table)
+		return statements[0] + ";\n" + formatReferenceTriggers(table, isInMove) + ";\n" + i.formatSubscriptionTriggers(table) + ";\n" +
+			i.formatFollowerCode(table)
 	}
 	statements = append(statements, i.formatEarlyFilterFunction(name))
 	setTrigger(statementTriggerName, isInMove, "BEFORE TRUNCATE", "FOR EACH STATEMENT EXECUTE FUNCTION pgrekey.refuse_statement()")

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: after `retire`, the administrator loads a row into the old shard with session_replication_role = replica, as a bulk loader does.
-# Expected: PR004, or the routers return the row. Actual: the INSERT is acknowledged, and no router ever returns the row.
+# Expected: PR004, or the routers return the row.
 # WITHOUT_TRIGGER=1 keeps the default session_replication_role.
 . "$(dirname "$0")/../lib.sh"
 start_cluster --shards 1 <<<"CREATE TABLE invoices (customer_id bigint, tenant_id bigint, total int, PRIMARY KEY (customer_id, tenant_id));

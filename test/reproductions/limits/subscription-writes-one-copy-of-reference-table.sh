@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Trigger: a subscription on the second attached shard replicates into a reference table. Its publisher inserts a row.
 # Expected: the fence fails the apply worker, so the publisher retains the change, or every read returns the row.
-# Actual: only that shard stores the row, so the other shard never returns it. WITHOUT_TRIGGER=1 inserts through the router.
+# WITHOUT_TRIGGER=1 inserts through the router.
 . "$(dirname "$0")/../lib.sh"
 start_server 0; start_server 1; start_server 2
 rates="CREATE TABLE rates (year int PRIMARY KEY, rate int)" insertion="INSERT INTO rates VALUES (2027, 19)"

@@ -11,7 +11,7 @@ CREATE TABLE orders (customer_id bigint, tenant_id bigint, PRIMARY KEY (customer
 INSERT INTO orders SELECT n, n FROM generate_series(1, 100) n;
 SQL
 run_move
-run_on_layout current "SET session_replication_role = replica" "DELETE FROM orders WHERE customer_id = 42"
+run_on_layout current "SET session_replication_role = replica; SET pgrekey.is_routed = on" "DELETE FROM orders WHERE customer_id = 42"
 [[ ! ${WITHOUT_TRIGGER:-} ]] || upgrade_cluster
 if try_pgrekey reshard verify || [[ $result != *orders* ]]; then fail_setup "reshard verify reported no difference in table orders: $result"; fi
 [[ ${WITHOUT_TRIGGER:-} ]] || upgrade_cluster
