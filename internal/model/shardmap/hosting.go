@@ -165,9 +165,11 @@ func (l *hostLoad) addReplica(port int, isInLayout, isPrimary bool) {
 
 // WasGroupDeleted reports whether shard is of a layout that this cluster created, and has no
 // group. It is false for the shards of a cluster whose state was lost, so that their data is kept.
+// It is also false while the map has the shard or is stale: an old state can precede the creation of the group.
 func (s *State) WasGroupDeleted(shard string) bool {
 	layoutID, isValid := ParseLayoutID(shard)
-	return isValid && s.Map != nil && layoutID <= s.Map.LastLayoutID && s.Groups[shard] == nil
+	return isValid && s.Map != nil && layoutID <= s.Map.LastLayoutID && s.Groups[shard] == nil &&
+		s.Map.StaleReason == "" && !slices.Contains(s.Map.ListShards(), shard)
 }
 
 // ParseLayoutID returns the first argument of the FormatShardName call that has returned shard.

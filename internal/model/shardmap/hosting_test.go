@@ -112,8 +112,9 @@ func TestState_WasGroupDeleted(t *testing.T) {
 	t.Parallel()
 	state := &shardmap.State{Groups: map[string]*shardmap.Group{"shard2_000": {}}}
 	require.False(t, state.WasGroupDeleted("shard1_000"), "the state may have been lost")
-	state.Map = &shardmap.Map{LastLayoutID: 2}
+	state.Map = &shardmap.Map{LastLayoutID: 2, Current: &shardmap.Layout{Shards: []string{"shard2_001"}}}
 	require.True(t, state.WasGroupDeleted("shard1_000"))
+	require.False(t, state.WasGroupDeleted("shard2_001"), "its group may not be created yet")
 	for _, name := range []string{"shard2_000", "shard3_000", "shard1_000.backup", "lost+found"} {
 		require.False(t, state.WasGroupDeleted(name), name)
 	}
