@@ -150,6 +150,13 @@ func (r *rolePool) findPredefinedSettings(connection *Connection, expected Custo
 	return nil
 }
 
+// ReplaceSettings gives a held connection the settings of another Request.SettingsSQL. Its transaction may roll them back.
+func (c *Connection) ReplaceSettings(settingsSQL string) error {
+	c.ForgetSettings()
+	defer c.ForgetSettings()
+	return c.applySettings(settingsSQL)
+}
+
 func (c *Connection) applySettings(settingsSQL string) error {
 	if c.settingsSQL != settingsSQL {
 		c.ForgetUndefinedSettings(func(name string) bool { return strings.Contains(settingsSQL, name) })

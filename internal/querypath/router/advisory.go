@@ -51,6 +51,8 @@ type advisoryLocks struct {
 	savepointCount int
 	// heldKeys has the last result of mirrorKeysSQL.
 	heldKeys map[string]bool
+	// holderSettingsSQL has the settings with which lockHolder was acquired, or is nil once it has had others, which a rollback can undo.
+	holderSettingsSQL *string
 }
 
 // executeAdvisoryCall runs a statement with Plan.AdvisoryScope.
@@ -64,6 +66,7 @@ func (a *advisoryLocks) executeAdvisoryCall(e *execution) error {
 				return err
 			}
 			a.lockHolder = &participant{shards: a.shards, connection: connection, shard: getLockShard(shardMap)}
+			a.holderSettingsSQL = new(a.transaction.Effective.SettingsSQL)
 			a.request.addParticipant(a.lockHolder)
 			a.shards.advisoryLockShard = a.lockHolder.shard
 			return nil
@@ -84,8 +87,33 @@ func (a *advisoryLocks) executeAdvisoryCall(e *execution) error {
 	return refuseRetry(err)
 }
 
+// applySessionSettings gives lockHolder the session's present settings, from which a call can compute its key.
+func (a *advisoryLocks) applySessionSettings() error {
+	p, settingsSQL := a.lockHolder, a.transaction.Effective.SettingsSQL
+	if a.holderSettingsSQL != nil && *a.holderSettingsSQL == settingsSQL {
+		return nil
+	}
+	a.holderSettingsSQL = nil
+	isOpen := p.connection.GetStatus() != pool.StatusIdle
+	if isOpen { // A failure must keep the transaction-level locks.
+		if err := p.runCommands(createSavepointSQL); err != nil {
+			return err
+		}
+	}
+	err := classifyPoolError(p.connection.ReplaceSettings(settingsSQL + advisorySettingsSQL))
+	if p.connection.GetStatus() == pool.StatusFailed {
+		_ = p.runCommands(undoSavepointSQL) // releaseUnusedLockHolder reports a failure.
+	} else if isOpen && err == nil {
+		err = p.runCommands(releaseSavepointSQL)
+	}
+	return err
+}
+
 func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 	p, st := a.lockHolder, e.portal.statement
+	if err := a.applySessionSettings(); err != nil {
+		return err
+	}
 	if p.oids == nil {
 		if err := p.loadOIDMap(false); err != nil {
 			return err
@@ -139,7 +167,7 @@ func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope) er
 	return nil
 }
 
-// checkAdvisoryLocks precedes each statement of a session that holds a lock.
+// checkAdvisoryLocks precedes each statement of a session that holds a lock, and the commit of one that holds a session-level lock.
 func (a *advisoryLocks) checkAdvisoryLocks() error {
 	if p := a.lockHolder; !p.connection.IsAlive() || p.shard != getLockShard(a.view.GetState().Map) {
 		return a.endSessionWithoutLocks(errAdvisoryLocksLost)

@@ -65,6 +65,8 @@ type commitCoordinator struct {
 	shards      *shardConnector
 	lookups     *lookupClient
 	steps       stepRunner
+
+	advisoryLocks *advisoryLocks
 }
 
 // commitPinned ends the pinned transaction. Neither a CancelRequest nor a cut interrupts it.
@@ -81,6 +83,11 @@ func (c *commitCoordinator) commitPinned() error {
 	}
 	if err := c.shards.lockSessionMirrors(); err != nil {
 		return err
+	}
+	if len(c.shards.sessionMirrorKeys) > 0 { // A later holder waits for the mirrors, but an earlier one has not seen this transaction.
+		if err := c.advisoryLocks.checkAdvisoryLocks(); err != nil {
+			return err
+		}
 	}
 	if len(tx.Pinned) == 1 {
 		return tx.Pinned[0].commitTransaction(c.client)

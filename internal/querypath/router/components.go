@@ -47,7 +47,7 @@ func (s *session) buildComponents(r *router) {
 	s.settings = &sessionSettings{router: r, client: s.client, transaction: s.transaction, shards: s.shards}
 	coordinator := &commitCoordinator{
 		router: r, client: s.client, request: s.request, transaction: s.transaction, portals: s.portals,
-		shards: s.shards, lookups: lookups, steps: executor,
+		shards: s.shards, lookups: lookups, steps: executor, advisoryLocks: s.advisoryLocks,
 	}
 	s.control = &transactionControl{
 		router: r, client: s.client, request: s.request, transaction: s.transaction, portals: s.portals,
