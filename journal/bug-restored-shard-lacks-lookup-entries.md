@@ -12,8 +12,8 @@ Routers send a statement whose lookup would read that shard to every shard.
 **Rejected.** Rebuilding the entries: it needs a scan of every shard, and the same fan-out meanwhile. A move does that scan.
 
 **Limits.** A restore under 0.2.0 or earlier is not detected.
-The first fix missed an archive without the history file of the last assigned timeline, where the recovery reuses that number. The agent now also finds `restore_command` in `postmaster.opts`, where the manual's command leaves it.
+The first fix missed an archive without the history file of the last assigned timeline, where the recovery reuses that number, and a restored map, which raises it. The agent now also finds `restore_command` in `postmaster.opts`, where the manual's command leaves it.
 
 **Cost.** Those lookups run on every shard until the next move, also after a restore that lost nothing. Not measured.
 
-**Tests:** `restored-shard-hides-rows-of-intact-shard`, `restore-with-reused-timeline-hides-rows`, `TestRecordRestore_RequiresAnUnassignedTimeline`.
+**Tests:** `restored-shard-hides-rows-of-intact-shard`, `restore-with-reused-timeline-hides-rows`, `map-restore-hides-restore-of-shard`, `TestRecordRestore_RequiresAnUnassignedTimeline`.

@@ -57,6 +57,7 @@ operations/misspelled-setting-blocks-failover: ["unrecognized configuration para
 operations/replace-host-loses-commit-of-replaced-standby: ["the successor got no vote"]
 operations/restore-command-overwrites-wal-of-other-shard: ["is managed by pgrekey"]
 operations/restored-copy-of-local-cluster-writes-to-original: ["another process listens on"]
+operations/retire-accepts-shard-whose-archiver-cannot-start: ["the old shards archive their WAL and these new ones do not"]
 queries/reference-row-is-locked-by-two-transactions: ["would exist on only one shard"]
 reports/alter-type-using-function-erases-values: ["can run SQL that the router cannot route"]
 reports/sequence-restart-duplicates-ids: ["would restart sequence"]

@@ -15,11 +15,16 @@ import (
 
 // archivingQuery returns why the server is not configured to archive its WAL, and why it fails to. Each is empty otherwise.
 // "EXIT;" ends the prefix that an agent adds to the command. The command can contain a secret, so it is not returned.
+// pg_stat_archiver counts no failure for a command that hangs, or that has a status above 125.
 const archivingQuery = `SELECT CASE
 	WHEN current_setting('archive_mode') = 'off' THEN 'archive_mode is off'
 	WHEN current_setting('archive_library') = '' AND current_setting('archive_command') ~ '(^|EXIT;)\s*((/\S*/)?true|:|exit 0|cd \.)?\s*$'
 		THEN 'archive_command stores nothing' ELSE '' END,
 	CASE WHEN last_failed_time > coalesce(last_archived_time, '-infinity') THEN 'archiving ' || last_failed_wal || ' has failed'
+		WHEN NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'archiver') THEN 'the archiver exits, as when its command is not found'
+		WHEN last_archived_time < now() - interval '10 minutes' AND last_archived_wal COLLATE "C" < pg_walfile_name('0/1'::pg_lsn +
+			greatest(pg_current_wal_lsn() - '0/1' - 3 * pg_size_bytes(current_setting('wal_segment_size')), 0))
+			THEN 'no file is archived since ' || last_archived_wal
 		WHEN archived_count = 0 THEN 'no file is archived yet; pg_switch_wal() tries one' ELSE '' END
 	FROM pg_stat_archiver`
 
