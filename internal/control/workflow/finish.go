@@ -104,34 +104,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		_ = timeutil.Sleep(ctx, progressInterval) // The caller checks ctx.
 		return waitingError{errors.New("the agents are stopping the streams")}
 	}
-	removeStreams := func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		schema, err := change.NewSchema(shardMap, shard)
-		if err != nil {
-			return nil //nolint:nilerr // Nothing is installed without a schema.
-		}
-		// The coordinator of a prepared transaction can be in the layout that is about to become deletable.
-		if err := twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout); err != nil {
-			return err
-		}
-		if err := reader.RemoveStream(ctx, conn, schema); err != nil {
-			return fmt.Errorf("remove the outgoing stream: %w", err)
-		}
-		if err := drift.RemoveRecords(ctx, conn); err != nil {
-			return err
-		}
-		if finalPhase == shardmap.PhaseAborted && serving.HasShard(shard) && shardMap.Move.EverMoved.CountRanges() > 0 {
-			if err := saveDuplicates(ctx, conn, schema); err != nil {
-				return fmt.Errorf("save the rows that violate a unique index: %w", err)
-			}
-		}
-		return applier.RemoveState(ctx, conn, schema)
-	}
-	err := d.runExclusively(ctx, shardMap, serving.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		if err := removeStreams(ctx, conn, shard); err != nil {
-			return err
-		}
-		return fence.InstallSchema(ctx, conn, shardMap, shard)
-	})
+	err := d.removeMoveFromShards(ctx, shardMap, serving.Shards)
 	if err != nil {
 		return err
 	}
@@ -145,7 +118,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 			if err := closeUnpreparedTarget(ctx, conn, shardMap, shard); err != nil {
 				return err
 			}
-			return removeStreams(ctx, conn, shard)
+			return removeStreams(ctx, conn, shardMap, shard)
 		})
 		if err != nil {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
@@ -160,6 +133,39 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		newest.Move.Request.IsDone, newest.Move.DuplicateRowCount = true, duplicateRowCount
 		newest.Current, newest.LastMove, newest.Move = serving, newest.Move, nil
 	})
+}
+
+// removeMoveFromShards removes the streams and the range fences of shards, which are of the serving layout.
+func (d *driver) removeMoveFromShards(ctx context.Context, shardMap *shardmap.Map, shards []string) error {
+	return d.runExclusively(ctx, shardMap, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		if err := removeStreams(ctx, conn, shardMap, shard); err != nil {
+			return err
+		}
+		return fence.InstallSchema(ctx, conn, shardMap, shard)
+	})
+}
+
+func removeStreams(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+	schema, err := change.NewSchema(shardMap, shard)
+	if err != nil {
+		return nil //nolint:nilerr // Nothing is installed without a schema.
+	}
+	// The coordinator of a prepared transaction can be in the layout that is about to become deletable.
+	if err := twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout); err != nil {
+		return err
+	}
+	if err := reader.RemoveStream(ctx, conn, schema); err != nil {
+		return fmt.Errorf("remove the outgoing stream: %w", err)
+	}
+	if err := drift.RemoveRecords(ctx, conn); err != nil {
+		return err
+	}
+	if shardMap.Move.Phase == shardmap.PhaseAborting && shardMap.Current.HasShard(shard) && shardMap.Move.EverMoved.CountRanges() > 0 {
+		if err := saveDuplicates(ctx, conn, schema); err != nil {
+			return fmt.Errorf("save the rows that violate a unique index: %w", err)
+		}
+	}
+	return applier.RemoveState(ctx, conn, schema)
 }
 
 // closeUnpreparedTarget installs the fence, whose ranges are all closed, on a new shard to which PhasePreparing has given only the tables.

@@ -25,7 +25,7 @@ func (w *Workflow) repairLostCuts(ctx context.Context) {
 	d, checkedTerms, checkedEpochs := &driver{Workflow: w}, map[string]int64{}, map[string]bool{}
 	defer d.connections.CloseConnections(ctx)
 	listUncheckedShards := func(state *shardmap.State) []string {
-		if state.Map == nil || state.Map.Move == nil || state.Map.Move.Phase != shardmap.PhaseStreaming || state.Map.Move.Cut != nil {
+		if state.Map == nil || !isBetweenCuts(state.Map.Move) && !hasAbortedMove(state.Map) {
 			return nil
 		}
 		return slices.DeleteFunc(state.Map.ListShards(), func(shard string) bool {
@@ -54,6 +54,28 @@ func (w *Workflow) repairLostCuts(ctx context.Context) {
 	}
 }
 
+// isBetweenCuts accepts a nil move.
+func isBetweenCuts(move *shardmap.Move) bool {
+	return move != nil && move.Phase == shardmap.PhaseStreaming && move.Cut == nil
+}
+
+func hasAbortedMove(shardMap *shardmap.Map) bool {
+	return shardMap.Move == nil && shardMap.LastMove != nil && shardMap.LastMove.Phase == shardmap.PhaseAborted &&
+		shardMap.Migration == nil && !shardMap.IsDetached && !shardMap.NeedsUpgrade()
+}
+
+// repeatAbort ends the last move on shard, whose fence still has its ranges.
+func (d *driver) repeatAbort(ctx context.Context, shardMap *shardmap.Map, shard string, checkedEpochs map[string]bool) error {
+	if err := d.compareEpochs(ctx, shardMap, checkedEpochs); err != nil {
+		return err
+	}
+	d.Logger.Warn("repeating the end of an abort that a failover has lost", "shard", shard)
+	aborting := *shardMap
+	aborting.Move = new(*shardMap.LastMove)
+	aborting.Move.Phase = shardmap.PhaseAborting
+	return d.removeMoveFromShards(ctx, &aborting, []string{shard})
+}
+
 // repairFence removes one kind of contradiction between the fence of shard and shardMap, which has no cut, or reports that there is none.
 // checkedEpochs is the argument of compareEpochs.
 func (d *driver) repairFence(ctx context.Context, shardMap *shardmap.Map, shard string, checkedEpochs map[string]bool) (bool, error) {
@@ -68,6 +90,11 @@ func (d *driver) repairFence(ctx context.Context, shardMap *shardmap.Map, shard 
 		return false, err
 	}
 	move := shardMap.Move
+	if move == nil && state.RangeLayoutID == shardMap.LastMove.Target.ID {
+		return false, d.repeatAbort(ctx, shardMap, shard, checkedEpochs)
+	} else if move == nil {
+		return true, nil
+	}
 	owned, rangeCount := move.GetOwnedRanges(shard), move.Target.CountRanges()
 	unserved, unclosed, returnable := shardmap.NewRangeSet(rangeCount), shardmap.NewRangeSet(rangeCount), shardmap.NewRangeSet(rangeCount)
 	for rangeIndex, fenced := range state.Ranges {
