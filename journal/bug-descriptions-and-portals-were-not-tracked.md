@@ -21,7 +21,8 @@ A portal that locks rows or calls `nextval` was at first exempt, and so had the 
 
 A further tester (a model) found that the stored rows could be ones that the transaction had since deleted or updated, which PostgreSQL's locking read skips.
 A write now discards them, and the portal runs again at its first `Execute` (`locking-portal-returns-deleted-row`, `TestRun_LockingPortalSkipsRowsOfOwnWrite`).
-**Not fixed:** such a portal then has the later snapshot (`locking-portal-sees-later-own-insert`). Both would need an unexecuted portal on each shard from the `Bind` on, which a fan-out does not have.
+Such a portal then had the later snapshot (`locking-portal-sees-later-own-insert`). On one shard it is now only bound there, and so behaves as on one server.
+**Not fixed:** a fan-out has no portals on its shards (`locking-fan-out-portal-sees-later-own-insert`), and a read through a lookup or with reference locks has further steps after its rows.
 
 **Cost:** one round trip for each named statement that is prepared and bound together, and for a portal that is bound ahead. Not measured.
 

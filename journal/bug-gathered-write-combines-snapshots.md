@@ -18,8 +18,12 @@ which releases its locks, so a write to a busy row would starve.
 
 **Tests.** `TestRun_GatherCursorsAndDump` ("concurrent writes"), and in `test/reproductions/clients`, `gathered-delete-removes-reinserted-row` and `gathered-write-skips-row-with-updated-key`.
 
-**Not fixed:** beside clients that insert a row and soon update it, each repetition finds a new row that changes before its lock, and the write ends with `40001` (`gathered-write-starves-beside-new-rows`).
+**Starvation.** Beside clients that insert a row and soon update it, each repetition found a new row that changed before its lock, and the write ended with `40001` (`gathered-write-starves-beside-new-rows`).
 Commit 8bef41f omitted the new rows if every earlier primary key was locked. It was undone: a transaction that renumbers a row and inserts another under its former key
 then made the write miss the renumbered one (`gathered-write-omits-renumbered-row`), as a further tester (a model) showed.
 Three further fixes were rejected by reasoning, and not built. `currtid2` cannot prove that a locked row descends from the version of the read, because pruning removes the link.
 A table lock deadlocks with the writers that already wait for the row locks. Locking before the read and omitting later rows would join the earlier rows with a later snapshot of the other tables.
+
+From the fifth read on, a statement before the read now locks the target's rows that were written since the transaction's first lock, with `SKIP LOCKED`.
+That shortens the time in which a new row can change from a whole read to a round trip. It only adds locks, so the check of the versions still decides.
+The script, which timed out after 30 s, now takes 9 s with the start of its cluster. Such a write scans its target once more for each read, and can lock recent rows that its join then rejects.

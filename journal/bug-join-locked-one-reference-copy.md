@@ -15,7 +15,10 @@ With `SKIP LOCKED`, the join is repeated without the rows that the leader has sk
 | Lock the leader's row first | It reverses PostgreSQL's order, and deadlocks with a transaction that already holds the sharded row |
 | One lock for the table | It serializes the workers of a queue that lock different rows |
 
-**Not fixed.** A transaction that keeps one snapshot cannot use a second shard (`repeatable-read-join-locks-reference-row-on-one-shard`). A locking clause inside a write or a subquery cannot return the keys,
+A transaction that keeps one snapshot was at first exempt, because it cannot use a second shard (`repeatable-read-join-locks-reference-row-on-one-shard`).
+The leader now joins it for that statement alone, under the current map. No value of the leader's snapshot reaches the client.
+
+**Not fixed.** At those levels a fan-out is allowed only as a whole transaction, which the two statements would not be. A locking clause inside a write or a subquery cannot return the keys (`subquery-locks-reference-row-on-one-shard`),
 unless the router evaluates that subquery by itself. Nor can a join that does not see the primary key. The check of a foreign key locks only its own copy.
 
 **Cost** (not measured). One more round trip, a two-phase commit, and the leader's availability. The result is buffered, so a portal locks all its rows at once.

@@ -109,7 +109,7 @@ These occur through a router, with default settings and no flag. The README's kn
 | DDL without a router is not checked | Run: a directly created trigger counted one shard's rows, and such a sequence issued 1 and 2 on both shards |
 | Another router learns of a new trigger late | [Open](bug-schema-was-not-fenced.md) |
 | An `INSERT` trigger reads its shard's time in an update across partitions | [Open](bug-partition-move-fires-other-triggers.md) |
-| Only 16 advisory locks outlast their holder's commit | [Open](bug-session-advisory-lock-ended-before-commit.md) |
+| Only 16 advisory locks outlast their holder's commit | [Fixed](bug-session-advisory-lock-ended-before-commit.md) |
 | The search for a generated key uses the ranges from before its wait | [Not tried](bug-cut-passes-statement-on-range-set.md) |
 | A locking join with `LIMIT`; a lock on a joined reference row; tied reference rows in a view; a late snapshot; a shard's own time or transaction ID; a join along a deferred foreign key; a directly added unique index; a terminated commit; nested deferred triggers | Already known issues |
 

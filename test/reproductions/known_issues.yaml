@@ -101,11 +101,8 @@
       is_intermittent: true
 - title: "Locks that two clients can hold"
   failures:
-    - script: limits/repeatable-read-join-locks-reference-row-on-one-shard
+    - script: limits/subquery-locks-reference-row-on-one-shard
       verdict: "expected SQLSTATE 55P03 for the second lock,"
-    - script: leads/seventeenth-advisory-lock-ends-before-commit-in-router-crash
-      verdict: "expected under one advisory lock the second read to return 0,"
-      is_intermittent: true
 - title: "A locking join with `LIMIT`"
   failures:
     - script: limits/locking-join-misses-short-lived-row
@@ -117,7 +114,7 @@
       verdict: "expected count of chosen plans 1,"
 - title: "Late snapshots"
   failures:
-    - script: limits/locking-portal-sees-later-own-insert
+    - script: limits/locking-fan-out-portal-sees-later-own-insert
       verdict: "expected jobs 1 2 3 4,"
     - script: limits/repeatable-read-takes-no-snapshot-without-table
       verdict: "expected balance 10,"
@@ -166,11 +163,6 @@
   failures:
     - script: limits/stored-invalid-value-stops-copy
       verdict: "expected the copy to finish,"
-- title: "A gathered write beside busy rows"
-  failures:
-    - script: gathered/gathered-write-starves-beside-new-rows
-      verdict: "expected one of two runs to succeed,"
-      is_intermittent: true
 - title: "A failover that needs a rewind"
   failures:
     - script: failover/power-loss-before-former-primary-caught-up

@@ -18,8 +18,6 @@ import (
 // waits for an earlier holder's mirror. The commit takes the mirror, in a round trip that precedes any that can commit.
 
 const (
-	// maxMirroredLockCount bounds the work of a statement. The latest locks are mirrored.
-	maxMirroredLockCount = 16
 	// mirrorKeysSQL aggregates rows of pg_locks. A key is twice the hash of a lock, plus 1 if that is shared.
 	mirrorKeysSQL = `pg_catalog.string_agg((pg_catalog.hashtext(pg_catalog.concat_ws(' ', classid, objid, objsubid))::bigint * 2 +
 		(mode = 'ShareLock')::integer)::pg_catalog.text, ' ')`
@@ -56,7 +54,7 @@ func (a *advisoryLocks) recordSessionLocks() {
 
 // formatMirrorKeys returns the parameter of lockMirrorsSQL.
 func formatMirrorKeys(keys []string) string {
-	return "{" + strings.Join(keys[max(0, len(keys)-maxMirroredLockCount):], ",") + "}"
+	return "{" + strings.Join(keys, ",") + "}"
 }
 
 // queueMirrorWait precedes every other step of a statement on p, so that the transaction's snapshot follows the wait.

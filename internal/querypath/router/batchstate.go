@@ -37,6 +37,8 @@ type batch struct {
 	// probesLocks is true if the router's lock timeout is probeLockTimeoutSQL.
 	probesLocks bool
 	isReading   bool
+	// defersExecute is true if the client's statement is only bound, and statementStep is an empty query.
+	defersExecute bool
 	// reportsEntries is true if the client's statement can report lookup entries.
 	reportsEntries bool
 	// keyCheck is nil unless it can report supplied keys.
@@ -79,6 +81,9 @@ func (b *batch) recordCompletion(message pgwire.Message) (endsCommitHold bool) {
 	switch b.completedCount {
 	case b.statementStep:
 		b.completion = append(b.completionArray[:0], message...)
+		if b.defersExecute {
+			b.completion = pgwire.AppendMessage(b.completionArray[:0], pgwire.TypePortalSuspended)
+		}
 	case b.holdReleaseStep:
 		endsCommitHold = true
 	case b.effectCheckStep:

@@ -29,6 +29,8 @@ type execution struct {
 	evaluationCount int
 	// isEvaluationQuery is true for the first step of an evaluator, which must lock only the rows that it returns.
 	isEvaluationQuery bool
+	// isReferenceLock is true for the step of a referenceLocker that runs on the leader.
+	isReferenceLock bool
 	stepOptions
 	statementClock
 
@@ -78,7 +80,7 @@ func (e *execution) selectMode(tx *transaction) (err error) {
 	e.isBuffered = e.isStep || e.isPrefetch
 	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{
 		Kind: e.getKind(), Targets: e.route.Targets, IsLast: e.isLast, HasRowLimit: e.rowLimit > 0, WasHeld: e.wasHeld,
-		ReadsReferenceTable: e.portal.statement.plan.ReadsReferenceCopy(),
+		ReadsReferenceTable: e.portal.statement.plan.ReadsReferenceCopy(), IsReferenceLock: e.isReferenceLock,
 	})
 	return err
 }

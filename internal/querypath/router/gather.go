@@ -17,6 +17,9 @@ const (
 	codeInsufficientPrivilege = "42501"
 	// maxLockAttemptCount limits the reads of a write after each of which a matching row changes before it is locked.
 	maxLockAttemptCount = 64
+	// exactLockAttemptCount is the number of those reads that lock only matching rows. A new row can change sooner than a read ends,
+	// so each later read follows a lock of the recently written rows.
+	exactLockAttemptCount = 4
 )
 
 // gatherer runs an execution as the statements of a sqlroute.Gather.
@@ -105,8 +108,13 @@ func (g *gatherer) bindStatement(sql string, values [][]byte) (*statement, pgwir
 // readAndLockRows is readRows, repeated until the matching rows of a write are locked in the versions that it has returned.
 func (g *gatherer) readAndLockRows() error {
 	outputLength := len(g.client.output)
-	for range maxLockAttemptCount {
+	for attemptIndex := range maxLockAttemptCount {
 		g.client.output = g.client.output[:outputLength]
+		if attemptIndex >= exactLockAttemptCount {
+			if err := g.lockRecentRows(); err != nil {
+				return err
+			}
+		}
 		if err := g.readRows(); err != nil || !g.gather.NeedsLock() {
 			return err
 		}
@@ -115,6 +123,14 @@ func (g *gatherer) readAndLockRows() error {
 		}
 	}
 	return newRetryableError("concurrent transactions keep changing the rows that the statement selects")
+}
+
+func (g *gatherer) lockRecentRows() error {
+	st, arguments, err := g.bindStatement(g.gather.FormatRecentLock())
+	if err == nil {
+		_, err = g.runStep(&execution{portal: &portal{statement: st, arguments: arguments}, isGatherStep: true})
+	}
+	return err
 }
 
 func (g *gatherer) lockRows() error {

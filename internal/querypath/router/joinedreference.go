@@ -24,9 +24,9 @@ type referenceLocker struct {
 	skippedKeys [][]string
 }
 
-// needsReferenceLocks is false in a transaction that keeps one snapshot, because that can use only one shard.
+// needsReferenceLocks is false for a fan-out in a transaction that keeps one snapshot. That is refused, unless it is the whole transaction.
 func (e *execution) needsReferenceLocks(tx *transaction) bool {
-	return (!e.isStep || e.isEvaluationQuery) && !tx.KeepsSnapshot() &&
+	return (!e.isStep || e.isEvaluationQuery) && (!tx.KeepsSnapshot() || len(e.route.Targets) == 1) &&
 		e.portal.statement.plan.NeedsReferenceLocks(e.shardMap)
 }
 
@@ -98,7 +98,7 @@ func (l *referenceLocker) lockRows(index int, reply []pgwire.Message) (hasSkippe
 	}
 	bound := bindInternalCall(lock.SQL, sqlroute.FormatKeyArray(slices.Collect(maps.Keys(keys))))
 	bound.statement.plan.Kind = sqlroute.KindLockingRead
-	lockReply, err := l.runStep(&execution{portal: bound, stepOptions: stepOptions{computeRoute: lock.Route}})
+	lockReply, err := l.runStep(&execution{portal: bound, isReferenceLock: true, stepOptions: stepOptions{computeRoute: lock.Route}})
 	if err != nil || !lock.SkipsLocked {
 		return false, err
 	}

@@ -51,6 +51,20 @@ func TestRun_JoinLocksReferenceRowsForAllShards(t *testing.T) {
 	requireCode(t, "55P03", tryExecute(t, other, formatJoin(2, "FOR UPDATE NOWAIT")))
 	executeSQL(t, holder, "COMMIT")
 
+	for _, level := range []string{"REPEATABLE READ", "SERIALIZABLE"} {
+		executeSQL(t, holder, "BEGIN ISOLATION LEVEL "+level+"; SAVEPOINT s;"+formatJoin(1, "FOR UPDATE"))
+		requireCode(t, "55P03", tryExecute(t, other, formatJoin(2, "FOR UPDATE NOWAIT")))
+		executeSQL(t, holder, "ROLLBACK TO s")
+		executeSQL(t, other, formatJoin(2, "FOR UPDATE NOWAIT"))
+		executeSQL(t, holder, formatJoin(1, "FOR UPDATE"))
+		executeSQL(t, holder, "UPDATE items SET total = total WHERE customer_id = $1", c.findCustomer(1))
+		requireCode(t, "55P03", tryExecute(t, other, formatJoin(2, "FOR UPDATE NOWAIT")))
+		executeSQL(t, holder, "COMMIT")
+		executeSQL(t, holder, "BEGIN ISOLATION LEVEL "+level+";"+formatJoin(1, "FOR UPDATE"))
+		requireCode(t, "0A000", tryExecute(t, holder, "SELECT FROM items WHERE customer_id = $1", c.findCustomer(0)))
+		executeSQL(t, holder, "ROLLBACK")
+	}
+
 	messages := slices.Concat(buildQueries("BEGIN", formatJoin(2, "FOR UPDATE"), joinSQL+"ORDER BY id LIMIT 2 OFFSET 1 FOR UPDATE",
 		joinSQL+"WHERE false FOR UPDATE", "DECLARE c CURSOR FOR "+formatJoin(2, "FOR UPDATE"), "FETCH ALL c",
 		"COPY ("+formatJoin(2, "FOR UPDATE")+") TO STDOUT"), script{
@@ -70,9 +84,11 @@ func TestRun_JoinLocksReferenceRowsAcrossCuts(t *testing.T) {
 	executeSQL(t, holder, insertSQL, 2, c.findCustomer(1), tenantIDs[1])
 	c.startMove()
 	c.freezeTenant(tenantIDs[0]).commitCut()
-	executeSQL(t, holder, "BEGIN")
-	require.Equal(t, []int{1}, queryColumn[int](t, holder, joinSQL, c.findCustomer(1), tenantIDs[0]))
-	requireCode(t, "55P03", tryExecute(t, other, joinSQL, c.findCustomer(1), tenantIDs[1]))
-	executeSQL(t, holder, "COMMIT")
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		executeSQL(t, holder, "BEGIN ISOLATION LEVEL "+level)
+		require.Equal(t, []int{1}, queryColumn[int](t, holder, joinSQL, c.findCustomer(1), tenantIDs[0]))
+		requireCode(t, "55P03", tryExecute(t, other, joinSQL, c.findCustomer(1), tenantIDs[1]))
+		executeSQL(t, holder, "COMMIT")
+	}
 	require.Equal(t, []int{2}, queryColumn[int](t, other, joinSQL, c.findCustomer(1), tenantIDs[1]))
 }

@@ -102,7 +102,7 @@ func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error
 }
 
 func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error {
-	if e.shardMap = shardMap; x.transaction.SnapshotMap != nil {
+	if e.shardMap = shardMap; x.transaction.SnapshotMap != nil && !e.isReferenceLock {
 		e.shardMap = x.transaction.SnapshotMap
 	}
 	if err := x.routeExecution(e); err != nil {

@@ -11,6 +11,7 @@ import (
 // A portal has the snapshot of its Bind, which reaches no shard. So if the client does not execute a read
 // before its next write or Sync, the router fetches the first row then, and keeps it for the first Execute.
 // Like DECLARE, that takes row locks and sequence values before the client asks for them.
+// A locking read on one shard is only bound there, because it must skip the rows that its transaction changes before it reaches them.
 
 func (ps *portalSet) addPending(bound *portal) {
 	if count := len(ps.pending); count > 0 && (ps.pending[count-1].isStarted || ps.pending[count-1].statement == nil) {
@@ -27,6 +28,12 @@ func isPlainRead(plan *sqlroute.Plan) bool {
 func needsPrefetch(plan *sqlroute.Plan) bool {
 	return isPlainRead(plan) || plan.Kind == sqlroute.KindRead || plan.Kind == sqlroute.KindLockingRead ||
 		plan.Kind == sqlroute.KindAnyShard && plan.ReadsReferenceCopy() && !plan.ChangesSettings()
+}
+
+// canDeferExecute reports whether the attempt is the prefetch of a locking read whose rows no later step of its batch checks.
+func (e *execution) canDeferExecute() bool {
+	return e.isPrefetch && !e.isGatherStep && e.getKind() == sqlroute.KindLockingRead && len(e.route.Targets) == 1 &&
+		!e.route.CanMissMovingRow && e.portal.cursorName != ""
 }
 
 // limitDepth follows a RELEASE that leaves savepointDepth savepoints.
@@ -51,7 +58,6 @@ func (ps *portalSet) closeFromDepth(savepointDepth int, running *portal) {
 // resetLockingPortals precedes a write. A locking read skips the rows that its transaction has changed since the Bind,
 // and a prefetched reply can have those. Such a portal therefore runs at its first Execute, with the snapshot of that.
 func (ps *portalSet) resetLockingPortals() {
-	ps.pending = slices.DeleteFunc(ps.pending, isLockingPortal)
 	for _, open := range ps.byName {
 		if open.prefetchedReply != nil && isLockingPortal(open) {
 			open.closeCursor()
@@ -69,7 +75,7 @@ func isLockingPortal(bound *portal) bool {
 func (s *session) prefetchBeforeStatement(plan *sqlroute.Plan, executed *portal) error {
 	s.portals.pending = slices.DeleteFunc(s.portals.pending, func(bound *portal) bool { return bound == executed })
 	if plan.Kind == sqlroute.KindWrite || plan.Kind == sqlroute.KindCopyIn {
-		s.portals.resetLockingPortals()
+		defer s.portals.resetLockingPortals()
 	}
 	if len(s.portals.pending) == 0 || isPlainRead(plan) || plan.Kind == sqlroute.KindCommit || plan.Kind == sqlroute.KindRollback {
 		return nil
@@ -93,7 +99,10 @@ func (s *session) prefetchPendingPortals() error {
 			s.portals.closePortal(bound)
 			return err
 		}
-		if !isLockingPortal(bound) { // That can run again after resetLockingPortals.
+		if bound.cursor != nil && s.execution.canDeferExecute() {
+			bound.prefetchedReply = nil
+		}
+		if !isLockingPortal(bound) || bound.prefetchedReply == nil { // Any other can run again after resetLockingPortals.
 			bound.releaseArguments()
 		}
 		if err := s.client.memory.reserveBytes(s.request.ctx, &bound.memory, len(bound.prefetchedReply)); err != nil {

@@ -160,6 +160,10 @@ func (b *batchSender) queueStatement(e *execution, p *participant, target *sqlro
 	if p.hidesDescription = !e.needsDescription || len(e.participants) > 1; !p.hidesDescription || e.portal.canReturnOIDs() {
 		p.connection.QueueDescribe(pgwire.ObjectPortal, portalName)
 	}
+	if p.defersExecute = e.canDeferExecute(); p.defersExecute {
+		portalName = ""
+		p.connection.QueueBind(portalName, pool.Statement{SQL: "SELECT WHERE false"}, &pgwire.Arguments{})
+	}
 	p.connection.QueueExecute(portalName, rowLimit)
 	p.markStatement()
 }

@@ -168,6 +168,7 @@ func (g *gatherPlanner) formatPlan(final *pg.Node, key gatherKey) (*gatherPlan, 
 	plan.finalSQL, plan.completeReadSQL = prependCommonTables(g.formatTree(final), strings.Join(tables, ", ")), g.formatRead()
 	if g.targetLock != nil {
 		plan.lockSQL = prependCommonTables(g.formatTree(wrapSelect(g.targetLock)), strings.Join(tables, ", "))
+		plan.recentLockSQL = prependCommonTables(g.formatRecentLock(), strings.Join(tables, ", "))
 	}
 	for index, join := range g.listSemiJoins() {
 		g.addSemiJoin(join, key.firstParameter+index)

@@ -50,6 +50,8 @@ type gatherPlan struct {
 	finalSQL string
 	// lockSQL has the same parameters. It is empty unless the statement is a write, whose last fragment has the matching rows.
 	lockSQL string
+	// recentLockSQL has them too. It locks the target's rows that were written since the transaction took its first lock.
+	recentLockSQL string
 	// firstColumns has the index of each fragment's first column among those parameters, and then their count.
 	firstColumns []int
 	// semiJoins has, for each one, the index of the column whose values restrict another fragment.

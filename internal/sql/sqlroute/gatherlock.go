@@ -8,6 +8,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 )
 
 // The final statement of a write has a later snapshot than its read, in which a primary key can name another row or none.
@@ -67,6 +69,20 @@ func (g *gatherPlanner) planTargetLock(statement *pg.Node, conjuncts []*pg.Node)
 	return lock
 }
 
+// formatRecentLock returns g.targetLock with a condition on the age of the row in place of its last, that on the matching primary keys.
+func (g *gatherPlanner) formatRecentLock() string {
+	lock := proto.CloneOf(g.targetLock)
+	conjuncts := listConjuncts(lock.WhereClause)
+	// A statement on several shards may read a system column only in the calls of formatRowVersion.
+	lock.WhereClause = g.parseExpression(fmt.Sprintf("pgrekey.%s(pg_catalog.concat(pg_catalog.age(%s.xmin) <= 0)) = 't'",
+		encodeValueName, sqltext.QuoteIdentifier(g.top.scope.sources[0].name)))
+	for _, conjunct := range conjuncts[:len(conjuncts)-1] {
+		addConjunct(&lock.WhereClause, conjunct)
+	}
+	lock.TargetList, lock.LockingClause[0].GetLockingClause().WaitPolicy = nil, pg.LockWaitPolicy_LockWaitSkip
+	return g.formatTree(wrapSelect(lock))
+}
+
 // targetLocks is the state of a write's row locks. Each key has the primary key and the version of a row.
 type targetLocks struct {
 	// isLocked has each version that a lock statement has requested or returned, and is true for the latter.
@@ -100,6 +116,11 @@ func (g *Gather) FormatLock() (sql string, values [][]byte) {
 		g.isLocked[key] = false
 	}
 	return g.formatSQL(g.lockSQL), g.formatArrays()
+}
+
+// FormatRecentLock returns a statement that can precede a read. It locks the recently written rows that can match, and waits for none.
+func (g *Gather) FormatRecentLock() (sql string, values [][]byte) {
+	return g.formatSQL(g.recentLockSQL), g.formatArrays()
 }
 
 // AddLockedRow adds a row of FormatLock, in text format.

@@ -31,13 +31,15 @@ type Statement struct {
 	WasHeld bool
 	// ReadsReferenceTable is true if a KindAnyShard statement reads rows that a snapshot must keep.
 	ReadsReferenceTable bool
+	// IsReferenceLock is true if the statement only repeats the locks of reference rows on another shard, so that its snapshot is irrelevant.
+	IsReferenceLock bool
 }
 
 // SelectMode decides in which transaction st runs on the shards other than the pinned ones, and whether it locks its ranges.
 func (tx *State[P]) SelectMode(st Statement) (mode Mode, takesLock bool, err error) {
 	isSingleShard, isAlone := len(st.Targets) == 1, tx.IsSingleStatement(st.IsLast)
 	takesLock = st.Kind.NeedsWriteAssertion()
-	needsSnapshot := !isAlone && tx.KeepsSnapshot() && (takesLock || st.Kind == sqlroute.KindRead)
+	needsSnapshot := !isAlone && tx.KeepsSnapshot() && !st.IsReferenceLock && (takesLock || st.Kind == sqlroute.KindRead)
 	switch {
 	case isAlone && (isSingleShard || !takesLock):
 		return ModeAutocommit, takesLock, nil

@@ -48,7 +48,7 @@ type State[P Participant] struct {
 	// Commands has the open savepoints, and the other commands that are still in effect.
 	Commands []Command
 	// Pinned has the participants on which the transaction has locks or writes, in the order
-	// in which they joined, or is nil. A transaction that keeps one snapshot has at most one.
+	// in which they joined, or is nil. A transaction that keeps one snapshot has one, and a further one only for Statement.IsReferenceLock.
 	Pinned []P
 	// SnapshotMap routes the statements of a pinned transaction that keeps one snapshot, or is nil.
 	// In that snapshot the shard still owns what it owned then.
@@ -194,7 +194,7 @@ func (tx *State[P]) FindPinned(shard string) (found P) {
 // PinParticipant follows the first statement that has succeeded on p in ModeJoin, which shardMap has routed.
 func (tx *State[P]) PinParticipant(p P, shardMap *shardmap.Map) {
 	tx.Pinned = append(tx.Pinned, p)
-	if tx.KeepsSnapshot() {
+	if tx.KeepsSnapshot() && len(tx.Pinned) == 1 {
 		tx.SnapshotMap = shardMap
 	}
 }
