@@ -16,5 +16,21 @@ The opposite case, a shard that is older than the map after an asynchronous fail
 
 **Tests:** `stale-controller-abort-reopens-retired-layout` (passes by the refusal), `stale-map-is-replaced-by-restore`.
 
-**Still open.** An independent tester (a model) found that `compareEpochs` compares only numbers, and that commands are accepted before any shard was compared. About 30 commands while the shards are down raise an old map past their epochs.
-`abort` then reopens the retired layout, and `cleanup` deletes the later writes (`stale-map-catches-up-while-shards-are-down`, an expected failure). Not yet attempted.
+## The old map's epoch caught up
+
+An independent tester (a model) found that about 30 commands while the shards were down raised an old map past their epochs. `abort` then reopened the retired layout, and `cleanup` deleted the later writes.
+
+A controller that starts by `--force-new-cluster` or `trust-disk` now sets `Map.IsUnconfirmed`, without raising the epoch. The store refuses every other change of such a map, and `cleanup` and the steps wait.
+The leader clears the field when every shard of one layout has shown no later epoch. Each cut changes a shard of both layouts, so that suffices, and a lost shard blocks no move.
+
+| Rejected | Reason |
+|---|---|
+| Check only in `recordCommand` | Blocked reasons, disk levels and migrations raise the epoch too |
+| Compare with the epoch at the start | The resolution of a pending cut raises a shard's epoch legitimately |
+| Raise the epoch by a large step | The shards would then accept the old map's routers and steps |
+
+**Not covered:** a map that still needs an upgrade, and a controller that is killed between the start of its etcd member and that write.
+
+**Cost.** After those two commands, no command or cut proceeds until a layout answers. Not measured.
+
+**Test:** `stale-map-catches-up-while-shards-are-down`, which passes by the refusal of `abort`.

@@ -70,6 +70,11 @@ func (m *Member) Start(ctx context.Context) error {
 		case <-time.After(retryDelay):
 		}
 	}
+	if m.mayLackChanges {
+		if err := m.store.markMapUnconfirmed(ctx); err != nil {
+			return err
+		}
+	}
 	m.hasHadLeader.Store(true)
 	m.isJoining.Store(false)
 	if err := m.recordDisk(); err != nil {
@@ -106,6 +111,7 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 		self, others := m.GetStatus(), m.fetchOtherStatuses(ctx, client)
 		switch mode := ChooseStartMode(self, others, isDiskTrusted); mode {
 		case StartFromDisk, StartAlone:
+			m.mayLackChanges = mode == StartAlone || ChooseStartMode(self, others, false) != StartFromDisk
 			m.logger.Info("starting etcd from its disk", "mode", mode, "log_term", m.logEnd.Term, "log_index", m.logEnd.Index)
 			return m.startServer(m.node.Controllers, mode)
 		case StartNewCluster:

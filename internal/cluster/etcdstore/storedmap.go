@@ -42,8 +42,12 @@ func (s *Store) UpdateMap(ctx context.Context, update func(*shardmap.Map) error)
 		}
 		shardMap.FormatVersion = cmp.Or(shardMap.FormatVersion, shardmap.FormatVersion)
 		shardMap.Epoch++
+		wasUnconfirmed := shardMap.IsUnconfirmed
 		if err := update(shardMap); err != nil {
 			return nil, nil, err
+		}
+		if wasUnconfirmed && shardMap.IsUnconfirmed {
+			return nil, nil, shardmap.ErrUnconfirmed
 		}
 		values, err := encodeMap(shardMap, definition)
 		return shardMap, values, err

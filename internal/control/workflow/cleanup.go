@@ -21,6 +21,9 @@ func (w *Workflow) DeleteRetiredShards(ctx context.Context, confirmedShards []st
 	if err != nil {
 		return nil, err
 	}
+	if state.Map.IsUnconfirmed {
+		return nil, shardmap.ErrUnconfirmed
+	}
 	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool { return state.Map.FindLayout(shard) != nil })
 	if err := checkNotStale(state.Map); err != nil || len(confirmedShards) == 0 {
 		return retired, err

@@ -110,7 +110,8 @@ func (w *Workflow) distributeMapCopies(ctx context.Context) {
 	var pendingShards []string
 	for timeutil.Sleep(ctx, mapCopyInterval) == nil {
 		state := w.Shuffle.View.GetState()
-		if state.Map == nil || state.Map.IsDetached || state.Map.StaleReason != "" || state.Map.NeedsUpgrade() || state.Map.Move.GetCut() != nil {
+		if state.Map == nil || state.Map.IsDetached || state.Map.StaleReason != "" || state.Map.IsUnconfirmed ||
+			state.Map.NeedsUpgrade() || state.Map.Move.GetCut() != nil {
 			continue
 		}
 		if newest := maprestore.NewCopy(state, state.Map); !newest.IsEquivalent(current) {

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ import (
 
 // epochReadTimeout is what an absent shard adds to a step.
 const epochReadTimeout = 500 * time.Millisecond
+
+// confirmationInterval is the time between two reads of the shards that an unconfirmed map waits for.
+const confirmationInterval = 100 * time.Millisecond
 
 // checkNotStale refuses every command and step on a map that a shard has contradicted.
 func checkNotStale(shardMap *shardmap.Map) error {
@@ -82,6 +86,7 @@ func (w *Workflow) markStale(ctx context.Context, reason string) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	marked, err := w.Store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
+		shardMap.IsUnconfirmed = false
 		if shardMap.StaleReason = reason; shardMap.Move != nil {
 			shardMap.Move.BlockedReason = checkNotStale(shardMap).Error()
 		}
@@ -109,4 +114,45 @@ func (w *Workflow) detectStaleMap(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// confirmMaps clears Map.IsUnconfirmed whenever it is set, unless the map is stale. It returns when ctx ends.
+func (w *Workflow) confirmMaps(ctx context.Context) {
+	for {
+		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool { return state.Map != nil && state.Map.IsUnconfirmed })
+		if err != nil {
+			return
+		}
+		if err := w.confirmMap(ctx, state.Map); err != nil {
+			w.Logger.Debug("cannot confirm the map yet", "error", err)
+		}
+		if timeutil.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+	}
+}
+
+// confirmMap requires the answers of one whole layout, because every cut changes a shard of each. So a lost shard does not block it in a move.
+func (w *Workflow) confirmMap(ctx context.Context, shardMap *shardmap.Map) error {
+	checkedShards := map[string]bool{}
+	isChecked := func(layout *shardmap.Layout) bool {
+		return !slices.ContainsFunc(layout.Shards, func(shard string) bool { return !checkedShards[shard] })
+	}
+	for !isChecked(shardMap.Current) && (shardMap.Move == nil || !isChecked(shardMap.Move.Target)) {
+		if err := errors.Join(w.compareEpochs(ctx, shardMap, checkedShards), timeutil.Sleep(ctx, confirmationInterval)); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	_, err := w.Store.UpdateMap(ctx, func(newest *shardmap.Map) error {
+		if !newest.IsUnconfirmed || newest.Epoch != shardMap.Epoch+1 {
+			return errSuperseded
+		}
+		if newest.IsUnconfirmed = false; newest.Move != nil {
+			newest.Move.BlockedReason = ""
+		}
+		return nil
+	})
+	return err
 }

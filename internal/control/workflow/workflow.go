@@ -95,6 +95,7 @@ func (w *Workflow) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.resolveMigrations(ctx) })
+	tasks.Go(func() { w.confirmMaps(ctx) })
 	d.upgradeFormats(ctx)
 	tasks.Go(func() { w.detectStaleMap(ctx) })
 	tasks.Go(func() { w.repairLostCuts(ctx) })
@@ -106,8 +107,8 @@ func (w *Workflow) Run(ctx context.Context) {
 	tasks.Go(func() { w.checkAssumptions(ctx) })
 	for {
 		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
-			return state.Map != nil && state.Map.Epoch >= d.writtenEpoch && (state.Map.Move == nil && d.connections.IsInUse() ||
-				chooseStep(state.Map.Move) != nil)
+			return state.Map != nil && !state.Map.IsUnconfirmed && state.Map.Epoch >= d.writtenEpoch &&
+				(state.Map.Move == nil && d.connections.IsInUse() || chooseStep(state.Map.Move) != nil)
 		})
 		if err != nil || ctx.Err() != nil {
 			return

@@ -3,6 +3,8 @@
 package shardmap
 
 import (
+	"errors"
+
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
@@ -13,11 +15,16 @@ const FormatVersion = 4
 // OldestFormatVersion is the lowest version that this program can upgrade.
 const OldestFormatVersion = 1
 
+// ErrUnconfirmed is the error of a change of a map with IsUnconfirmed.
+var ErrUnconfirmed = errors.New("the controllers' map can be out of date after --force-new-cluster or trust-disk, so it does not change " +
+	"until every shard of one layout has answered; start the shards, or, if they were deleted or have other addresses, stop all controllers, " +
+	"start them with empty data directories, and run `pgrekey cluster restore`, or `pgrekey cluster attach` for attached shards")
+
 // Map is the routing and workflow state. It changes only by compare-and-set, as one value.
 type Map struct {
 	// FormatVersion is raised when every shard has been upgraded. See package upgrade.
 	FormatVersion int `json:"format_version"`
-	// Epoch increases by one with every change of the map.
+	// Epoch increases by one with every change of the map, except the one that sets IsUnconfirmed.
 	Epoch int64 `json:"epoch"`
 	// CommandEpoch is the epoch at which the last operator command was recorded.
 	CommandEpoch int64 `json:"command_epoch,omitempty"`
@@ -29,6 +36,9 @@ type Map struct {
 	IsDetached bool `json:"is_detached,omitempty"`
 	// StaleReason is not empty once a shard has shown a later epoch. Only a restore replaces such a map.
 	StaleReason string `json:"stale_reason,omitempty"`
+	// IsUnconfirmed is true from a start of a controller that can have lost changes until the shards have shown no later epoch.
+	// The store refuses every change that leaves it set, so that Epoch cannot reach the lost epochs.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// SchemaVersion is the ID of the last migration that changed the schema, or 0.
 	SchemaVersion int64 `json:"schema_version,omitempty"`
 	// Migration is nil unless a migration is running.

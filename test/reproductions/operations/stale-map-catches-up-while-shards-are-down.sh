@@ -24,7 +24,7 @@ start_node controller2 --force-new-cluster
 wait_until 30 restart_and_check_controllers || fail_setup "the controllers did not start"
 command_count=0
 while [[ ! ${WITHOUT_TRIGGER:-} ]] && (($(get_cluster_status .epoch) < lost_epoch)); do
-    try_pgrekey reshard throttle --max-rate "$((++command_count + 100))MB/s" || { [[ $result == *'out of date'* ]] && accept_refusal; fail_setup "throttle: $result"; }
+    try_pgrekey reshard throttle --max-rate "$((++command_count + 100))MB/s" || { [[ $result == *'out of date'* ]] && break; fail_setup "throttle: $result"; }
     ((command_count < 500)) || fail_setup "the epoch is below $lost_epoch after $command_count commands"
 done
 start_nodes host0 host1 host2 router0
