@@ -18,7 +18,12 @@ so a failover of such a shard must stop the old primary first; otherwise the lea
 A third tester (a model) showed two more takeovers. A new leader that found the primary restarting knew nothing of the drill (`drill-standby-takes-over-after-controller-restart`), so the group now records it.
 And a restore of the map chose the highest timeline (`attach-restores-map-onto-drill-standby`). Every `cluster attach` now refuses a list in which a primary on a lower timeline has the standbys that its commits need.
 
-**Not fixed:** a drill takes over a shard whose primary cannot commit when a leader first sees the drill. That is how a failover looks.
+A drill also took over if the primary was down when a leader first saw it (`drill-standby-takes-over-before-leader-sees-it`), or if the operator had cleared the primary's `synchronous_standby_names`
+(`drill-standby-takes-over-from-primary-without-standby`). Both were found by reading the code, and both scripts fail on 0.3.0.
+A promoted server that cannot commit through standbys of its own is now followed only if the primary cannot commit at all, and if the other listed standbys show that their WAL ends before the fork of its timeline.
+One that is absent or still replaying proves nothing. So a failover to the last of three servers needs `cluster attach`, which the leader logs.
+
+**Not covered:** a synchronous standby that the DSN omits, and shards without synchronous standbys, whose failovers can lose writes anyway.
 
 **Cost.** A failover from a silent primary is followed up to 1 s later.
 

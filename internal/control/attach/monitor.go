@@ -43,6 +43,8 @@ type Monitor struct {
 	Connector  *postgres.Connector
 	ProbeAgent func(ctx context.Context, host *shardmap.Host) error
 	Logger     *slog.Logger
+	// warnedTerms has, by address, the last term in which mustRecord has logged that it waits for other standbys.
+	warnedTerms sync.Map
 }
 
 // server is one address of an attached shard.
@@ -98,7 +100,7 @@ func (m *Monitor) monitorServer(ctx context.Context, s server, database string) 
 }
 
 func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, forkedTimeline *uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout+2*commitProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+4*commitProbeTimeout)
 	defer cancel()
 	readCtx, cancelRead := context.WithTimeout(ctx, probeTimeout)
 	defer cancelRead()
@@ -172,13 +174,30 @@ func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address
 		return false
 	case result.Timeline == attachment.Timeline: // Two promotions can choose the same timeline.
 		return canCommit(index) && !canCommit(group.PrimaryIndex)
-	case canCommit(group.PrimaryIndex): // The standby was promoted beside a working primary, as in a drill.
-		*forkedTimeline = result.Timeline
+	}
+	// The operator can have cleared the primary's synchronous_standby_names for a drill with its only standby.
+	hasQuorum, minStandbyCount := canCommit(index), 0
+	if hasQuorum && !attachment.AllowsAsynchronousFailover {
+		minStandbyCount = 1
+	}
+	if canCommitThroughStandbys(ctx, m.Connector, attachment, group.PrimaryIndex, database, minStandbyCount) {
+		*forkedTimeline = result.Timeline // The standby was promoted beside a working primary, as in a drill.
 		m.Logger.Warn("a server was promoted beside a primary that still commits; to use it, stop that primary and run `pgrekey cluster attach`",
 			"shard", group.Name, "address", address, "timeline", result.Timeline)
 		return false
 	}
-	return true
+	if hasQuorum || attachment.SynchronousStandbyCount == 0 {
+		return true
+	}
+	unproven := m.listUnprovenStandbys(ctx, group, address, result.Timeline)
+	if len(unproven) < attachment.SynchronousStandbyCount {
+		return true
+	}
+	if loggedTerm, _ := m.warnedTerms.Swap(address, group.Term); loggedTerm != group.Term {
+		m.Logger.Warn("a promoted server can lack commits that other standbys have acknowledged; start the primary, make those standbys "+
+			"follow the promoted server, or accept the loss with `pgrekey cluster attach`", "shard", group.Name, "address", address, "standbys", unproven)
+	}
+	return false
 }
 
 // computeRequiredStandbyCount keeps a primary that has become asynchronous without a waiver from releasing changes, which stops the cuts.
