@@ -12,6 +12,10 @@ Found by independent testers (models).
 
 A probe that commits would show a hung disk too, but every controller would then write WAL on every idle shard.
 
+Those 10 s missed the limit of a failover (`hung-disk-delays-failover`). A timeout of 1.5 s met it, but a stall of all three disks for 4 s then caused an election, because an idle standby shows nothing about its disk.
+So during the primary's stall, each probe of a standby now creates and drops a temporary slot, which syncs files. The election starts after 1.5 s if a quorum has done that for 0.5 s; the stall of all three started none.
+A local cluster, whose replicas share a disk, keeps the 10 s. The cost is a failover after one sync of 1.5 s on the primary alone.
+
 **Not fixed:** if the first primary of a new shard loses its disk before a standby has its copy, all vote empty, and the move stays in `provisioning`.
 Empty votes must not recreate a published shard, and a standby would resume its copy of the lost one. `reshard abort` and a new start avoid that. No fix was built.
 

@@ -43,6 +43,10 @@ SELECT false, coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint, (pg_last_w
            AND receiver.pid IS NOT NULL)
 WHERE pg_is_in_recovery()`
 
+// syncDiskSQL makes a standby sync a file and its directory. It is the only write that a standby does on request.
+const syncDiskSQL = `SELECT pg_drop_replication_slot(slot_name)
+FROM pg_create_physical_replication_slot('pgrekey_disk_probe_' || pg_backend_pid(), false, true)`
+
 type replicaProbe struct {
 	failover.Probe
 	replicaIndex int
@@ -60,6 +64,8 @@ type groupProber struct {
 	fullProbeEnd  time.Time
 	// isProbingAll is also read by the goroutines of probeReplica.
 	isProbingAll atomic.Bool
+	// diskStallTime is when two consecutive answers of a primary last showed the same unfinished write, or nil.
+	diskStallTime atomic.Pointer[time.Time]
 }
 
 func newGroupProber(c *controller, replicaCount int) *groupProber {
@@ -126,15 +132,25 @@ func (p *groupProber) sendProbe(ctx context.Context, probe replicaProbe) {
 
 // repeatProbe returns when a probe fails.
 func (p *groupProber) repeatProbe(ctx context.Context, conn *pgx.Conn, synchronousStandbyCount, replicaIndex int) {
-	for {
+	for previous := (failover.Probe{}); ; {
 		var probe failover.Probe
 		queryCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 		err := conn.QueryRow(queryCtx, probeQuery, synchronousStandbyCount).
 			Scan(&probe.IsPrimary, &probe.FlushLSN, &probe.ReplayLSN, &probe.Timeline, &probe.IsWaitingForDisk)
+		// The replicas of a single machine share their disk.
+		if stallTime := p.diskStallTime.Load(); err == nil && !probe.IsPrimary && !p.node.IsSingleMachine &&
+			stallTime != nil && time.Since(*stallTime) < backgroundProbeInterval {
+			_, syncErr := conn.Exec(queryCtx, syncDiskSQL)
+			probe.HasSyncedDisk = syncErr == nil
+		}
 		cancel()
-		if err != nil {
+		if err != nil || conn.IsClosed() {
 			return
 		}
+		if probe.IsPrimary && probe.IsWaitingForDisk && previous.IsWaitingForDisk && probe.FlushLSN == previous.FlushLSN {
+			p.diskStallTime.Store(new(time.Now()))
+		}
+		previous = probe
 		p.sendProbe(ctx, replicaProbe{Probe: probe, replicaIndex: replicaIndex, time: time.Now()})
 		if p.waitForNextProbe(ctx) != nil {
 			return

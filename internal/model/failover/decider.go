@@ -22,6 +22,8 @@ const (
 	replicationStallTimeout = 5 * time.Second
 	// diskStallTimeout applies to a primary that answers but cannot flush its WAL. It is long, because replicas can share a slow disk.
 	diskStallTimeout = 10 * time.Second
+	// minSyncDuration is how long a quorum of standbys must complete syncs during that stall for silenceTimeout to apply instead.
+	minSyncDuration = 2 * ProbeInterval
 	// leaseWait allows for a drift of 5% between the monotonic clocks of a router and a controller.
 	leaseWait = shardmap.ReadLeaseDuration * 105 / 100
 	// missingVoteTimeout is the wait for the last replicas when a voter has restarted.
@@ -48,6 +50,8 @@ type Probe struct {
 	Timeline uint32
 	// IsWaitingForDisk is true for a replica that is writing WAL. The lag of such a standby is not the primary's fault.
 	IsWaitingForDisk bool
+	// HasSyncedDisk is true for a standby that has synced a file for this probe, which it does only while the primary's disk stalls.
+	HasSyncedDisk bool
 }
 
 // Decision is a step with its reason. With a nil Step, a Reason says why an election cannot finish.
@@ -68,6 +72,8 @@ type replicaHistory struct {
 	progressTime time.Time
 	// diskWaitSince is the start of the answers that show one unfinished write, or zero.
 	diskWaitSince time.Time
+	// syncingSince is the start of the answers with HasSyncedDisk, or zero.
+	syncingSince time.Time
 	// changeTime is the same for any change of probe. The replay of a backlog is no sign of a live primary.
 	changeTime time.Time
 	// refusalTime is when the replica last refused a probe because it was starting, in a run that began at refusingSince.
@@ -121,7 +127,12 @@ func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex
 	} else if history.diskWaitSince.IsZero() {
 		history.diskWaitSince = now
 	}
-	if probe != history.probe {
+	if !probe.HasSyncedDisk {
+		history.syncingSince = time.Time{}
+	} else if history.syncingSince.IsZero() {
+		history.syncingSince = now
+	}
+	if probe.HasSyncedDisk = false; probe != history.probe {
 		history.changeTime = now
 	}
 	history.probe, history.answerTime = probe, now
@@ -149,6 +160,22 @@ func (d *Decider) countStartingWitnesses(now time.Time, group *shardmap.Group) (
 	for index, standby := range d.replicas {
 		isRefusing := index != group.PrimaryIndex && now.Sub(standby.refusalTime) <= maxProbeGap && now.Sub(standby.answerTime) > maxProbeGap
 		if isRefusing && min(silenceDuration, now.Sub(standby.refusingSince)) > startingWitnessTimeout {
+			count++
+		}
+	}
+	return count
+}
+
+// countSyncingStandbys counts the standbys whose disks have worked during silenceTimeout of one unfinished write of the primary.
+func (d *Decider) countSyncingStandbys(now time.Time, group *shardmap.Group) (count int) {
+	primary := d.replicas[group.PrimaryIndex]
+	if primary.diskWaitSince.IsZero() || min(primary.answerTime.Sub(primary.diskWaitSince), now.Sub(d.termTime)) <= silenceTimeout {
+		return 0
+	}
+	for index, standby := range d.replicas {
+		syncDuration := min(standby.answerTime.Sub(standby.syncingSince), primary.answerTime.Sub(standby.syncingSince))
+		if index != group.PrimaryIndex && standby.syncingSince.After(primary.diskWaitSince) && syncDuration >= minSyncDuration &&
+			now.Sub(standby.answerTime) <= minSyncDuration {
 			count++
 		}
 	}
@@ -210,7 +237,7 @@ func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
 	switch quorum := countQuorum(group); {
 	case isSilent && (hasSeenWholeSilence || startingCount > 0) && witnessCount+startingCount >= quorum:
 		return Decision{Step: StartElection(group.Term, false), Reason: "the primary is silent"}
-	case isDiskStalled && witnessCount >= quorum:
+	case (isDiskStalled || d.countSyncingStandbys(now, group) >= quorum) && witnessCount >= quorum:
 		return Decision{Step: StartElection(group.Term, false), Reason: "the primary cannot write its WAL"}
 	case laggingCount < quorum:
 		d.stallTime = time.Time{}

@@ -19,7 +19,7 @@ const tickInterval = 50 * time.Millisecond
 
 // scenario runs a script against a group of three whose primary is replica 0. The commands are:
 //
-//	answer I [primary|standby] LSN [growing|writing|replaying]
+//	answer I [primary|standby] LSN [growing|writing|syncing|replaying]
 //	                                           replica I answers each probe from now on
 //	replicas N                                 the group has N replicas, at most 5
 //	silence I                                  replica I stops answering
@@ -73,7 +73,7 @@ func (s *scenario) executeCommand(line string) {
 	var index int
 	switch command {
 	case "answer":
-		probe := &failover.Probe{IsPrimary: hasWord("primary"), IsWaitingForDisk: hasWord("writing")}
+		probe := &failover.Probe{IsPrimary: hasWord("primary"), IsWaitingForDisk: hasWord("writing"), HasSyncedDisk: hasWord("syncing")}
 		s.scan(arguments, "%d %s %d", &index, new(string), &probe.FlushLSN)
 		s.answers[index], s.isGrowing[index], s.isReplaying[index] = probe, hasWord("growing"), hasWord("replaying")
 	case "replicas":
