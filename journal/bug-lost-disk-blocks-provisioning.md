@@ -9,7 +9,10 @@ Found by an independent tester (a model).
 **Fix.** If the state that has the election is still in `provisioning`, and every replica has voted, any copy wins 5 s after the first quorum. Without one, the first primary is created again.
 It gets the next timeline, because a standby would otherwise resume its base backup from the files of another instance.
 
-**Not covered:** `--replicas 1`, which has no elections, and a disk that is lost during `cluster init`.
+`cluster init` waited until its timeout after the same loss (`lost-disk-blocks-init`). It now creates another layout if an election has every vote and no winner for 5 s.
+The rule above does not fit there, because nothing tells the leader whether `init` has already written to the shard.
+
+**Not covered:** `--replicas 1`, which has no elections.
 
 **Cost.** None.
 

@@ -64,7 +64,7 @@ func (r *Request) Validate() error {
 
 // InitializeCluster creates the shards and their schema, and writes the map last. After a failure it can be called again.
 func (s *Session) InitializeCluster(ctx context.Context, request *Request) error {
-	layout, err := s.createShards(ctx, request)
+	layout, err := s.createReadyShards(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,7 @@ func (s *Session) createShards(ctx context.Context, request *Request) (*shardmap
 	if err := s.store.CreateGroups(ctx, layout); err != nil {
 		return nil, err
 	}
-	return layout, WaitUntilReady(ctx, s.View, s.Connector, layout.Shards)
+	return layout, s.waitForNewShards(ctx, layout.Shards)
 }
 
 // completeMap sets the tables, the layout and the sequences of shardMap from one shard's catalogs.
