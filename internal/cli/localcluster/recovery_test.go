@@ -24,6 +24,12 @@ func TestController_ForcesANewClusterAfterTwoLostDisks(t *testing.T) {
 			require.NoError(t, os.RemoveAll(filepath.Join(cluster.directory, "nodes", name)))
 		}
 		configPath := filepath.Join(cluster.directory, config.ClusterFileName)
+		isListening := func() bool {
+			conn, err := net.Dial("tcp", cluster.loadNode().Controllers[0].FormatAPIAddress())
+			return err == nil && conn.Close() == nil
+		}
+		// A killed process loses its command line before its sockets.
+		waitUntil(t, "the killed controller has closed its port", func() bool { return !isListening() })
 		var err error
 		survivor, err = process.Start(exec.Command(executable, "controller", "--config", configPath,
 			"--name", "controller0", "--force-new-cluster"))
@@ -33,10 +39,7 @@ func TestController_ForcesANewClusterAfterTwoLostDisks(t *testing.T) {
 			<-survivor.Exited
 		})
 		// Its port keeps the supervisor's own controller0 from starting.
-		waitUntil(t, "the survivor listens", func() bool {
-			conn, err := net.Dial("tcp", cluster.loadNode().Controllers[0].FormatAPIAddress())
-			return err == nil && conn.Close() == nil
-		})
+		waitUntil(t, "the survivor listens", isListening)
 	}, 0, 1, 2)
 	primary, _ := cluster.getReplicas()
 
