@@ -25,7 +25,14 @@ The documented restore of a whole shard is such data too. So a foreign vote wins
 The agent now passes `wal_log_hints=on` on the command line only. With data checksums it changes nothing, but a primary records it in `pg_control`, and both programs reset it.
 Foreign data that fails to start three times votes as an empty disk. The scripts are `single-user-backup-wins-election` and `wal-reset-of-primary-blocks-election`.
 
-**Not covered:** those programs on data that a release before 0.3 started last or with `wal_log_hints` in `ALTER SYSTEM`, and any restore with `--replicas 1`.
+A copy from before 0.3 lacks that record (`single-user-backup-of-first-release-wins-election`). A primary's data whose `postgresql.conf` has the standby names of such a release now counts as foreign once the map is upgraded.
+A former primary that was down throughout the upgrade therefore needs a base backup.
+
+**Not covered:** those programs on a primary that has run since before 0.3 or with `wal_log_hints` in `ALTER SYSTEM`, and any restore with `--replicas 1`.
+
+**No fix is possible** for a clone that has its host's address, credentials and disk (`clone-with-host-address-acknowledges-commits`, an expected failure).
+Until it is discarded, it sends the same messages as that host after a restore from a snapshot, which must acknowledge commits once it has caught up.
+Its removal and the loss of the primary are then two lost disks of three. The election stops, because the remaining ones are below the watermark.
 
 **Cost:** a primary that was started by hand, or a file copy of a primary on a standby's host, needs a base backup. With a second lost disk, the election then stops and logs the remedy.
 

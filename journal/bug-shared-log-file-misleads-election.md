@@ -14,6 +14,6 @@ It also deletes `current_logfiles` before a start and ignores a log that is olde
 | Match the process ID of each line | `log_line_prefix` can omit it, and hosts can share a directory |
 | Add the instance's name to `log_filename` | It changes the paths that the operator has configured |
 
-**Cost:** with another `log_directory`, [a power loss beside over 64 savepoints](bug-subtransactions-block-restart.md) leaves no primary, as in 0.2.0, and a standby that lacks WAL is noticed only after `recoveryTimeout`.
+With another `log_directory`, a power loss beside over 64 savepoints then left no primary, until standbys [started with the default one](bug-subtransactions-block-restart.md).
 
-**Tests:** `TestSupervisor_ReadsOnlyOwnCollectedLog`. The script `external-log-directory-blocks-restart-after-power-loss` shows the cost.
+**Tests:** `TestSupervisor_ReadsOnlyOwnCollectedLog`.

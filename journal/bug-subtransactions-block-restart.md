@@ -18,6 +18,11 @@ One such standby also answered no probe, so the controller lacked a quorum of wi
 A standby that refuses each probe with `57P03` is now a witness after 3 s of the primary's silence. Witnesses only prevent needless elections; safety rests on the votes and the leases.
 The longer timeout spares a briefly paused primary, because before version 18 the refusal does not tell a missing snapshot from a long replay.
 
-**Not covered:** a `log_min_messages` above `log`, translated messages, or [a `log_directory` outside the instance's directory](bug-shared-log-file-misleads-election.md).
+A `log_min_messages` above `log`, translated messages and [an external `log_directory`](bug-shared-log-file-misleads-election.md) hid the messages too. All three settings can be reloaded,
+so a standby now starts with the agent's values, and gets the operator's when it is ready. Its first messages are therefore in the default directory.
+No other signal was found: before version 18, the refusal of a connection, `postmaster.pid` and the process title are the same for a standby without a snapshot and an inconsistent one.
+`external-log-directory-blocks-restart-after-power-loss` covers the directory and the level; translation has no test.
+
+**Not covered:** those settings in `ALTER SYSTEM`.
 
 **Tests:** the scripts `subtransactions-block-restart-after-power-loss`, `collected-log-blocks-restart-after-power-loss` and `standby-without-snapshot-blocks-failover`; `starting_witness.txt`.

@@ -41,12 +41,9 @@
   failures:
     - script: limits/attach-accepts-omitted-shard-without-sequence
       verdict: "expected row count 3,"
-- title: "A failover during an outage of the WAL archive"
+- title: "A lost primary during a long outage of the WAL archive"
   failures:
-    - script: limits/failover-to-rebuilt-standby-leaves-archive-gap
-      verdict: "expected row count after the restore 9,"
-      is_intermittent: true
-    - script: limits/archive-outage-beyond-retention-leaves-gap
+    - script: limits/archive-outage-beyond-retention-and-lost-primary-leave-gap
       verdict: "expected row count after the restore 13,"
       is_intermittent: true
 - title: "A lost slot beside a suspected last copy"
@@ -54,13 +51,10 @@
     - script: operations/lost-slot-deletes-suspected-last-copy
       verdict: "expected a copy of the acknowledged row after the recopy,"
       is_intermittent: true
-- title: "Copies of a replica"
+- title: "A clone of a host"
   failures:
     - script: operations/clone-with-host-address-acknowledges-commits
       verdict: "expected the acknowledged row on a standby,"
-      is_intermittent: true
-    - script: operations/single-user-backup-of-first-release-wins-election
-      verdict: "expected row count on the primary 2,"
       is_intermittent: true
 - title: "DDL without a router"
   failures:

@@ -52,8 +52,11 @@ func formatArchiveCommand(shard, command string) string {
 // walArchive keeps the archive of one instance complete across failovers.
 type walArchive struct {
 	instance  *postgres.Instance
+	shard     string
 	slotName  string
 	isEnabled bool
+	// command is the operator's archive_command, or "" if the instance does not archive by one.
+	command   string
 	checkTime time.Time
 	// firstPending is replicastep.ArchiveBounds.FirstPending.
 	firstPending string
@@ -66,11 +69,16 @@ type walArchive struct {
 }
 
 func newWALArchive(instance *postgres.Instance, shard string, settings map[string]string) *walArchive {
-	archive := &walArchive{instance: instance, slotName: shard + archiveSlotSuffix}
+	archive := &walArchive{instance: instance, shard: shard, slotName: shard + archiveSlotSuffix}
 	for name, value := range settings {
 		if strings.EqualFold(name, "archive_mode") {
 			archive.isEnabled = !slices.Contains([]string{"off", "false", "no", "0"}, strings.ToLower(value))
+		} else if strings.EqualFold(name, "archive_command") {
+			archive.command = value
 		}
+	}
+	if !archive.isEnabled {
+		archive.command = ""
 	}
 	return archive
 }
@@ -86,13 +94,18 @@ func (a *walArchive) isDue(attachment *replicastep.Attachment) bool {
 
 // retainPending advances the slot of standby to the first segment that its primary has not archived.
 // It returns the start of the slot, or nil if that was lost.
-func (a *walArchive) retainPending(ctx context.Context, standby, primary *pgx.Conn) (retainedLSN *string, err error) {
+func (a *walArchive) retainPending(ctx context.Context, standby, primary *pgx.Conn, timeline uint32) (retainedLSN *string, err error) {
 	if _, err := standby.Exec(ctx, createSlotSQL, a.slotName); err != nil {
 		return nil, err
 	}
 	var startLSN string
 	if err := primary.QueryRow(ctx, firstPendingQuery).Scan(&a.firstPending, &startLSN); err != nil {
 		return nil, err
+	}
+	if standby != primary {
+		if startLSN, err = a.keepReleasedSegments(ctx, standby, timeline, startLSN); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := standby.Exec(ctx, advanceSlotSQL, a.slotName, startLSN); err != nil {
 		return nil, err
@@ -171,7 +184,7 @@ func (a *walArchive) runCheck(ctx context.Context, ownConfig, primaryConfig *pgx
 	if primaryConfig == nil {
 		// A primary keeps the slot too, because as a standby it would delete its unarchived segments before it could create one.
 		queueErr := a.queueCopiedSegments()
-		_, err := a.retainPending(checkCtx, conn, conn)
+		_, err := a.retainPending(checkCtx, conn, conn, timeline)
 		return errors.Join(queueErr, err, a.finishPromotion(timeline))
 	}
 	primary, err := pgx.ConnectConfig(checkCtx, primaryConfig)
@@ -179,9 +192,9 @@ func (a *walArchive) runCheck(ctx context.Context, ownConfig, primaryConfig *pgx
 		return err
 	}
 	defer primary.Close(checkCtx)
-	retainedLSN, err := a.retainPending(checkCtx, conn, primary)
+	retainedLSN, err := a.retainPending(checkCtx, conn, primary, timeline)
 	if err != nil || retainedLSN == nil {
 		return err
 	}
-	return a.copyUnretained(ctx, checkCtx, primary, *retainedLSN)
+	return a.copyUnretained(ctx, checkCtx, primary, *retainedLSN, timeline)
 }

@@ -14,7 +14,7 @@ func newReplica(manager *Manager, state *shardmap.State, group *shardmap.Group, 
 	r.archive = newWALArchive(r.instance, group.Name, manager.Node.Postgres.Settings)
 	r.self = &groupMember{manager: r.manager, shard: group.Name, database: state.Settings.Database, member: member, index: index}
 	r.health = &health{logger: r.logger}
-	r.files = &dataFiles{shard: group.Name, instance: r.instance}
+	r.files = &dataFiles{shard: group.Name, instance: r.instance, view: manager.View}
 	timelines := &historyFiles{instance: r.instance}
 	r.settings = &configurator{manager: r.manager, instance: r.instance, self: r.self}
 	spareSlot := &spareSlotFile{manager: r.manager, logger: r.logger, instance: r.instance, self: r.self}
@@ -29,7 +29,7 @@ func newReplica(manager *Manager, state *shardmap.State, group *shardmap.Group, 
 	}
 	detacher := &detacher{
 		manager: r.manager, logger: r.logger, instance: r.instance, self: r.self, files: r.files, timelines: timelines,
-		supervisor: r.supervisor, disk: r.disk, fetcher: r.fetcher,
+		supervisor: r.supervisor, disk: r.disk, fetcher: r.fetcher, archive: r.archive,
 	}
 	r.voter = &voter{
 		logger: r.logger, archive: r.archive, self: r.self, files: r.files, timelines: timelines, supervisor: r.supervisor,

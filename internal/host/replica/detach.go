@@ -31,6 +31,7 @@ type detacher struct {
 	supervisor *supervisor
 	disk       *diskIdentity
 	fetcher    *walFetcher
+	archive    *walArchive
 }
 
 // detachStandby leaves a running standby that receives no WAL and has replayed all that it has, and returns its position.
@@ -134,6 +135,11 @@ func (d *detacher) ensureStandby(ctx context.Context, group *shardmap.Group) err
 		} else if isMarked {
 			d.logger.Warn("the data ran as a primary without an election, or is of another cluster; a base backup replaces it " +
 				"unless no other replica has data")
+		}
+		if !d.files.hasForeignWAL() {
+			if err := d.archive.keepReadySegments(); err != nil {
+				d.logger.Warn("cannot keep the unarchived WAL; take a new base backup", "error", err)
+			}
 		}
 		if err := d.supervisor.startStandby(group, ""); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/physical"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
@@ -31,6 +32,7 @@ const (
 type dataFiles struct {
 	shard    string
 	instance *postgres.Instance
+	view     *shardmap.View
 }
 
 func (d *dataFiles) getStagingPath() string {

@@ -95,7 +95,12 @@ func (m *Manager) Run(ctx context.Context) error {
 }
 
 func (m *Manager) runReplica(ctx context.Context, running *replica) {
+	archiveCtx, stopArchiving := context.WithCancel(ctx)
+	var archiver sync.WaitGroup
+	archiver.Go(func() { running.archive.archiveOrphans(archiveCtx, running.logger) })
 	running.run(ctx)
+	stopArchiving()
+	archiver.Wait()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.replicas, running.shard)

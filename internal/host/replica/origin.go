@@ -29,6 +29,23 @@ const (
 // shardNamePattern captures the shard in the postgresql.conf of any replicated instance, and so in each of its backups.
 var shardNamePattern = regexp.MustCompile(`(?m)^synchronous_standby_names = 'ANY \d+ \((\w+)_replica\d`)
 
+// outdatedNamesPattern matches a postgresql.conf of a release before 0.3. See formatApplicationName.
+var outdatedNamesPattern = regexp.MustCompile(`(?m)^synchronous_standby_names = 'ANY \d+ \(\w+_replica\d+(_\d+)?[,)]`)
+
+// startMarkerFormatVersion is the shardmap.FormatVersion of release 0.3, which introduced postgres.StartMarkerArgument.
+const startMarkerFormatVersion = 3
+
+// isCopyFromBeforeUpgrade reports whether a release before 0.3 configured the data last, although the cluster has been upgraded since.
+// Such data has no record of postgres --single. An agent rewrites the configuration of a primary as soon as it adopts it.
+func (d *dataFiles) isCopyFromBeforeUpgrade() bool {
+	content, _ := os.ReadFile(d.instance.GetDataPath("postgresql.conf")) // A missing file shows nothing.
+	if !outdatedNamesPattern.Match(content) {
+		return false
+	}
+	shardMap := d.view.GetState().Map
+	return shardMap != nil && shardMap.FormatVersion >= startMarkerFormatVersion
+}
+
 // checkShard fails if the data directory is that of another shard. Such data is never started.
 func (d *dataFiles) checkShard() error {
 	content, _ := os.ReadFile(d.instance.GetDataPath("postgresql.conf")) // A missing file names no shard.
@@ -55,7 +72,8 @@ func (d *dataFiles) markForeignWAL() (bool, error) {
 	isOtherSystem := len(recordedID) > 0 && string(recordedID) != strconv.FormatUint(origin.SystemID, 10)
 	wasStartedByHand := bytes.Contains(lastOptions, []byte("postgres")) && !bytes.Contains(lastOptions, []byte("--cluster_name=")) ||
 		bytes.Contains(lastOptions, []byte(postgres.StartMarkerArgument)) && !origin.HasWALLogHints && !d.hasMarker(withoutHintsMarker)
-	if wasUnelectedPrimary := origin.WasPrimary && (wasStartedByHand || !d.hasMarker(promotedMarker)); !isOtherSystem && !wasUnelectedPrimary {
+	wasUnelectedPrimary := origin.WasPrimary && (wasStartedByHand || !d.hasMarker(promotedMarker) || d.isCopyFromBeforeUpgrade())
+	if !isOtherSystem && !wasUnelectedPrimary {
 		return false, d.setMarker(withoutHintsMarker, origin.WasPrimary && !origin.HasWALLogHints)
 	}
 	return true, errors.Join(d.instance.WriteDataFile(foreignWALFileName, ""), fileutil.Sync(d.instance.GetDataPath()))

@@ -129,6 +129,10 @@ func (s *supervisor) writeConfiguration(group *shardmap.Group, primaryAddress st
 		name := s.self.formatOwnName() + incompleteNameSuffix
 		settings["primary_conninfo"] = s.instance.FormatPrimaryConnection(primaryAddress, s.self.database, name)
 	}
+	if !s.server.isAccepting && s.instance.IsStandby() {
+		applyStartupLogSettings(settings)
+		limits.RetentionBytes = 0 // applyRetention then reloads the configuration once the replica is ready.
+	}
 	if err := s.instance.WriteConfiguration(settings); err != nil {
 		return err
 	}

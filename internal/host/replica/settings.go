@@ -63,6 +63,7 @@ func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limi
 	}
 	if command := settings["archive_command"]; command != "" {
 		settings["archive_command"] = formatArchiveCommand(c.self.shard, command)
+		settings["wal_recycle"] = "off" // See orphaned.go.
 	}
 	if tablespaces, _ := os.ReadDir(c.instance.GetDataPath("pg_tblspc")); slices.ContainsFunc(tablespaces, os.DirEntry.IsDir) {
 		settings["allow_in_place_tablespaces"] = "on" // A base backup stores them in the data directory.
@@ -86,6 +87,16 @@ func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limi
 		}
 	}
 	return settings
+}
+
+// applyStartupLogSettings makes a standby that accepts no connection yet log what the supervisor reads: untranslated, and to its own file.
+// A reload restores the operator's values.
+func applyStartupLogSettings(settings map[string]string) {
+	settings["lc_messages"] = "C"
+	delete(settings, "log_directory")
+	if slices.Contains([]string{"fatal", "panic"}, strings.ToLower(strings.TrimSpace(settings["log_min_messages"]))) {
+		settings["log_min_messages"] = "log"
+	}
 }
 
 // raiseStandbyLimits raises each limit in settings with which the standby in directory would refuse to start.

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -30,8 +31,8 @@ const (
 		FROM retention`
 )
 
-var errExceedsRetention = errors.New("the primary's unarchived WAL exceeds max_slot_wal_keep_size, so a failover leaves a gap in the archive; " +
-	"repair the archive, and take a new base backup after such a failover")
+var errExceedsRetention = errors.New("the primary's unarchived WAL exceeds max_slot_wal_keep_size, so the loss of its disk leaves a gap in the archive; " +
+	"repair the archive, and take a new base backup after such a loss")
 
 // listCopiedSegments returns the names without unarchivedPrefix.
 func (a *walArchive) listCopiedSegments() (names []string, err error) {
@@ -46,7 +47,7 @@ func (a *walArchive) listCopiedSegments() (names []string, err error) {
 
 // copyUnretained leaves a copy of exactly those unarchived segments of primary that end before retainedLSN, or sets isCopying.
 // checkCtx limits the query, and ctx the copies.
-func (a *walArchive) copyUnretained(ctx, checkCtx context.Context, primary *pgx.Conn, retainedLSN string) error {
+func (a *walArchive) copyUnretained(ctx, checkCtx context.Context, primary *pgx.Conn, retainedLSN string, timeline uint32) error {
 	var names []string
 	var exceedsLimit bool
 	if err := primary.QueryRow(checkCtx, unretainedQuery, retainedLSN).Scan(&names, &exceedsLimit); err != nil {
@@ -56,6 +57,11 @@ func (a *walArchive) copyUnretained(ctx, checkCtx context.Context, primary *pgx.
 	copiedNames, err := a.listCopiedSegments()
 	for _, name := range copiedNames {
 		if _, isPending := slices.BinarySearch(names, name); !isPending {
+			if !strings.HasPrefix(name, fmt.Sprintf("%08X", timeline)) { // This primary may never have had it.
+				if err := a.linkOrphans(unarchivedPrefix, []string{name}); err != nil {
+					return err
+				}
+			}
 			err = errors.Join(err, os.Remove(a.instance.GetDataPath(unarchivedPrefix+name)))
 		}
 	}

@@ -87,3 +87,13 @@ func (h *History) findResumeLSN(end Position) uint64 {
 func (h *History) FormatSegmentName(position Position) string {
 	return fmt.Sprintf("%08X%08X%08X", position.Timeline, position.LSN>>32, (position.LSN&math.MaxUint32)/h.segmentBytes)
 }
+
+// ListAncestorSegments returns the names of the segments that end after startLSN and by endLSN, and that recovery reads from an ancestor.
+func (h *History) ListAncestorSegments(startLSN, endLSN uint64) (names []string) {
+	for lsn := h.getSegmentStart(startLSN); lsn+h.segmentBytes <= endLSN; lsn += h.segmentBytes {
+		if timeline, _ := h.findSegmentTimeline(lsn); timeline != h.timeline {
+			names = append(names, h.FormatSegmentName(Position{Timeline: timeline, LSN: lsn}))
+		}
+	}
+	return names
+}

@@ -117,6 +117,13 @@ func (c *Command) Execute(arguments ...string) error {
 	return nil
 }
 
+// RunWithArguments is Execute for a command whose output the caller has redirected.
+func (c *Command) RunWithArguments(arguments ...string) error {
+	defer c.closeDirectory()
+	c.Args = append(c.Args, arguments...)
+	return c.Run()
+}
+
 func (c *Command) closeDirectory() {
 	if c.directoryFile != nil {
 		_ = c.directoryFile.Close() // It was opened read-only.

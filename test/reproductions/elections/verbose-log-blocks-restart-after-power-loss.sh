@@ -11,7 +11,7 @@ flags=(--postgres-setting "log_error_verbosity=$verbosity")
 [[ ! ${IS_COLLECTED:-} || ${WITHOUT_TRIGGER:-} ]] || flags=(--postgres-setting logging_collector=on --postgres-setting "log_destination=${LOG_DESTINATION:-csvlog}")
 if [[ ${HAS_EXTERNAL_LOG_DIRECTORY:-} ]]; then
     install -d -m 777 "$work_directory/collected_logs"
-    flags+=(--postgres-setting "log_directory=$work_directory/collected_logs")
+    flags+=(--postgres-setting "log_directory=$work_directory/collected_logs" --postgres-setting log_min_messages=fatal)
 fi
 start_cluster --shards 1 --replicas 3 "${flags[@]}" <<<"CREATE TABLE orders (customer_id bigint, id bigint)"
 run_sql "INSERT INTO orders VALUES (1, 0)"
@@ -23,3 +23,7 @@ mapfile -t backend_pids < <(for pid in "${postmaster_pids[@]}"; do pgrep -P "$pi
 kill -KILL "${backend_pids[@]}" "${postmaster_pids[@]}" "${agent_pids[@]}" || true # The supervisor restarts the agents.
 timeout_seconds=12 wait_until 40 try_sql "SELECT count(*) FROM orders" || report_fault "a primary within 40 s of the restart" "$(describe_shard)"
 assert_equal "row count" 1 "$result"
+if [[ ${HAS_EXTERNAL_LOG_DIRECTORY:-} ]]; then
+    dsn=$(get_primary_dsns current) wait_until 10 is_sql_true "SELECT current_setting('log_min_messages') = 'fatal'
+        AND starts_with(pg_current_logfile(), '$work_directory/collected_logs')" || report_fault "the configured log settings" "$result"
+fi

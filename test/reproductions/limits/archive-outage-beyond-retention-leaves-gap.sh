@@ -28,7 +28,12 @@ for standby_dsn in $standby_dsns; do
     dsn=$standby_dsn wait_until 20 is_sql_true "SELECT pg_last_wal_replay_lsn() >= '$checkpoint_lsn'" || fail_setup "a standby did not replay the checkpoint"
     dsn=$standby_dsn run_sql CHECKPOINT
 done
-run_pgrekey cluster switchover --host "$(get_cluster_status '.shards[0].replicas[] | select(.role == "primary").host')"
+if [[ ${IS_PRIMARY_LOST:-} ]]; then
+    fail_primary_host
+    timeout_seconds=5 wait_until 30 try_sql "DELETE FROM invoices WHERE customer_id = 0" || fail_setup "no write after the failover: $result"
+else
+    run_pgrekey cluster switchover --host "$(get_cluster_status '.shards[0].replicas[] | select(.role == "primary").host')"
+fi
 chmod 777 "$archive"
 insert_row $row_count
 wait_until 70 is_archived || fail_setup "the primary does not archive after the outage"

@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/pg/physical"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+)
+
+// A new primary can lack segments that its predecessor has not archived: it can be newly rebuilt, or have lost its slot.
+// So every replica keeps a hard link to each segment of an earlier timeline that it does not know to be archived, and its agent
+// runs archive_command for those. The links need wal_recycle = off, because PostgreSQL overwrites a recycled segment in place.
+
+const (
+	// orphanDirectoryName is beside the data directory, so that the segments outlast a rewind and a base backup.
+	orphanDirectoryName = "orphaned_wal"
+	// orphanCopyDirectoryName has the copy that archive_command reads.
+	orphanCopyDirectoryName = "orphaned_wal_copy"
+	orphanRetryInterval     = 2 * time.Second
+	// orphanRewriteTimeout is the time without a write after which a damaged segment is given up.
+	orphanRewriteTimeout = time.Minute
+	// The offsets of xlp_pageaddr and xlp_seg_size in the first page of a segment, and the end of the latter.
+	pageAddressOffset, segmentSizeOffset, segmentHeaderSize = 8, 32, 36
+)
+
+func (a *walArchive) getOrphanPath(names ...string) string {
+	return filepath.Join(a.instance.Directory, orphanDirectoryName, filepath.Join(names...))
+}
+
+// linkOrphans durably links the segments called names, whose paths in the data directory begin with prefix. It skips missing ones.
+func (a *walArchive) linkOrphans(prefix string, names []string) error {
+	if a.command == "" || len(names) == 0 {
+		return nil
+	}
+	if err := os.MkdirAll(a.getOrphanPath(), 0o700); err != nil {
+		return err
+	}
+	for _, name := range names {
+		err := os.Link(a.instance.GetDataPath(prefix+name), a.getOrphanPath(name))
+		if err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return errors.Join(fileutil.Sync(a.getOrphanPath()), fileutil.Sync(a.instance.Directory))
+}
+
+// keepReadySegments precedes the start of a former primary as a standby, whose restart points delete unarchived segments.
+func (a *walArchive) keepReadySegments() error {
+	if a.command == "" {
+		return nil
+	}
+	entries, err := os.ReadDir(a.instance.GetDataPath(archiveStatusPrefix))
+	var names []string
+	for _, entry := range entries {
+		if name, isReady := strings.CutSuffix(entry.Name(), ".ready"); isReady && segmentNamePattern.MatchString(name) {
+			names, err = append(names, name), errors.Join(err, a.setStatus(name, true)) // The instance can win the election.
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.linkOrphans("pg_wal/", names)
+}
+
+// keepReleasedSegments precedes an advance of the slot of standby to targetLSN, which the primary of timeline has reported.
+// It returns the position to which the slot may advance.
+func (a *walArchive) keepReleasedSegments(ctx context.Context, standby *pgx.Conn, timeline uint32, targetLSN string) (string, error) {
+	var startLSN, endLSN uint64
+	err := standby.QueryRow(ctx, `SELECT (coalesce(min(restart_lsn), end_lsn) - '0/0')::bigint, (end_lsn - '0/0')::bigint, end_lsn::text
+		FROM least($2::pg_lsn, pg_last_wal_replay_lsn()) AS end_lsn LEFT JOIN pg_replication_slots ON slot_name = $1 GROUP BY end_lsn`,
+		a.slotName, targetLSN).Scan(&startLSN, &endLSN, &targetLSN)
+	if err != nil || startLSN >= endLSN {
+		return targetLSN, err
+	}
+	history, err := physical.ReadHistory(ctx, standby, timeline)
+	if err != nil {
+		return "", err
+	}
+	return targetLSN, a.linkOrphans("pg_wal/", history.ListAncestorSegments(startLSN, endLSN))
+}
+
+// archiveOrphans archives and deletes the orphaned segments until ctx ends.
+func (a *walArchive) archiveOrphans(ctx context.Context, logger *slog.Logger) {
+	for hasLoggedError := false; timeutil.Sleep(ctx, orphanRetryInterval) == nil; {
+		entries, _ := os.ReadDir(a.getOrphanPath()) // Most replicas have no such directory.
+		var err error
+		for _, entry := range entries {
+			if err = a.archiveOrphan(ctx, entry.Name(), logger); err != nil {
+				break
+			}
+		}
+		if err != nil && !hasLoggedError && ctx.Err() == nil {
+			logger.Warn("cannot archive the WAL of an earlier primary; retrying", "directory", a.getOrphanPath(), "error", err)
+		}
+		hasLoggedError = err != nil
+	}
+}
+
+func (a *walArchive) archiveOrphan(ctx context.Context, name string, logger *slog.Logger) error {
+	if a.command == "" {
+		return os.Remove(a.getOrphanPath(name)) // The operator has ended the archiving.
+	}
+	// pg_rewind truncates and rewrites the files of pg_wal in place, so the command gets a private copy.
+	content, err := os.ReadFile(a.getOrphanPath(name))
+	if err != nil {
+		return err
+	}
+	if !isIntactSegment(name, content) {
+		if information, err := os.Stat(a.getOrphanPath(name)); err != nil || time.Since(information.ModTime()) < orphanRewriteTimeout {
+			return errors.Join(fmt.Errorf("segment %s is being rewritten", name), err)
+		}
+		logger.Warn("an unarchived WAL segment was overwritten, so the archive can lack it; take a new base backup", "segment", name)
+		return os.Remove(a.getOrphanPath(name))
+	}
+	defer os.RemoveAll(filepath.Join(a.instance.Directory, orphanCopyDirectoryName))
+	if err := a.writeOrphanCopy(name, content); err != nil {
+		return err
+	}
+	if err := a.runArchiveCommand(ctx, name, filepath.Join("..", orphanCopyDirectoryName, name)); err != nil {
+		return err
+	}
+	return os.Remove(a.getOrphanPath(name))
+}
+
+// writeOrphanCopy uses a root, which keeps a symbolic link of the OS user from redirecting the write.
+func (a *walArchive) writeOrphanCopy(name string, content []byte) error {
+	root, err := os.OpenRoot(a.instance.Directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	path := filepath.Join(orphanCopyDirectoryName, name)
+	if err := errors.Join(root.MkdirAll(orphanCopyDirectoryName, 0o700), root.WriteFile(path, content, 0o600)); err != nil {
+		return err
+	}
+	for _, ownedPath := range []string{path, orphanCopyDirectoryName} {
+		file, err := root.Open(ownedPath)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(postgres.SetFileOwner(file), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runArchiveCommand does what PostgreSQL's archiver does for the segment called name, at path relative to the data directory.
+func (a *walArchive) runArchiveCommand(ctx context.Context, name, path string) error {
+	command, err := a.instance.CreateCommand(ctx, "postgres")
+	if err != nil {
+		return err
+	}
+	// The script changes the directory itself, because command.Directory can name an inherited descriptor.
+	command.Path, command.Args = "/bin/sh", []string{"sh"}
+	command.Env = append(command.Env, "PGREKEY_SHARD="+a.shard)
+	var errorOutput bytes.Buffer
+	command.Stderr, command.WaitDelay = &errorOutput, time.Second
+	script := strings.NewReplacer("%%", "%", "%f", name, "%p", path).Replace(a.command)
+	err = command.RunWithArguments("-c", `cd -P "$1" || exit 2; shift; `+script, "sh", filepath.Join(command.Directory, postgres.DataDirectoryName))
+	exitError, isExitError := errors.AsType[*exec.ExitError](err)
+	if isDuplicate := isExitError && exitError.ExitCode() == 1 && errorOutput.Len() == 0; err != nil && !isDuplicate { // See formatArchiveCommand.
+		return fmt.Errorf("archive_command for %s: %w: %s", name, err, bytes.TrimSpace(errorOutput.Bytes()))
+	}
+	return nil
+}
+
+// isIntactSegment reports whether content has the size of a segment, and begins at the position that name states.
+func isIntactSegment(name string, content []byte) bool {
+	if len(content) < segmentHeaderSize {
+		return false
+	}
+	startLSN, segmentBytes := binary.NativeEndian.Uint64(content[pageAddressOffset:]), binary.NativeEndian.Uint32(content[segmentSizeOffset:])
+	return len(content) == int(segmentBytes) &&
+		strings.HasSuffix(name, fmt.Sprintf("%08X%08X", startLSN>>32, uint32(startLSN)/segmentBytes)) //nolint:gosec // The low half.
+}
