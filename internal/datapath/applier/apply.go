@@ -30,6 +30,9 @@ type changeApplier struct {
 	isParking bool
 	sweep     parkedSweep
 	sweepTime time.Time
+	// references describes referencesSchema.
+	references       *assumedReferences
+	referencesSchema *change.Schema
 }
 
 // applyTransaction is one attempt of commitDeliveries.
@@ -42,6 +45,8 @@ type applyTransaction struct {
 	parked tupleSet
 	// screensRows leaves the rows parked that would fail the transaction.
 	screensRows bool
+	// hasReferenceChanges is true once it has run lockReferrersSQL.
+	hasReferenceChanges bool
 }
 
 // recordParkedRows follows the commit of another transaction that has parked rows.
@@ -99,7 +104,7 @@ func (t *applyTransaction) runSteps(ctx context.Context, deliveries []*delivery,
 	if err := recordProgress(); err != nil {
 		return err
 	}
-	if t.isParking || len(t.parked) > 0 || len(t.sweep.ranges) > 0 || time.Since(t.sweepTime) > unparkInterval {
+	if t.isParking || t.hasReferenceChanges || len(t.parked) > 0 || len(t.sweep.ranges) > 0 || time.Since(t.sweepTime) > unparkInterval {
 		return t.commitWithSweep(ctx)
 	}
 	_, err := t.session.conn.Exec(ctx, "COMMIT")
@@ -206,14 +211,20 @@ func (t *applyTransaction) checkNotClosing(changes []*change.NetChange) error {
 
 // writeRows deletes first, so that a unique value is released before another row takes it.
 func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetChange) (missing []*change.NetChange, err error) {
+	referenceChanges, changes := t.splitReferenceChanges(changes)
 	removals := changes
-	if !t.isParking && !t.Schema.Tables[changes[0].TableIndex].IsKeyless() {
+	if !t.isParking && len(changes) > 0 && !t.Schema.Tables[changes[0].TableIndex].IsKeyless() {
 		if removals, changes, missing, err = t.applyInParallel(ctx, changes); err != nil {
 			return nil, err
 		}
 	}
+	removals, changes = slices.Concat(removals, referenceChanges), slices.Concat(changes, referenceChanges)
 	if t.owned.CountRanges() > 0 && len(changes) > 0 {
-		if _, err := t.session.conn.Exec(ctx, limitIdleTimeSQL); err != nil {
+		statements := limitIdleTimeSQL
+		if len(referenceChanges) > 0 {
+			statements, t.hasReferenceChanges = statements+"; "+lockReferrersSQL, true
+		}
+		if _, err := t.session.conn.Exec(ctx, statements); err != nil {
 			return nil, err
 		}
 	}

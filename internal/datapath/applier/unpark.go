@@ -27,6 +27,10 @@ func (t *applyTransaction) unparkRows(ctx context.Context) (parkedSweep, error) 
 	if err != nil {
 		return parkedSweep{}, err
 	}
+	referrers, err := t.lockFormerReferrers(ctx, tableIndexes)
+	if err != nil {
+		return parkedSweep{}, err
+	}
 	batch, stale := &pgx.Batch{}, describeStaleRows(t.Schema, t.streams.selectPurging())
 	for _, tableIndex := range tableIndexes {
 		table, tupleIDs := t.Schema.Tables[tableIndex], t.parked.listTuples(tableIndex)
@@ -35,7 +39,7 @@ func (t *applyTransaction) unparkRows(ctx context.Context) (parkedSweep, error) 
 			return parkedSweep{}, err
 		}
 		// A stale row could return to a block that the purger has passed.
-		queueUnparking(batch, t.Schema.RangeLayout, table, acceptedIDs, "NOT "+stale.formatCondition(table))
+		queueUnparking(batch, t.Schema.RangeLayout, table, acceptedIDs, "NOT "+stale.formatCondition(table)+" AND NOT "+referrers.formatParkedCondition(table))
 		query := fmt.Sprintf("SELECT %s FROM %s WHERE ctid = ANY ($1)",
 			formatRangeExpression(t.Schema.RangeLayout, table), table.FormatParkedName())
 		batch.Queue(query, tupleIDs).Query(func(rows pgx.Rows) (err error) {
@@ -43,6 +47,7 @@ func (t *applyTransaction) unparkRows(ctx context.Context) (parkedSweep, error) 
 			return err
 		})
 	}
+	referrers.queueParking(batch, t.Schema, &step.remainingRanges)
 	err = t.session.conn.SendBatch(ctx, batch).Close()
 	return t.sweep.addStep(step), wrapWriteError(t.Schema, err, tableIndexes...)
 }
@@ -85,7 +90,7 @@ func needsExplicitCheck(table *change.Table) bool {
 //
 // A parked row of a range that the shard serves is a duplicate that an abort has left out. Clients have seen the table without it, so it stays.
 func queueUnparking(batch *pgx.Batch, layout *shardmap.Layout, table *change.Table, tupleIDs []pgtype.TID, condition string) {
-	isFollowed := "get_bit((SELECT readable FROM pgrekey.shard_state), " + formatRangeExpression(layout, table) + ") = 0"
+	isFollowed := formatFollowedCondition(layout, table)
 	condition += " AND " + isFollowed
 	parked := table.FormatParkedName() + " AS parked"
 	insert := fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM", table.QuotedName, table.FormatColumnList())
@@ -135,6 +140,11 @@ func listParkedTables(ctx context.Context, conn *pgx.Conn, schema *change.Schema
 	}
 	rows, _ := conn.Query(ctx, "SELECT unnest(array_positions(ARRAY["+strings.Join(conditions, ", ")+"]::boolean[], true)) - 1")
 	return pgx.CollectRows(rows, pgx.RowTo[int])
+}
+
+// formatFollowedCondition returns the SQL condition that the shard does not serve a row of table.
+func formatFollowedCondition(layout *shardmap.Layout, table *change.Table) string {
+	return "(get_bit((SELECT readable FROM pgrekey.shard_state), " + formatRangeExpression(layout, table) + ") = 0)"
 }
 
 // formatRangeExpression returns the SQL for the range of layout that has a row of table.

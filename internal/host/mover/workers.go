@@ -157,7 +157,7 @@ func (w *shardWorkers) recordRecopy(ctx context.Context, ranges shardmap.RangeSe
 		if shardMap.Move == nil || shardMap.Move.Target.ID != w.primary.layoutID {
 			return fmt.Errorf("the move to layout %d has ended", w.primary.layoutID)
 		}
-		if move := shardMap.Move; ranges.Intersect(move.ProtectedRanges).Intersect(move.DifferingRanges).CountRanges() > 0 {
+		if ranges.Intersect(shardMap.Move.ProtectedRanges).CountRanges() > 0 {
 			return errors.New(shardmap.ProtectedRowsRemedy)
 		}
 		shardMap.Move.RecordRecopy(ranges)

@@ -135,11 +135,10 @@ func (m *Move) IsVerificationPaused() bool {
 		(m.Request == nil || m.Request.IsDone || m.Request.Command != CommandRollback && m.Request.Command != CommandAbort)
 }
 
-// RecordRecopy notes that the follower rows of ranges are about to be replaced.
+// RecordRecopy notes that the follower rows of ranges are about to be replaced, or may have been.
 func (m *Move) RecordRecopy(ranges RangeSet) {
 	m.RecopyCount++
 	m.IsVerified, m.Verification, m.RecopiedRanges = false, nil, m.RecopiedRanges.Union(ranges)
-	m.ReleaseFollowerRows(ranges)
 }
 
 // ReleaseFollowerRows undoes ProtectFollowerRows.

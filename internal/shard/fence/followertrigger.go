@@ -218,12 +218,17 @@ func (c *followerCode) formatParkableCondition() string {
 
 // formatParking returns the PL/pgSQL statement that parks the follower rows that conflict with the row in variable.
 func (c *followerCode) formatParking(indexes []catalog.UniqueIndex, variable string) string {
+	return c.formatParkingAfter("", indexes, variable)
+}
+
+// formatParkingAfter is formatParking, and runs firstStatement between the test for such rows and their parking, or instead of that.
+func (c *followerCode) formatParkingAfter(firstStatement string, indexes []catalog.UniqueIndex, variable string) string {
 	isParkable := c.formatParkableCondition()
 	calls := c.joinConflictQueries(indexes, "($1).", " ", func(source string) string {
 		return fmt.Sprintf("PERFORM pgrekey.park_follower_rows(%s, %s, NULL, %[1]s, NULL, %[3]s);", sqltext.QuoteLiteral(c.table.FormatName()),
 			sqltext.QuoteLiteral("SELECT pgrekey_other.ctid "+source+" AND "+isParkable), variable)
 	})
-	return fmt.Sprintf("IF %s THEN %s END IF;", c.formatExistence(indexes, variable+".", isParkable), calls)
+	return fmt.Sprintf("IF %s THEN %s %s ELSE %[2]s END IF;", c.formatExistence(indexes, variable+".", isParkable), firstStatement, calls)
 }
 
 func (c *followerCode) formatTriggerBody() string {
@@ -246,6 +251,6 @@ func (c *followerCode) formatTriggerBody() string {
         RAISE INFO '%%', %[1]s USING ERRCODE = '`+CodeNoVisibleConflict+`';
     END IF;
     RETURN NEW;
-END`, c.formatReportHash(), c.formatReferrerParking()+c.formatParking(c.indexes, "NEW"),
+END`, c.formatReportHash(), c.formatParkingAfter(c.formatReferrerParking(), c.indexes, "NEW"),
 		c.formatExistence(c.table.UniqueIndexes, "NEW.", isConflictReal), hasDeferrableIndex)
 }

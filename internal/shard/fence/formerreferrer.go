@@ -18,15 +18,11 @@ func hasSameColumns(left, right []string) bool {
 
 // isReferenced reports whether a foreign key refers to the columns of index. If that lacks the new key, it needs --assume-colocated.
 func (c *followerCode) isReferenced(index catalog.UniqueIndex) bool {
-	return slices.ContainsFunc(c.shardMap.Tables, func(child catalog.Table) bool {
-		return slices.ContainsFunc(child.ForeignKeys, func(key catalog.ForeignKey) bool {
-			return (key.ReferencedTable == c.table.FormatName() || key.ReferencedTable == c.table.Root) &&
-				hasSameColumns(key.ReferencedColumns, index.Columns)
-		})
-	})
+	return slices.ContainsFunc(c.shardMap.Tables, func(child catalog.Table) bool { return child.RefersToIndex(c.table, &index) })
 }
 
-// formatReferrerParking returns the PL/pgSQL statement, or "", that calls pgrekey.park_former_referrers. It precedes formatParking.
+// formatReferrerParking returns the PL/pgSQL statement, or "", that calls pgrekey.park_former_referrers. It follows formatParking's
+// test, so that it also sees a row that the stream has committed just before that.
 func (c *followerCode) formatReferrerParking() string {
 	indexes := slices.DeleteFunc(slices.Clone(c.indexes), func(index catalog.UniqueIndex) bool { return !c.isReferenced(index) })
 	if len(indexes) == 0 {
