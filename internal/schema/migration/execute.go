@@ -1,7 +1,9 @@
 package migration
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -75,7 +77,7 @@ func (m *Migration) ExecuteStatement(ctx context.Context, client Client, stateme
 			if err == nil {
 				err = conn.PgConn().Exec(ctx, statement.TimeEpilogue+"SET LOCAL "+dirtySetting+" = on").Close()
 			}
-			return err
+			return m.markFollowerViolation(completeShards[shardIndex], err)
 		})
 		if err != nil || incompleteSQL == "" {
 			return err
@@ -107,7 +109,7 @@ func (m *Migration) runStep(ctx context.Context, client Client, step func() erro
 	if err != nil {
 		return err
 	}
-	err = postgres.RetryLockTimeouts(ctx, sessions, func(lockPrologues []string) error {
+	attempt := func(lockPrologues []string) error {
 		err := client.RunOnShards(m.shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
 			return conn.PgConn().Exec(ctx, prologue+saveLockTimeout+lockPrologues[shardIndex]).Close()
 		})
@@ -125,7 +127,18 @@ func (m *Migration) runStep(ctx context.Context, client Client, step func() erro
 			m.hasWaitedForLock = m.updateRecord(ctx, func(record *shardmap.Migration) { record.HasWaitedForLock = true }) == nil
 		}
 		return err
-	})
+	}
+	err = postgres.RetryLockTimeouts(ctx, sessions, attempt)
+	if _, isUncertain := errors.AsType[followerViolationError](err); isUncertain {
+		prologue, pending = "", steps
+		if undoError := m.executeOnAll(client, "ROLLBACK TO "+savepointName); undoError != nil {
+			return undoError
+		}
+		if m.waitForStreams(ctx) != nil {
+			return cmp.Or(context.Cause(ctx), newLagError(err))
+		}
+		err = postgres.RetryLockTimeouts(ctx, sessions, attempt)
+	}
 	if err != nil {
 		return m.explainRefusal(ctx, err)
 	}

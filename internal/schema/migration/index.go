@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -55,15 +56,18 @@ func (m *Migration) runIndexBuild(ctx context.Context, builder Client, statement
 	if err != nil {
 		return err
 	}
+	streamError := m.waitForStreams(ctx)
 	err = postgres.RunConcurrentDDL(ctx, sessions, func() error {
 		return builder.RunOnShards(m.shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
 			if isIncomplete(m.shardMap, m.shards[shardIndex]) {
 				return nil
 			}
-			return conn.PgConn().Exec(ctx, statement.SQL).Close()
+			return m.markFollowerViolation(m.shards[shardIndex], conn.PgConn().Exec(ctx, statement.SQL).Close())
 		})
 	})
-	if err != nil {
+	if _, isUncertain := errors.AsType[followerViolationError](err); isUncertain && streamError != nil {
+		return newLagError(err)
+	} else if err != nil {
 		return err
 	}
 	return m.admins.runOnAll(ctx, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {

@@ -52,6 +52,9 @@ func (s *source) checkExpressions(ctx context.Context) error {
 	if len(s.unsupported) > problemCount {
 		return nil
 	}
+	if err := s.checkStoredValues(ctx); err != nil {
+		return err
+	}
 	return s.checkRecomputedValues(ctx)
 }
 

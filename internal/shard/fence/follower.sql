@@ -122,7 +122,8 @@ BEGIN
     FOREACH report IN ARRAY coalesce(owners, '{}') LOOP
         RAISE INFO '%', report || jsonb_build_object(
             'is_exposed', is_exposed, 'is_truncated', cardinality(tuples) = max_count,
-            'function', pgrekey.find_table_function('find_conflicts_', written_relation),
+            'function', pgrekey.find_table_function(
+                CASE WHEN starts_with(operation, 'READ ') THEN 'find_read_rows_' ELSE 'find_conflicts_' END, written_relation),
             'operation', operation, 'row', pgrekey.format_value(written_row))
             USING ERRCODE = 'PR050';
     END LOOP;

@@ -51,7 +51,9 @@ func (i *installer) formatFollowerCode(table *catalog.Table) string {
 	statements := []string{fmt.Sprintf("DROP FUNCTION IF EXISTS %s, %s, %s, %s, %s, pgrekey.evict_row_%s CASCADE",
 		c.triggerFunction, c.newKeyFunction, c.conflictFunction, c.parkingFunction, c.descriptionFunction, digest)}
 	switch {
-	case i.rangeLayout == nil, table.IsPartitioned:
+	case i.rangeLayout == nil:
+		statements = append(statements, formatReadFunctionDrop(table))
+	case table.IsPartitioned:
 	case table.IsReference:
 		statements = append(statements, c.listReferenceStatements()...)
 	default:

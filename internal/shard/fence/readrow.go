@@ -1,0 +1,123 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// An application's trigger may use only rows with its statement's new key, so a follower row that its query finds is outdated.
+// Two triggers enclose it. The first parks such rows as in follower.sql, and the owner answers the same query.
+// The second makes the router repeat the statement if the stream has delivered another one in between.
+
+// ApplicationTrigger is an enabled row trigger of the application in PL/pgSQL.
+type ApplicationTrigger struct {
+	Schema, Table string
+	// Events has the timing and the events, as in CREATE TRIGGER.
+	Events string
+	Body   string
+}
+
+// ListApplicationTriggers needs an old shard, because a new one gets the triggers after its backfill.
+func ListApplicationTriggers(ctx context.Context, conn *pgx.Conn) ([]ApplicationTrigger, error) {
+	rows, _ := conn.Query(ctx, `SELECT nspname, relname, CASE WHEN tgtype & 2 <> 0 THEN 'BEFORE ' ELSE 'AFTER ' END || concat_ws(' OR ',
+			CASE WHEN tgtype & 4 <> 0 THEN 'INSERT' END, CASE WHEN tgtype & 8 <> 0 THEN 'DELETE' END,
+			CASE WHEN tgtype & 16 <> 0 THEN concat('UPDATE', ' OF ' || (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attname)
+				FROM pg_attribute WHERE attrelid = tgrelid AND attnum = ANY (tgattr))) END), prosrc
+		FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+			JOIN pg_proc ON pg_proc.oid = tgfoid JOIN pg_language ON pg_language.oid = prolang
+		WHERE tgtype & 1 <> 0 AND tgenabled IN ('O', 'A') AND relkind = 'r' AND lanname = 'plpgsql' AND tgname !~ '^[!~]?pgrekey_'
+		ORDER BY nspname, relname, tgname`)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[ApplicationTrigger])
+}
+
+// InstallReadTriggers follows InstallSchema at the start of a move. It is idempotent. The end of the move removes its objects.
+func InstallReadTriggers(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, triggers []ApplicationTrigger) error {
+	i, triggersByTable := newInstaller(conn, shardMap, shard), map[string][]ApplicationTrigger{}
+	for _, trigger := range triggers {
+		name := sqltext.Identifier{trigger.Schema, trigger.Table}.Sanitize()
+		triggersByTable[name] = append(triggersByTable[name], trigger)
+	}
+	for tableIndex := range shardMap.Tables {
+		table := &shardMap.Tables[tableIndex]
+		if i.rangeLayout == nil || table.IsReference {
+			continue
+		}
+		if statements := i.formatReadTriggers(table, triggersByTable[table.FormatName()]); statements != "" {
+			if err := i.executeAtEpoch(ctx, "LOCK TABLE ONLY "+table.FormatName()+" IN EXCLUSIVE MODE", statements); err != nil {
+				return fmt.Errorf("enclose the triggers of table %s on shard %s: %w", table.FormatName(), shard, err)
+			}
+		}
+	}
+	return nil
+}
+
+// formatReadFunctionDrop returns the statement that drops the objects of formatReadTriggers.
+func formatReadFunctionDrop(table *catalog.Table) string {
+	return fmt.Sprintf("DROP FUNCTION IF EXISTS pgrekey.park_read_rows_%s, pgrekey.find_read_rows_%[1]s CASCADE", sqltext.DigestName(table.FormatName()))
+}
+
+// formatReadTriggers returns "" if none of triggers has a triggerQuery.
+func (i *installer) formatReadTriggers(table *catalog.Table, triggers []ApplicationTrigger) string {
+	name, digest := table.FormatName(), sqltext.DigestName(table.FormatName())
+	var definitions, parkingCases, ownerCases []string
+	for index, trigger := range triggers {
+		var parking string
+		for _, query := range listTriggerQueries(trigger.Body, table, i.shardMap.Tables, i.rangeLayout.TableKeys) {
+			read := &followerCode{installer: i, table: query.table}
+			source := fmt.Sprintf("FROM ONLY %s AS pgrekey_other WHERE %s", query.table.FormatName(), query.condition)
+			// An owner that lacks the query raises an error.
+			operation := sqltext.QuoteLiteral("READ " + sqltext.DigestName(source))
+			parking += formatReadParking(read, query, source, operation)
+			ownerCase := fmt.Sprintf("WHEN %s THEN RETURN ARRAY(SELECT %s %s AND %s);",
+				operation, read.formatHash("pgrekey_other."), source, read.formatOwnership())
+			if !slices.Contains(ownerCases, ownerCase) {
+				ownerCases = append(ownerCases, ownerCase)
+			}
+		}
+		if parking == "" {
+			continue
+		}
+		parkingCases = append(parkingCases, fmt.Sprintf("WHEN '%d' THEN %s", index, parking))
+		definitions = append(definitions, fmt.Sprintf(
+			`CREATE TRIGGER "!pgrekey_~park_read_rows_%d" %s ON %s FOR EACH ROW EXECUTE FUNCTION pgrekey.park_read_rows_%s(%[1]d);
+			CREATE TRIGGER "~pgrekey_check_read_rows_%[1]d" %s ON %s FOR EACH ROW EXECUTE FUNCTION pgrekey.park_read_rows_%s(%[1]d, 1)`,
+			index, trigger.Events, name, digest))
+	}
+	if len(definitions) == 0 {
+		return ""
+	}
+	return strings.Join(append([]string{
+		formatReadFunctionDrop(table),
+		formatDefinerFunction("pgrekey.find_read_rows_"+digest+"(pgrekey_operation text, pgrekey_row_text text)", "bigint[] STABLE", fmt.Sprintf(
+			"DECLARE pgrekey_row %s := pgrekey_row_text::%[1]s; BEGIN CASE pgrekey_operation %s END CASE; END", name, strings.Join(ownerCases, " "))),
+		formatDefinerFunction("pgrekey.park_read_rows_"+digest+"()", "trigger", fmt.Sprintf(`DECLARE pgrekey_row %s; BEGIN
+			IF (SELECT assigned <> readable FROM pgrekey.shard_state) THEN CASE TG_ARGV[0] %s END CASE; END IF;
+			IF TG_OP = 'DELETE' THEN RETURN OLD; END IF;
+			RETURN NEW; END`, name, strings.Join(parkingCases, " "))),
+	}, definitions...), ";\n")
+}
+
+// formatReadParking returns the PL/pgSQL statements that park the follower rows of query. The second trigger has the limit 1,
+// so that its report is truncated. With one snapshot, a row that the stream has changed can neither be parked nor hidden.
+func formatReadParking(read *followerCode, query triggerQuery, source, operation string) string {
+	source += " AND " + read.formatParkableCondition()
+	absentEvent := map[string]string{"new": "DELETE", "old": "INSERT"}[query.variable]
+	return fmt.Sprintf(`IF TG_OP <> '%s' THEN
+		pgrekey_row := %s;
+		IF EXISTS (SELECT %s) THEN
+			PERFORM pgrekey.park_follower_rows(%s, %s, TG_ARGV[1]::bigint, TG_RELID, %s, pgrekey_row);
+			IF current_setting('transaction_isolation') <> 'read committed' AND EXISTS (SELECT %[3]s) THEN
+				PERFORM pgrekey.raise_refusal('40001', 'could not serialize access: a trigger would read a follower row that the move has changed');
+			END IF;
+		END IF;
+	END IF;`, absentEvent, query.variable, source, sqltext.QuoteLiteral(query.table.FormatName()),
+		sqltext.QuoteLiteral("SELECT pgrekey_other.ctid FROM (SELECT ($1).*) AS pgrekey_row, "+strings.TrimPrefix(source, "FROM ")), operation)
+}
