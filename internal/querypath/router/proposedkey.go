@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
@@ -36,11 +38,12 @@ func (x *executor) redirectProposedRows(e *execution, plan *sqlroute.Plan, reque
 	search.omitsWait = true
 	var allReports []*indexReports
 	var partitionKeys []sqlroute.ProposedKey
+	resolvedTimes := map[[2]string]string{}
 	for _, key := range proposed {
-		// A shard outside the transaction is searched with the transaction's initial settings.
-		if !key.UsesSettings || x.transaction.Initial.SettingsSQL == x.transaction.Effective.SettingsSQL {
-			partitionKeys = append(partitionKeys, key.ListPartitionKeys(search.shardMap.Tables)...)
+		if err := x.resolveLocalTimes(search.shardMap, &key, resolvedTimes); err != nil {
+			return err
 		}
+		partitionKeys = append(partitionKeys, key.ListPartitionKeys(search.shardMap.Tables)...)
 	}
 	for _, key := range partitionKeys {
 		if !search.shardMap.NeedsKeyCheck(key.Table, key.Index) ||
@@ -62,6 +65,25 @@ func (x *executor) redirectProposedRows(e *execution, plan *sqlroute.Plan, reque
 	return checkRedirects(plan, slices.DeleteFunc(duplicates, func(duplicate duplicateKey) bool {
 		return len(e.route.Targets) == 1 && e.route.Targets[0].Shard == duplicate.holder.Shard
 	}))
+}
+
+// resolveLocalTimes gives the times of key a text that every session reads alike, if the transaction has changed a setting.
+// A shard outside the transaction is searched with its initial settings. resolvedTimes has earlier results by type and text.
+func (x *executor) resolveLocalTimes(shardMap *shardmap.Map, key *sqlroute.ProposedKey, resolvedTimes map[[2]string]string) (err error) {
+	if x.transaction.Initial.SettingsSQL == x.transaction.Effective.SettingsSQL {
+		return nil
+	}
+	for index, timeType := range key.LocalTimeTypes {
+		input := [2]string{string(timeType), key.Values[index]}
+		if resolvedTimes[input] == "" {
+			sql := "SELECT pgrekey.format_value(" + sqltext.QuoteLiteral(key.Values[index]) + "::pg_catalog." + string(timeType) + ")"
+			if resolvedTimes[input], err = x.shards.queryAnyShard(shardMap, sql); err != nil {
+				return err
+			}
+		}
+		key.Values[index] = resolvedTimes[input]
+	}
+	return nil
 }
 
 // appendKeyReport adds key to the element of allReports for the index called name.

@@ -14,11 +14,11 @@ import (
 // queueRangeSetLock follows the write assertion.
 func (b *batchSender) queueRangeSetLock(e *execution, p *participant, target *sqlroute.Target) {
 	switch {
-	case !e.takesLock || !e.portal.statement.plan.InsertsRows() || target.Ranges == nil && target.Range == shardmap.NoRange:
+	case !e.takesLock || target.Ranges == nil && target.Range == shardmap.NoRange:
 	case e.shardMap.Move.IsFencedByRange() && e.portal.statement.plan.CanLockRowOfAnyRange(e.shardMap.Move):
 		p.recordLockRequest(shardmap.NoRange)
 		p.queueTextStep(fence.LockOwnedRanges, strconv.FormatInt(e.shardMap.Epoch, 10))
-	case target.Ranges != nil:
+	case target.Ranges != nil && e.portal.statement.plan.InsertsRows():
 		p.queueStep(pool.Statement{SQL: fence.LockRangeSet}, &b.fenceArguments.Arguments)
 	}
 }

@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -41,9 +42,7 @@ func (a *analyzer) addIndexedWrites(table *catalog.Table, conflict *pg.OnConflic
 	canSkip := conflict != nil && (conflict.Action == pg.OnConflictAction_ONCONFLICT_NOTHING || conflict.WhereClause != nil)
 	rootName := table.GetRootName()
 	canLockWithoutWrite := conflict.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE &&
-		(canSkip || slices.ContainsFunc(a.schema.effects.ofEvent[tableEvent{rootName, catalog.EventUpdate}], func(fired firedCode) bool {
-			return fired.code != nil && fired.code.IsBeforeRow && skippedRowPattern.MatchString(fired.code.Text)
-		}))
+		(canSkip || a.schema.canSkipUpdate(rootName))
 	for tableIndex := range a.schema.tables {
 		member := &a.schema.tables[tableIndex]
 		if member != table && (!table.IsPartitioned || member.Root != rootName) {
@@ -55,6 +54,23 @@ func (a *analyzer) addIndexedWrites(table *catalog.Table, conflict *pg.OnConflic
 			a.indexedWrites[position].canLockWithoutWrite = canBeArbiter(a.indexedWrites[position].index, conflict.Infer)
 		}
 	}
+}
+
+// canSkipUpdate reports whether a trigger can skip the update of a row of the table called rootName.
+func (s *schema) canSkipUpdate(rootName string) bool {
+	return slices.ContainsFunc(s.effects.ofEvent[tableEvent{rootName, catalog.EventUpdate}], func(fired firedCode) bool {
+		return fired.code != nil && fired.code.IsBeforeRow && skippedRowPattern.MatchString(fired.code.Text)
+	})
+}
+
+// conflictUpdatePattern matches the rest of each statement with ON CONFLICT DO UPDATE in CodeEffects.Text.
+var conflictUpdatePattern = regexp.MustCompile(`\bdo\s+update\b[^;]*`)
+
+// canLockWithoutWrite is indexedWrite.canLockWithoutWrite for the upserts of code into the table called rootName.
+func (s *schema) canLockWithoutWrite(code *CodeEffects, rootName string) bool {
+	return slices.ContainsFunc(conflictUpdatePattern.FindAllString(code.Text, -1), func(action string) bool {
+		return slices.Contains(strings.Fields(action), "where") || s.canSkipUpdate(rootName)
+	})
 }
 
 // addImplicitCode keeps the code that can write a table or supply a generated key.
@@ -93,7 +109,7 @@ func (a *analyzer) addImplicitWrites(table *catalog.Table) {
 			reached = append(reached, rootName)
 		}
 	}
-	canWriteAnyTable := false
+	canWriteAnyTable, isLocked := false, map[string]bool{}
 	for next := 0; next < len(reached); next++ { //nolint:intrange // The loop appends to reached.
 		for _, code := range a.schema.implicitCode[reached[next]] {
 			a.addCodeKeys(&code)
@@ -102,6 +118,9 @@ func (a *analyzer) addImplicitWrites(table *catalog.Table) {
 				risk = ConflictIsSilent
 			}
 			for _, use := range code.Uses {
+				if rootName := use.Table.GetRootName(); use.IsInsert && a.schema.canLockWithoutWrite(&code, rootName) {
+					isLocked[rootName] = true
+				}
 				if use.IsWrite {
 					isWritten[use.Table.GetRootName()] = true
 					addReached(use.Table.GetRootName())
@@ -118,7 +137,11 @@ func (a *analyzer) addImplicitWrites(table *catalog.Table) {
 	}
 	for index := range a.schema.tables {
 		if written := &a.schema.tables[index]; canWriteAnyTable || isWritten[written.GetRootName()] {
+			firstPosition := len(a.indexedWrites)
 			a.addTableIndexes(written, func(*catalog.UniqueIndex) bool { return risk == ConflictIsSilent })
+			for position := firstPosition; position < len(a.indexedWrites); position++ {
+				a.indexedWrites[position].canLockWithoutWrite = isLocked[written.GetRootName()]
+			}
 		}
 	}
 }

@@ -12,9 +12,9 @@ func (p *Plan) InsertsRows() bool {
 }
 
 // CanLockRowOfAnyRange reports whether ON CONFLICT can lock a row without writing it, through an index that lacks the new key of move.
-// It requires InsertsRows, and a move that is fenced by range.
+// It includes the upserts of triggers, and requires a move that is fenced by range.
 func (p *Plan) CanLockRowOfAnyRange(move *shardmap.Move) bool {
-	return slices.ContainsFunc(p.query.indexedWrites, func(write indexedWrite) bool {
+	return p.query != nil && slices.ContainsFunc(p.query.indexedWrites, func(write indexedWrite) bool {
 		return write.canLockWithoutWrite && !write.index.CoversKey(move.Target.TableKeys[write.tableName])
 	})
 }

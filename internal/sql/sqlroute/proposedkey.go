@@ -20,20 +20,22 @@ type ProposedKey struct {
 	// Values has the text of each of catalog.Table.ListKeyInputs, and Hash is that of the first.
 	Values []string
 	Hash   uint64
-	// UsesSettings is true if the meaning of one of Values can depend on the session's TimeZone or DateStyle.
-	UsesSettings bool
+	// LocalTimeTypes has, by index, the type of each of Values whose meaning can depend on the session's TimeZone or DateStyle.
+	LocalTimeTypes map[int]keyspace.Type
 }
 
 // collectProposedKeys appends the keys of the inserted row r to Request.ProposedKeys.
 func (r *tableReference) collectProposedKeys(in inputs) {
 	for table, index := range catalog.IterateGeneratedKeys([]catalog.Table{*r.table}) {
-		key, names := ProposedKey{Table: table, Index: index}, table.ListKeyInputs(index)
+		key, names := ProposedKey{Table: table, Index: index, LocalTimeTypes: map[int]keyspace.Type{}}, table.ListKeyInputs(index)
 		for _, name := range names {
 			value, isExact := r.findConstraint(name).evaluateSingle(in)
 			text, hasText := formatProposedValue(value)
 			if !isExact && len(key.Values) > 0 {
 				text, hasText = r.findConstraint(name).readTimeText(in)
-				isExact, key.UsesSettings = true, true
+				if isExact = true; hasText {
+					key.LocalTimeTypes[len(key.Values)] = r.findConstraint(name)[0].casts[0]
+				}
 			}
 			if !isExact || !hasText {
 				break
@@ -97,14 +99,14 @@ func formatProposedTime(seconds, microseconds int64) (text string, hasText bool)
 	return value.Format("2006-01-02 15:04:05.000000+00"), value.Year() >= 1 && value.Year() <= 9999
 }
 
-// ListPartitionKeys returns k for each table of tables that can store its row. The rows of a partitioned table are in its partitions.
+// ListPartitionKeys returns k for each table of tables that can store its key. The rows of a partitioned table are in its partitions.
 func (k ProposedKey) ListPartitionKeys(tables []catalog.Table) (keys []ProposedKey) {
 	if !k.Table.IsPartitioned {
 		return []ProposedKey{k}
 	}
 	names := k.Table.ListKeyInputs(k.Index)
 	for table, index := range catalog.IterateGeneratedKeys(tables) {
-		if table.IsPartitioned || table.Root != k.Table.FormatName() || table.ComputeKeyID(index) != k.Table.ComputeKeyID(k.Index) {
+		if table.IsPartitioned || table.Root != k.Table.GetRootName() || table.ComputeKeyID(index) != k.Table.ComputeKeyID(k.Index) {
 			continue
 		}
 		// A partition can have another order of columns.
