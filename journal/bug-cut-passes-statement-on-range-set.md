@@ -19,7 +19,7 @@ A second tester found two faults of the first version:
 - It locked the ranges of the proposed rows. Under an index without the new key, the stored row can be in another one, so such an `INSERT` now locks the whole shard.
 
 A third tester found that this lock made every cut roll back an open `ON CONFLICT DO NOTHING`. Only a `DO UPDATE` with a condition, or with a trigger that can skip its row, now takes it.
-An upsert inside a trigger does not.
+That left out an upsert inside a trigger, and a cut lost an update (`cut-ignores-row-lock-of-upsert-in-trigger`). Any statement that can reach such an upsert now takes the lock too.
 
 **Cost.** One more step for such statements during a move. A cut also waits for a transaction that has inserted into more than 64 other ranges of the shard,
 or has such an upsert. Every cut of the shard holds that upsert. Not measured.

@@ -13,8 +13,10 @@ The violation of DDL on a shard with follower rows becomes `0A000` if its transa
 Waiting for the streams and repeating the statement was rejected: it cannot cover the transaction's own writes, nor a result that is partly sent.
 `CASE WHEN filter THEN condition END` would lose the indexes on expressions.
 
-**Not fixed:** DDL can still fail for a follower row whose committed change the stream has not applied yet; a retry succeeds.
-A row-level security policy, and the condition of a role that may not read the key, still see follower rows.
+For committed writes, DDL now does that: after a violation on a shard with follower rows it releases its locks, waits up to 5 s for a barrier in every stream, and runs again. A timeout gives `55P03`.
+`CREATE INDEX CONCURRENTLY` waits first. So a real violation can cost a second run (`unique-index-fails-on-lagging-follower-row`).
+
+**Not fixed:** a row-level security policy, and the condition of a role that may not read the key, still see follower rows.
 
 **Cost.** Between cuts, such a statement calls a PL/pgSQL function for every scanned row instead of every matching one. Not measured.
 

@@ -16,6 +16,6 @@ Found by an independent tester (a model).
 
 **Cost.** One more prepared statement in each write's round trip on several shards, whose time is not measured. A transaction that waits for such a migration's lock can fail with `40001`.
 
-**Not covered.** The steps of a gathered write have no assertion.
+**Wrong guess:** that a gathered write has no assertion. Its final statement has one, and `other-router-misses-new-trigger-in-gathered-write` passes on release 0.3.0.
 
 **Test:** `other-router-misses-new-trigger`, which passed 12 of 12 runs.

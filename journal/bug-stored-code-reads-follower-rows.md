@@ -24,4 +24,24 @@ By reading the code, a lagging stream can also deliver or unpark a referring row
 
 **Tests:** `trigger-sums-deleted-follower-rows` and `TestRun_WritesBesideFollowerRows`.
 
-A second tester reproduced the case of a lagging stream, also under plain load. Referrers that arrive after the key is reused are stored under the live parent (`trigger-sums-follower-rows-that-arrive-after-reuse`, an expected failure).
+A second tester reproduced the case of a lagging stream, also under plain load. Referrers that arrive after the key is reused are stored under the live parent.
+
+## Late referrers, and queries without a foreign key
+
+**Fix, in the applier.** On a shard that owns ranges, the changes of tables that such a foreign key joins commit in one transaction. Before its commit, the applier parks the follower rows that refer to an owned row
+with the key of a parked one, and its sweep leaves them parked. An advisory lock orders this with the writers that park referrers.
+
+**Failed attempt.** That alone fixed the directed script, but the load still stored 22 for 11. Two races remained, by reading: a sweep without changes took no lock, and a writer could delete and reuse the key
+while the applier's parked parent was uncommitted. The sweep now locks, and also parks the referrers of a parent that its own transaction has parked. Three loads of 40 s then passed.
+
+**Fix, for a trigger's own queries.** A move finds, in each PL/pgSQL row trigger, the conditions that compare one table's columns with `NEW` or `OLD` and lack the new key. A trigger before it parks the matching follower rows,
+whose owner answers the same query. A trigger after it makes the router repeat the statement if another has arrived.
+
+**Cost** (not measured). Between cuts, the applier uses no workers for those tables, and waits for an open transaction that has reused a key. Each such query runs twice more for each row, also in a branch that the trigger does not take.
+If it matches live rows of other tenants, the statement is repeated, and a `COPY` fails.
+
+**Not fixed.** Without a foreign key: a join, a variable, a called function (`function-of-trigger-sums-follower-rows`, an expected failure), a statement trigger, the time between a statement and its deferred trigger,
+a row that arrives and leaves between the two triggers, and a move that an earlier release has started. For such code with a foreign key: an abort, during which only real duplicates may stay parked,
+and a source transaction that the stream divides.
+
+**Tests:** `trigger-sums-follower-rows-that-arrive-after-reuse`, `trigger-sums-late-follower-rows-of-reused-key`, `trigger-without-foreign-key-sums-follower-rows`, `enclosed-triggers-keep-working-between-cuts`, `TestListTriggerQueries`.

@@ -10,8 +10,8 @@ Found by an independent tester (a model).
 That needs constants or parameters of key types in all columns of the index. The first version lacked partitioned tables and all types but integer, text and UUID.
 A time without an offset, or a date in another style, is searched as the client's text, which the shard reads with the session's settings.
 
-**Not fixed:** such a key in a transaction that has changed a setting, because other shards are searched with the initial ones, and an upsert into an intermediate partition.
+Other shards are searched with the transaction's initial settings, so after a change of those its own connection first converts each such time, in one round trip. An upsert into an intermediate partition searches the partitions of the root.
 
 **Cost.** A real violation in such an upsert costs a search of each partition and a second attempt. Not measured.
 
-**Tests:** `upsert-with-local-timestamp-gets-false-violation`, `upsert-on-*-reports-false-violation`, `TestRun_SuppliedKeysAreUniqueAcrossShards`.
+**Tests:** `upsert-after-set-local-gets-false-violation`, `upsert-with-local-timestamp-gets-false-violation`, `upsert-on-*-reports-false-violation`, `TestRun_SuppliedKeysAreUniqueAcrossShards`.
