@@ -1,11 +1,8 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
 - title: "Triggers that read follower rows"
   failures:
-    - script: limits/trigger-without-foreign-key-sums-follower-rows
+    - script: limits/function-of-trigger-sums-follower-rows
       verdict: "expected sum of the totals 2000,"
-    - script: limits/trigger-sums-follower-rows-that-arrive-after-reuse
-      verdict: "expected total 1,"
-      is_intermittent: true
 - title: "Triggers of reference tables that write sharded rows"
   failures:
     - script: limits/reference-row-trigger-reads-partial-statement
@@ -45,11 +42,6 @@
   failures:
     - script: limits/archive-outage-beyond-retention-and-lost-primary-leave-gap
       verdict: "expected row count after the restore 13,"
-      is_intermittent: true
-- title: "A lost slot beside a suspected last copy"
-  failures:
-    - script: operations/lost-slot-deletes-suspected-last-copy
-      verdict: "expected a copy of the acknowledged row after the recopy,"
       is_intermittent: true
 - title: "A clone of a host"
   failures:
@@ -129,9 +121,6 @@
       verdict: "expected start of the audited query INSERT INTO orders,"
 - title: "False errors"
   failures:
-    - script: limits/unique-index-fails-on-lagging-follower-row
-      verdict: "expected success of CREATE UNIQUE INDEX"
-      is_intermittent: true
     - script: guards/policy-fails-on-lagging-follower-row
       verdict: "expected row count 40,"
       is_intermittent: true
@@ -155,7 +144,7 @@
       verdict: "expected the end of the dead router's lock within 75 s,"
 - title: "A stored value that is not valid input"
   failures:
-    - script: limits/stored-invalid-value-stops-copy
+    - script: limits/unsampled-invalid-value-stops-copy
       verdict: "expected the copy to finish,"
 - title: "A failover that needs a rewind"
   failures:

@@ -48,6 +48,7 @@ limits/alter-type-using-operator-erases-values: ["can run SQL that the router ca
 limits/assert-failure-handler-loses-row: ["would leave a row on the wrong shard"]
 limits/directly-added-generated-key-is-not-checked: ["so a supplied value cannot be checked"]
 limits/directly-indexed-generated-key-is-not-checked: ["so a supplied value cannot be checked"]
+limits/stored-invalid-value-stops-copy: ["is not valid input for its type"]
 limits/subscription-writes-one-copy-of-reference-table: ["the apply worker failed"]
 operations/cluster-up-accepts-inheritance-across-shards: ["has another shard key"]
 operations/function-named-json-value-reads-one-shard: ["can run SQL that the router cannot route"]
