@@ -3,16 +3,6 @@
   failures:
     - script: limits/function-of-trigger-sums-follower-rows
       verdict: "expected sum of the totals 2000,"
-- title: "Triggers of reference tables that write sharded rows"
-  failures:
-    - script: limits/reference-row-trigger-reads-partial-statement
-      verdict: "expected totals 1|30 1|30 2|30 2|30,"
-    - script: limits/reference-trigger-loses-returned-id-on-copies
-      verdict: "expected versions 1|2 2|2,"
-    - script: limits/reference-row-trigger-generates-value-on-each-shard
-      verdict: "expected subscriptions with the plan's revision 2,"
-    - script: limits/reference-trigger-updates-generated-key-to-duplicate
-      verdict: "expected SQLSTATE 23505 for two rows with one primary key,"
 - title: "Triggers in a large `COPY`"
   failures:
     - script: limits/copy-statement-trigger-reads-partial-table
@@ -112,8 +102,6 @@
       verdict: "expected count of times 1,"
     - script: limits/partition-move-trigger-reads-shard-time-in-dynamic-sql
       verdict: "expected count of times 1,"
-    - script: limits/reference-cascade-stores-statement-time-of-each-shard
-      verdict: "expected numbers of transaction and statement times 1|1,"
     - script: leads/other-router-stores-shard-time-after-new-trigger
       verdict: "expected in attempt"
       is_intermittent: true

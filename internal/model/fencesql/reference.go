@@ -9,5 +9,6 @@ const (
 	// ApplyReferenceChanges runs on every other shard. It needs the authorization of a row move.
 	// Its parameters are the JSON array of the changes, whether the statement's triggers can use a sharded table, and a JSON object
 	// with the SET list of each root table. An empty list stands for the unknown ones of triggers and actions.
-	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json, $2::boolean, $3::jsonb)"
+	// The last one is the result of sqlroute.ReferenceWrite.PlanReplay.
+	ApplyReferenceChanges = "SELECT pgrekey.apply_reference_changes($1::json, $2::boolean, $3::jsonb, $4::jsonb)"
 )

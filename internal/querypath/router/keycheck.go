@@ -30,6 +30,10 @@ type keyCheck struct {
 	// needsProposedSearch makes the next routing call redirectProposedRows. hasSearchedProposed is true from that request on.
 	needsProposedSearch, hasSearchedProposed bool
 
+	// postponesSearch leaves the search to a later step, whose earlierReports then has the reports.
+	postponesSearch bool
+	earlierReports  []*indexReports
+
 	// The remaining fields describe the current attempt.
 	isActive    bool
 	reports     []*indexReports
@@ -66,6 +70,9 @@ func (c *keyCheck) beginAttempt(sentinels *sentinelKeys, e *execution) {
 	c.isActive, c.reports, c.reportBytes, c.memoryError = route.ReportedKeys != "", nil, 0, nil
 	if c.isActive {
 		e.deferCommit()
+	}
+	for _, earlier := range c.earlierReports {
+		c.reports = append(c.reports, &indexReports{name: earlier.name, keys: slices.Clone(earlier.keys)})
 	}
 }
 
@@ -104,7 +111,7 @@ func (c *keyCheck) verifyAttempt(shards *shardConnector, e *execution, err error
 		return errRedirected
 	case err != nil:
 		return c.classifyFailure(e, shards.router.sentinelKeys.recordRefusal(e, err))
-	case c.reports == nil, c.memoryError != nil:
+	case c.reports == nil, c.postponesSearch, c.memoryError != nil:
 		return c.memoryError
 	}
 	search := newKeySearch(shards, e)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"encoding/json"
 	"errors"
 	"strconv"
 	"strings"
@@ -40,6 +41,7 @@ type referenceWriter struct {
 // writeReferenceTable runs the statement on the leader, and stores the rows that it changed on every other shard.
 func (w *referenceWriter) writeReferenceTable(e *execution) error {
 	step := e.deriveStep(stepOptions{})
+	step.keys.postponesSearch = true // The other shards still have the keys that their own triggers will change.
 	reply, err := w.steps.runStep(step)
 	if err != nil {
 		return err
@@ -74,11 +76,16 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 	if err := step.participants[0].runCommands(fence.FormatReferenceWriteEnd(len(changes))); err != nil || len(changes) == 0 {
 		return err
 	}
+	options, err := plan.ReferenceWrite.PlanReplay(changes)
+	if err != nil {
+		return err
+	}
 	effects := plan.GetEffects()
 	bound := bindInternalCall(fencesql.ApplyReferenceChanges, "["+strings.Join(changes, ",")+"]", strconv.FormatBool(effects.HasShardedReferenceCode),
-		plan.ReferenceWrite.AssignedColumns)
+		plan.ReferenceWrite.AssignedColumns, options)
 	copies := &execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute, holdsReferenceLock: true, rowMove: &rowMoveStep{}}}
 	copies.repeatsNotifications, copies.timeEffects = effects.HasOverridableNotify, &plan.ReferenceWrite.TimeEffects
+	copies.keys.earlierReports, copies.statementTime = step.keys.reports, decodeStatementTime(changes[0])
 	_, err = w.steps.runStep(copies)
 	omitContext(err)
 	// A shard that was a follower in its step has left the actions and the triggers to the owner, which can have been a follower too.
@@ -99,6 +106,17 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 		return explainCheckViolation(err)
 	}
 	return err
+}
+
+// decodeStatementTime returns the leader's statement_timestamp() from one of its reports, or nil.
+func decodeStatementTime(report string) []byte {
+	var fields struct {
+		StatementTime string `json:"statement_time"`
+	}
+	if json.Unmarshal([]byte(report), &fields) != nil || fields.StatementTime == "" {
+		return nil
+	}
+	return []byte(fields.StatementTime)
 }
 
 // omitContext removes the context from the error of a statement whose parameter has whole rows.

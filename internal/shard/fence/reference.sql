@@ -93,7 +93,9 @@ BEGIN
         RAISE INFO 'the new shards need this change' USING ERRCODE = 'PR039';
     END IF;
     RAISE INFO '%', json_build_object('relation', relation, 'key_columns', key_columns, 'row_columns', pgrekey.list_row_columns(relation),
-                                      'old_row', pgrekey.format_value(old_row), 'new_row', pgrekey.format_value(new_row))
+                                      'old_row', pgrekey.format_value(old_row), 'new_row', pgrekey.format_value(new_row),
+                                      'trigger_depth', pg_trigger_depth(), 'statement_time', coalesce(
+                                          nullif(current_setting('pgrekey.statement_time', true), '')::timestamptz, statement_timestamp()))
         USING ERRCODE = 'PR030';
     RETURN false;
 END $$;

@@ -12,10 +12,27 @@ BEGIN
         RETURN NULL;
     ELSIF TG_OP = 'DELETE' THEN
         RETURN OLD;
+    ELSIF pg_catalog.current_setting('pgrekey.reference_compared_columns') <> '' THEN
+        PERFORM pgrekey.compare_reference_columns(TG_RELID, TG_TABLE_SCHEMA || '.' || TG_TABLE_NAME, pgrekey.format_value(NEW));
     END IF;
     EXECUTE pg_catalog.format('SELECT (stored).* FROM (SELECT $1::%s AS stored OFFSET 0) AS parsed', TG_RELID::regclass)
         INTO NEW USING pg_catalog.current_setting('pgrekey.reference_row');
     RETURN NEW;
+END $$;
+
+-- Refuses computed_row, the NEW of a copy's BEFORE triggers, if it differs from the leader's row in a column that they use for sharded rows.
+CREATE OR REPLACE FUNCTION pgrekey.compare_reference_columns(relation regclass, table_name text, computed_row text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    column_names CONSTANT pg_catalog.name[] := ARRAY(
+        SELECT pg_catalog.jsonb_array_elements_text(pg_catalog.current_setting('pgrekey.reference_compared_columns')::pg_catalog.jsonb -> table_name));
+BEGIN
+    IF pg_catalog.cardinality(column_names) = 0 THEN
+        RETURN;
+    ELSIF pgrekey.has_changed_column(relation, column_names, ARRAY[computed_row], ARRAY[pg_catalog.current_setting('pgrekey.reference_row')]) THEN
+        RAISE EXCEPTION 'a BEFORE trigger of reference table % writes a sharded table and uses a value of NEW for that, which the other shards cannot repeat',
+            relation USING ERRCODE = 'feature_not_supported', HINT = 'Write the sharded rows in an AFTER trigger FOR EACH ROW.';
+    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION pgrekey.is_reference_table(relation regclass) RETURNS boolean LANGUAGE plpgsql STABLE
@@ -132,12 +149,35 @@ BEGIN
     END LOOP;
 END $$;
 
-DROP FUNCTION IF EXISTS pgrekey.list_reference_statements(json);
+-- Returns the statement for a run of changes, which the setting pgrekey.reference_run has as a JSON array of [number, old row, new row].
+-- An UPDATE joins by inequalities. Without sequential scans, its only plan is then a loop over the run, in the leader's order.
+CREATE OR REPLACE FUNCTION pgrekey.format_reference_run(operation text, root regclass, relation regclass, column_list text, selection text)
+RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    run CONSTANT text := $sql$pg_catalog.current_setting('pgrekey.reference_run')::pg_catalog.json$sql$;
+    changes CONSTANT text := format('pg_catalog.json_array_elements(%s) AS pgrekey_changes (pgrekey_change)', run);
+BEGIN
+    IF selection LIKE '(tableoid, ctid)%' THEN
+        selection := replace(selection, '($1[1]::', format('((%s -> 0 ->> 1)::', run));
+    ELSIF operation = 'UPDATE' THEN
+        selection := replace(selection, '.=) (pgrekey_old)', '.>=) (pgrekey_old)') || ' AND '
+            || replace(selection, '.=) (pgrekey_old)', '.<=) (pgrekey_old)');
+    END IF;
+    RETURN format(CASE operation
+        WHEN 'INSERT' THEN 'INSERT INTO %1$s (%2$s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %3$s, %4$s'
+        WHEN 'DELETE' THEN 'DELETE FROM %1$s AS pgrekey_stored USING %5$s WHERE %6$s'
+        ELSE 'UPDATE %1$s AS pgrekey_stored SET (%2$s) = (SELECT %2$s FROM %4$s) FROM %5$s WHERE %6$s' END,
+        root, column_list, changes, format('CAST(pgrekey.select_reference_row(pgrekey_change) AS %s) AS parsed', relation),
+        format('(SELECT pgrekey_change, (pgrekey_change ->> 1)::%s AS pgrekey_old FROM %s OFFSET 0) AS earlier', relation, changes), selection);
+END $$;
+
+DROP FUNCTION IF EXISTS pgrekey.list_reference_statements(json), pgrekey.list_reference_statements(json, jsonb);
 
 -- Returns the statements that store changes, with the parameters old_rows and new_row. Consecutive deletes of one table
 -- are one statement, so that a foreign key between its rows is checked after all of them.
 -- An update sets only the leader's columns if assigned_columns has them, so that it fires the same triggers for UPDATE OF.
-CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json, assigned_columns jsonb)
+-- With is_merged, consecutive changes of one kind are a statement of format_reference_run, and new_text is its run.
+CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json, assigned_columns jsonb, is_merged boolean DEFAULT false)
 RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -149,6 +189,7 @@ DECLARE
     settable_columns text;
     selection text;
     is_unique boolean;
+    run json[];
 BEGIN
     FOR change IN SELECT *, lead(relation) OVER next AS next_relation, lead(old_row) OVER next AS next_old_row, lead(new_row) OVER next AS next_new_row
                   FROM ROWS FROM (json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text))
@@ -174,19 +215,29 @@ BEGIN
                 USING ERRCODE = 'feature_not_supported', HINT = 'Insert the new row, update the rows that refer to the old one, and delete that.';
         END IF;
         old_rows := array_append(old_rows, change.old_row);
-        CONTINUE WHEN is_unique AND change.new_row IS NULL AND change.next_new_row IS NULL AND change.next_relation = change.relation;
         operation := CASE WHEN change.old_row IS NULL THEN 'INSERT' WHEN change.new_row IS NULL THEN 'DELETE' ELSE 'UPDATE' END;
         IF operation = 'UPDATE' AND set_list = '[]' THEN
             PERFORM pgrekey.check_column_triggers(change.relation, change.old_row, change.new_row);
         END IF;
+        IF is_merged THEN
+            run := array_append(run, json_build_array(change.ordinality, change.old_row, change.new_row));
+        END IF;
+        CONTINUE WHEN change.next_relation = change.relation AND (is_merged OR operation = 'DELETE') AND (is_unique OR operation = 'INSERT')
+            AND (change.old_row IS NULL, change.new_row IS NULL) = (change.next_old_row IS NULL, change.next_new_row IS NULL);
         statement := format(CASE operation
             WHEN 'INSERT' THEN 'INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %3$s FROM (SELECT ($2::%2$s).*) AS parsed'
             WHEN 'DELETE' THEN 'DELETE FROM %1$s AS pgrekey_stored USING (SELECT pg_catalog.unnest($1)::%2$s AS pgrekey_old) AS earlier WHERE %5$s'
             ELSE 'UPDATE %1$s AS pgrekey_stored SET (%4$s) = (SELECT %4$s FROM (SELECT ($2::%2$s).*) AS parsed)
                   FROM (SELECT $1[1]::%2$s AS pgrekey_old) AS earlier WHERE %5$s'
             END, root, change.relation, stored_columns, settable_columns, selection);
-        operation := operation || change.relation::oid;
         new_text := change.new_row;
+        IF is_merged THEN
+            statement := pgrekey.format_reference_run(operation, root, change.relation,
+                                                      CASE operation WHEN 'INSERT' THEN stored_columns ELSE settable_columns END, selection);
+            new_text := to_json(run);
+            run := NULL;
+        END IF;
+        operation := operation || change.relation::oid;
         row_count := cardinality(old_rows);
         RETURN NEXT;
         old_rows := NULL;
@@ -222,13 +273,65 @@ EXCEPTION WHEN foreign_key_violation THEN
     RAISE;
 END $$;
 
-DROP FUNCTION IF EXISTS pgrekey.apply_reference_changes(json), pgrekey.apply_reference_changes(json, boolean);
+-- Makes the new row of change, an element of the setting pgrekey.reference_run, the one that copy_reference_row stores, and returns it.
+CREATE OR REPLACE FUNCTION pgrekey.select_reference_row(change json) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF (change ->> 0)::bigint <= current_setting('pgrekey.reference_change_count')::bigint THEN
+        RAISE EXCEPTION 'another shard cannot update the rows of a reference table in the order of the first'
+            USING ERRCODE = 'feature_not_supported', HINT = 'Change one row in each statement.';
+    END IF;
+    PERFORM set_config('pgrekey.reference_change_count', change ->> 0, true);
+    RETURN set_config('pgrekey.reference_row', change ->> 2, true);
+END $$;
+
+-- Stores changes by one statement, so that the AFTER triggers follow the last row. Each statement of list_reference_statements becomes
+-- a WITH query, which runs when the main query first reads it. The server's memory grows with the square of their number.
+CREATE OR REPLACE FUNCTION pgrekey.merge_reference_changes(changes json, assigned_columns jsonb) RETURNS void
+LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+    max_run_count CONSTANT integer := 250;
+    enable_seqscan CONSTANT pg_catalog.text := pg_catalog.current_setting('enable_seqscan');
+    merged record;
+    unmatched_root pg_catalog.regclass;
+BEGIN
+    SELECT pg_catalog.string_agg(pg_catalog.format('pgrekey_%s AS (%s RETURNING 1)', ordinality, statement), ',') AS queries,
+        pg_catalog.string_agg(pg_catalog.format('WHEN %s THEN (SELECT pg_catalog.count(*) FROM pgrekey_%1$s)', ordinality), ' ') AS counts,
+        pg_catalog.json_agg(pg_catalog.json_build_array(ordinality, root::pg_catalog.oid, row_count, operation, new_text)
+                            ORDER BY ordinality) AS runs,
+        pg_catalog.count(*) AS run_count,
+        pg_catalog.count(old_rows[1]) > pg_catalog.count(DISTINCT operation || old_rows[1]) AS has_equal_rows
+    INTO merged FROM pgrekey.list_reference_statements(changes, assigned_columns, true) WITH ORDINALITY;
+    IF merged.has_equal_rows THEN
+        RAISE EXCEPTION 'a statement cannot change two equal rows of a reference table if a trigger reads that table to write a sharded one'
+            USING ERRCODE = 'feature_not_supported', HINT = 'Give the table a primary key.';
+    ELSIF merged.run_count > max_run_count THEN
+        RAISE EXCEPTION 'a trigger reads a reference table to write a sharded one, so the other shards need one statement for all rows, '
+            'which would have over % parts', max_run_count USING ERRCODE = 'feature_not_supported',
+            HINT = 'Change fewer rows, or give the table a primary key and use separate statements for inserts, updates and partitions.';
+    END IF;
+    -- Only the planning of this statement has enable_seqscan off.
+    PERFORM pg_catalog.set_config('pgrekey.reference_run', '[]', true), pg_catalog.set_config('enable_seqscan', 'off', true);
+    EXECUTE pg_catalog.format($query$
+        WITH %s SELECT pg_catalog.min((run ->> 1)::pg_catalog.oid)
+        FROM (SELECT run, pg_catalog.set_config('pgrekey.reference_operation', run ->> 3, true),
+                  pg_catalog.set_config('pgrekey.reference_run', run ->> 4, true), pg_catalog.set_config('enable_seqscan', $2, true)
+              FROM pg_catalog.json_array_elements($1) AS run OFFSET 0) AS selected
+        WHERE CASE (run ->> 0)::integer %s END <> (run ->> 2)::bigint$query$, merged.queries, merged.counts)
+        INTO unmatched_root USING merged.runs, enable_seqscan;
+    PERFORM pgrekey.refuse_unmatched_change(unmatched_root) WHERE unmatched_root IS NOT NULL;
+    PERFORM pg_catalog.set_config('pgrekey.reference_run', '', true);
+END $$;
+
+DROP FUNCTION IF EXISTS pgrekey.apply_reference_changes(json), pgrekey.apply_reference_changes(json, boolean),
+    pgrekey.apply_reference_changes(json, boolean, jsonb);
 
 -- Stores a JSON array of the leader's reports. uses_sharded_table is true if a trigger or rule of the statement can use one.
 -- It keeps the client's search_path, on which a check can depend, and so qualifies every name that it uses while triggers are suppressed.
-CREATE OR REPLACE FUNCTION pgrekey.apply_reference_changes(changes json, uses_sharded_table boolean, assigned_columns jsonb)
+CREATE OR REPLACE FUNCTION pgrekey.apply_reference_changes(changes json, uses_sharded_table boolean, assigned_columns jsonb, options jsonb DEFAULT '{}')
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+    merged_count CONSTANT integer := options ->> 'merged_count';
+    merged_changes pg_catalog.json;
     is_suppressed boolean := false;
     step record;
     changed_count pg_catalog.int8;
@@ -240,7 +343,16 @@ BEGIN
             THEN needs_triggers ELSE pgrekey.has_changed_column(changed, guarded_columns, old_rows, new_rows) END) END IS TRUE
         INTO is_suppressed FROM pgrekey.describe_changed_relations(changes);
     END IF;
+    PERFORM pg_catalog.set_config('pgrekey.reference_compared_columns', coalesce(options ->> 'compared_columns', ''), true);
+    IF merged_count IS NOT NULL THEN
+        SELECT pg_catalog.json_agg(value ORDER BY ordinality) FILTER (WHERE ordinality <= merged_count),
+            pg_catalog.json_agg(value ORDER BY ordinality) FILTER (WHERE ordinality > merged_count), false
+        INTO merged_changes, changes, is_suppressed FROM pg_catalog.json_array_elements(changes) WITH ORDINALITY;
+    END IF;
     PERFORM pgrekey.begin_trigger_suppression(is_suppressed);
+    IF merged_count IS NOT NULL THEN
+        PERFORM pgrekey.merge_reference_changes(merged_changes, assigned_columns);
+    END IF;
     FOR step IN SELECT * FROM pgrekey.list_reference_statements(changes, assigned_columns) LOOP
         PERFORM pg_catalog.set_config('pgrekey.reference_row', step.new_text, true),
             pg_catalog.set_config('pgrekey.reference_operation', step.operation, true);

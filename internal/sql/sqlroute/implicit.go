@@ -31,6 +31,7 @@ type CodeEffects struct {
 	suppliedKeys      []suppliedKey
 	// laterTriggers has the BEFORE triggers that get NEW from this one.
 	laterTriggers []*CodeEffects
+	index         *codeIndex
 }
 
 // TableUse is one way in which code uses a table.
@@ -72,17 +73,22 @@ func AnalyzeImplicitCode(tables []catalog.Table, definitions *catalog.Definition
 	}
 	effects := make([]CodeEffects, len(definitions.ImplicitCode))
 	for position, code := range definitions.ImplicitCode {
-		scanner := codeScanner{codeIndex: index, effects: &effects[position], isQueued: map[string]bool{}}
-		scanner.effects.ImplicitCode = code
-		scanner.queue = append(scanner.queue, reachedSQL{sql: maskTimeWrappers(code.SQL)})
-		for next := 0; next < len(scanner.queue); next++ { //nolint:intrange // The loop appends to the queue.
-			scanner.scanSQL(scanner.queue[next])
-		}
-		scanner.effects.Text, scanner.effects.sources = strings.ToLower(scanner.text.String()), scanner.queue
+		effects[position] = *index.analyzeSQL(reachedSQL{sql: maskTimeWrappers(code.SQL)})
+		effects[position].ImplicitCode = code
 	}
 	linkBeforeTriggers(effects)
 	propagateSearchPaths(effects, tables, definitions.ForeignKeyActions)
 	return effects
+}
+
+// analyzeSQL returns the effects of first, without an ImplicitCode.
+func (i *codeIndex) analyzeSQL(first reachedSQL) *CodeEffects {
+	scanner := codeScanner{codeIndex: i, effects: &CodeEffects{index: i}, queue: []reachedSQL{first}, isQueued: map[string]bool{}}
+	for next := 0; next < len(scanner.queue); next++ { //nolint:intrange // The loop appends to the queue.
+		scanner.scanSQL(scanner.queue[next])
+	}
+	scanner.effects.Text, scanner.effects.sources = strings.ToLower(scanner.text.String()), scanner.queue
+	return scanner.effects
 }
 
 type reachedSQL struct {

@@ -22,7 +22,9 @@ func (p *Plan) analyzeReferenceWrite(a *analyzer, statement *pg.Node) *Error {
 		return newRefusal("Use separate statements, in one transaction.", "a write to a reference table cannot use a sharded table")
 	}
 	p.Kind, p.query.writesReferenceTable, p.ReferenceWrite = KindWrite, true, newReferenceWrite(a, statement)
-	p.query.suppliedKeys = slices.DeleteFunc(a.suppliedKeys, func(key suppliedKey) bool { return !key.isInsert })
+	p.query.suppliedKeys = slices.DeleteFunc(a.suppliedKeys, func(key suppliedKey) bool {
+		return !key.isInsert && key.isDeferred && !a.effects.HasShardedReferenceCode
+	})
 	return nil
 }
 

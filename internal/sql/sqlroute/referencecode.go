@@ -19,7 +19,7 @@ import (
 type ReferenceWrite struct {
 	// TimeEffects has the reads of the time by the code that can store it in a sharded row.
 	TimeEffects Effects
-	// AssignedColumns is the last parameter of fencesql.ApplyReferenceChanges.
+	// AssignedColumns is the third parameter of fencesql.ApplyReferenceChanges.
 	AssignedColumns string
 
 	schema *schema
@@ -28,6 +28,9 @@ type ReferenceWrite struct {
 	hasConflictClause       bool
 	// mergesDeletes is true if the copies delete all rows of the statement's target at once.
 	mergesDeletes bool
+	replayed      []replayedCode
+	// comparedColumns is replayOptions.ComparedColumns.
+	comparedColumns map[string][]string
 }
 
 // skippedRowPattern matches the Text of a BEFORE trigger that can skip its row.
@@ -35,7 +38,7 @@ var skippedRowPattern = regexp.MustCompile(`\breturn null\b|\bsuppress_redundant
 
 // newReferenceWrite analyzes statement, which a has accepted.
 func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
-	w, assignedColumns := &ReferenceWrite{schema: a.schema}, map[string][]string{}
+	w, assignedColumns := &ReferenceWrite{schema: a.schema, comparedColumns: map[string][]string{}}, map[string][]string{}
 	walkNodes(func(node *pg.Node) bool {
 		if table := a.findWrittenTable(node); table != nil {
 			conflict := node.GetInsertStmt().GetOnConflictClause()
@@ -58,6 +61,11 @@ func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
 				assignedColumns[event.rootName] = []string{}
 			}
 		}
+		var setList []string
+		if event.event == catalog.EventUpdate && w.isRunOnce(event) {
+			setList = assignedColumns[event.rootName]
+		}
+		w.addReplayedCode(event, setList)
 	}
 	if a.effects.usesSearchPath() {
 		w.TimeEffects.disableOverrides()

@@ -1,0 +1,128 @@
+package router_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/querypath/router"
+)
+
+func TestRun_ReferenceCopiesRepeatTheLeadersTriggerResults(t *testing.T) {
+	t.Parallel()
+	const (
+		refused     = "refused"
+		appendSum   = "UPDATE logs SET entry = entry || NEW.id || ':' || (SELECT sum(price) FROM %[1]s) || ' '"
+		appendValue = "UPDATE logs SET entry = entry || value"
+		addVersion  = "INSERT INTO versions VALUES (DEFAULT, '%[1]s')"
+		addOnce     = "BEGIN INSERT INTO versions VALUES (-1); UPDATE logs SET entry = 'x'; EXCEPTION WHEN unique_violation THEN NULL; END"
+		countOwn    = "SELECT count(*) INTO value FROM versions WHERE name = '%[1]s'"
+		updateOne   = "UPDATE %s SET price = 7 WHERE id = 1"
+	)
+	scenarios := []struct{ timing, body, sql, expected string }{
+		{"AFTER", appendSum, "UPDATE %s SET price = price * 10", "1:30 2:30 "},
+		{"AFTER", appendSum, "UPDATE %s SET id = id - 1, price = price + 1", "0:5 1:5 "},
+		{"AFTER", appendSum, "INSERT INTO %s VALUES (4, 4), (2, 20), (3, 3) ON CONFLICT (id) DO UPDATE SET price = excluded.price", "4:28 2:28 3:28 "},
+		{"AFTER", appendSum, "INSERT INTO %s VALUES (2, 0), (1, 0) ON CONFLICT (id) DO UPDATE SET price = 0", "2:0 1:0 "},
+		{"AFTER", addVersion + ";" + appendSum, "UPDATE %s SET price = 0", "1:0 2:0 "},
+		{"AFTER", "EXECUTE 'SELECT sum(price) FROM public.%[1]s' INTO value;" + appendValue, "UPDATE %s SET price = price * 10", "3030"},
+		{"BEFORE", appendSum, "UPDATE %s SET price = price * 10", "1:3 2:12 "},
+		{"AFTER", addVersion + " RETURNING id INTO value;" + appendValue, updateOne, refused},
+		{"AFTER", addVersion + " RETURNING id INTO value; UPDATE logs SET entry = NEW.price", updateOne, "7"},
+		{"AFTER", addVersion + "; IF NOT FOUND THEN RETURN NULL; END IF; UPDATE logs SET entry = 'x'", updateOne, refused},
+		{"AFTER", addVersion + "; IF NOT FOUND THEN value := 1; END IF; UPDATE logs SET entry = 'x'", updateOne, "x"},
+		{"AFTER", addVersion + "; GET DIAGNOSTICS value = ROW_COUNT;" + appendValue, updateOne, refused},
+		{"AFTER", addVersion + ";" + countOwn + ";" + appendValue, updateOne, refused},
+		{"AFTER", countOwn + ";" + addVersion + ";" + appendValue, updateOne, "0"},
+		{"AFTER", countOwn + ";" + addVersion + ";" + appendValue, "UPDATE %s SET price = 0", refused},
+		{"BEFORE", addVersion + ";" + countOwn + ";" + appendValue, updateOne, "1"},
+		{"BEFORE", countOwn + ";" + addVersion + ";" + appendValue, updateOne, refused},
+		{"AFTER", addVersion + "; value := currval('versions_id_seq');" + appendValue, updateOne, refused},
+		{"AFTER", addOnce, updateOne, "x"},
+		{"AFTER", addOnce, updateOne, refused},
+		{"AFTER", "value := gen_random_uuid();" + appendValue, updateOne, refused},
+		{"AFTER", "UPDATE logs SET entry = (SELECT gen_random_uuid())", updateOne, refused},
+		{"AFTER", "UPDATE logs SET entry = length(gen_random_uuid()::text)", updateOne, "36"},
+		{"AFTER", "FOR item IN SELECT * FROM logs LOOP value := length(gen_random_uuid()::text);" + appendValue + "; END LOOP", updateOne, "36"},
+		{"BEFORE", "NEW.token := gen_random_uuid(); UPDATE logs SET entry = NEW.token", updateOne, refused},
+		{"BEFORE", "NEW.token := gen_random_uuid(); UPDATE logs SET entry = NEW.price", updateOne, "7"},
+		{"BEFORE", "NEW.token := coalesce(NEW.token, gen_random_uuid()); UPDATE logs SET entry = length(NEW.token::text)",
+			"INSERT INTO %s VALUES (3, 3)", "36"},
+		{"BEFORE", "NEW.price := NEW.price * 2; UPDATE logs SET entry = NEW.price", updateOne, refused},
+	}
+	var schemaSQL strings.Builder
+	schemaSQL.WriteString(`CREATE TABLE logs (customer_id bigint, tenant_id bigint, entry text);
+		CREATE TABLE versions (id serial PRIMARY KEY, name text);`)
+	names := []string{"versions"}
+	for index, scenario := range scenarios {
+		names = append(names, fmt.Sprint("plans", index))
+		fmt.Fprintf(&schemaSQL, `CREATE TABLE %[1]s (id integer PRIMARY KEY, price integer, token uuid); INSERT INTO %[1]s VALUES (1, 1), (2, 2);
+			CREATE FUNCTION write_%[1]s() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE value text; item record;
+				BEGIN `+scenario.body+`; RETURN NEW; END $$;
+			CREATE TRIGGER write_log `+scenario.timing+` INSERT OR UPDATE ON %[1]s FOR EACH ROW EXECUTE FUNCTION write_%[1]s();`, names[index+1])
+	}
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, schemaSQL.String(), names...)
+	conn := c.openConnection()
+	for index, scenario := range scenarios {
+		executeSQL(t, conn, "DELETE FROM logs")
+		sql := fmt.Sprintf(scenario.sql, names[index+1])
+		if scenario.expected == refused {
+			requireCode(t, "0A000", tryExecute(t, conn, sql))
+			continue
+		}
+		executeSQL(t, conn, "INSERT INTO logs VALUES ($1, 1, ''), ($2, 1, '')", c.findCustomer(0), c.findCustomer(1))
+		require.NoError(t, tryExecute(t, conn, sql), scenario)
+		assert.Equal(t, []string{scenario.expected, scenario.expected}, queryColumn[string](t, conn, "SELECT entry FROM logs"), scenario)
+	}
+}
+
+func TestRun_ReferenceCopiesStoreRowsOfOneStatementTogether(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE TABLE logs (customer_id bigint, tenant_id bigint, entry text);
+		CREATE TABLE keyed (id integer, region text DEFAULT 'a', value integer UNIQUE, PRIMARY KEY (region, id));
+		CREATE TABLE keyless (id integer, value integer);
+		CREATE TABLE divided (id integer PRIMARY KEY, value integer) PARTITION BY HASH (id);
+		CREATE TABLE divided0 PARTITION OF divided FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+		CREATE TABLE divided1 PARTITION OF divided FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+		CREATE FUNCTION append_sum() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE logs SET entry = md5(concat(entry, OLD, NEW, current_setting('enable_seqscan'),
+				(SELECT sum(value) FROM keyed), (SELECT sum(value) FROM keyless), (SELECT sum(value) FROM divided)));
+			RETURN NULL; END $$;
+		CREATE TRIGGER append_sum AFTER INSERT OR UPDATE OR DELETE ON keyed FOR EACH ROW EXECUTE FUNCTION append_sum();
+		CREATE TRIGGER append_sum AFTER INSERT OR UPDATE OR DELETE ON keyless FOR EACH ROW EXECUTE FUNCTION append_sum();
+		CREATE TRIGGER append_sum AFTER INSERT OR UPDATE OR DELETE ON divided FOR EACH ROW EXECUTE FUNCTION append_sum()`,
+		"keyed", "keyless", "divided")
+	conn := c.openConnection()
+	executeSQL(t, conn, "INSERT INTO logs VALUES ($1, 1, ''), ($2, 1, '')", c.findCustomer(0), c.findCustomer(1))
+	for _, table := range []string{"keyed", "keyless", "divided"} {
+		for _, sql := range []string{
+			"INSERT INTO %s (id, value) SELECT -n, n FROM generate_series(1, 9) AS n",
+			"UPDATE %s SET value = value - 1",
+			"WITH deleted AS (DELETE FROM %s WHERE id < -6) UPDATE %[1]s SET value = value + 100 WHERE id > -3",
+			"DELETE FROM %s",
+		} {
+			executeSQL(t, conn, fmt.Sprintf(sql, table))
+			require.Len(t, queryColumn[string](t, conn, "SELECT DISTINCT entry FROM logs"), 1, sql, table)
+		}
+	}
+	executeSQL(t, conn, "INSERT INTO keyless SELECT n / 2, 0 FROM generate_series(0, 252) AS n")
+	requireCode(t, "0A000", tryExecute(t, conn, "UPDATE keyless SET value = 1 WHERE id = 0"))
+	executeSQL(t, conn, "INSERT INTO keyed SELECT generate_series(0, 252, 2)")
+	requireCode(t, "0A000", tryExecute(t, conn, "INSERT INTO keyed SELECT generate_series(0, 252) ON CONFLICT (region, id) DO UPDATE SET value = NULL"))
+}
+
+func TestRun_ReferenceTriggerKeepsGeneratedKeysUnique(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE TABLE plans (id integer PRIMARY KEY);
+		CREATE TABLE offers (id bigserial PRIMARY KEY, customer_id bigint, tenant_id bigint);
+		CREATE FUNCTION renumber_offers() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE offers SET id = abs(NEW.id - id); RETURN NULL; END';
+		CREATE TRIGGER renumber_offers AFTER INSERT ON plans FOR EACH ROW EXECUTE FUNCTION renumber_offers()`, "plans")
+	conn := c.openConnection()
+	executeSQL(t, conn, "INSERT INTO offers VALUES (1, $1, 1), (3, $2, 1)", c.findCustomer(0), c.findCustomer(1))
+	executeSQL(t, conn, "INSERT INTO plans VALUES (4)")
+	requireCode(t, "23505", tryExecute(t, conn, "INSERT INTO plans VALUES (2)"))
+	require.Equal(t, []int64{3, 1}, queryColumn[int64](t, conn, "SELECT id FROM offers ORDER BY customer_id = $1 DESC", c.findCustomer(0)))
+}

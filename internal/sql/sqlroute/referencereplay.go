@@ -1,0 +1,252 @@
+package sqlroute
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+// The leader fires its AFTER triggers after the statement's last row. A copy that fires them after each row shows them a partly
+// changed table. This file decides when the copies must store the statement's rows together, and what they cannot repeat at all.
+
+// replayedCode is a trigger or an action of a reference table that can reach a write of sharded rows.
+type replayedCode struct {
+	event tableEvent
+	// code is nil for an action.
+	code     *CodeEffects
+	function flowFunction
+	// unrepeatableCause completes the sentence "it ...", or is empty.
+	unrepeatableCause string
+	// writes has the root names of the tables that the code can write, also through other code.
+	writes []string
+	// shardedTriggers has those triggers of the written sharded tables that can store what they read from a reference table.
+	shardedTriggers []*CodeEffects
+}
+
+// replayedChange is one change that the leader has reported.
+type replayedChange struct {
+	table *catalog.Table
+	event tableEvent
+	// isNested is true if a trigger or an action has made it.
+	isNested bool
+}
+
+// replayOptions is the last parameter of fencesql.ApplyReferenceChanges.
+type replayOptions struct {
+	// MergedCount is the number of leading changes that a copy stores by one statement.
+	MergedCount int `json:"merged_count,omitempty"`
+	// ComparedColumns has, by schema.table, the fields of NEW that a BEFORE trigger uses for sharded rows.
+	ComparedColumns map[string][]string `json:"compared_columns,omitempty"`
+}
+
+// addReplayedCode fills w.replayed and w.comparedColumns for event. assignedColumns is nil unless its SET list is known.
+func (w *ReferenceWrite) addReplayedCode(event tableEvent, assignedColumns []string) {
+	if w.isSharded(event.rootName) || slices.ContainsFunc(w.replayed, func(other replayedCode) bool { return other.event == event }) {
+		return
+	}
+	for _, fired := range w.schema.effects.ofEvent[event] {
+		replayed := replayedCode{event: event, code: fired.code}
+		_, writes := w.schema.effects.collectFiredEffects(fired)
+		for _, write := range writes {
+			replayed.writes = appendDistinct(replayed.writes, write.rootName)
+			if w.isSharded(write.rootName) && slices.Contains(w.nestedEvents, write) {
+				replayed.addShardedTriggers(w.schema.effects.ofEvent[write])
+			}
+		}
+		if w.writesShardedRows(fired) && fired.code.Kind == "trigger" {
+			var called []flowFunction
+			replayed.function, called = w.schema.listFlowFunctions(fired.code)
+			replayed.unrepeatableCause = w.schema.explainUnrepeatableFlow(&replayed.function, called)
+			if fired.code.IsBeforeRow && event.event != catalog.EventDelete {
+				w.addComparedColumns(&replayed, assignedColumns)
+			}
+		}
+		if replayed.writes != nil || replayed.function.steps != nil {
+			w.replayed = append(w.replayed, replayed)
+		}
+	}
+}
+
+func (r *replayedCode) addShardedTriggers(codes []firedCode) {
+	for _, fired := range codes {
+		if code := fired.code; code != nil && code.Kind == "trigger" && fired.effects.ReadsReferenceTable && (code.IsBeforeRow || code.canWrite()) {
+			r.shardedTriggers = appendDistinct(r.shardedTriggers, code)
+		}
+	}
+}
+
+// addComparedColumns handles a BEFORE trigger. On a copy, its NEW starts with the leader's final values, and volatile ones are drawn again.
+func (w *ReferenceWrite) addComparedColumns(replayed *replayedCode, assignedColumns []string) {
+	assignsColumn := func(code *CodeEffects, name string) bool {
+		return code != nil && code.IsBeforeRow && slices.Contains(code.Events, replayed.event.event) &&
+			code.assignsNewRow(strings.ReplaceAll(code.Text, `"`, ""), []string{name})
+	}
+	tables := w.schema.listTables(func(table *catalog.Table) bool { return table.GetRootName() == replayed.event.rootName })
+	for _, column := range tables[0].ListStoredColumns() {
+		switch {
+		case !replayed.function.hasFlow(false, func(step *flowStep) bool { return step.readsNewColumn(column.Name) }):
+		case !slices.ContainsFunc(replayed.code.laterTriggers, func(later *CodeEffects) bool { return assignsColumn(later, column.Name) }):
+			for _, table := range tables {
+				name := table.Schema + "." + table.Name
+				w.comparedColumns[name] = appendDistinct(w.comparedColumns[name], column.Name)
+			}
+			for _, fired := range w.schema.effects.ofEvent[replayed.event] {
+				if assignsColumn(fired.code, column.Name) {
+					w.TimeEffects.addEffects(fired.effects, "")
+				}
+			}
+		case assignedColumns == nil || slices.Contains(assignedColumns, column.Name):
+			replayed.unrepeatableCause = "uses column " + column.Name + " for that, which a later trigger can change"
+		}
+	}
+}
+
+// PlanReplay returns the last parameter of fencesql.ApplyReferenceChanges for reports, or refuses the write.
+func (w *ReferenceWrite) PlanReplay(reports []string) (string, error) {
+	options := replayOptions{ComparedColumns: w.comparedColumns}
+	if slices.ContainsFunc(w.replayed, func(code replayedCode) bool { return code.function.steps != nil || code.shardedTriggers != nil }) {
+		changes, err := w.decodeChanges(reports)
+		if err != nil {
+			return "", err
+		}
+		refusal := w.checkReplay(changes, 0)
+		if refusal != nil {
+			options.MergedCount = w.countMergeableChanges(changes)
+			refusal = w.checkReplay(changes, options.MergedCount)
+		}
+		if refusal != nil {
+			return "", refusal
+		}
+	}
+	encoded, err := json.Marshal(options)
+	return string(encoded), err
+}
+
+func (w *ReferenceWrite) decodeChanges(reports []string) (changes []replayedChange, err error) {
+	for _, text := range reports {
+		var report struct {
+			Relation     string  `json:"relation"`
+			OldRow       *string `json:"old_row"`
+			NewRow       *string `json:"new_row"`
+			TriggerDepth int     `json:"trigger_depth"`
+		}
+		if err := json.Unmarshal([]byte(text), &report); err != nil {
+			return nil, fmt.Errorf("decode the change of a reference table: %w", err)
+		}
+		change := replayedChange{event: tableEvent{event: catalog.EventUpdate}, isNested: report.TriggerDepth > 0}
+		if report.OldRow == nil {
+			change.event.event = catalog.EventInsert
+		} else if report.NewRow == nil {
+			change.event.event = catalog.EventDelete
+		}
+		if names, _ := catalog.ParseQualifiedName(report.Relation); len(names) == 2 { // The copies reject any other name.
+			change.table = w.schema.relations[tableName{names[0], names[1]}].table
+		}
+		if change.table != nil {
+			change.event.rootName = change.table.GetRootName()
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
+// countMergeableChanges counts the leading changes of the statement itself. A WITH query can neither fire a rule nor move a row.
+func (w *ReferenceWrite) countMergeableChanges(changes []replayedChange) int {
+	isRule := func(fired firedCode) bool { return fired.code != nil && fired.code.Kind == "rule" }
+	for index, change := range changes {
+		if change.isNested || !slices.Contains(w.ownEvents, change.event) || slices.ContainsFunc(w.schema.effects.ofEvent[change.event], isRule) {
+			return index
+		}
+	}
+	return len(changes)
+}
+
+// listLaterTables returns the root names of the tables that a copy changes after the statement that stores changes[index].
+func listLaterTables(changes []replayedChange, index, mergedCount int) (rootNames []string) {
+	first, end := changes[index], max(index+1, mergedCount)
+	mergesDeletes := index >= mergedCount && first.event.event == catalog.EventDelete && !first.table.IsKeyless()
+	for mergesDeletes && end < len(changes) && changes[end].table == first.table && changes[end].event == first.event {
+		end++
+	}
+	for _, change := range changes[end:] {
+		rootNames = appendDistinct(rootNames, change.event.rootName)
+	}
+	return rootNames
+}
+
+// checkReplay refuses changes if code would write other sharded rows on a copy that stores the first mergedCount by one statement.
+func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) *Error {
+	const hint = "Write the sharded rows in the application."
+	for position := range w.replayed {
+		replayed := &w.replayed[position]
+		index := slices.IndexFunc(changes, func(change replayedChange) bool { return change.event == replayed.event })
+		if index < 0 {
+			continue
+		}
+		laterTables := listLaterTables(changes, index, mergedCount)
+		cause := replayed.unrepeatableCause
+		if cause == "" && w.readsOtherState(replayed, changes, laterTables) {
+			cause = "reads a reference table for that while the statement changes it"
+		} else if cause == "" && replayed.canHaveCaughtViolation(changes) {
+			cause = "can have caught a violation in its own write to a reference table"
+		}
+		if cause != "" {
+			return newRefusal(hint, "trigger %s of reference table %s writes a sharded table and %s, which the other shards cannot repeat",
+				replayed.code.Name, replayed.code.Table, cause)
+		}
+		for _, trigger := range replayed.shardedTriggers {
+			if !replayed.function.isBeforeRow && slices.ContainsFunc(trigger.Uses, func(use TableUse) bool {
+				return !use.IsWrite && slices.Contains(laterTables, use.Table.GetRootName())
+			}) {
+				return newRefusal(hint, "trigger %s of table %s reads a reference table while the statement changes it, "+
+					"which the other shards cannot repeat", trigger.Name, trigger.Table)
+			}
+		}
+	}
+	return nil
+}
+
+// canHaveCaughtViolation reports whether a write of listHandledWrites has fewer changes than the trigger has firings. No copy gets its error.
+func (r *replayedCode) canHaveCaughtViolation(changes []replayedChange) bool {
+	return slices.ContainsFunc(r.function.listHandledWrites(), func(rootName string) bool {
+		missingCount := 0
+		for _, change := range changes {
+			if change.event == r.event {
+				missingCount++
+			} else if change.isNested && change.event.rootName == rootName {
+				missingCount--
+			}
+		}
+		return missingCount > 0
+	})
+}
+
+// readsOtherState reports whether the sharded writes of replayed depend on a table that a copy has in another state than the leader.
+// A copy stores the writes of a BEFORE trigger before it fires that, and those of an AFTER trigger afterwards.
+func (w *ReferenceWrite) readsOtherState(replayed *replayedCode, changes []replayedChange, laterTables []string) bool {
+	isOnlyFiring := !slices.ContainsFunc(changes[1:], func(change replayedChange) bool { return !change.isNested || change.event == replayed.event })
+	var writtenTables []string
+	hasOtherState := func(rootName string) bool {
+		isWritten := slices.Contains(writtenTables, rootName)
+		if replayed.function.isBeforeRow {
+			return !isWritten && slices.Contains(replayed.writes, rootName) &&
+				slices.ContainsFunc(changes, func(change replayedChange) bool { return change.isNested && change.event.rootName == rootName })
+		}
+		return slices.Contains(laterTables, rootName) && (isWritten || !isOnlyFiring || !w.isOnlyWriter(replayed, rootName))
+	}
+	return replayed.function.hasFlow(false, func(step *flowStep) bool {
+		isSource := slices.ContainsFunc(step.readReferences, hasOtherState)
+		writtenTables = append(writtenTables, step.writtenReferences...)
+		return isSource
+	})
+}
+
+// isOnlyWriter reports whether no other code than replayed can write the table called rootName.
+func (w *ReferenceWrite) isOnlyWriter(replayed *replayedCode, rootName string) bool {
+	return !slices.ContainsFunc(w.replayed, func(other replayedCode) bool {
+		return (other.code != replayed.code || other.event != replayed.event) && slices.Contains(other.writes, rootName)
+	})
+}
