@@ -26,6 +26,10 @@ That leaves a read that overtakes the warning, and the other routers (`terminate
 | A flushed position beyond the last heartbeat | True after any write, so nearly every read would wait for a commit through the standbys |
 | The size of the server's log, which has the warning | Exact only without `logging_collector`, and every read would have to return it. Not built |
 
+**Attempt:** on the warning, the writer's router opened a connection, locked the two tables of the fence exclusively and committed through the standbys. Every router's reads then wait, and pay nothing otherwise.
+The first build blocked in the heartbeat of that connection. Without the heartbeat, the script still failed in 2 of 3 runs on a busy machine, and also with the writer's router suspended:
+the lock follows the commit's visibility, so a read can overtake it. It was dropped, because it also lets one signal stall a whole shard.
+
 **Cost:** one or two more steps in the round trip of a `COMMIT`, and one to three in that of a two-phase commit. An autocommit write whose code can change the setting takes a second round trip. Not measured.
 
 **Tests:** `trigger-disables-synchronous-commit`, `drain-reports-57P01-for-committed-write`, `commit-fails-after-set-transaction-read-only`, `statement-timeout-exposes-commit-prepared`,

@@ -10,10 +10,12 @@
 the client's statement runs undivided, in one snapshot. A read without locks starts over instead, at most 16 times before `40001`.
 Repeating the selection of a locking read was rejected by reasoning: under steady inserts, `ORDER BY created DESC` would never finish.
 
-**Not covered.** A row that enters the result after the list and leaves it again before the second list is missed, although the fetch between them can show its transaction's other changes.
+**A short-lived row.** A row that entered the result after the list and left it again before the second list was missed, although the fetch between them could show its transaction's other changes.
 `locking-join-misses-short-lived-row` reproduces that. Two fixes were rejected by reasoning, and not built. Comparing a further fetch with the first only needs a third transaction to fail.
 Taking the values from the second list is exact, but computes the select list for up to 16 surplus rows on each shard, with their errors and sequence values, in every such statement.
+Instead, a locking fetch and the second list now both return a digest of the columns and subqueries that the select list reads, for the fetched rows only. If those are equal, the fetch has the result of the list's snapshot.
+Otherwise it is repeated under its locks, and after 16 repetitions the statement runs undivided. Tables that only a function in the select list reads are not in the digest, and a read without locks has none.
 
-**Cost** (not measured). One more round trip for such statements. After a detected change, each shard locks up to `LIMIT` rows.
+**Cost** (not measured). One more round trip for such statements, and the digests. After a detected change, each shard locks up to `LIMIT` rows.
 
-**Test.** `test/reproductions/clients/locking-read-with-limit-sees-half-of-transaction.sh`.
+**Test.** `test/reproductions/clients/locking-read-with-limit-sees-half-of-transaction.sh`, `locking-join-misses-short-lived-row` and `TestRun_LockingJoinWithLimitKeepsItsSelectList`.

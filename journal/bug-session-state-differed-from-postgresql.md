@@ -14,8 +14,10 @@ Comparing the tables' contents in both snapshots was rejected, because it reads 
 Keeping both connections was rejected, because transactions that each wait for a second one exhaust a pool.
 
 **Not fixed:** a statement without tables, or on the catalogs, takes no lasting snapshot. The transaction's shard is unknown then, and PostgreSQL cannot restore a snapshot that no open transaction holds.
-So an exact fix holds a connection to every shard from that statement on, and detecting a later commit instead fails every transaction on a busy shard. Neither was built: the usual first statement
+So an exact fix holds a connection to every shard from that statement on, and detecting a later commit instead fails every transaction on a busy shard. The first was not built: the usual first statement
 is the `set_config` of a hint or a policy, and each of those transactions would need all shards (`repeatable-read-takes-no-snapshot-without-table`).
+The second was built and dropped. The statement recorded `pg_current_snapshot()` of every shard, and the first one on a table failed with `40001` if its snapshot differed.
+The script passed, but 3% of the read-only transactions on one key failed beside 200 updates/s on 4 shards, and 16% beside 1,000, without any pause in the client.
 
 **Cost:** such a transaction takes three more round trips, and fails after a write to any reference table, not only to one that it has read. Not measured.
 

@@ -1,7 +1,7 @@
 # Why the isolation level across shards is not one server's
 
 [Atomic visibility](atomic-visibility.md) leaves two histories that `READ COMMITTED` of the SQL standard allows and one PostgreSQL server never has.
-The constraint is that a statement on one shard uses one round trip to that shard, and waits for no transaction whose rows it does not lock. This is reasoning; nothing below was built.
+The constraint is that a statement on one shard uses one round trip to that shard, and waits for no transaction whose rows it does not lock. Only the validation below was built.
 
 ## A statement sees only the later of two transactions
 
@@ -17,6 +17,21 @@ time nor with a chosen transaction added. At 700 commits/s on each of 256 shards
 | Hold all commits while the snapshots are taken | Exact. Every write waits for the slowest shard of every fan-out, and for a paused router. |
 | Delay each acknowledgement by a bound on the snapshots' spread | Every write pays it, and safety depends on clocks. |
 | Run the statement until two results are equal | Doubles every fan-out, and a `count(*)` under inserts never ends. |
+
+### Attempt: validate the snapshots
+
+Each shard reported a hash of `pg_current_snapshot()` with its tags. After the last report, the router read that hash again on a second connection to each shard, and repeated the statement if one had changed.
+That is exact, writers pay nothing, and `fan-out-sees-deleted-row-and-its-replacement` passed. But the fan-out starves, as predicted, so the change was dropped.
+The table has the mean latency of a `sum` of 1,000 rows on 4 shards, beside single-row updates. Each cell is one run of 4 s on 4 cores of a shared machine, without `fsync`.
+
+| Commits/s in the cluster | Without | With validation |
+|---|---|---|
+| About 1 | 2.3 ms | 2.1 ms |
+| 200 | 1.5 ms | 3.6 ms |
+| 1,000 | 2.7 ms | 20 ms |
+| 4,000 | 3.4 ms | 215 ms |
+
+A limit on the repetitions would bring the wrong answer back under load, where it is most likely.
 
 ## A later statement misses a commit that an earlier one has seen
 

@@ -79,14 +79,9 @@
   failures:
     - script: limits/subquery-locks-reference-row-on-one-shard
       verdict: "expected SQLSTATE 55P03 for the second lock,"
-- title: "A locking join with `LIMIT`"
-  failures:
-    - script: limits/locking-join-misses-short-lived-row
-      verdict: "expected ids and job counts"
-      is_intermittent: true
 - title: "Tied reference rows in a view"
   failures:
-    - script: limits/granting-view-chooses-tied-reference-row-on-each-shard
+    - script: limits/granting-sharded-view-chooses-tied-reference-rows
       verdict: "expected count of chosen plans 1,"
 - title: "Late snapshots"
   failures:

@@ -48,6 +48,7 @@ limits/alter-type-using-operator-erases-values: ["can run SQL that the router ca
 limits/assert-failure-handler-loses-row: ["would leave a row on the wrong shard"]
 limits/directly-added-generated-key-is-not-checked: ["so a supplied value cannot be checked"]
 limits/directly-indexed-generated-key-is-not-checked: ["so a supplied value cannot be checked"]
+limits/granting-view-chooses-tied-reference-row-on-each-shard: ["selects different rows of a reference table"]
 limits/reference-row-trigger-generates-value-on-each-shard: ["uses a value of NEW for that"]
 limits/reference-trigger-loses-returned-id-on-copies: ["uses the result of its own write to a reference table"]
 limits/stored-invalid-value-stops-copy: ["is not valid input for its type"]

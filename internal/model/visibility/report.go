@@ -18,6 +18,8 @@ type Report struct {
 	RelocationDigest int64
 	// PreparedCount is set only by a probe. RecentCount omits the transactions that are old enough to be in doubt.
 	PreparedCount, RecentCount int64
+	// ViewDigest is set only by ViewReportFormat.
+	ViewDigest int64
 }
 
 // ParseReport returns nil unless text is a report.
@@ -27,7 +29,9 @@ func ParseReport(text string) *Report {
 		&report.SharedTags, &report.Digest, &report.OutsideEpoch, &report.RelocationDigest, &report.PreparedCount, &report.RecentCount,
 	}
 	fields := strings.Fields(text)
-	if len(fields) != 4 && len(fields) != len(destinations) {
+	if len(fields) == 5 {
+		destinations[4] = &report.ViewDigest
+	} else if len(fields) != 4 && len(fields) != len(destinations) {
 		return nil
 	}
 	for index, field := range fields {

@@ -73,6 +73,18 @@ BEGIN
     RETURN true;
 END $$;
 
+-- Is report_commits with Report.ViewDigest.
+CREATE OR REPLACE FUNCTION pgrekey.report_view_digest(view_digest bigint) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+DECLARE
+    shards text := pg_catalog.current_setting('pgrekey.statement_shards', true);
+BEGIN
+    IF shards <> '' THEN
+        RAISE INFO '% %', pgrekey.format_commit_report(shards::int4multirange, pg_catalog.current_setting('pgrekey.router_epoch')::bigint),
+            view_digest USING ERRCODE = 'PR031';
+    END IF;
+    RETURN true;
+END $$;
+
 -- Follows a write that commits before the router can read a report.
 CREATE OR REPLACE FUNCTION pgrekey.assert_commit_digest(expected_digest bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -46,6 +46,8 @@ const (
 		pg_catalog.set_config('pgrekey.router_epoch', $2, true), pgrekey.assert_commits_finished($3, $1::pg_catalog.int4multirange)`
 	// ReportCondition belongs in the statement's WHERE clause. It sends the requested report before the first row.
 	ReportCondition = "(SELECT pgrekey.report_commits())"
+	// ViewReportFormat is ReportCondition with an expression of type text, whose hash is Report.ViewDigest.
+	ViewReportFormat = "(SELECT pgrekey.report_view_digest(pg_catalog.hashtextextended(%s, 0)))"
 	// AssertDigestSQL raises unless Report.Digest equals its parameter.
 	AssertDigestSQL = "SELECT pgrekey.assert_commit_digest($1)"
 	// HoldSQL starts or renews a hold, and sends a report. Its parameter is the result of FormatShardSet.

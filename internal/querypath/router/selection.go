@@ -45,6 +45,8 @@ type rowSelector struct {
 	// reply is that of the latest fetch, and fetched has the identity of each of its rows.
 	reply   []pgwire.Message
 	fetched []string
+	// digests has those of the latest fetch, by identity.
+	digests map[string]string
 }
 
 // classifyMergeError returns what replaces err, if a shard may have failed on a value that the client's statement does not compute.
@@ -109,24 +111,54 @@ func (r *rowSelector) selectRows() error {
 
 // findMissingRow reports whether a row that was no candidate now belongs to the result. The snapshot of the fetch can then
 // have had that row, and the other changes of its transaction. PostgreSQL shows such changes only in the rows that it locks.
+// It repeats a fetch whose values differ from those in the list's snapshot, because the row can have left the result again.
 func (r *rowSelector) findMissingRow() (isMissing bool, err error) {
-	if !r.ReadsUnlockedRows || len(r.fetched) == 0 || !r.IsOrdered && len(r.fetched) >= r.RowCount {
-		return false, nil
+	for range maxSelectionAttemptCount {
+		if !r.ReadsUnlockedRows || len(r.fetched) == 0 || !r.IsOrdered && len(r.fetched) >= r.RowCount {
+			return false, nil
+		}
+		identities, digests, err := r.readFinalList(max(r.listedCount, len(r.fetchCounts)+1))
+		if isMissing := r.hasUntriedRow(identities); isMissing || err != nil {
+			return isMissing, err
+		}
+		if !slices.ContainsFunc(r.fetched, func(identity string) bool { return digests[identity] != r.digests[identity] }) {
+			return false, nil
+		}
+		fetchedCount := len(r.fetched)
+		if err := r.fetchRows(nil); err != nil || len(r.fetched) < fetchedCount {
+			return true, err
+		}
 	}
-	identities, err := r.readCandidates(max(r.listedCount, len(r.fetchCounts)+1))
+	return true, nil
+}
+
+func (r *rowSelector) readFinalList(rowCount int) (identities []string, digests map[string]string, err error) {
+	if !r.HasDigests {
+		identities, err = r.readCandidates(rowCount)
+		return identities, nil, err
+	}
+	sql, values, err := r.FormatFinalList(rowCount, r.fetched)
+	if err == nil {
+		_, identities, err = r.runStep(&execution{}, sql, values, nil)
+	}
+	return identities, r.CutDigests(identities), err
+}
+
+// hasUntriedRow reports whether identities, a list, has a row of the result that no fetch has tried.
+func (r *rowSelector) hasUntriedRow(identities []string) bool {
 	isFetched, fetchedCount := r.indexFetchedRows(), 0
 	for _, identity := range identities {
 		if fetchedCount >= r.RowCount {
 			break
 		}
 		if r.fetchCounts[identity] == 0 {
-			return true, err
+			return true
 		}
 		if isFetched[identity] {
 			fetchedCount++
 		}
 	}
-	return false, err
+	return false
 }
 
 // runUndivided runs the client's statement, which has one snapshot, although each shard then locks up to LIMIT rows.
@@ -222,7 +254,7 @@ func (r *rowSelector) fetchRows(added []string) error {
 	if r.reply, r.fetched, err = r.runStep(r.execution.deriveStep(stepOptions{}), sql, values, resultFormats); err != nil {
 		return err
 	}
-	if len(r.fetched) == 0 {
+	if r.digests = r.CutDigests(r.fetched); len(r.fetched) == 0 {
 		// The transaction needs no shard on which it only skipped rows.
 		tx.UnpinParticipants(pinnedShards{}, max(pinnedCount, tx.countRetainedParticipants()))
 	}

@@ -25,6 +25,8 @@ const (
 var (
 	errPartialCommit = &transientError{cause: errors.New("a transaction has committed on only some of the statement's shards")}
 	errNewerMap      = &transientError{cause: errors.New("a shard of the statement has a transaction that a newer map has routed")}
+	errTiedViewRows  = pgwire.NewError(codeNotSupported, "the LIMIT of a view selects different rows of a reference table on different shards").
+				AddHint("Give the view an ORDER BY that ends with a unique key.")
 )
 
 // visibilityCheck makes one attempt of a statement see all or none of each cross-shard transaction. Package visibility has the protocol.
@@ -81,6 +83,9 @@ func (c *visibilityCheck) checkSnapshots() error {
 	if c.hasNewRelocation() || !c.isConsistent() {
 		return errPartialCommit
 	}
+	if c.hasDifferentViewRows() {
+		return errTiedViewRows
+	}
 	if e.lookups.results != nil && c.shards.router.commitDigests.observeReports(e.participants, e.lookups.startTime) {
 		return c.lookups.repeatLookups(e)
 	}
@@ -98,6 +103,17 @@ func (c *visibilityCheck) isConsistent() bool {
 		reports[index] = cmp.Or(p.commitReport, c.hold.getReport(p.shard))
 	}
 	return !slices.Contains(reports, nil) && c.shards.router.lostCommits.explainsResidue(visibility.ComputeResidue(reports))
+}
+
+// hasDifferentViewRows requires isConsistent, under which every shard has the same reference rows.
+func (c *visibilityCheck) hasDifferentViewRows() bool {
+	var first *visibility.Report
+	for _, p := range c.execution.participants {
+		if first = cmp.Or(first, p.commitReport); p.commitReport != nil && p.commitReport.ViewDigest != first.ViewDigest {
+			return true
+		}
+	}
+	return false
 }
 
 // discardReplies ends the statement on every shard.

@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
 )
 
 // One server evaluates an uncorrelated subquery once. Each shard of a fan-out evaluates it on its own copies of the reference
@@ -68,6 +70,34 @@ func (l referenceLevel) dependsOnOrder() bool {
 func (a *analyzer) hasOrderDependentView() bool {
 	return a.canExpandViews() &&
 		slices.ContainsFunc(a.referenceLevels, func(level referenceLevel) bool { return level.isInView && level.dependsOnOrder() })
+}
+
+// formatReportCondition returns visibility.ReportCondition. A view that keeps its name gets no sort keys. So if it has a LIMIT and
+// no sharded table, the condition also reports its rows, which the router compares, unless omitsViews is true.
+func (a *analyzer) formatReportCondition(omitsViews bool) string {
+	var digests []string
+	for _, view := range a.expandedViews {
+		query := view.item.GetRangeSubselect().GetSubquery().GetSelectStmt()
+		if omitsViews || view.isNested || len(view.relations) > 0 || query.GetLimitCount() == nil || a.isVolatile(view.item) ||
+			!slices.ContainsFunc(a.referenceLevels, func(level referenceLevel) bool { return level.statement == query }) {
+			continue
+		}
+		var names []string
+		for _, column := range view.columns {
+			if len(column.readers) > 0 { // Any other can need a further privilege.
+				names = append(names, "pgrekey_view."+sqltext.QuoteIdentifier(column.name))
+			}
+		}
+		if names != nil {
+			digests = append(digests, fmt.Sprintf(
+				`(SELECT pg_catalog.sum(pg_catalog.hashtextextended(ROW(%s)::pg_catalog.text COLLATE pg_catalog."C", 0)) FROM %s AS pgrekey_view)`,
+				strings.Join(names, ", "), sqltext.Identifier{view.output.view.Schema, view.output.view.Name}.Sanitize()))
+		}
+	}
+	if digests == nil {
+		return visibility.ReportCondition
+	}
+	return fmt.Sprintf(visibility.ViewReportFormat, "ARRAY["+strings.Join(digests, ", ")+"]::pg_catalog.text")
 }
 
 // orderReferenceRows sorts every referenceLevel if one depends on the order, because a level also has the order of its only FROM item.

@@ -11,7 +11,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
-	"github.com/pgrekey/pgrekey/internal/model/visibility"
 )
 
 // variant says what is added to a statement. The zero value adds nothing.
@@ -137,7 +136,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		a.addSnapshotCondition(statement, p.Kind, fencesql.FormatReadAssertion(firstFenceParameter))
 	}
 	if selected.reportsCommits {
-		a.addSnapshotCondition(statement, p.Kind, visibility.ReportCondition)
+		a.addSnapshotCondition(statement, p.Kind, a.formatReportCondition(expandsViews || p.query.hasReferenceFragment))
 	}
 	if selected.omitsReferenceRows {
 		a.omitReferenceRows()

@@ -127,12 +127,16 @@ type selectionStep struct {
 	identitySQL string
 	// conditionSQL is empty for the list of candidates.
 	conditionSQL string
+	// hasDigest appends a digest to the identity; see selectiondigest.go.
+	hasDigest bool
 }
 
 // rewriteForSelection makes the identity the last column of statement, and $firstParameter its LIMIT.
 // merge has resolved the names of statement. step.conditionSQL numbers the parameters after that one from $1.
 func (a *analyzer) rewriteForSelection(statement *pg.Node, top *scope, merge *mergePlanner, step selectionStep, firstParameter int) {
 	selection := statement.GetSelectStmt()
+	identity := pg.MakeResTargetNodeWithNameAndVal("pgrekey_row",
+		a.parseExpression(a.formatIdentityColumn(selection, top, step, firstParameter)), 0)
 	if step.conditionSQL != "" {
 		addConjunct(&selection.WhereClause, a.parseExpression(insertLiterals(step.conditionSQL, nil, firstParameter+1)))
 	} else {
@@ -144,10 +148,9 @@ func (a *analyzer) rewriteForSelection(statement *pg.Node, top *scope, merge *me
 		}
 		isConstant := func(item *pg.Node) bool { return item.GetSortBy().Node.GetAConst() != nil }
 		selection.TargetList, selection.SortClause = nil, slices.DeleteFunc(selection.SortClause, isConstant)
-		walkNodes(removeLockingClause, statement)
-		walkNodes(removeViewPrivilegeCheck, statement)
+		walkNodes(removeLockingClause, statement, identity)
+		walkNodes(removeViewPrivilegeCheck, statement, identity)
 	}
-	identity := pg.MakeResTargetNodeWithNameAndVal("pgrekey_row", a.parseExpression(step.identitySQL), 0)
 	selection.TargetList = append(selection.TargetList, identity)
 	selection.LimitCount = a.parseExpression("$" + strconv.Itoa(firstParameter))
 	selection.LimitOffset, selection.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_COUNT
@@ -162,6 +165,8 @@ type RowSelection struct {
 	SkipsLocked, IsOrdered bool
 	// ReadsUnlockedRows is true if a fetch can return values of rows that it does not lock, which must fit its set of rows.
 	ReadsUnlockedRows bool
+	// HasDigests is true if such a fetch also locks rows.
+	HasDigests bool
 
 	plan       *Plan
 	valueCount int
@@ -199,17 +204,19 @@ func (p *Plan) NewRowSelection(shardMap *shardmap.Map, route *Route, valueCount 
 	}
 	indexed := slices.Concat(keyColumns, otherColumns)
 	remaining := slices.DeleteFunc(slices.Clone(identity.expressions), func(sql string) bool { return slices.Contains(indexed, sql) })
+	readsOtherRows := identity.hasSeveralTables || p.ReadsReferenceCopy()
 	return &RowSelection{
 		Offset: offset, RowCount: offset + int(route.limit), SkipsLocked: p.query.skipsLocked,
-		ReadsUnlockedRows: p.Kind != KindLockingRead || identity.hasSeveralTables || p.ReadsReferenceCopy(), IsOrdered: identity.isOrdered,
-		plan: p, valueCount: valueCount, indexedColumns: indexed, keyColumnCount: len(keyColumns), omitsKeyColumn: omitsKeyColumn,
+		ReadsUnlockedRows: p.Kind != KindLockingRead || readsOtherRows, HasDigests: p.Kind == KindLockingRead && readsOtherRows,
+		IsOrdered: identity.isOrdered, plan: p, valueCount: valueCount, indexedColumns: indexed,
+		keyColumnCount: len(keyColumns), omitsKeyColumn: omitsKeyColumn,
 		identitySQL: "pg_catalog.to_json(ROW(" + strings.Join(slices.Concat(indexed, remaining), ", ") + "))::pg_catalog.text",
 	}, nil
 }
 
 // FormatCandidates returns the statement that lists the first rowCount identities.
 func (s *RowSelection) FormatCandidates(rowCount int) (sql string, values []string, err error) {
-	sql, err = s.formatStep("")
+	sql, err = s.formatStep("", false)
 	return sql, []string{strconv.Itoa(rowCount)}, err
 }
 
@@ -232,7 +239,7 @@ func (s *RowSelection) FormatFetch(identities []string) (sql string, values []st
 			values = append(values, formatTextArray(slices.Compact(elements)))
 		}
 	}
-	sql, err = s.formatStep(strings.Join(conditions, " AND "))
+	sql, err = s.formatStep(strings.Join(conditions, " AND "), s.HasDigests)
 	return sql, values, err
 }
 
@@ -242,8 +249,8 @@ func (s *RowSelection) HasEqualKeys(first, second string) bool {
 		fmt.Sprintf("%#v", splitIdentity(first, s.keyColumnCount)) == fmt.Sprintf("%#v", splitIdentity(second, s.keyColumnCount))
 }
 
-func (s *RowSelection) formatStep(conditionSQL string) (string, error) {
-	sql, err := s.plan.getText(nil, variant{selection: selectionStep{s.identitySQL, conditionSQL}}, s.valueCount)
+func (s *RowSelection) formatStep(conditionSQL string, hasDigest bool) (string, error) {
+	sql, err := s.plan.getText(nil, variant{selection: selectionStep{s.identitySQL, conditionSQL, hasDigest}}, s.valueCount)
 	if err != nil {
 		return "", err
 	}
