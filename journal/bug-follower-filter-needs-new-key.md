@@ -7,7 +7,11 @@ Found by an independent tester (a model).
 **Cause.** The filter is a condition in the client's statement, so it has the client's privileges.
 
 **Attempt.** A `SECURITY DEFINER` function could compute the range, if the statement could pass it the row. On PostgreSQL 18, such a role gets `42501` for `ctid` and for the whole row too, and the primary key can be unreadable.
-`GRANT SELECT (ctid)` works, but changes the application's ACLs: `pg_dump` shows it, and the comparison of the schemas, migrations and `detach` would all have to account for it. The filter was not built on it.
+`GRANT SELECT (ctid)` works, but changes the application's ACLs: `pg_dump` shows it, and the comparison of the schemas, migrations and `detach` would all have to account for it.
+
+**Second attempt.** That filter was built: the fence granted `ctid` to each role with a column grant, and a `SECURITY DEFINER` function looked up the row's range. The script passed.
+But the grant was still on the new shards after `retire`, and nothing distinguishes it from one of the application. By its definition, the function also tells any caller the range of any row, which is a hash of the hidden key.
+It had no form for locking reads or partitioned tables. It was dropped, because it replaces an error with a privilege.
 
 | Rejected | Why |
 |---|---|

@@ -18,6 +18,9 @@ For committed writes, DDL now does that: after a violation on a shard with follo
 
 **Not fixed:** a row-level security policy, and the condition of a role that may not read the key, still see follower rows.
 
+**Failed attempt for policies.** With the early filter declared `LEAKPROOF` and used for every table with row-level security, `policy-fails-on-lagging-follower-row` passed. But a role could then call the function on a column of hidden rows,
+and its errors showed their values (`invalid input syntax for type bigint: "hidden-value"`) and their ranges. A safe version needs checks of the argument types and of the bitmap's length, a fixed `search_path`, and a superuser. That was not built.
+
 **Cost.** Between cuts, such a statement calls a PL/pgSQL function for every scanned row instead of every matching one. Not measured.
 
 **Tests:** `deleted-follower-row-raises-error`, `unique-index-fails-on-follower-rows`, `TestRun_ConditionRaisesNoErrorForAFollowerRow`.
