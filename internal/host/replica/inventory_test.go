@@ -14,7 +14,8 @@ import (
 
 func buildState(storeID, originStoreID string, shards ...string) *shardmap.State {
 	state := &shardmap.State{
-		Map: &shardmap.Map{LastLayoutID: 1}, Settings: &shardmap.Settings{StoreID: storeID}, Groups: map[string]*shardmap.Group{},
+		Map:      &shardmap.Map{LastLayoutID: 1, Current: &shardmap.Layout{Shards: shards}},
+		Settings: &shardmap.Settings{StoreID: storeID}, Groups: map[string]*shardmap.Group{},
 	}
 	for _, shard := range shards {
 		state.Groups[shard] = &shardmap.Group{Name: shard, OriginStoreID: originStoreID, Replicas: []shardmap.Replica{{Host: "host"}}}
