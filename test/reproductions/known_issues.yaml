@@ -134,6 +134,11 @@
     - script: failover/power-loss-before-former-primary-caught-up
       verdict: "expected a write within 3000 ms"
       is_intermittent: true
+- title: "A cut during an outage"
+  failures:
+    - script: waits/cut-holds-reads-without-controller-majority
+      verdict: "expected an answer within 5 s,"
+      is_intermittent: true
 - title: "Sessions that end early"
   failures:
     - script: clients/password-change-breaks-open-sessions
