@@ -75,6 +75,9 @@ func (x *executor) routeExecution(e *execution) error {
 	if err := x.lookups.routeWithLookups(e, plan, &request); err != nil {
 		return err
 	}
+	if len(e.route.Targets) > 1 {
+		st.declareUserTypes()
+	}
 	st.tenant, e.routedPlan = e.route.Tenant, plan
 	return x.finishRouting(e)
 }

@@ -42,7 +42,7 @@ func (t *oidTranslator) translateStatement(st *statement, shardStatement pool.St
 	if st.plan.UsesCatalog {
 		shardStatement.SQL = t.ToShard.TranslateText(shardStatement.SQL)
 	}
-	if slices.ContainsFunc(st.parameterTypes, oidmap.CanContainOIDs) {
+	if slices.ContainsFunc(st.getDeclaredTypes(), oidmap.CanContainOIDs) {
 		types := []byte(shardStatement.ParameterTypes)
 		t.ToShard.TranslateOIDList(types)
 		shardStatement.ParameterTypes = string(types)

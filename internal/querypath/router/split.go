@@ -16,7 +16,7 @@ func (p *portal) selectPart(target *sqlroute.Target) (*statement, *pgwire.Argume
 	whole := p.statement
 	part := &statement{
 		plan: whole.plan, parameterCount: len(target.ParameterIndexes), isSingleUse: whole.isSingleUse ||
-			len(target.SQL) > maxCachedPartBytes,
+			len(target.SQL) > maxCachedPartBytes, declaresUserTypes: whole.declaresUserTypes,
 	}
 	arguments := &pgwire.Arguments{ResultFormats: p.arguments.ResultFormats}
 	for _, index := range target.ParameterIndexes {

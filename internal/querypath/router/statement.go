@@ -39,7 +39,9 @@ type statement struct {
 	parameterTypes []uint32
 	// valueTypes is parameterTypes with the user-defined types that a shard has inferred.
 	valueTypes []uint32
-	// shardParameterTypes is the wire form of parameterTypes and fenceParameterTypes.
+	// hasRepeatedParameter is the result of repeatsUntypedParameter, and declaresUserTypes is true after declareUserTypes.
+	hasRepeatedParameter, declaresUserTypes bool
+	// shardParameterTypes is the wire form of getDeclaredTypes and fenceParameterTypes.
 	shardParameterTypes string
 	// isSingleUse keeps the statement out of the connections' caches.
 	isSingleUse bool
@@ -111,7 +113,7 @@ func hasRelativeTime(sql string) bool {
 }
 
 func (st *statement) encodeShardParameterTypes() {
-	st.shardParameterTypes = string(encodeOIDs(encodeOIDs(make([]byte, 0, 64), st.parameterTypes), fenceParameterTypes[:]))
+	st.shardParameterTypes = string(encodeOIDs(encodeOIDs(make([]byte, 0, 64), st.getDeclaredTypes()), fenceParameterTypes[:]))
 }
 
 // encodeOIDs appends the wire form of oids to encoded.
@@ -122,7 +124,7 @@ func encodeOIDs(encoded []byte, oids []uint32) []byte {
 	return encoded
 }
 
-// getClientParameterTypes returns the wire form of parameterTypes alone.
+// getClientParameterTypes returns the wire form of getDeclaredTypes alone.
 func (st *statement) getClientParameterTypes() string {
 	return st.shardParameterTypes[:4*st.parameterCount]
 }
@@ -225,7 +227,7 @@ func (sp *statementPreparer) correctPosition(failed *statement, serverError *pgw
 	if sp.transaction.Pinned == nil {
 		original := statement{
 			plan: failed.plan, parameterCount: failed.parameterCount, parameterTypes: failed.parameterTypes,
-			shardParameterTypes: failed.shardParameterTypes,
+			valueTypes: failed.valueTypes, declaresUserTypes: failed.declaresUserTypes, shardParameterTypes: failed.shardParameterTypes,
 		}
 		if err := sp.readDescription(&original, sp.shards.selectAnyShard(sp.view.GetState().Map)); pgwire.GetCode(err) == serverError.Code {
 			return err
