@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -26,9 +27,11 @@ const (
 	advisorySettingsSQL = "SET statement_timeout = 0; SET idle_session_timeout = 0; SET " + idleInTransactionSetting + " = 0;" +
 		disableTransactionTimeoutSQL
 	// advisoryStateSQL returns whether the connection holds a lock, whether that has one of pgrekey's classes, and mirrorKeysSQL.
+	// advisoryGrantSQL also returns closedLayoutSQL.
 	advisoryStateSQL = `SELECT pg_catalog.count(*) > 0,
 		coalesce(pg_catalog.bool_or(objsubid = 2 AND classid BETWEEN 1380339267 AND 1380339299), false), ` + mirrorKeysSQL + `
 		FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()`
+	advisoryGrantSQL = "SELECT *, " + closedLayoutSQL + " FROM (" + advisoryStateSQL + ") AS state"
 )
 
 // errAdvisoryLocksLost is not a *pgwire.Error, so it ends the session, as the loss of a server would.
@@ -57,7 +60,17 @@ type advisoryLocks struct {
 
 // executeAdvisoryCall runs a statement with Plan.AdvisoryScope.
 func (a *advisoryLocks) executeAdvisoryCall(e *execution) error {
-	if a.lockHolder == nil {
+	for {
+		if err := a.callOnLockShard(e); !errors.Is(err, errLockShardChanged) {
+			return err
+		}
+	}
+}
+
+// callOnLockShard returns errLockShardChanged if the session held no lock, and the call must be repeated under a newer map.
+func (a *advisoryLocks) callOnLockShard(e *execution) error {
+	hadLocks := a.lockHolder != nil
+	if !hadLocks {
 		err := a.shards.runWithRetry(func(shardMap *shardmap.Map) error {
 			connection, err := a.shards.acquireConnection(pool.Request{
 				Shard: getLockShard(shardMap), SettingsSQL: a.transaction.Effective.SettingsSQL + advisorySettingsSQL, IsDedicated: true,
@@ -76,14 +89,20 @@ func (a *advisoryLocks) executeAdvisoryCall(e *execution) error {
 		}
 	}
 	outputStart := len(a.client.output)
+	e.isBuffered = true
 	err := a.attemptAdvisoryCall(e)
 	for ; pgwire.GetCode(err) == codeLockNotAvailable && !a.transaction.Effective.HasLockTimeout; err = a.attemptAdvisoryCall(e) {
 		a.client.output = a.client.output[:outputStart]
+		if a.lockHolder.shard != getLockShard(a.view.GetState().Map) {
+			return a.abandonLockShard(a.view.GetState().Map, hadLocks, errLockShardRetired)
+		}
 	}
-	if stateErr := a.releaseUnusedLockHolder(e.portal.statement.plan.AdvisoryScope); stateErr != nil {
-		a.client.output = a.client.output[:outputStart]
+	reply := slices.Clone(a.client.output[outputStart:]) // It must not precede an error that ends the session.
+	a.client.output = a.client.output[:outputStart]
+	if stateErr := a.releaseUnusedLockHolder(e.portal.statement.plan.AdvisoryScope, hadLocks); stateErr != nil {
 		return stateErr
 	}
+	a.client.output = append(a.client.output, reply...)
 	return refuseRetry(err)
 }
 
@@ -153,8 +172,12 @@ func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 }
 
 // releaseUnusedLockHolder returns the connection of the advisory locks to the pool if it holds none after a call of scope.
-func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope) error {
-	values, err := a.lockHolder.connection.Query(advisoryStateSQL)
+func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope, hadLocks bool) error {
+	sql := advisoryGrantSQL
+	if a.lockHolder.connection.GetStatus() != pool.StatusIdle { // The transaction can be long, and must not keep the fence's table locked.
+		sql = createSavepointSQL + ";" + sql + ";" + undoSavepointSQL + ";" + releaseSavepointSQL
+	}
+	values, err := a.lockHolder.connection.Query(sql)
 	switch {
 	case err != nil:
 		return a.endSessionWithoutLocks(fmt.Errorf("%w: %s", errAdvisoryLocksLost, err.Error()))
@@ -162,6 +185,11 @@ func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope) er
 		return a.endSessionWithoutLocks(errors.New("advisory lock classes 1380339267 to 1380339299 are reserved for pgrekey"))
 	case values[0] == "f":
 		a.releaseHolder()
+	default:
+		shardMap := a.view.GetState().Map
+		if err := a.confirmLockShard(shardMap, values[3]); err != nil {
+			return a.abandonLockShard(shardMap, hadLocks, err)
+		}
 	}
 	a.recordHeldLocks(values[2], scope == sqlroute.ScopeTransaction)
 	return nil
@@ -218,6 +246,14 @@ func (a *advisoryLocks) releaseLocks(sql string) {
 	if a.recordHeldLocks(values[2], false); values[0] == "f" {
 		a.releaseHolder()
 	}
+}
+
+// unlockAllLocks is dropAdvisoryLocks outside a transaction, but returns only after the shard has released the locks.
+func (a *advisoryLocks) unlockAllLocks() {
+	if a.lockHolder != nil {
+		a.releaseLocks("SELECT pg_catalog.pg_advisory_unlock_all()")
+	}
+	a.dropAdvisoryLocks()
 }
 
 // dropAdvisoryLocks releases every lock by closing its connection.

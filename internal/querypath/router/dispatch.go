@@ -121,7 +121,7 @@ func (d *dispatcher) discardSessionState() error {
 	if err := d.control.commitTransaction(); err != nil {
 		return err
 	}
-	d.advisoryLocks.dropAdvisoryLocks()
+	d.advisoryLocks.unlockAllLocks()
 	d.cursors.closeFromDepth(committedDepth)
 	return d.deallocateStatement("")
 }
