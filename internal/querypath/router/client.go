@@ -20,6 +20,9 @@ type clientConn struct {
 	reader *pgwire.Reader
 	output []byte
 	memory sessionMemory
+	// discardsRows is true during movePortal, which reports discardedRowCount.
+	discardsRows      bool
+	discardedRowCount int
 	// copyReadDone, unless nil, is closed when the goroutine of the last COPY FROM has stopped using reader.
 	copyReadDone <-chan struct{}
 }
@@ -43,6 +46,9 @@ func (c *clientConn) sendWarning(code, message string) {
 func (c *clientConn) flushOutput() error {
 	if len(c.output) == 0 {
 		return nil
+	}
+	if c.discardsRows {
+		c.discardRows()
 	}
 	_, err := c.conn.Write(c.output)
 	if c.output = c.output[:0]; cap(c.output) > 2*flushThresholdBytes {

@@ -77,7 +77,7 @@ func (d *dispatcher) executeInRouter(e *execution) (tag string, err error) {
 	case sqlroute.KindDeclareCursor:
 		err = cursorRunner{d.executor, d.cursors}.declareCursor(e)
 	case sqlroute.KindCloseCursor:
-		err = d.cursors.closeCursor(plan.Name)
+		err = d.closeCursorOrPortal(plan.Name, e.portal)
 	case sqlroute.KindBegin:
 		err = d.control.beginTransaction(st)
 	case sqlroute.KindSetTransaction:

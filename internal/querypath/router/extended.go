@@ -176,7 +176,8 @@ func (s *session) executePortal(executed *portal, rowLimit int, needsDescription
 		return err
 	}
 	s.execution = execution{
-		portal: executed, rowLimit: rowLimit, needsDescription: needsDescription, isLast: s.client.isNextMessage(pgwire.TypeSync),
+		portal: executed, rowLimit: rowLimit, needsDescription: needsDescription,
+		isLast: !s.client.discardsRows && s.client.isNextMessage(pgwire.TypeSync),
 	}
 	if !executed.isStarted {
 		executed.isStarted = true

@@ -258,6 +258,9 @@ func (s *session) executeStatement(e *execution) error {
 	if plan.Kind == sqlroute.KindEmpty {
 		return s.answerEmptyQuery()
 	}
+	if moved := s.findCursorPortal(plan); moved != nil {
+		return s.movePortal(plan, moved)
+	}
 	return s.runWithTimeout(plan, func() error { return s.dispatcher.runStatement(e) })
 }
 

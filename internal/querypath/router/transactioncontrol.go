@@ -104,8 +104,13 @@ func (tc *transactionControl) beginTransaction(st *statement) error {
 	if tx.IsExplicit {
 		tc.client.sendWarning(codeActiveTransaction, "there is already a transaction in progress")
 	}
+	wasExplicit := tx.IsExplicit
 	tx.IsExplicit = true
-	return tc.setTransactionModes(st)
+	err := tc.setTransactionModes(st)
+	if err != nil { // A failed BEGIN opens no transaction block.
+		tx.IsExplicit = wasExplicit
+	}
+	return err
 }
 
 // setTransactionModes runs a BEGIN, SET TRANSACTION or SET CONSTRAINTS.
