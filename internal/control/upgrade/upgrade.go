@@ -20,6 +20,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 	"github.com/pgrekey/pgrekey/internal/shard/lookup"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
 // hasFirstFormat reports whether release 0.1.0 stored shardMap. Later formats have its columns, sequences and digests already converted.
@@ -72,6 +73,8 @@ func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, s
 type Catalogs struct {
 	schemaSum string
 	tables    []catalog.Table
+	// checkedCode has all present code, because earlier formats do not say which was checked.
+	checkedCode []string
 }
 
 // ReadCatalogs reads the Catalogs of shardMap on the administrator's conn.
@@ -80,6 +83,11 @@ func ReadCatalogs(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (
 	if err != nil {
 		return catalogs, err
 	}
+	definitions, err := introspect.ReadDefinitions(ctx, conn)
+	if err != nil {
+		return catalogs, err
+	}
+	catalogs.checkedCode = sqlroute.ListShardDependentCode(shardMap.Tables, definitions)
 	if shardMap.Move != nil && hasFirstFormat(shardMap) {
 		catalogs.schemaSum, err = drift.UpgradeSum(ctx, conn, shardMap.Move.SchemaSum)
 	}
@@ -90,6 +98,9 @@ func ReadCatalogs(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (
 func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs, sequences []shardmap.Sequence) {
 	if hasFirstFormat(shardMap) {
 		convertFirstFormat(shardMap, catalogs)
+	}
+	for _, layout := range shardMap.ListLayouts() {
+		layout.CheckedCode = catalogs.checkedCode
 	}
 	shardMap.FormatVersion, shardMap.Sequences = shardmap.FormatVersion, sequences
 }

@@ -79,10 +79,38 @@ func (d *driver) readClosedBounds(ctx context.Context, shardMap *shardmap.Map, s
 	})
 }
 
-// canBalanceSequences reports whether the map has sequences, and every one of its shards has them.
+// canBalanceSequences reports whether the map has sequences or can gain some, and every one of its shards has them.
 func canBalanceSequences(state *shardmap.State) bool {
 	m := state.Map
-	return m != nil && len(m.Sequences) > 0 && !m.IsDetached && m.Migration == nil && (m.Move == nil || m.Move.IsFencedByRange())
+	return m != nil && (len(m.Sequences) > 0 || canRecordSequences(m)) && !m.IsDetached && m.Migration == nil &&
+		(m.Move == nil || m.Move.IsFencedByRange())
+}
+
+// canRecordSequences is false during a move, which refuses to cut after DDL that bypassed the routers.
+func canRecordSequences(shardMap *shardmap.Map) bool {
+	return shardMap.Move == nil && len(shardMap.Current.Shards) > 1
+}
+
+// recordSequences adds the sequences that were created without a router, and whose values overlap, to the map and to cluster.Map.
+func (d *driver) recordSequences(ctx context.Context, cluster *sequence.Cluster) error {
+	if !canRecordSequences(cluster.Map) {
+		return nil
+	}
+	records, err := cluster.FindUnrecorded(ctx)
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	updated, err := d.UpdateMap(ctx, func(newest *shardmap.Map) error {
+		if newest.Epoch != cluster.Map.Epoch+1 { // The store has already raised the epoch.
+			return errSuperseded
+		}
+		newest.Sequences = slices.Concat(newest.Sequences, records)
+		return nil
+	})
+	if err == nil {
+		cluster.Map = updated
+	}
+	return err
 }
 
 // balanceSequences runs a sequence.Balancer until ctx ends. No client depends on it.
@@ -100,7 +128,9 @@ func (w *Workflow) balanceSequences(ctx context.Context) {
 		cluster, startTime := d.openSequences(state.Map), time.Now()
 		cluster.MaxLockTimeout = sequence.BackgroundLockTimeout
 		attemptCtx, cancel := context.WithTimeout(ctx, balanceTimeout)
+		recordError := d.recordSequences(attemptCtx, cluster)
 		names, err := balancer.BalanceSequences(attemptCtx, cluster)
+		err = cmp.Or(err, recordError)
 		if len(names) > 0 {
 			w.Logger.Info("changed the shards' shares of sequences", "sequences", names, "error", err)
 		}

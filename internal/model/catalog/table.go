@@ -134,3 +134,8 @@ func (t *Table) FindColumn(name string) *Column {
 func (t *Table) ListStoredColumns() []Column {
 	return slices.DeleteFunc(slices.Clone(t.Columns), func(column Column) bool { return column.IsGenerated })
 }
+
+// HasForeignKeyTo reports whether a foreign key of t refers to referenced.
+func (t *Table) HasForeignKeyTo(referenced *Table) bool {
+	return slices.ContainsFunc(t.ForeignKeys, func(key ForeignKey) bool { return key.ReferencedTable == referenced.FormatName() })
+}

@@ -37,10 +37,11 @@ type Schema struct {
 	Layouts []LayoutKeys `json:"layouts"`
 }
 
-// LayoutKeys has the fields of a Layout that name tables.
+// LayoutKeys has the fields of a Layout that name tables and their code.
 type LayoutKeys struct {
-	TableKeys map[string]keyspace.Key `json:"table_keys"`
-	Lookups   []LookupIndex           `json:"lookups,omitempty"`
+	TableKeys   map[string]keyspace.Key `json:"table_keys"`
+	Lookups     []LookupIndex           `json:"lookups,omitempty"`
+	CheckedCode []string                `json:"checked_code,omitzero"`
 }
 
 // IsSchemaChanging reports whether the shards may already have the schema of a migration that m lacks.
@@ -66,7 +67,7 @@ func (m *Map) ListShards() (shards []string) {
 func (m *Map) GetSchema() *Schema {
 	schema := &Schema{Tables: m.Tables, Sequences: m.Sequences}
 	for _, layout := range m.ListLayouts() {
-		schema.Layouts = append(schema.Layouts, LayoutKeys{TableKeys: layout.TableKeys, Lookups: layout.Lookups})
+		schema.Layouts = append(schema.Layouts, LayoutKeys{TableKeys: layout.TableKeys, Lookups: layout.Lookups, CheckedCode: layout.CheckedCode})
 	}
 	return schema
 }
@@ -81,6 +82,7 @@ func (m *Map) WithSchema(schema *Schema) *Map {
 	}
 	for index, layout := range result.ListLayouts() {
 		layout.TableKeys, layout.Lookups = schema.Layouts[index].TableKeys, schema.Layouts[index].Lookups
+		layout.CheckedCode = schema.Layouts[index].CheckedCode
 	}
 	return &result
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
 const partitionRemedy = "create it as a partition, and insert its rows through a router"
@@ -41,7 +42,7 @@ func (d *difference) deriveSchema() ([]string, error) {
 	d.markAssumedKeys()
 	d.markUncheckedKeys()
 	for layoutIndex, layout := range d.shardMap.WithSchema(d.previous.schema).ListLayouts() {
-		keys := shardmap.LayoutKeys{TableKeys: d.deriveKeys(layout)}
+		keys := shardmap.LayoutKeys{TableKeys: d.deriveKeys(layout), CheckedCode: d.deriveCheckedCode(layout)}
 		for _, index := range layout.Lookups {
 			keys.Lookups = append(keys.Lookups, d.deriveLookup(index))
 		}
@@ -124,6 +125,17 @@ func (d *difference) markUncheckedKeys() {
 			})
 		}
 	}
+}
+
+// deriveCheckedCode returns the CheckedCode of layout, which has the previous one. checkChanges ignores the problems of earlier code.
+func (d *difference) deriveCheckedCode(layout *shardmap.Layout) []string {
+	listCode := func(s *state) []string {
+		return sqlroute.ListShardDependentCode(s.schema.Tables, s.shards[0].schema.GetDefinitions())
+	}
+	earlierNames := listCode(d.previous)
+	return slices.DeleteFunc(listCode(d.next), func(name string) bool {
+		return layout.CheckedCode != nil && slices.Contains(earlierNames, name) && !slices.Contains(layout.CheckedCode, name)
+	})
 }
 
 // deriveKeys returns the TableKeys of layout, which has the previous ones. A table keeps its key, and a partition has that of its root.

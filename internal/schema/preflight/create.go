@@ -11,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
 // CreatePlan inspects the shards of the current layout and returns the plan
@@ -60,6 +61,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	} else {
 		plan.Target = placement.BalanceRanges(*uniform, samples, canSplitTenants)
 	}
+	plan.Target.CheckedCode = sqlroute.ListShardDependentCode(plan.Tables, sources[0].definitions)
 	plan.addPrediction(&findings, sources, samples)
 	plan.Warnings = findings.warnings
 	return plan, nil

@@ -67,7 +67,7 @@ func (c *constraintChecker) explainTableUse(table *catalog.Table, use sqlroute.T
 	case len(key.Columns) != len(usedKey.Columns):
 		c.forbidSplitTenants(fmt.Sprintf("a trigger of table %s", table.FormatName()))
 	}
-	if hasForeignKey(table, used) || hasForeignKey(used, table) || strings.Contains(lowerCaseText, "new.*") {
+	if table.HasForeignKeyTo(used) || used.HasForeignKeyTo(table) || strings.Contains(lowerCaseText, "new.*") {
 		return ""
 	}
 	missing := listMissingColumns(key.Columns[:min(len(key.Columns), len(usedKey.Columns))], func(_ int, column keyspace.Column) bool {
@@ -78,10 +78,4 @@ func (c *constraintChecker) explainTableUse(table *catalog.Table, use sqlroute.T
 	}
 	return fmt.Sprintf("inserts into table %s without (%s) of %s, so the rows could belong on another shard",
 		used.FormatName(), missing, c.keyName)
-}
-
-func hasForeignKey(from, to *catalog.Table) bool {
-	return slices.ContainsFunc(from.ForeignKeys, func(foreignKey catalog.ForeignKey) bool {
-		return foreignKey.ReferencedTable == to.FormatName()
-	})
 }

@@ -30,6 +30,9 @@ type Balancer struct {
 // It also completes interrupted changes. It returns the names of the sequences that it chose.
 func (b *Balancer) BalanceSequences(ctx context.Context, cluster *Cluster) (names []string, err error) {
 	shardMap := cluster.Map
+	if len(shardMap.Sequences) == 0 {
+		return nil, nil
+	}
 	all, err := cluster.readAllPositions(ctx, shardMap.ListShards())
 	if err != nil {
 		return nil, err
@@ -44,7 +47,8 @@ func (b *Balancer) BalanceSequences(ctx context.Context, cluster *Cluster) (name
 		case states == nil:
 		case areAllInterleaved(states) && !haveOverlap(&sequence, states):
 			depths[sequence.Name] = b.reviewUse(&sequence, states)
-		case hasCut || slices.ContainsFunc(states, isInterleaved) || isIntervalEnding(&sequence, states) || hasLeftClass(states):
+		case hasCut || slices.ContainsFunc(states, isInterleaved) || isIntervalEnding(&sequence, states) || hasLeftClass(states),
+			haveSameValues(states):
 			depths[sequence.Name] = chooseEqualDepths(&sequence, len(states))
 		}
 		if depths[sequence.Name] != nil {

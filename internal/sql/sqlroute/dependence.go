@@ -21,12 +21,15 @@ type schemaDependence struct {
 	// unlistedKeys has those that the statement supplies.
 	unlistedKeys        []unlistedKey
 	writesUnknownColumn bool
+	// shardDependentCode has the code that the statement can run, and that uses the rows of sharded tables.
+	shardDependentCode []*CodeEffects
 	// sequenceTexts has the SQL of the views and functions that can name a sequence for nextval.
 	sequenceTexts [][]byte
 }
 
 func (a *analyzer) inspectSchemaDependence(node *pg.Node) {
 	a.inspectUnlistedKeys(node)
+	a.inspectShardDependentCode(node)
 	a.inspectKeywordCall(node)
 	table := a.findWrittenTable(node)
 	if reference := node.GetRangeVar(); reference != nil {

@@ -69,7 +69,7 @@ func listTargetNames(targets []*pg.Node) (names []string) {
 	return names
 }
 
-// checkUnlistedKeys refuses the statement if two shards of shardMap could store one value of an unlisted key.
+// checkUnlistedKeys refuses the statement if two shards of shardMap could store one value of an unlisted key, or for unchecked code.
 func (q *query) checkUnlistedKeys(shardMap *shardmap.Map) *Error {
 	for _, key := range q.dependence.unlistedKeys {
 		if shardMap.NeedsKeyCheck(key.table, &catalog.UniqueIndex{Columns: key.Columns}) {
@@ -78,13 +78,13 @@ func (q *query) checkUnlistedKeys(shardMap *shardmap.Map) *Error {
 					"so a supplied value cannot be checked", key.Name, key.table.FormatName())
 		}
 	}
-	return nil
+	return q.checkShardDependentCode(shardMap)
 }
 
-// IsUnlistedKey reports whether err refuses a generated key that the map lacks. A migration that the router has missed also causes that.
+// IsUnlistedKey reports whether err refuses a generated key or code that the map lacks. A missed migration also causes that.
 func IsUnlistedKey(err error) bool {
 	refusal, isRefusal := errors.AsType[*Error](err)
-	return isRefusal && refusal.Hint == unlistedKeyHint
+	return isRefusal && (refusal.Hint == unlistedKeyHint || refusal.Hint == uncheckedCodeHint)
 }
 
 // WritesUnknownColumn reports whether the statement writes a column that neither the map nor the definitions have.
