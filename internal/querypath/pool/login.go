@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
@@ -11,7 +12,7 @@ import (
 )
 
 // Connections are pooled by the name of their role, which can pass to another role while a session is open. So before a session
-// uses a connection that can have later keys than its own, it checks that the name still has its OID on one shard.
+// uses a connection that can have later keys or a later OID than its own, it checks that the name still has its OID on one shard.
 
 const roleOIDSQL = "SELECT (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = %s)"
 
@@ -20,26 +21,56 @@ type roleIdentity struct{ shard, oid string }
 
 // userKeys is what new connections of one user authenticate with.
 type userKeys struct {
-	// keys requires Pool.mutex. version increases with each change of it.
+	// keys requires Pool.mutex. version increases with each change of it or of oids.
 	keys    scram.Keys
 	version atomic.Int64
 	// identity is the latest roleDefinition.identity of any shard.
 	identity atomic.Pointer[roleIdentity]
+	// oids has the last OID that each shard has reported, by the shard's name. Unlike a roleDefinition, it outlasts a failover.
+	oids sync.Map
 	// replacementCount increases whenever a shard reports another OID than before.
 	replacementCount atomic.Int64
 }
 
 // setIdentity requires the mutex of d.
 func (d *roleDefinition) setIdentity(identity *roleIdentity) {
-	if previous := d.identity.Swap(identity); previous != nil && *previous != *identity {
+	if previous, isKnown := d.user.oids.Swap(identity.shard, identity.oid); isKnown && previous != identity.oid {
 		d.user.replacementCount.Add(1)
+		d.user.version.Add(1) // It must precede the identity, which acquireForLogin reads first.
 	}
+	d.identity.Store(identity)
 	d.user.identity.Store(identity)
+}
+
+// readIdentity notices that a new connection has logged in as another role of the name, which can have the same password.
+func (c *Connection) readIdentity() {
+	values, err := c.queryWithTimeout(fmt.Sprintf(roleOIDSQL, sqltext.QuoteLiteral(c.owner.user)))
+	if identity := c.owner.definition.identity.Load(); err == nil && (identity == nil || identity.oid != values[0]) {
+		c.readRoleDefinition()
+	}
+}
+
+// rereadLastIdentity precedes the role's first connection to an attached shard, whose OID cannot be compared with an earlier one.
+// It reads the OID on the shard that has reported last, if that answers.
+func (r *rolePool) rereadLastIdentity() {
+	pool, last := r.server.pool, r.definition.user.identity.Load()
+	if _, isKnown := r.definition.user.oids.Load(r.server.shard); isKnown || last == nil || r.server.login.Name == "" ||
+		pool.IsUnresponsive(last.shard) {
+		return
+	}
+	if other, err := pool.findRolePool(Key{shard: last.shard, user: r.user}); err == nil {
+		if connection, err := other.dialServer(); err == nil {
+			connection.readIdentity()
+			connection.close()
+		}
+	}
 }
 
 // Login identifies the role of one client session. It is not safe for concurrent use.
 type Login struct {
 	user *userKeys
+	// keys is nil after Complete.
+	keys *scram.Keys
 	// keysVersion is the latest userKeys.version that is known to belong to the role.
 	keysVersion int64
 	identity    *roleIdentity
@@ -55,6 +86,7 @@ func (c *Connection) GetKeysVersion() int64 { return c.owner.definition.user.ver
 
 // Complete follows a login, which can have used the results of other sessions instead of a connection.
 func (l *Login) Complete() {
+	l.keys = nil
 	if l.identity == nil {
 		l.identity, l.replacementCount = l.user.identity.Load(), l.user.replacementCount.Load()
 	}
@@ -67,7 +99,7 @@ func (p *Pool) SetKeys(user string, keys scram.Keys) Login {
 	stored := p.getUserKeys(user)
 	stored.setKeys(keys.AddPassword(p.getPassword(user)))
 	p.getLoginTime(user).Store(int64(readClock()))
-	return Login{user: stored, keysVersion: stored.version.Load()}
+	return Login{user: stored, keys: new(stored.keys), keysVersion: stored.version.Load()}
 }
 
 // getUserKeys requires mutex.
@@ -109,9 +141,10 @@ func (r *rolePool) acquireForLogin(ctx context.Context, request Request) (*Conne
 		if err != nil {
 			return nil, err
 		}
+		identity := r.definition.identity.Load()
 		keysVersion := connection.GetKeysVersion()
 		if keysVersion <= login.keysVersion {
-			if identity := r.definition.identity.Load(); identity != nil {
+			if identity != nil {
 				login.identity, login.replacementCount = identity, login.user.replacementCount.Load()
 			}
 			return connection, nil
@@ -139,8 +172,10 @@ func (p *Pool) checkIdentity(ctx context.Context, request Request) error {
 		}
 	} else if login.replacementCount == login.user.replacementCount.Load() { // The session was idle until its shard was retired.
 		return nil
+	} else if login.keys != nil && *login.keys == p.getKeys(request.User) { // This login is the first of a new role.
+		return nil
 	}
-	refusal := pgwire.NewError("28000", "role %q has a new password, and may not be the role with which this session logged in", request.User)
+	refusal := pgwire.NewError("28000", "role %q may no longer be the role with which this session logged in", request.User)
 	refusal.SetSeverity(pgwire.SeverityFatal)
 	return refusal.AddHint("Connect again.")
 }

@@ -128,6 +128,7 @@ func (c *Connection) isReusable(now time.Duration) bool {
 
 // openConnection dials and sends the first heartbeat.
 func (r *rolePool) openConnection() (*Connection, error) {
+	r.rereadLastIdentity()
 	roleVersion := r.definition.version.Load()
 	connection, err := r.dialServer()
 	if err != nil {
@@ -135,6 +136,8 @@ func (r *rolePool) openConnection() (*Connection, error) {
 	}
 	if connection.roleVersion = roleVersion; r.definition.expiryTime.Load() == 0 {
 		connection.readRoleDefinition()
+	} else {
+		connection.readIdentity()
 	}
 	if err := connection.sendHeartbeat(); err != nil {
 		connection.close()
