@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"strconv"
 	"strings"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -67,6 +68,7 @@ func (c *Connection) startSession() error {
 	}
 	if c.IsAttached() { // By default, the idle transaction of a router that has lost power would keep its locks for two hours.
 		parameters["tcp_keepalives_idle"], parameters["tcp_keepalives_interval"], parameters["tcp_keepalives_count"] = "10", "2", "5"
+		parameters["tcp_user_timeout"] = strconv.FormatInt(unacknowledgedTimeout.Milliseconds(), 10)
 	}
 	c.batch = pgwire.AppendEncoded(nil, &pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: parameters})
 	if err := c.writeBatch(); err != nil {
@@ -89,7 +91,7 @@ func (c *Connection) startSession() error {
 func (c *Connection) startTLS() error {
 	tlsConfig := c.owner.server.getTLSConfig()
 	if tlsConfig == nil {
-		c.stream = pgwire.WrapSocket(c.socket)
+		c.stream = c.wrapSocket()
 		c.reader = pgwire.NewReader(c.stream, math.MaxInt32)
 		return nil
 	}
@@ -103,7 +105,7 @@ func (c *Connection) startTLS() error {
 	if response[0] != 'S' {
 		return errors.New("the server refused TLS")
 	}
-	c.stream = tls.Client(pgwire.WrapSocket(c.socket), tlsConfig)
+	c.stream = tls.Client(c.wrapSocket(), tlsConfig)
 	c.reader = pgwire.NewReader(c.stream, math.MaxInt32)
 	return nil
 }
