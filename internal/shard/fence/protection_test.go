@@ -68,3 +68,19 @@ func TestProtection_UpgradeRevokesEarlierGrants(t *testing.T) {
 	require.NoError(t, fence.UpgradeSchema(t.Context(), s.conn, s.shardMap, s.shardMap.Current.Shards[0]))
 	require.Equal(t, expected, s.queryNames(grantsQuery))
 }
+
+func TestProtection_KeepsNotificationsOfAnotherLogin(t *testing.T) {
+	t.Parallel()
+	s := newShard(t)
+	s.requireCode("", s.conn, `CREATE ROLE sender; CREATE ROLE stranger;
+		INSERT INTO pgrekey.queued_notification (transaction_id, channel, payload, sender_name) VALUES ('7', 'changes', '', 'sender')`)
+	for _, step := range []struct {
+		role             string
+		expectedRowCount int
+	}{{"stranger", 1}, {"sender", 0}} {
+		s.requireCode("", s.conn, "SET SESSION AUTHORIZATION "+step.role+"; SELECT pgrekey.send_notifications('7', '{}'); RESET SESSION AUTHORIZATION")
+		var rowCount int
+		require.NoError(t, s.conn.QueryRow(t.Context(), "SELECT count(*) FROM pgrekey.queued_notification").Scan(&rowCount))
+		require.Equal(t, step.expectedRowCount, rowCount, step.role)
+	}
+}

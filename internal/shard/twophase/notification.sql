@@ -6,6 +6,9 @@ CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.queued_notification (
     payload text NOT NULL,
     PRIMARY KEY (transaction_id, sequence_number)
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
+-- It is null in the rows of format versions before 4.
+ALTER TABLE pgrekey.queued_notification ADD COLUMN IF NOT EXISTS sender_name name;
+ALTER TABLE pgrekey.queued_notification ALTER sender_name SET DEFAULT session_user;
 -- On PostgreSQL 15, a promotion before a restartpoint leaves a new unlogged sequence unreadable.
 ALTER SEQUENCE pgrekey.queued_notification_sequence_number_seq SET LOGGED;
 
@@ -21,13 +24,16 @@ BEGIN
     GROUP BY transaction_id;
 END $$;
 
--- Makes the notifications of a committed or of the calling transaction those of the calling one.
+-- Makes the notifications of a committed or of the calling transaction those of the calling one. Only the administrator can for another login.
 CREATE OR REPLACE FUNCTION pgrekey.send_notifications(sender_id xid8, skipped_digests bigint[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
     queued pgrekey.queued_notification;
 BEGIN
-    FOR queued IN WITH deleted AS (DELETE FROM pgrekey.queued_notification WHERE transaction_id = sender_id RETURNING *)
+    FOR queued IN WITH deleted AS (
+        DELETE FROM pgrekey.queued_notification
+        WHERE transaction_id = sender_id AND ((sender_name = session_user) IS NOT FALSE OR pg_has_role(session_user, current_user, 'USAGE'))
+        RETURNING *)
         SELECT * FROM deleted WHERE pgrekey.digest_notification(channel, payload) NOT IN (SELECT unnest(skipped_digests))
         ORDER BY sequence_number
     LOOP
