@@ -65,6 +65,17 @@ type ImplicitCode struct {
 	HasColumnList bool `json:"has_column_list"`
 	// TransitionTables has the names in the REFERENCING clause of a trigger.
 	TransitionTables []string `json:"transition_tables"`
+	// OwnerLimits is set for the code that runs whenever a row is stored, unless its owner has the rights of every relation's owner.
+	OwnerLimits *OwnerLimits `json:"owner_limits"`
+}
+
+// OwnerLimits says what the owner of a table or a domain cannot do.
+type OwnerLimits struct {
+	// ForbiddenNames has the unqualified names of the relations that it cannot read in full,
+	// of other owners' sequences, and of the SECURITY DEFINER functions that it cannot call.
+	ForbiddenNames []string `json:"forbidden_names"`
+	// UnwritableNames has those of the relations on which it lacks INSERT, UPDATE or DELETE.
+	UnwritableNames []string `json:"unwritable_names"`
 }
 
 // Relation describes a table of any kind, a partition or a view. Its SQL has schema-qualified names.
@@ -115,6 +126,7 @@ type Function struct {
 	ArgumentCount int    `json:"argument_count"`
 	IsAggregate   bool   `json:"is_aggregate"`
 	ReturnsSet    bool   `json:"returns_set"`
+	IsDefiner     bool   `json:"is_definer"`
 	IsVolatile    bool   `json:"is_volatile"`
 	IsImmutable   bool   `json:"is_immutable"`
 	IsTrigger     bool   `json:"is_trigger"`

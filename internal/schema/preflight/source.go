@@ -130,6 +130,9 @@ func (s *source) inspectShard(ctx context.Context, connector *postgres.Connector
 	if s.definitions, err = introspect.ReadDefinitions(ctx, s.conn); err != nil {
 		return err
 	}
+	if err := checkOwnerRights(s.definitions); err != nil {
+		return err
+	}
 	if s.unsupported, err = ListUnsupported(ctx, s.conn); err != nil {
 		return err
 	}

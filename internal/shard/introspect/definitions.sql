@@ -78,6 +78,7 @@ SELECT json_build_object(
             'argument_count', pronargs,
             'is_aggregate', prokind IN ('a', 'w'),
             'returns_set', proretset,
+            'is_definer', prosecdef,
             'is_volatile', provolatile = 'v',
             'is_trigger', prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),
             'is_immutable', provolatile = 'i',
@@ -191,8 +192,31 @@ SELECT json_build_object(
             FROM (SELECT 'operator', oprname, tableoid, oid, oprcode::oid FROM pg_operator
                   UNION ALL SELECT 'cast function', proname, pg_cast.tableoid, pg_cast.oid, castfunc FROM pg_cast JOIN pg_proc ON pg_proc.oid = castfunc
             ) AS object (kind, name, class_oid, object_oid, function_oid)
-            WHERE object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e')))
-        SELECT json_agg(json_build_object('kind', kind, 'name', name, 'table', formatted_name, 'sql', sql, 'is_deferrable',
+            WHERE object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e'))
+        ), stored_row_code (kind, name, relation_oid, owner_oid) AS (
+            SELECT kind, name, relation_oid, coalesce((SELECT relowner FROM pg_class WHERE oid = relation_oid), (
+                SELECT typowner FROM pg_constraint JOIN pg_type ON pg_type.oid = contypid WHERE conname = name ORDER BY pg_type.oid DESC LIMIT 1))
+            FROM code WHERE kind IN ('constraint', 'index') OR kind = 'default of column'
+                AND EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attname) = (relation_oid, name) AND attgenerated <> '')
+        ), forbidden AS MATERIALIZED (
+            SELECT pg_roles.oid AS owner_oid, ARRAY(
+                SELECT relname FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND NOT pg_has_role(pg_roles.oid, relowner, 'USAGE')
+                    AND (relkind = 'S' OR relrowsecurity AND NOT rolbypassrls OR NOT has_table_privilege(pg_roles.oid, oid, 'SELECT')
+                         OR NOT has_schema_privilege(pg_roles.oid, relnamespace, 'USAGE'))
+                UNION
+                SELECT proname FROM pg_proc WHERE prosecdef AND pronamespace IN (SELECT oid FROM application_schema)
+                    AND NOT (has_function_privilege(pg_roles.oid, oid, 'EXECUTE') AND has_schema_privilege(pg_roles.oid, pronamespace, 'USAGE'))
+                ORDER BY 1) AS names, ARRAY(
+                SELECT DISTINCT relname FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT (
+                    has_table_privilege(pg_roles.oid, oid, 'INSERT') AND has_table_privilege(pg_roles.oid, oid, 'UPDATE')
+                    AND has_table_privilege(pg_roles.oid, oid, 'DELETE')) ORDER BY 1) AS unwritable_names,
+                EXISTS (SELECT FROM application_relation WHERE NOT pg_has_role(pg_roles.oid, relowner, 'USAGE')) AS has_other_owners
+            FROM pg_roles WHERE oid IN (SELECT owner_oid FROM stored_row_code))
+        SELECT json_agg(json_build_object('kind', kind, 'name', name, 'table', formatted_name, 'sql', sql, 'owner_limits', (
+                    SELECT json_build_object('forbidden_names', names, 'unwritable_names', unwritable_names)
+                    FROM stored_row_code AS stored JOIN forbidden USING (owner_oid)
+                    WHERE (stored.kind, stored.name, stored.relation_oid) = (code.kind, code.name, code.relation_oid) AND has_other_owners LIMIT 1),
+                'is_deferrable',
                 kind = 'trigger' AND EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgdeferrable),
                 'is_before_row', kind = 'trigger' AND EXISTS (
                     SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgtype & 3 = 3),

@@ -83,7 +83,10 @@ func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffe
 		}
 	}
 	for position := range codes {
-		index.addCode(&codes[position], tables[codes[position].Table], s.scanImplicitCode(&codes[position]))
+		code := &codes[position]
+		fired := s.scanImplicitCode(code)
+		fired.effects.addEffects(Effects{rowMoveObstacle: FindOwnerExcess(code.ImplicitCode, definitions)}, code.Kind+" "+code.Name)
+		index.addCode(code, tables[code.Table], fired)
 	}
 	s.indexPartitionMoves(tables, codes)
 	index.hasDeferredHandler = s.findDeferredHandler(codes)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Trigger: two ordinary roles own one table each, and have no privileges on each other's. A CHECK of the first calls its owner's function,
 # which tries to read the second, logs the value, and ignores 42501. The operator starts a move with no waiver flag.
-# Expected: the read always fails, or the plan refuses. Actual: the move runs the function as pgrekey_restricted, and the read succeeds.
+# Expected: the read always fails, or the plan refuses.
 # WITHOUT_TRIGGER=1 starts no move, and calls the function only by a write of its owner.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/roles.bash"
