@@ -8,11 +8,14 @@ Found by a developer (a model), while looking for other cases of `bug-row-move-a
 
 **Partial fix.** The router already refused the move if such code had dynamic SQL or read a sharded table. It now also does if the code grants, revokes or reassigns, or if a check or an index expression writes a table.
 
-**Still open.** The code can read any reference table, advance any sequence and call any function that this role can. A generated column's function can also write a reference table or insert a row.
+**Second fix.** A plan and a move ran such code with every owner's rights too. The definitions now list what the owner of each check, index expression and generated column cannot read, write or call.
+A row move, `attach` and `plan` refuse code that names any of it outside a `SECURITY DEFINER` function, before they query a table. Names are compared without their schema. The longer read of the definitions was not measured.
+
+**Still open.** The check is lexical. It misses dynamic SQL, which a move accepts under `--assume-colocated`, a computed name of a sequence, other code such as `ALWAYS` triggers, and a function that is replaced on a shard after the plan.
 
 **Rejected.** Refusing every function of the application there would end ordinary updates under row-level security.
 Storing the row as the table's owner is the right mechanism, and was not built: it needs a `SECURITY DEFINER` function for each owner, and fails under `FORCE ROW LEVEL SECURITY`.
 
 **Regression.** The first version also matched the word "grant" in a string, such as an error message, and refused ordinary updates. A reviewer (a model) found that, and strings are now ignored.
 
-**Tests:** `check-of-moved-row-grants-privilege`, `word-grant-in-check-blocks-key-update`. `check-of-moved-row-reads-reference-table` still fails.
+**Tests:** `check-of-moved-row-grants-privilege`, `word-grant-in-check-blocks-key-update`. `check-of-moved-row-reads-reference-table`, `owner-code-reads-other-owners-table-in-move` (passes by the refusal). `dynamic-owner-code-reads-other-owners-table` still fails.

@@ -12,9 +12,10 @@ The router now sets the keepalives in its sessions there.
 
 **Failed attempt:** a `tcp_user_timeout` of 30 s in each transaction that writes or locks there. It ended a live transaction whose client stopped reading a large result for 30 s, and missed advisory locks. A second tester found both, and it was removed.
 
-**Open:** on an attached shard, a session with an unacknowledged answer keeps its row and advisory locks for 15 minutes. No setting of the server tells it from a slow reader.
-The scripts are `busy-dead-router-keeps-row-lock-on-attached-shard` and `dead-router-keeps-advisory-lock-on-attached-shard`.
+**Second fix:** no setting of the server tells a dead router from a slow reader, so the router removes the slow readers. Its sessions there have a `tcp_user_timeout` of 30 s,
+and every 8 s it moves an eighth of a stalled socket's unread bytes, but at least 256 kB, to a temporary file. That reopens the window. A router that is itself stopped for 30 s with a full socket loses that session.
 
-**Cost:** that read. Not measured.
+**Cost:** the agent's read. On attached shards, a goroutine for each connection, and a temporary file for each paused client that grows by 256 to 768 kB in 8 s under Linux's default buffer limit of 6 MB. Not measured.
 
-**Tests:** the scripts `router-power-loss-keeps-row-locks`, `router-power-loss-keeps-row-locks-on-attached-shard` and `paused-reader-loses-transaction-on-attached-shard`, and `TestListDeadPeers`.
+**Tests:** the scripts `router-power-loss-keeps-row-locks`, `router-power-loss-keeps-row-locks-on-attached-shard` and `paused-reader-loses-transaction-on-attached-shard`, `busy-dead-router-keeps-row-lock-on-attached-shard`, `dead-router-keeps-advisory-lock-on-attached-shard`,
+`TestListDeadPeers` and `TestSpoolingSocket_KeepsTheOrderOfBytes`.

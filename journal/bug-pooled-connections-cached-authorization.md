@@ -15,7 +15,7 @@ Found by an independent tester (a model).
 The administrator's query for the verifier was not extended, because it does not run for attached shards.
 
 **Not fixed:** the router cannot open a connection with a password that no client has given it. That needs a credential for every role, which routers deliberately lack.
-Keeping a connection to every shard for each role with a session was rejected by reasoning: it multiplies the connections, and the next failover closes them.
+**Failed attempt:** each login opened a connection to every shard. `password-change-breaks-open-sessions` then passed, but failed again with `28P01` once those connections were terminated, as by a failover. It also makes each login wait for every shard, so it was not kept.
 
 **Cost:** while clients log in, one catalog query each second for each role and shard. A connection that changes its settings applies 13 more. Not measured.
 

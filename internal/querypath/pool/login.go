@@ -50,15 +50,13 @@ func (c *Connection) readIdentity() {
 	}
 }
 
-// rereadLastIdentity precedes the role's first connection to an attached shard, whose OID cannot be compared with an earlier one.
-// It reads the OID on the shard that has reported last, if that answers.
-func (r *rolePool) rereadLastIdentity() {
-	pool, last := r.server.pool, r.definition.user.identity.Load()
-	if _, isKnown := r.definition.user.oids.Load(r.server.shard); isKnown || last == nil || r.server.login.Name == "" ||
-		pool.IsUnresponsive(last.shard) {
+// rereadIdentity reads the OID of user on the shard that has reported it last, if that answers.
+func (p *Pool) rereadIdentity(user string, stored *userKeys) {
+	last := stored.identity.Load()
+	if last == nil || p.IsUnresponsive(last.shard) {
 		return
 	}
-	if other, err := pool.findRolePool(Key{shard: last.shard, user: r.user}); err == nil {
+	if other, err := p.findRolePool(Key{shard: last.shard, user: user}); err == nil {
 		if connection, err := other.dialServer(); err == nil {
 			connection.readIdentity()
 			connection.close()
@@ -95,11 +93,16 @@ func (l *Login) Complete() {
 // SetKeys follows each login of a client. It sets the keys that new connections of user authenticate with.
 func (p *Pool) SetKeys(user string, keys scram.Keys) Login {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	stored := p.getUserKeys(user)
+	previousKeys := stored.keys
 	stored.setKeys(keys.AddPassword(p.getPassword(user)))
 	p.getLoginTime(user).Store(int64(readClock()))
-	return Login{user: stored, keys: new(stored.keys), keysVersion: stored.version.Load()}
+	login := Login{user: stored, keys: new(stored.keys), keysVersion: stored.version.Load()}
+	p.mutex.Unlock()
+	if *login.keys != previousKeys { // Complete must not give the session the OID of a former role.
+		p.rereadIdentity(user, stored)
+	}
+	return login
 }
 
 // getUserKeys requires mutex.

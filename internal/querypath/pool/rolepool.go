@@ -128,7 +128,10 @@ func (c *Connection) isReusable(now time.Duration) bool {
 
 // openConnection dials and sends the first heartbeat.
 func (r *rolePool) openConnection() (*Connection, error) {
-	r.rereadLastIdentity()
+	// The first OID of a shard cannot reveal a new role. On attached shards, the password in the map does not either.
+	if _, isKnown := r.definition.user.oids.Load(r.server.shard); !isKnown && r.server.login.Name != "" {
+		r.server.pool.rereadIdentity(r.user, r.definition.user)
+	}
 	roleVersion := r.definition.version.Load()
 	connection, err := r.dialServer()
 	if err != nil {

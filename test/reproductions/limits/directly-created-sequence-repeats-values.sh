@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: the administrator creates a sequence and a default that uses it directly on each shard. A client inserts a row into each through the router.
-# Expected: two values, or a refusal. Actual: both rows get the value 1. WITHOUT_TRIGGER=1 sends the DDL through the router.
+# Expected: two values, or a refusal. WITHOUT_TRIGGER=1 sends the DDL through the router.
 . "$(dirname "$0")/../lib.sh"
 start_cluster <<<"CREATE TABLE invoices (customer_id bigint PRIMARY KEY, number bigint)"
 ddl="CREATE SEQUENCE invoice_numbers; ALTER TABLE invoices ALTER number SET DEFAULT nextval('invoice_numbers')"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: the administrator creates a trigger directly on each shard. It stores the count of all invoices in a new one.
-# Expected: 2, or a refusal. Actual: it counts the rows of its own shard. WITHOUT_TRIGGER=1 sends the DDL through the router.
+# Expected: 2, or a refusal. WITHOUT_TRIGGER=1 sends the DDL through the router.
 . "$(dirname "$0")/../lib.sh"
 start_cluster <<<"CREATE TABLE invoices (customer_id bigint, id int, earlier_count int, PRIMARY KEY (customer_id, id));
     INSERT INTO invoices VALUES (1, 1), (2, 2)"
