@@ -19,6 +19,8 @@ type Definitions struct {
 	DomainTimeDefaults map[string]string `json:"domain_time_defaults"`
 	// TypeCode has an element for each operator and cast of ImplicitCode.
 	TypeCode []TypeCode `json:"type_code"`
+	// OwnerLimits is by ImplicitCode.LimitedOwner.
+	OwnerLimits map[string]OwnerLimits `json:"owner_limits"`
 }
 
 // The values of TypeCode.CastContext for a cast that needs no syntax.
@@ -65,16 +67,16 @@ type ImplicitCode struct {
 	HasColumnList bool `json:"has_column_list"`
 	// TransitionTables has the names in the REFERENCING clause of a trigger.
 	TransitionTables []string `json:"transition_tables"`
-	// OwnerLimits is set for the code that runs whenever a row is stored, unless its owner has the rights of every relation's owner.
-	OwnerLimits *OwnerLimits `json:"owner_limits"`
+	// LimitedOwner is set for the code that runs whenever a row is stored, unless its owner has the rights of every relation's owner.
+	LimitedOwner string `json:"limited_owner"`
 }
 
 // OwnerLimits says what the owner of a table or a domain cannot do.
 type OwnerLimits struct {
-	// ForbiddenNames has the unqualified names of the relations that it cannot read in full,
-	// of other owners' sequences, and of the SECURITY DEFINER functions that it cannot call.
+	// ForbiddenNames has the Table.FormatName of the relations that it cannot read in full, and the unqualified
+	// names of other owners' sequences and of the SECURITY DEFINER functions that it cannot call.
 	ForbiddenNames []string `json:"forbidden_names"`
-	// UnwritableNames has those of the relations on which it lacks INSERT, UPDATE or DELETE.
+	// UnwritableNames has the Table.FormatName of the relations on which it lacks INSERT, UPDATE or DELETE.
 	UnwritableNames []string `json:"unwritable_names"`
 }
 

@@ -22,6 +22,8 @@ const (
 	// Linux reopens a window once 1/16 of the receive buffer and one segment are free.
 	spooledDivisor  = 8
 	minSpooledBytes = 256 << 10
+	// maxSpoolFileBytes limits one connection's file. Beyond it the window stays closed, and the server's timeout applies.
+	maxSpoolFileBytes = 256 << 20
 	// minUnreadBytes keeps the last message of a server in the socket, where IsAlive finds it.
 	minUnreadBytes = 4 << 10
 )
@@ -100,6 +102,9 @@ func (s *spoolingSocket) reopenWindow() error {
 	byteCount, receivedBytes := min(unreadBytes, max(minSpooledBytes, unreadBytes/spooledDivisor)), s.receivedBytes
 	if s.receivedBytes = 0; err != nil || unreadBytes < minUnreadBytes || receivedBytes >= byteCount {
 		return err
+	}
+	if s.writeOffset+int64(byteCount) > maxSpoolFileBytes {
+		return nil
 	}
 	if s.file == nil {
 		if s.file, err = os.CreateTemp("", "pgrekey-reply-"); err != nil {

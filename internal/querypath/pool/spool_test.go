@@ -28,6 +28,8 @@ func TestSpoolingSocket_KeepsTheOrderOfBytes(t *testing.T) {
 	require.NoError(t, err)
 	defer socket.Close()
 	stream := &spoolingSocket{Conn: socket, socket: socket.(*net.TCPConn)}
+	full := &spoolingSocket{Conn: socket, socket: stream.socket, writeOffset: maxSpoolFileBytes}
+	require.Never(t, func() bool { return full.reopenWindow() != nil || full.file != nil }, 50*time.Millisecond, time.Millisecond)
 	var received bytes.Buffer
 	for range 3 {
 		require.Eventually(t, func() bool { return stream.reopenWindow() == nil && stream.writeOffset > 2*minSpooledBytes }, time.Minute, time.Millisecond)

@@ -50,8 +50,8 @@ func (c *constraintChecker) checkImplicitCode(tables []catalog.Table, definition
 // checkOwnerRights refuses the code that would gain rights from pgrekey's role. It precedes every query of a table, which can run that code.
 func checkOwnerRights(definitions *catalog.Definitions) error {
 	var r report
-	for _, code := range definitions.ImplicitCode {
-		if excess := sqlroute.FindOwnerExcess(code, definitions); excess != "" {
+	for index, excess := range sqlroute.ListOwnerExcesses(definitions) {
+		if code := definitions.ImplicitCode[index]; excess != "" {
 			r.addProblem(describeCode(&sqlroute.CodeEffects{ImplicitCode: code})+" "+excess+", and pgrekey would run it with every owner's rights",
 				"grant its owner that right, or make its function SECURITY DEFINER")
 		}

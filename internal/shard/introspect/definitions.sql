@@ -159,7 +159,9 @@ SELECT json_build_object(
                 AND oprleft IN (SELECT oid FROM key_type) AND oprright IN (SELECT oid FROM key_type))
         SELECT json_agg(json_build_object('schema', nspname, 'description', description, 'is_in_catalog', is_in_catalog) ORDER BY description COLLATE "C")
         FROM override JOIN application_schema ON application_schema.oid = schema_oid),
-    'implicit_code', (
+    'implicit_code', implicit_code,
+    'owner_limits', owner_limits)
+FROM (
         WITH expression (kind, name, relation_oid, tree) AS (
             SELECT 'default of column', attname, adrelid, adbin FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
             UNION ALL SELECT 'constraint', conname, conrelid, conbin FROM pg_constraint WHERE conislocal
@@ -199,21 +201,22 @@ SELECT json_build_object(
             FROM code WHERE kind IN ('constraint', 'index') OR kind = 'default of column'
                 AND EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attname) = (relation_oid, name) AND attgenerated <> '')
         ), forbidden AS MATERIALIZED (
-            SELECT pg_roles.oid AS owner_oid, ARRAY(
-                SELECT relname FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND NOT pg_has_role(pg_roles.oid, relowner, 'USAGE')
+            SELECT pg_roles.oid AS owner_oid, rolname, ARRAY(
+                SELECT CASE relkind WHEN 'S' THEN relname::text ELSE formatted_name END
+                FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND NOT pg_has_role(pg_roles.oid, relowner, 'USAGE')
                     AND (relkind = 'S' OR relrowsecurity AND NOT rolbypassrls OR NOT has_table_privilege(pg_roles.oid, oid, 'SELECT')
                          OR NOT has_schema_privilege(pg_roles.oid, relnamespace, 'USAGE'))
                 UNION
-                SELECT proname FROM pg_proc WHERE prosecdef AND pronamespace IN (SELECT oid FROM application_schema)
+                SELECT proname::text FROM pg_proc WHERE prosecdef AND pronamespace IN (SELECT oid FROM application_schema)
                     AND NOT (has_function_privilege(pg_roles.oid, oid, 'EXECUTE') AND has_schema_privilege(pg_roles.oid, pronamespace, 'USAGE'))
                 ORDER BY 1) AS names, ARRAY(
-                SELECT DISTINCT relname FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT (
+                SELECT formatted_name FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT (
                     has_table_privilege(pg_roles.oid, oid, 'INSERT') AND has_table_privilege(pg_roles.oid, oid, 'UPDATE')
                     AND has_table_privilege(pg_roles.oid, oid, 'DELETE')) ORDER BY 1) AS unwritable_names,
                 EXISTS (SELECT FROM application_relation WHERE NOT pg_has_role(pg_roles.oid, relowner, 'USAGE')) AS has_other_owners
             FROM pg_roles WHERE oid IN (SELECT owner_oid FROM stored_row_code))
-        SELECT json_agg(json_build_object('kind', kind, 'name', name, 'table', formatted_name, 'sql', sql, 'owner_limits', (
-                    SELECT json_build_object('forbidden_names', names, 'unwritable_names', unwritable_names)
+        SELECT json_agg(json_build_object('kind', kind, 'name', name, 'table', formatted_name, 'sql', sql, 'limited_owner', (
+                    SELECT rolname
                     FROM stored_row_code AS stored JOIN forbidden USING (owner_oid)
                     WHERE (stored.kind, stored.name, stored.relation_oid) = (code.kind, code.name, code.relation_oid) AND has_other_owners LIMIT 1),
                 'is_deferrable',
@@ -229,10 +232,12 @@ SELECT json_build_object(
                         WHEN 'rule' THEN (SELECT ev_type::text = rule_type FROM pg_rewrite WHERE (ev_class, rulename) = (relation_oid, name))
                         ELSE kind = 'policy' OR write_name <> 'DELETE' END),
                 'transition_tables', transition_tables
-            ) ORDER BY formatted_name, kind, name, sql COLLATE "C")
+            ) ORDER BY formatted_name, kind, name, sql COLLATE "C") AS implicit_code,
+            (SELECT json_object_agg(rolname, json_build_object('forbidden_names', names, 'unwritable_names', unwritable_names))
+             FROM forbidden WHERE has_other_owners) AS owner_limits
         FROM code LEFT JOIN application_relation ON application_relation.oid = relation_oid
         LEFT JOIN LATERAL (
             SELECT array_remove(ARRAY[tgoldtable, tgnewtable], NULL) AS transition_tables
             FROM pg_trigger WHERE kind = 'trigger' AND (tgrelid, tgname) = (relation_oid, name) AND coalesce(tgoldtable, tgnewtable) IS NOT NULL
         ) AS transition ON true
-        WHERE relation_oid = 0 OR formatted_name IS NOT NULL))
+        WHERE relation_oid = 0 OR formatted_name IS NOT NULL) AS implicit_definitions

@@ -82,10 +82,11 @@ func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffe
 			index.ofEvent[cause] = append(index.ofEvent[cause], firedCode{writes: []tableEvent{{child.GetRootName(), action.Event}}})
 		}
 	}
+	ownerExcesses := ListOwnerExcesses(definitions)
 	for position := range codes {
 		code := &codes[position]
 		fired := s.scanImplicitCode(code)
-		fired.effects.addEffects(Effects{rowMoveObstacle: FindOwnerExcess(code.ImplicitCode, definitions)}, code.Kind+" "+code.Name)
+		fired.effects.addEffects(Effects{rowMoveObstacle: ownerExcesses[position]}, code.Kind+" "+code.Name)
 		index.addCode(code, tables[code.Table], fired)
 	}
 	s.indexPartitionMoves(tables, codes)
