@@ -99,9 +99,7 @@ func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs, sequences []shardmap.
 	if hasFirstFormat(shardMap) {
 		convertFirstFormat(shardMap, catalogs)
 	}
-	for _, layout := range shardMap.ListLayouts() {
-		layout.CheckedCode = catalogs.checkedCode
-	}
+	shardMap.CheckedCode = catalogs.checkedCode
 	shardMap.FormatVersion, shardMap.Sequences = shardmap.FormatVersion, sequences
 }
 

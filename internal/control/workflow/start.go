@@ -132,6 +132,7 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 		}
 		rangeCount := plan.Target.CountRanges()
 		shardMap.LastLayoutID, shardMap.Tables, shardMap.Sequences = plan.Target.ID, plan.Tables, plan.Sequences
+		shardMap.CheckedCode = plan.CheckedCode
 		shardMap.Current.TableKeys = plan.CurrentTableKeys
 		shardMap.Move = &shardmap.Move{
 			Target: plan.Target, AttachedGroups: plan.AttachedGroups, ReplicaLimits: plan.ReplicaLimits,

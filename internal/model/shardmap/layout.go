@@ -30,9 +30,6 @@ type Layout struct {
 	RangeShards []int `json:"range_shards"`
 	// Lookups has the lookup indexes, which the move to this layout builds.
 	Lookups []LookupIndex `json:"lookups,omitempty"`
-	// CheckedCode names the catalog.ImplicitCode that uses rows of sharded tables, and that a plan or a migration has accepted.
-	// If it is nil, all code counts as accepted.
-	CheckedCode []string `json:"checked_code,omitzero"`
 	// Hosts has the hosts that the operator chose for the replicas of a managed layout. If it is empty, every host is used.
 	Hosts []string `json:"hosts,omitempty"`
 }

@@ -31,17 +31,17 @@ type IndexBuild struct {
 
 // Schema has the parts of a Map that a migration changes.
 type Schema struct {
-	Tables    []catalog.Table `json:"tables"`
-	Sequences []Sequence      `json:"sequences"`
+	Tables      []catalog.Table `json:"tables"`
+	Sequences   []Sequence      `json:"sequences"`
+	CheckedCode []string        `json:"checked_code,omitzero"`
 	// Layouts is in the order of Map.ListLayouts.
 	Layouts []LayoutKeys `json:"layouts"`
 }
 
-// LayoutKeys has the fields of a Layout that name tables and their code.
+// LayoutKeys has the fields of a Layout that name tables.
 type LayoutKeys struct {
-	TableKeys   map[string]keyspace.Key `json:"table_keys"`
-	Lookups     []LookupIndex           `json:"lookups,omitempty"`
-	CheckedCode []string                `json:"checked_code,omitzero"`
+	TableKeys map[string]keyspace.Key `json:"table_keys"`
+	Lookups   []LookupIndex           `json:"lookups,omitempty"`
 }
 
 // IsSchemaChanging reports whether the shards may already have the schema of a migration that m lacks.
@@ -65,9 +65,9 @@ func (m *Map) ListShards() (shards []string) {
 
 // GetSchema returns the schema of m, which shares its contents.
 func (m *Map) GetSchema() *Schema {
-	schema := &Schema{Tables: m.Tables, Sequences: m.Sequences}
+	schema := &Schema{Tables: m.Tables, Sequences: m.Sequences, CheckedCode: m.CheckedCode}
 	for _, layout := range m.ListLayouts() {
-		schema.Layouts = append(schema.Layouts, LayoutKeys{TableKeys: layout.TableKeys, Lookups: layout.Lookups, CheckedCode: layout.CheckedCode})
+		schema.Layouts = append(schema.Layouts, LayoutKeys{TableKeys: layout.TableKeys, Lookups: layout.Lookups})
 	}
 	return schema
 }
@@ -76,13 +76,13 @@ func (m *Map) GetSchema() *Schema {
 func (m *Map) WithSchema(schema *Schema) *Map {
 	result := *m
 	result.Tables, result.Sequences, result.Current = schema.Tables, schema.Sequences, new(*m.Current)
+	result.CheckedCode = schema.CheckedCode
 	if m.Move != nil {
 		result.Move = new(*m.Move)
 		result.Move.Target = new(*m.Move.Target)
 	}
 	for index, layout := range result.ListLayouts() {
 		layout.TableKeys, layout.Lookups = schema.Layouts[index].TableKeys, schema.Layouts[index].Lookups
-		layout.CheckedCode = schema.Layouts[index].CheckedCode
 	}
 	return &result
 }

@@ -41,8 +41,9 @@ func (d *difference) deriveSchema() ([]string, error) {
 	d.deriveTables()
 	d.markAssumedKeys()
 	d.markUncheckedKeys()
+	d.next.schema.CheckedCode = d.deriveCheckedCode(d.previous.schema.CheckedCode)
 	for layoutIndex, layout := range d.shardMap.WithSchema(d.previous.schema).ListLayouts() {
-		keys := shardmap.LayoutKeys{TableKeys: d.deriveKeys(layout), CheckedCode: d.deriveCheckedCode(layout)}
+		keys := shardmap.LayoutKeys{TableKeys: d.deriveKeys(layout)}
 		for _, index := range layout.Lookups {
 			keys.Lookups = append(keys.Lookups, d.deriveLookup(index))
 		}
@@ -127,14 +128,14 @@ func (d *difference) markUncheckedKeys() {
 	}
 }
 
-// deriveCheckedCode returns the CheckedCode of layout, which has the previous one. checkChanges ignores the problems of earlier code.
-func (d *difference) deriveCheckedCode(layout *shardmap.Layout) []string {
+// deriveCheckedCode returns the successor of checkedNames. checkChanges ignores the problems of earlier code.
+func (d *difference) deriveCheckedCode(checkedNames []string) []string {
 	listCode := func(s *state) []string {
 		return sqlroute.ListShardDependentCode(s.schema.Tables, s.shards[0].schema.GetDefinitions())
 	}
 	earlierNames := listCode(d.previous)
 	return slices.DeleteFunc(listCode(d.next), func(name string) bool {
-		return layout.CheckedCode != nil && slices.Contains(earlierNames, name) && !slices.Contains(layout.CheckedCode, name)
+		return checkedNames != nil && slices.Contains(earlierNames, name) && !slices.Contains(checkedNames, name)
 	})
 }
 

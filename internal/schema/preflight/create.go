@@ -61,7 +61,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	} else {
 		plan.Target = placement.BalanceRanges(*uniform, samples, canSplitTenants)
 	}
-	plan.Target.CheckedCode = sqlroute.ListShardDependentCode(plan.Tables, sources[0].definitions)
+	plan.CheckedCode = sqlroute.ListShardDependentCode(plan.Tables, sources[0].definitions)
 	plan.addPrediction(&findings, sources, samples)
 	plan.Warnings = findings.warnings
 	return plan, nil

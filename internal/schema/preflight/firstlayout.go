@@ -25,7 +25,7 @@ const (
 )
 
 // CheckFirstLayout returns a *refusal.Error if the schema on conn would give wrong answers or lose rows in shardMap.Current,
-// whose shards have replicaCount replicas. It accepts what only a move cannot handle, and sets that layout's CheckedCode.
+// whose shards have replicaCount replicas. It accepts what only a move cannot handle, and sets shardMap.CheckedCode.
 func CheckFirstLayout(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, replicaCount int, assumed Assumptions) error {
 	definitions, err := introspect.ReadDefinitions(ctx, conn)
 	if err != nil {
@@ -58,7 +58,7 @@ func (r *report) checkFirstLayout(shardMap *shardmap.Map, definitions *catalog.D
 		checker.checkComputedCommands(shardMap.Tables, definitions)
 	}
 	checker.checkFlagValues()
-	shardMap.Current.CheckedCode = sqlroute.ListShardDependentCode(shardMap.Tables, definitions)
+	shardMap.CheckedCode = sqlroute.ListShardDependentCode(shardMap.Tables, definitions)
 }
 
 // checkComputedCommands has the part of checkImplicitCode that also applies to one shard, whose connections are pooled too.

@@ -52,6 +52,8 @@ type Plan struct {
 	SchemaSum string `json:"schema_sum"`
 	// Sequences replaces shardmap.Map.Sequences.
 	Sequences []shardmap.Sequence `json:"sequences,omitempty"`
+	// CheckedCode becomes shardmap.Map.CheckedCode.
+	CheckedCode []string `json:"-"`
 	// EstimatedBytes and EstimatedRows are the binary COPY data of the sharded tables.
 	EstimatedBytes int64 `json:"estimated_bytes"`
 	EstimatedRows  int64 `json:"estimated_rows"`

@@ -15,7 +15,7 @@ import (
 
 const uncheckedCodeHint = "Drop it, or rename it through a router, which checks it."
 
-// ListShardDependentCode returns the value of shardmap.Layout.CheckedCode that accepts all code of definitions. It is not nil.
+// ListShardDependentCode returns the value of shardmap.Map.CheckedCode that accepts all code of definitions. It is not nil.
 func ListShardDependentCode(tables []catalog.Table, definitions *catalog.Definitions) []string {
 	names := []string{}
 	for _, code := range AnalyzeImplicitCode(tables, definitions) {
@@ -56,7 +56,7 @@ func (q *query) checkShardDependentCode(shardMap *shardmap.Map) *Error {
 		layout = shardMap.Move.Target
 	}
 	for _, code := range q.dependence.shardDependentCode {
-		if len(layout.Shards) == 1 || layout.CheckedCode == nil || slices.Contains(layout.CheckedCode, code.Name) {
+		if len(layout.Shards) == 1 || shardMap.CheckedCode == nil || slices.Contains(shardMap.CheckedCode, code.Name) {
 			continue
 		}
 		position := slices.IndexFunc(shardMap.Tables, func(table catalog.Table) bool { return table.FormatName() == code.Table })
