@@ -9,7 +9,7 @@ Found by a developer (a model), while looking for other cases of `bug-row-move-a
 **Partial fix.** The router already refused the move if such code had dynamic SQL or read a sharded table. It now also does if the code grants, revokes or reassigns, or if a check or an index expression writes a table.
 
 **Second fix.** A plan and a move ran such code with every owner's rights too. The definitions now list what the owner of each check, index expression and generated column cannot read, write or call.
-A row move, `attach` and `plan` refuse code that names any of it outside a `SECURITY DEFINER` function, before they query a table. Names are compared without their schema. The longer read of the definitions was not measured.
+A row move, `attach` and `plan` refuse code that names any of it outside a `SECURITY DEFINER` function, before they query a table. The first version took a column or an own table for another owner's table of that name (`TestListOwnerExcesses_DistinguishesEqualNames`). An unqualified name now means a permitted table, if there is one and no function sets `search_path`. The longer read of the definitions was not measured.
 
 **Still open.** The check is lexical. It misses dynamic SQL, which a move accepts under `--assume-colocated`, a computed name of a sequence, other code such as `ALWAYS` triggers, and a function that is replaced on a shard after the plan.
 

@@ -16,6 +16,7 @@ The router now sets the keepalives in its sessions there.
 and every 8 s it moves an eighth of a stalled socket's unread bytes, but at least 256 kB, to a temporary file. That reopens the window. A router that is itself stopped for 30 s with a full socket loses that session.
 
 **Cost:** the agent's read. On attached shards, a goroutine for each connection, and a temporary file for each paused client that grows by 256 to 768 kB in 8 s under Linux's default buffer limit of 6 MB. Not measured.
+The file is limited to 256 MiB, which takes a pause of 45 minutes or more. At that limit, or without a writable `TMPDIR`, the server ends the session after 30 s.
 
 **Tests:** the scripts `router-power-loss-keeps-row-locks`, `router-power-loss-keeps-row-locks-on-attached-shard` and `paused-reader-loses-transaction-on-attached-shard`, `busy-dead-router-keeps-row-lock-on-attached-shard`, `dead-router-keeps-advisory-lock-on-attached-shard`,
 `TestListDeadPeers` and `TestSpoolingSocket_KeepsTheOrderOfBytes`.

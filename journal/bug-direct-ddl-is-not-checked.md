@@ -6,12 +6,15 @@ Found by an independent tester (a model). Partly fixed.
 
 **Cause.** Only plans and migrations checked code and interleaved sequences.
 
-**Fix.** Each layout names the accepted code that uses sharded rows. A router refuses a write that runs other such code, unless that names the shard key or a foreign key joins its two tables.
+**Fix.** The map names the accepted code that uses sharded rows. A router refuses a write that runs other such code, unless that names the shard key or a foreign key joins its two tables.
 An unrelated migration does not accept it. The leader adds a sequence to the map if every shard has it with the same first value, maximum and remainder, and then gives the shards their classes.
 
 **Rejected.** Refusing all unchecked code would stop the writes of applications whose direct migrations add an ordinary trigger for one customer's rows.
 
-**Still open.** Routers notice code after up to 5 s, and the leader a sequence after about 1 s. Dynamic SQL, and code that names the key but uses other keys' rows, are not refused. An upgrade accepts all existing code.
+**Regression.** The first version made a repeated `cluster attach` fail, which compares whole layouts. `TestMove_DirectClientsAndSequences` found that.
+
+**Still open.** Routers notice code after up to 5 s, and the leader a sequence after about 1 s. Dynamic SQL, and code that names the key but uses other keys' rows, are not refused. An upgrade accepts all existing code, and the start of a move all code that suits the new key.
+Code is accepted by its name, so a direct change of accepted code is missed. So is a sequence that is created during a move.
 
 **Cost.** Outside a move, the leader lists the first shard's sequences once in a second. A migration analyzes the code twice more for each layout. Not measured.
 

@@ -43,12 +43,6 @@
     - script: limits/directly-indexed-generated-key-is-not-checked
       verdict: "expected SQLSTATE 23505 for the second row,"
       is_intermittent: true
-    - script: limits/directly-created-trigger-reads-one-shard
-      verdict: "expected count of earlier invoices 2,"
-      is_intermittent: true
-    - script: limits/directly-created-sequence-repeats-values
-      verdict: "expected count of distinct numbers 2,"
-      is_intermittent: true
 - title: "A fan-out beside two commits"
   failures:
     - script: limits/fan-out-sees-deleted-row-and-its-replacement
@@ -56,9 +50,7 @@
       is_intermittent: true
 - title: "Code that runs with every owner's rights"
   failures:
-    - script: guards/check-of-moved-row-reads-reference-table
-      verdict: "expected no value of table grades,"
-    - script: guards/owner-code-reads-other-owners-table-in-move
+    - script: guards/dynamic-owner-code-reads-other-owners-table
       verdict: "expected reads of the other owner's table: none,"
 - title: "Roles that log in to a shard"
   failures:
@@ -66,10 +58,6 @@
       verdict: "expected count of readable secrets 0,"
     - script: guards/data-writer-changes-own-sequences
       verdict: "expected SQLSTATE 42501 for each setval,"
-- title: "A renamed role on attached shards"
-  failures:
-    - script: limits/renamed-role-continues-as-successor-on-attached-shards
-      verdict: "expected 42501 or the end of the renamed role's session,"
 - title: "A terminated commit"
   failures:
     - script: leads/terminated-commit-is-read-through-other-router
@@ -118,13 +106,6 @@
     - script: elections/external-log-directory-blocks-restart-after-power-loss
       verdict: "expected a primary within 40 s of the restart,"
       is_intermittent: true
-- title: "A dead router on attached shards"
-  failures:
-    - script: failover/busy-dead-router-keeps-row-lock-on-attached-shard
-      verdict: "expected an update of both rows within 60 s,"
-      is_intermittent: true
-    - script: failover/dead-router-keeps-advisory-lock-on-attached-shard
-      verdict: "expected the end of the dead router's lock within 75 s,"
 - title: "A stored value that is not valid input"
   failures:
     - script: limits/unsampled-invalid-value-stops-copy
