@@ -8,11 +8,15 @@ Found by an independent tester (a model).
 | A statement trigger incremented a version three times | Its `UPDATE` adds up over shards, but not over batches of one key | The `COPY` is one batch if a statement trigger has an `UPDATE` |
 | A `COPY` without rows fired no statement trigger | It had no batch | The router runs an `INSERT` without rows |
 
-A `COPY` that exceeds one batch is refused, except in three cases that are nearly always right in batches: a deferrable trigger, dynamic SQL, and an `UPDATE` whose values read no column that it assigns.
+A `COPY` that exceeds one batch is refused, unless the trigger is deferred, is a statement or deferrable trigger that writes nothing, or has an `UPDATE` that batches cannot change.
 
 **Cost.** Such a `COPY` is buffered, and limited to 32 MiB and a million values. Not measured.
 
 **Tests:** `copy-fires-after-triggers-between-batches`, `copy-runs-statement-update-for-each-batch`, `TestCopy_CheckBatches` and `TestRun_EmptyCopyFiresStatementTriggers`.
 
-A second tester found that a statement trigger which reads its own table still runs after each batch, because `addRowTriggers` skips it (`copy-statement-trigger-reads-partial-table`). Not yet attempted.
-`large-copy-fires-deferrable-trigger-between-batches` and `large-copy-fires-dynamic-trigger-between-batches` show the limit of a million values. All three are expected failures.
+A second tester found three more inputs, all of which now count as reads of the table:
+
+- A statement trigger (`copy-statement-trigger-reads-partial-table`). One that only stores the aggregates of whole groups still runs in batches, because a group's last batch corrects it.
+- A deferrable trigger that is immediate by its definition or by the client's `SET CONSTRAINTS` (`large-copy-fires-deferrable-trigger-between-batches`).
+- Dynamic SQL that names the table, or computes a relation from the trigger's arguments or `TG_TABLE_NAME` (`large-copy-fires-dynamic-trigger-between-batches`).
+  The check is lexical, so it misses a name that comes from a table. `TestCopy_CheckBatchesFindsReadsOfTheTable` has the forms.

@@ -11,7 +11,7 @@ Found by an independent tester (a model).
 Reading that count before each commit would be exact, but would slow every transaction. So a true violation can get `40001` once for each router after a row has returned.
 
 The first version ran the triggers early in every such commit, which loses the modes that stored code has set by `SET CONSTRAINTS`.
-**Not fixed:** if the schema has such code, a commit on one shard stays plain, and its deferred triggers can still skip a returned row.
+If the schema has such code, a commit on one shard stays plain. Its marker then saves the count of returns, and a deferred event of pgrekey compares it after each round (`deferred-trigger-skips-returned-row-beside-set-constraints`).
 The first version missed two other inputs: the client's `SET CONSTRAINTS`, which also fires the triggers (`set-constraints-skips-returned-row`, `set-constraints-misses-referenced-row`),
 and a deferred trigger that only locks rows (`deferred-trigger-misses-lock-of-returned-row`). Both now have the check. After such a trigger was queued, `SET CONSTRAINTS` takes two more round trips.
 

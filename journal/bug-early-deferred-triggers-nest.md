@@ -15,8 +15,9 @@ Two probe triggers reveal a `SET CONSTRAINTS ALL`, and the router passes the nam
 | Let `PREPARE` and the coordinator's `COMMIT` fire the triggers | `statement_timeout` does not cover them there, so nothing could end the deadlock of a trigger that catches `lock_timeout`. The role and `synchronous_commit` must also be restored afterwards |
 | `SET CONSTRAINTS name IMMEDIATE` for one trigger at a time | It changes the order of events, and a recursive trigger still nests |
 
-**Still different from a commit.** The restored modes omit a `SET CONSTRAINTS name` in stored code, and any `SET CONSTRAINTS ... DEFERRED` of an earlier round of deferred triggers.
-Modes are set by name, so an initially deferred constraint stays immediate if its schema has a deferrable, initially immediate one of the same name.
+**Modes that cannot be restored.** PostgreSQL does not reveal a `SET CONSTRAINTS name` of stored code, and sets modes by name, which two constraints can share.
+So a commit on one shard is plain if a deferred trigger can fire another. A commit that must run the triggers first is refused if that other trigger writes, and one of those cases applies to it
+(`two-phase-commit-loses-constraint-mode-of-stored-code`, `constraint-with-same-name-makes-deferred-trigger-immediate`, `TestRun_PlainCommitKeepsModesOfNestedTriggers`). A mere check can still run at another time there.
 
 **Cost.** Only with such triggers: a row in an unlogged table for each transaction and round, a scan of `pg_constraint` for each round, and for a fan-out a savepoint and a read of `pg_locks`,
 because the marker assigns the transaction ID by which the router finds the shards that a statement has changed. Not measured.

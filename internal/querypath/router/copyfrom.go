@@ -45,7 +45,8 @@ func (r *copyRunner) receiveCopyRows(operation *copyOperation, isLast bool) erro
 		case len(batch.arguments.Values) == 0:
 			return r.fireStatementTriggers(operation, isLast)
 		case hasStoredBatch:
-			if err := cmp.Or(insert.plan.CheckDivisible(sqlroute.Division{HasRowsInSeveralParts: true}), operation.CheckBatches()); err != nil {
+			if err := cmp.Or(insert.plan.CheckDivisible(sqlroute.Division{HasRowsInSeveralParts: true}),
+				operation.CheckBatches(r.executor.transaction.listCommandTexts()...)); err != nil {
 				return err
 			}
 		}

@@ -17,15 +17,29 @@ const runDeferredChecksSQL = "SET CONSTRAINTS ALL IMMEDIATE"
 // queueDeferredMarker precedes the statement of e.
 func (p *participant) queueDeferredMarker(e *execution) {
 	plan := e.portal.statement.plan
+	p.deferredModes.AddModes(plan.GetEffects().DeferredModes)
 	if p.mode != txn.ModeJoin || !plan.CanQueueDeferredWrite() {
 		return
 	}
-	p.hasDeferredMarker, p.needsDeferredWriteCheck = true, p.needsDeferredWriteCheck || plan.NeedsDeferredWriteCheck()
+	p.needsPlainCommit = p.needsPlainCommit || plan.NeedsPlainCommit()
+	p.hasDeferredMarker, p.needsDeferredWriteCheck = true, !p.needsPlainCommit
 	p.hasDeferredSignalHandler = p.hasDeferredSignalHandler || plan.CanDeferSignalHandler()
-	p.queueCommand(fence.QueueDeferredMarker)
+	if p.needsPlainCommit {
+		p.queueCommand(fence.QueueCheckingMarker)
+	} else {
+		p.queueCommand(fence.QueueDeferredMarker)
+	}
 	if p.needsEffectCheck(e) {
 		p.queueEffectSavepoint()
 	}
+}
+
+func (tx *transaction) listCommandTexts() []string {
+	statements := make([]string, len(tx.Commands))
+	for index, command := range tx.Commands {
+		statements[index] = command.SQL
+	}
+	return statements
 }
 
 // formatDeferredTriggerRun returns the statement that runs the deferred triggers on any of the pinned participants.
@@ -33,10 +47,11 @@ func (tx *transaction) formatDeferredTriggerRun() string {
 	if !slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.hasDeferredMarker }) {
 		return runDeferredChecksSQL
 	}
-	statements := make([]string, len(tx.Commands))
-	for index, command := range tx.Commands {
-		statements[index] = command.SQL
+	namedModes, _ := json.Marshal(sqlroute.ListConstraintModes(tx.listCommandTexts())) // The type cannot fail.
+	var storedModes sqlroute.DeferredModes
+	for _, p := range tx.Pinned {
+		storedModes.AddModes(p.deferredModes)
 	}
-	namedModes, _ := json.Marshal(sqlroute.ListConstraintModes(statements)) // The type cannot fail.
-	return fence.FormatDeferredTriggerRun(string(namedModes))
+	encodedModes, _ := json.Marshal(storedModes) // Nor can this one.
+	return fence.FormatDeferredTriggerRun(string(namedModes), string(encodedModes))
 }

@@ -68,3 +68,17 @@ func TestRun_TwoPhaseCommitKeepsOrderOfDeferredTriggers(t *testing.T) {
 		executeSQL(t, conn, "ROLLBACK")
 	})
 }
+
+func TestRun_PlainCommitKeepsModesOfNestedTriggers(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, nestedTriggerSchemaSQL+`;
+		CREATE TABLE notes (customer_id bigint, tenant_id bigint, CONSTRAINT log_third UNIQUE (customer_id) DEFERRABLE)`)
+	conn, first, second := c.openConnection(), c.findCustomer(0), c.findCustomer(1)
+	executeSQL(t, conn, "INSERT INTO trigger_log VALUES ($1, 1, '')", first)
+	executeSQL(t, conn, "INSERT INTO first_level VALUES ($1, 1)", first)
+	require.Equal(t, []string{"fir(sid())sec()thi()"}, queryColumn[string](t, conn, "SELECT entries FROM trigger_log"))
+	requireCode(t, "0A000", tryExecute(t, conn, "INSERT INTO first_level VALUES ($1, 1), ($2, 1)", first, second))
+	executeSQL(t, conn, fmt.Sprintf("BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO first_level VALUES (%d, 1), (%d, 1); COMMIT", first, second))
+	executeSQL(t, conn, fmt.Sprintf("BEGIN; INSERT INTO first_level VALUES (%d, 1); SET CONSTRAINTS ALL IMMEDIATE; SET TRANSACTION READ ONLY; COMMIT", first))
+	require.Equal(t, []int64{4}, queryColumn[int64](t, conn, "SELECT count(*) FROM third_level"))
+}

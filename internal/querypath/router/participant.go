@@ -6,6 +6,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/memory"
 	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
@@ -48,8 +49,10 @@ type participant struct {
 	canCatchSignal, hasDeferredSignalHandler bool
 	// hasDeferredMarker is true once a statement was preceded by fence.QueueDeferredMarker.
 	hasDeferredMarker bool
-	// needsDeferredWriteCheck is true once a statement had sqlroute.Plan.NeedsDeferredWriteCheck.
-	needsDeferredWriteCheck bool
+	// needsDeferredWriteCheck is true if a commit on one shard first runs the deferred triggers, to check for returned rows.
+	// With needsPlainCommit, which is true once a statement had sqlroute.Plan.NeedsPlainCommit, the commit itself checks instead.
+	needsDeferredWriteCheck, needsPlainCommit bool
+	deferredModes                             sqlroute.DeferredModes
 	// hasDeferredCommitSetting is true if the commit can run a trigger that changes synchronous_commit.
 	hasDeferredCommitSetting bool
 	relocationRole

@@ -34,6 +34,8 @@ type Copy struct {
 	// EmptyInsertSQL fires the statement triggers for a COPY without rows. It is empty if the table has none.
 	EmptyInsertSQL string
 
+	// deferrableTriggers allow batches only while they are deferred.
+	deferrableTriggers []*CodeEffects
 	// batchRefusal is the result of CheckBatches.
 	batchRefusal *Error
 	insertPrefix string

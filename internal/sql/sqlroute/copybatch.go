@@ -3,6 +3,8 @@ package sqlroute
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
 
@@ -27,6 +29,9 @@ func (t *tableAccess) addFiredCode(index *effectIndex, fired firedCode) {
 			continue
 		}
 		t.hasUnknownCode = t.hasUnknownCode || nested.code.UnsafeCause != ""
+		if nested.code.UnsafeCause != "" {
+			t.reads = appendDistinct(t.reads, nested.code.listDynamicReads()...)
+		}
 		for _, use := range nested.code.Uses {
 			if !use.IsInsert {
 				t.reads = appendDistinct(t.reads, use.Table.GetRootName())
@@ -39,14 +44,14 @@ func (t *tableAccess) readsWritesOf(other *tableAccess) bool {
 	return slices.ContainsFunc(t.reads, func(name string) bool { return slices.Contains(other.writes, name) })
 }
 
-// addRowTriggers sets NeedsAllRows and batchRefusal for the AFTER ROW triggers of table.
-// A deferrable trigger usually runs at the commit, and unknown code is usually an audit trigger, so neither is refused.
+// addRowTriggers sets NeedsAllRows and batchRefusal for the AFTER ROW triggers and the statement triggers of table.
+// Unknown code is usually an audit trigger, so only its visible reads are refused.
 func (c *Copy) addRowTriggers(index *effectIndex, table *catalog.Table) {
 	insertion := tableAccess{writes: []string{table.GetRootName()}}
 	var triggers []firedCode
 	for _, fired := range index.ofEvent[tableEvent{table.GetRootName(), catalog.EventInsert}] {
 		switch {
-		case fired.code == nil, !fired.runsForEachRow:
+		case fired.code == nil, fired.code.Kind == "rule":
 		case fired.code.Kind == "trigger" && !fired.code.IsBeforeRow:
 			triggers = append(triggers, fired)
 		default:
@@ -58,18 +63,44 @@ func (c *Copy) addRowTriggers(index *effectIndex, table *catalog.Table) {
 		access.addFiredCode(index, fired)
 		dependsOnOrder := access.readsWritesOf(&insertion) || insertion.readsWritesOf(&access)
 		c.NeedsAllRows = c.NeedsAllRows || dependsOnOrder || access.hasUnknownCode
-		if dependsOnOrder && !fired.code.IsDeferrable {
-			c.batchRefusal = newRefusal("Divide the rows among several COPY statements.",
-				"trigger %s of table %s must run after the last row of a COPY, but this one is too large for one batch",
-				fired.code.Name, fired.code.Table)
+		switch code := fired.code; {
+		case !dependsOnOrder, (code.IsDeferrable || code.isStatementTrigger()) && !code.canWrite():
+		case code.IsDeferrable:
+			c.deferrableTriggers = append(c.deferrableTriggers, code)
+		case !code.isStatementTrigger() || insertion.readsWritesOf(&access) || !code.recomputesGroups(table):
+			c.batchRefusal = newBatchRefusal(code)
 		}
 	}
 }
 
-// CheckBatches refuses a COPY with several batches if its row triggers can then have another effect.
-func (c *Copy) CheckBatches() error {
+func newBatchRefusal(trigger *CodeEffects) *Error {
+	return newRefusal("Divide the rows among several COPY statements.",
+		"trigger %s of table %s must run after the last row of a COPY, but this one is too large for one batch", trigger.Name, trigger.Table)
+}
+
+// isDeferredAfter reports whether the deferrable trigger c waits for the commit after statements, which can have SET CONSTRAINTS.
+func (c *CodeEffects) isDeferredAfter(statements []string) bool {
+	isDeferred := true
+	isNamed := func(name *pg.Node) bool { return name.GetRangeVar().GetRelname() == c.Name }
+	for _, sql := range statements {
+		node, _ := parseStatement(sql) // The planner has parsed it before.
+		if command := node.GetConstraintsSetStmt(); command != nil && (command.Constraints == nil || slices.ContainsFunc(command.Constraints, isNamed)) {
+			isDeferred = command.Deferred
+		}
+	}
+	return isDeferred
+}
+
+// CheckBatches refuses a COPY with several batches if its triggers can then have another effect.
+// statements has the transaction's commands that set modes.
+func (c *Copy) CheckBatches(statements ...string) error {
 	if c.batchRefusal != nil {
 		return c.batchRefusal
+	}
+	for _, trigger := range c.deferrableTriggers {
+		if !trigger.isDeferredAfter(statements) {
+			return newBatchRefusal(trigger)
+		}
 	}
 	return nil
 }

@@ -34,10 +34,12 @@ func (p *Plan) CanQueueDeferredWrite() bool {
 	return effects.hasDeferredWrite || effects.HasUnknownCode && p.GetSchemaEffects().hasDeferredWrite
 }
 
-// NeedsDeferredWriteCheck reports whether a commit on one shard must first run the deferred triggers, to check for returned rows.
-// That run would not keep the modes that stored code has set.
-func (p *Plan) NeedsDeferredWriteCheck() bool {
-	return p.CanQueueDeferredWrite() && !p.schema.hasConstraintCommand
+// NeedsDeferredWriteCheck reports whether a commit on one shard must check its deferred triggers for returned rows.
+func (p *Plan) NeedsDeferredWriteCheck() bool { return p.CanQueueDeferredWrite() }
+
+// NeedsPlainCommit reports whether a run of the deferred triggers before the commit could give a constraint another mode.
+func (p *Plan) NeedsPlainCommit() bool {
+	return p.schema.hasConstraintCommand || p.GetEffects().DeferredModes.NestedTriggers != nil
 }
 
 // CanDeferSignalHandler reports whether the statement can queue a deferred trigger that reaches code with Effects.CanCatchSignal.

@@ -49,6 +49,7 @@ type Effects struct {
 	// HasOverridableNotify and HasDirectNotify are true if a notification can, or cannot, be deferred by an override.
 	HasOverridableNotify, HasDirectNotify bool
 	CanInsertRows, CanDeleteRows          bool
+	DeferredModes                         DeferredModes
 
 	// sessionChange describes a change that outlasts the transaction, or is empty. Such a statement is refused.
 	sessionChange string
@@ -119,6 +120,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	e.ReadsReferenceTable = e.ReadsReferenceTable || other.ReadsReferenceTable
 	e.ReadsSequenceState = e.ReadsSequenceState || other.ReadsSequenceState
 	e.readsDate, e.ReadsTimeSetting = e.readsDate || other.readsDate, e.ReadsTimeSetting || other.ReadsTimeSetting
+	e.DeferredModes.AddModes(other.DeferredModes)
 	e.timeCheckedTables = appendDistinct(e.timeCheckedTables, other.timeCheckedTables...)
 	e.ReadSettings = appendDistinct(e.ReadSettings, other.ReadSettings...)
 	e.LocalSettings = appendDistinct(e.LocalSettings, other.LocalSettings...)

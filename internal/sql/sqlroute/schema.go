@@ -104,6 +104,7 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 	s.getSchemaAfterWrite = sync.OnceValue(func() *schema { return newSchemaAfterWrite(tables, definitions) })
 	s.addFunctions(definitions.Functions)
 	s.addImplicitCode(definitions)
+	s.indexDeferredModes()
 	s.addUnlistedKeys()
 	for _, relation := range definitions.Relations {
 		if policies := s.relations[tableName{relation.Schema, relation.Name}].policies; policies != nil {
