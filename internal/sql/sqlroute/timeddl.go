@@ -75,6 +75,14 @@ func (d *DDL) needsTimeSetting() bool {
 	return d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting || d.calledEffects.readsShardTime()
 }
 
+// triggerCodeName is no valid name. As DDL.ChangedDomain it stands for the code of triggers, and in DDL.AddedTypes for a TRUNCATE,
+// whose plan depends on that code as an added column's does on its domain.
+const triggerCodeName = "\x00triggers"
+
+var triggerEnablings = []pg.AlterTableType{
+	pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser,
+}
+
 // inspectDomains sets d.ChangedDomain and d.AddedTypes, and adds the effects of the domains' defaults that fill added columns.
 func (d *DDL) inspectDomains(a *analyzer, statement *pg.Node) {
 	if names := slices.Concat(statement.GetCreateDomainStmt().GetDomainname(), statement.GetAlterDomainStmt().GetTypeName()); len(names) > 0 {
@@ -82,6 +90,12 @@ func (d *DDL) inspectDomains(a *analyzer, statement *pg.Node) {
 	} else if renaming := statement.GetRenameStmt(); slices.Contains([]pg.ObjectType{pg.ObjectType_OBJECT_DOMAIN, pg.ObjectType_OBJECT_TYPE},
 		renaming.GetRenameType()) {
 		d.ChangedDomain = renaming.Newname
+	}
+	if statement.GetCreateTrigStmt() != nil || statement.GetCreateFunctionStmt() != nil || slices.ContainsFunc(
+		statement.GetAlterTableStmt().GetCmds(), func(node *pg.Node) bool { return slices.Contains(triggerEnablings, node.GetAlterTableCmd().Subtype) }) {
+		d.ChangedDomain = triggerCodeName
+	} else if statement.GetTruncateStmt() != nil {
+		d.AddedTypes = []string{triggerCodeName}
 	}
 	if statement.GetAlterTableStmt().GetObjtype() != pg.ObjectType_OBJECT_TABLE {
 		return
@@ -134,14 +148,19 @@ func (d *DDL) addDomainDefault(a *analyzer, alteration *pg.AlterTableStmt, colum
 	}}}) + ";"
 }
 
+// overriddenNames has the functions of override.go other than timeFunctionNames.
+var overriddenNames = []string{"pg_notify", "current_schema", "current_schemas", "current_setting"}
+
 // qualifyOverridableCall is a visitor that keeps the catalogs from storing a call of a function of override.go.
 func (a *analyzer) qualifyOverridableCall(node *pg.Node) bool {
 	a.resolveTimeFunction(node)
 	call := node.GetFuncCall()
 	if name := getBuiltinName(call.GetFuncname()); len(call.GetFuncname()) == 1 && (slices.Contains(timeFunctionNames, name) && call.Args == nil ||
-		slices.Contains([]string{"pg_notify", "current_schema", "current_schemas", "current_setting"}, name) &&
-			a.schema.findUserFunction(call) == nil) {
+		slices.Contains(overriddenNames, name) && a.schema.findUserFunction(call) == nil) {
 		call.Funcname = slices.Insert(call.Funcname, 0, pg.MakeStrNode("pg_catalog"))
+	} else if len(call.GetFuncname()) == 1 && slices.Contains(overriddenNames, name) {
+		a.recordRefusal(newRefusal("Qualify the call with its schema, or use a separate statement.",
+			"the application defines a function %s too, so a statement that shares the time cannot call it without a schema", name))
 	}
 	return true
 }
