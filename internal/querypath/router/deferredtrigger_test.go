@@ -82,3 +82,13 @@ func TestRun_PlainCommitKeepsModesOfNestedTriggers(t *testing.T) {
 	executeSQL(t, conn, fmt.Sprintf("BEGIN; INSERT INTO first_level VALUES (%d, 1); SET CONSTRAINTS ALL IMMEDIATE; SET TRANSACTION READ ONLY; COMMIT", first))
 	require.Equal(t, []int64{4}, queryColumn[int64](t, conn, "SELECT count(*) FROM third_level"))
 }
+
+func TestRun_DeferredTriggerOnOneShardReadsTheCommitAsItsQuery(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE TABLE notes (customer_id bigint, tenant_id bigint, query text);
+		CREATE FUNCTION store_query() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE notes SET query = current_query(); RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER store_query AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION store_query()`)
+	conn := c.openConnection()
+	executeSQL(t, conn, "BEGIN; INSERT INTO notes VALUES (1, 1); COMMIT")
+	require.Equal(t, []string{"COMMIT"}, queryColumn[string](t, conn, "SELECT query FROM notes"))
+}

@@ -37,9 +37,10 @@ func (p *Plan) CanQueueDeferredWrite() bool {
 // NeedsDeferredWriteCheck reports whether a commit on one shard must check its deferred triggers for returned rows.
 func (p *Plan) NeedsDeferredWriteCheck() bool { return p.CanQueueDeferredWrite() }
 
-// NeedsPlainCommit reports whether a run of the deferred triggers before the commit could give a constraint another mode.
+// NeedsPlainCommit reports whether a run of the deferred triggers before the commit could give a constraint another mode,
+// or show them another current_query().
 func (p *Plan) NeedsPlainCommit() bool {
-	return p.schema.hasConstraintCommand || p.GetEffects().DeferredModes.NestedTriggers != nil
+	return p.schema.hasConstraintCommand || p.schema.hasDeferredQueryRead || p.GetEffects().DeferredModes.NestedTriggers != nil
 }
 
 // CanDeferSignalHandler reports whether the statement can queue a deferred trigger that reaches code with Effects.CanCatchSignal.

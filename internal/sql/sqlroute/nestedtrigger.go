@@ -25,12 +25,13 @@ func (m *DeferredModes) AddModes(other DeferredModes) {
 	m.NestedTriggers, m.SetNames = appendDistinct(m.NestedTriggers, other.NestedTriggers...), appendDistinct(m.SetNames, other.SetNames...)
 }
 
-// indexDeferredModes sets Effects.DeferredModes in s.effects, which must be complete otherwise.
+// indexDeferredModes sets s.hasDeferredQueryRead, and Effects.DeferredModes in s.effects, which must be complete otherwise.
 func (s *schema) indexDeferredModes() {
 	for _, codes := range s.effects.ofEvent {
 		for position := range codes {
 			if fired := &codes[position]; fired.code != nil {
 				fired.effects.DeferredModes = s.effects.findDeferredModes(fired)
+				s.hasDeferredQueryRead = s.hasDeferredQueryRead || fired.code.IsDeferrable && strings.Contains(fired.code.Text, "current_query (")
 			}
 		}
 	}

@@ -62,6 +62,8 @@ type schema struct {
 	indivisibleTriggers map[string][]indivisibleTrigger
 	// hasConstraintCommand is true if implicit code has SET CONSTRAINTS.
 	hasConstraintCommand bool
+	// hasDeferredQueryRead is true if a deferrable trigger calls current_query().
+	hasDeferredQueryRead bool
 	// generatedKeys is by the name of the root table.
 	generatedKeys       map[string][]*generatedKey
 	isAssignedByTrigger map[*generatedKey]bool
