@@ -20,3 +20,4 @@ and a deferred trigger that only locks rows (`deferred-trigger-misses-lock-of-re
 **Tests:** `deferred-foreign-key-fails-on-follower-row`, `deferred-foreign-key-misses-returned-row`, `deferred-trigger-skips-returned-row`, `TestRun_CommitOnOneShardKeepsConstraintModesOfStoredCode` and `TestRun_DeferredForeignKeyToReferenceTableKeepsTrueViolations`.
 
 A second tester found that `current_query()` in a deferred trigger is now the router's call of `run_deferred_triggers`; in 0.2.0 it was NULL (`deferred-trigger-stores-routers-query`, an expected failure).
+A commit on one shard is now plain for such a trigger, which then reads `COMMIT`. That is right in a transaction block, but the script's single statement still has a separate `COMMIT`, and a commit on several shards still has the call.
