@@ -10,7 +10,8 @@
 During a move, such a column is still refused. A domain's default becomes such a constant too, which a second statement drops (`added-domain-column-stores-time-of-each-shard`).
 A function that the expression calls gets the time as in a query, from the setting and the overrides. The statement's own calls are qualified first, or the catalogs would store an override
 (`added-column-stores-function-time-of-each-shard`, `added-columns-store-stored-code-time-of-each-shard`).
-The writing statement triggers of a `TRUNCATE` get it in the same way, unless the same transaction has just created them (`truncate-trigger-stores-time-of-each-shard`).
+The writing statement triggers of a `TRUNCATE` get it in the same way (`truncate-trigger-stores-time-of-each-shard`).
+After a new function or trigger of the same transaction, that costs one catalog read (`new-truncate-trigger-stores-time-of-each-shard`).
 
 A further tester (a model) found four gaps:
 
@@ -19,7 +20,10 @@ A further tester (a model) found four gaps:
 - The functions of a domain's default were not inspected (`domain-default-function-stores-time-of-each-shard`).
 - A new function gets its wrapper after its definition is read, so the setting was omitted (`new-function-fills-column-with-time-of-each-shard`).
 
-**Not fixed:** domains are known by unqualified name, so one is ignored if a type of that name has another default.
+Reading the code showed two more:
+
+- A domain was ignored if a type of its name had another default. The router now resolves it by `search_path` (`domain-with-shared-name-stores-time-of-each-shard`).
+- A call of `current_setting` cannot be qualified if the application overloads it, so it kept its override. It is now refused (`overloaded-current-setting-binds-override`).
 
 **Test.** `test/reproductions/clients/added-column-stores-time-of-each-shard.sh`, and in that directory `altered-columns-store-time-of-each-shard.sh`.
 `conditional-column-ignores-other-commands.sh` covers `IF NOT EXISTS` beside an `ADD` or `DROP` of the same column, which the first version ignored.

@@ -20,6 +20,8 @@ Checking every statement was rejected, because all traffic would stop if the con
 Keeping missing schemas in the path would have divided the plan cache by role, through `$user`. Row moves need no check: they carry the shard's own text of the row.
 
 **Not covered:** a new trigger or policy on a table is unknown to another router until it reads the definitions, normally within milliseconds.
+An independent tester (a model) showed that such a trigger then stored each shard's time (`other-router-stores-shard-time-after-new-trigger`).
+A migration that makes a write read the time now raises the key version, which every write asserts, so the other routers read the definitions first.
 
 **Cost:** one more step in those statements, one round trip before such a gather, and three before a `COPY`. Those that depend on columns wait for the map, and fail with `40001`
 on a router without controllers. Not measured.

@@ -14,9 +14,9 @@ type Definitions struct {
 	CompositeFields map[string][]string `json:"composite_fields"`
 	// TimeDomains has the unqualified names of the domains over date and time types.
 	TimeDomains []string `json:"time_domains"`
-	// DomainTimeDefaults has, by unqualified name, the default of each domain that reads the time or calls a user's function.
-	// It omits a name whose types have different defaults.
-	DomainTimeDefaults map[string]string `json:"domain_time_defaults"`
+	// DomainTimeDefaults has, by name and schema, the default of each domain that reads the time or calls a user's function.
+	// Any other type with such a name has an empty string.
+	DomainTimeDefaults map[string]map[string]string `json:"domain_time_defaults"`
 	// TypeCode has an element for each operator and cast of ImplicitCode.
 	TypeCode []TypeCode `json:"type_code"`
 	// OwnerLimits is by ImplicitCode.LimitedOwner.
@@ -60,7 +60,8 @@ type ImplicitCode struct {
 	// Events has the writes to Table that can run the code.
 	Events []Event `json:"events"`
 	// IsDeferrable is true for a trigger that can run at the commit.
-	IsDeferrable bool `json:"is_deferrable"`
+	IsDeferrable        bool `json:"is_deferrable"`
+	IsInitiallyDeferred bool `json:"is_initially_deferred"`
 	// IsBeforeRow is true for a trigger that is BEFORE and FOR EACH ROW.
 	IsBeforeRow bool `json:"is_before_row"`
 	// HasColumnList is true for a trigger with UPDATE OF.

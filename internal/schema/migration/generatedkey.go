@@ -66,15 +66,16 @@ func (m *Migration) hasRestartedSequence(d *difference, table *catalog.Table, co
 	return slices.Contains(m.restartedOIDs, d.next.shards[0].byName[table.FormatName()].Columns[columnName].SequenceOID)
 }
 
-// hasNewKeyCode reports whether the stored code of final can supply a generated key in a way that the code of initial cannot.
+// hasNewKeyCode reports whether the stored code of final can supply a generated key in a way that the code of initial cannot,
+// or makes a write read the time. Routers must then have its definitions before they write.
 func hasNewKeyCode(initial, final *state) bool {
 	before, after := initial.shards[0].schema.GetDefinitions(), final.shards[0].schema.GetDefinitions()
 	if reflect.DeepEqual(before.Functions, after.Functions) && reflect.DeepEqual(before.ImplicitCode, after.ImplicitCode) {
 		return false
 	}
-	return sqlroute.AddsCodeKey(final.schema.Tables, before, after, func(table *catalog.Table) bool {
-		return initial.shards[0].byName[table.FormatName()] != nil
-	})
+	isExisting := func(table *catalog.Table) bool { return initial.shards[0].byName[table.FormatName()] != nil }
+	return sqlroute.AddsCodeKey(final.schema.Tables, before, after, isExisting) ||
+		sqlroute.AddsTimeRead(final.schema.Tables, before, after, isExisting)
 }
 
 // checkGeneratedKeys refuses a new or rewritten generated key that existing rows on two shards violate.

@@ -61,7 +61,8 @@ func FormatSchemaVersion(version int64) string {
 	return fmt.Sprintf("UPDATE pgrekey.schema_state SET version = %d; SELECT pgrekey.publish_schema_version()", version)
 }
 
-// FormatKeyVersion returns the statement that precedes FormatSchemaVersion if a write under an earlier schema could store a duplicate key.
+// FormatKeyVersion returns the statement that precedes FormatSchemaVersion if a write under an earlier schema could store a duplicate key
+// or its shard's time.
 func FormatKeyVersion(version int64) string {
 	return fmt.Sprintf("UPDATE pgrekey.schema_state SET key_version = %d", version)
 }

@@ -3,7 +3,7 @@
 -- One row: the ID of the last migration that committed on this shard.
 CREATE TABLE IF NOT EXISTS pgrekey.schema_state (version bigint NOT NULL);
 INSERT INTO pgrekey.schema_state SELECT 0 WHERE NOT EXISTS (SELECT FROM pgrekey.schema_state);
--- The ID of the last one that added a generated key to a table, or a way for stored code to supply one.
+-- The ID of the last one that added a generated key to a table, or a way for stored code to supply one or to read the time.
 ALTER TABLE pgrekey.schema_state ADD COLUMN IF NOT EXISTS key_version bigint NOT NULL DEFAULT 0;
 
 -- Stores the versions of schema_state as constants of functions. A session reads those from the same

@@ -105,10 +105,13 @@ SELECT json_build_object(
         FROM pg_class JOIN application_schema ON application_schema.oid = relnamespace WHERE relkind = 'c'),
     'time_domains', (SELECT json_agg(typname ORDER BY typname) FROM pg_type WHERE oid >= 16384 AND typcategory = 'D'),
     'domain_time_defaults', (
-        SELECT json_object_agg(typname, pg_get_expr(typdefaultbin, 0)) FROM pg_type AS domain
-        WHERE oid >= 16384 AND typdefaultbin::text ~ ':funcid (1299|2647|2648|[0-9]{5,}) |SQLVALUEFUNCTION :op [0-8] '
-            AND NOT EXISTS (SELECT FROM pg_type WHERE typname = domain.typname
-                AND pg_get_expr(typdefaultbin, 0) IS DISTINCT FROM pg_get_expr(domain.typdefaultbin, 0))),
+        WITH domain AS (
+            SELECT oid, typname AS name, pg_get_expr(typdefaultbin, 0) AS sql FROM pg_type
+            WHERE oid >= 16384 AND typdefaultbin::text ~ ':funcid (1299|2647|2648|[0-9]{5,}) |SQLVALUEFUNCTION :op [0-8] ')
+        SELECT json_object_agg(typname, defaults) FROM (
+            SELECT typname, json_object_agg(nspname, coalesce(sql, '')) AS defaults
+            FROM pg_type JOIN pg_namespace ON pg_namespace.oid = typnamespace LEFT JOIN domain ON domain.oid = pg_type.oid
+            WHERE typname IN (SELECT name FROM domain) GROUP BY typname) AS named),
     'type_code', (
         SELECT json_agg(json_build_object('kind', kind, 'name', name, 'cast_context', cast_context, 'type_sources', (
             WITH RECURSIVE source (class_oid, object_oid) AS (
@@ -221,6 +224,8 @@ FROM (
                     WHERE (stored.kind, stored.name, stored.relation_oid) = (code.kind, code.name, code.relation_oid) AND has_other_owners LIMIT 1),
                 'is_deferrable',
                 kind = 'trigger' AND EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgdeferrable),
+                'is_initially_deferred', kind = 'trigger' AND EXISTS (
+                    SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tginitdeferred),
                 'is_before_row', kind = 'trigger' AND EXISTS (
                     SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgtype & 3 = 3),
                 'has_column_list', kind = 'trigger' AND EXISTS (

@@ -80,7 +80,7 @@ func newBatchRefusal(trigger *CodeEffects) *Error {
 
 // isDeferredAfter reports whether the deferrable trigger c waits for the commit after statements, which can have SET CONSTRAINTS.
 func (c *CodeEffects) isDeferredAfter(statements []string) bool {
-	isDeferred := true
+	isDeferred := c.IsInitiallyDeferred
 	isNamed := func(name *pg.Node) bool { return name.GetRangeVar().GetRelname() == c.Name }
 	for _, sql := range statements {
 		node, _ := parseStatement(sql) // The planner has parsed it before.

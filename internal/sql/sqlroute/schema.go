@@ -70,7 +70,7 @@ type schema struct {
 	unlistedKeys        map[string][]unlistedKey
 	referencingColumns  map[tableColumn][]tableColumn
 	locators            map[*catalog.Table][]locator
-	domainTimeDefaults  map[string]string
+	domainTimeDefaults  map[string]map[string]string
 	// getSchemaAfterWrite returns the same schema without its deferrable locators.
 	getSchemaAfterWrite func() *schema
 	overrides           []catalog.Override

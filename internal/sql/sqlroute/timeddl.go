@@ -38,7 +38,7 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 		command := node.GetAlterTableCmd()
 		commands = append(commands, node)
 		expression, name := findStoredExpression(command), command.Def.GetColumnDef().GetColname()
-		if domainSQL := a.schema.findDomainTimeDefault(command); domainSQL != "" && alteration.Objtype == pg.ObjectType_OBJECT_TABLE {
+		if domainSQL := a.schema.findDomainTimeDefault(command, a.searchPath); domainSQL != "" && alteration.Objtype == pg.ObjectType_OBJECT_TABLE {
 			if (!command.MissingOk || !hasColumnAt(table, alteration.Cmds, index, name)) && containsNode(isTimeRead, a.parseExpression(domainSQL)) {
 				d.addDomainDefault(a, alteration, command.Def.GetColumnDef(), domainSQL)
 				isChanged = true
@@ -106,7 +106,7 @@ func (d *DDL) inspectDomains(a *analyzer, statement *pg.Node) {
 		if command.Subtype == pg.AlterTableType_AT_AddColumn && getString(names[0]) != "pg_catalog" {
 			d.AddedTypes = append(d.AddedTypes, getString(names[len(names)-1]))
 		}
-		if domainSQL := a.schema.findDomainTimeDefault(command); domainSQL != "" {
+		if domainSQL := a.schema.findDomainTimeDefault(command, a.searchPath); domainSQL != "" {
 			var domain DDL // inspectTypeCode has the refusals for a domain.
 			domain.inspectCalls(a.schema, []*pg.Node{a.parseExpression(domainSQL)})
 			d.calledEffects.addEffects(domain.calledEffects, "")
@@ -116,7 +116,7 @@ func (d *DDL) inspectDomains(a *analyzer, statement *pg.Node) {
 }
 
 // findDomainTimeDefault returns the default that command gives an added column by its domain, if that can read the time, or "".
-func (s *schema) findDomainTimeDefault(command *pg.AlterTableCmd) string {
+func (s *schema) findDomainTimeDefault(command *pg.AlterTableCmd, searchPath SearchPath) string {
 	column := command.Def.GetColumnDef()
 	hasExpression := func(node *pg.Node) bool {
 		return node.GetConstraint().GetContype() == pg.ConstrType_CONSTR_DEFAULT || node.GetConstraint().GetContype() == pg.ConstrType_CONSTR_GENERATED
@@ -124,7 +124,19 @@ func (s *schema) findDomainTimeDefault(command *pg.AlterTableCmd) string {
 	if command.Subtype != pg.AlterTableType_AT_AddColumn || column.TypeName.ArrayBounds != nil || slices.ContainsFunc(column.Constraints, hasExpression) {
 		return ""
 	}
-	return s.domainTimeDefaults[getString(column.TypeName.Names[len(column.TypeName.Names)-1])]
+	names := column.TypeName.Names
+	schemaNames := strings.Split(string(searchPath), searchPathSeparator)
+	if len(names) > 1 {
+		schemaNames = []string{getString(names[len(names)-2])}
+	} else if !slices.Contains(schemaNames, "pg_catalog") {
+		schemaNames = slices.Insert(schemaNames, 0, "pg_catalog")
+	}
+	for _, schemaName := range schemaNames {
+		if domainSQL, isFound := s.domainTimeDefaults[getString(names[len(names)-1])][schemaName]; isFound {
+			return domainSQL
+		}
+	}
+	return ""
 }
 
 // addDomainDefault gives column a default that is domainSQL with the transaction's time. Only a second statement can drop that,
