@@ -3,22 +3,6 @@
   failures:
     - script: limits/function-of-trigger-sums-follower-rows
       verdict: "expected sum of the totals 2000,"
-- title: "Triggers in a large `COPY`"
-  failures:
-    - script: limits/copy-statement-trigger-reads-partial-table
-      verdict: "expected number of last lines 1,"
-    - script: limits/large-copy-fires-deferrable-trigger-between-batches
-      verdict: "expected totals 30,"
-    - script: limits/large-copy-fires-dynamic-trigger-between-batches
-      verdict: "expected totals 30,"
-- title: "Deferred triggers beside `SET CONSTRAINTS` or equal names"
-  failures:
-    - script: limits/deferred-trigger-skips-returned-row-beside-set-constraints
-      verdict: "expected line count and total 1 5,"
-    - script: limits/two-phase-commit-loses-constraint-mode-of-stored-code
-      verdict: "expected total 30,"
-    - script: limits/constraint-with-same-name-makes-deferred-trigger-immediate
-      verdict: "expected total 30,"
 - title: "An old map while the shards are down"
   failures:
     - script: operations/stale-map-catches-up-while-shards-are-down
@@ -85,9 +69,6 @@
       verdict: "expected count of times 1,"
     - script: limits/partition-move-trigger-reads-shard-time-in-dynamic-sql
       verdict: "expected count of times 1,"
-    - script: leads/other-router-stores-shard-time-after-new-trigger
-      verdict: "expected in attempt"
-      is_intermittent: true
     - script: limits/deferred-trigger-stores-routers-query
       verdict: "expected start of the audited query INSERT INTO orders,"
 - title: "False errors"
