@@ -99,12 +99,12 @@ func (s *Store) CreateGroups(ctx context.Context, layout *shardmap.Layout) error
 	}
 }
 
-// PutGroup adds or replaces an attached group. The term of a replaced group increases.
+// PutGroup adds or replaces an attached group. The term of a replaced group increases, and it keeps IsRestored.
 func (s *Store) PutGroup(ctx context.Context, group *shardmap.Group) error {
 	_, err := updateValue(ctx, s, groupPrefix+group.Name, func(stored *shardmap.Group) error {
-		term := max(stored.Term+1, group.Term)
+		term, isRestored := max(stored.Term+1, group.Term), stored.IsRestored || group.IsRestored
 		*stored = *group
-		stored.Term = term
+		stored.Term, stored.IsRestored = term, isRestored
 		return nil
 	})
 	return err

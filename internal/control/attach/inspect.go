@@ -125,6 +125,7 @@ func (i *Inspector) inspectGroup(ctx context.Context, group *shardmap.Group, rol
 	attachment := group.Attachment
 	attachment.SystemID, attachment.Timeline, attachment.SynchronousStandbyCount =
 		primary.SystemID, primary.Timeline, primary.countSynchronousStandbys()
+	attachment.WasStandby = primary.WasStandby
 	address := attachment.Addresses[group.PrimaryIndex]
 	conn, err := i.connector.WithLogin(&attachment.Login).Connect(ctx, address, i.database)
 	if err != nil {

@@ -119,6 +119,9 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 			return errUnchanged
 		}
 		attachment := group.Attachment
+		if result.Timeline != attachment.Timeline || s.address != attachment.Addresses[group.PrimaryIndex] {
+			group.IsRestored = group.IsRestored || attachment.CanLoseCommits(result.WasStandby)
+		}
 		group.Term, group.PrimaryIndex, attachment.Timeline = group.Term+1, slices.Index(attachment.Addresses, s.address), result.Timeline
 		attachment.SynchronousStandbyCount = result.computeRequiredStandbyCount(attachment)
 		return nil

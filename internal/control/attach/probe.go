@@ -15,7 +15,8 @@ const probeQuery = `SELECT system_identifier::text, pg_postmaster_start_time(),
 	current_setting('synchronous_standby_names'), current_setting('wal_level'), current_setting('max_prepared_transactions')::integer,
 	(SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum')),
 	coalesce(current_setting('max_active_replication_origins', true), current_setting('max_replication_slots'))::integer,
-	(SELECT count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'pgrekey_'))
+	(SELECT count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'pgrekey_')),
+	pg_last_wal_receive_lsn() IS NOT NULL
 FROM pg_control_system()`
 
 var (
@@ -36,6 +37,8 @@ type probe struct {
 	ConnectedStandbyCount   int
 	// MaxOriginCount limits the replication origins that the server can track. ForeignOriginCount counts those of other programs.
 	MaxOriginCount, ForeignOriginCount int
+	// WasStandby is shardmap.Attachment.WasStandby.
+	WasStandby bool
 }
 
 func readProbe(ctx context.Context, conn *pgx.Conn) (probe, error) {

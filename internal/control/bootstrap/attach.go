@@ -289,6 +289,7 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 				group.Attachment.Addresses[group.PrimaryIndex], group.Name)
 		}
 		group.Attachment.AgentHost = previous.AgentHost
+		group.IsRestored = a.canLackCommits(ctx, group, previous)
 	}
 	if err := a.updateTargetPasswords(ctx, stored); err != nil {
 		return err
@@ -301,4 +302,14 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 		return nil
 	})
 	return err
+}
+
+// canLackCommits reports whether the primary of group has replaced that of previous, and can lack its acknowledged commits.
+func (a *attachment) canLackCommits(ctx context.Context, group *shardmap.Group, previous *shardmap.Attachment) bool {
+	next := group.Attachment
+	if next.SystemID != previous.SystemID || next.Timeline == previous.Timeline {
+		return false
+	}
+	return next.Timeline < previous.Timeline || previous.CanLoseCommits(next.WasStandby) ||
+		previous.ForkedTimelines[next.Addresses[group.PrimaryIndex]] != 0 || !a.inspector.CanCommit(ctx, group)
 }

@@ -117,7 +117,7 @@ func checkNoShardIsMissing(state *shardmap.State, newest *maprestore.Copy) error
 		}
 	}
 	return refuseRestore("these shards of the stored map are missing: "+strings.Join(missing, ", "),
-		"give `pgrekey cluster attach` the DSN of each attached one; a managed one needs the disks of half of its hosts")
+		"give `pgrekey cluster attach` the DSN of each attached one; a managed one needs the disks of half of its hosts, or a recovered backup")
 }
 
 // hasMapCopy reports whether one of servers has a copy of a map. It ignores errors, which attach.Inspector reports.

@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,16 +95,21 @@ func (s *Session) waitForInventories(ctx context.Context) (inventories map[strin
 // It needs every agent, since an absent one can have the only record of an election. With isOptional it needs none if there is no group.
 func (s *Session) restoreManagedGroups(ctx context.Context, isOptional bool) error {
 	inventories, absentHosts := s.waitForInventories(ctx)
-	var settings *shardmap.Settings
-	for _, inventory := range inventories {
-		if len(inventory.Instances) > 0 {
-			settings = &inventory.Settings
-		}
-	}
+	settings := maprestore.FindSettings(inventories)
 	if len(absentHosts) > 0 && (settings != nil || !isOptional) {
 		return fmt.Errorf("no agent answers on %s; start it, with an empty data directory if its disk is lost", strings.Join(absentHosts, ", "))
 	}
 	groups, state := maprestore.RestoreManagedGroups(inventories), s.View.GetState()
+	known := &shardmap.State{Hosts: state.Hosts, Groups: map[string]*shardmap.Group{}}
+	for _, group := range groups {
+		known.Groups[group.Name] = group
+	}
+	maps.Copy(known.Groups, state.Groups)
+	backupGroups, err := maprestore.RestoreBackupGroups(known, inventories)
+	if err != nil {
+		return err
+	}
+	groups = append(groups, backupGroups...)
 	if settings != nil && state.Settings == nil {
 		return s.store.BeginRestore(ctx, *settings, groups)
 	}
@@ -113,4 +119,24 @@ func (s *Session) restoreManagedGroups(ctx context.Context, isOptional bool) err
 		}
 	}
 	return nil
+}
+
+// raiseBackupTerms gives the groups that were derived from backups their final terms. It fails if it has changed one, to end the attempt.
+func (s *Session) raiseBackupTerms(ctx context.Context, groups map[string]*shardmap.Group, newest *maprestore.Copy) (err error) {
+	for shard, seen := range groups {
+		term := newest.ComputeBackupTerm(seen)
+		if term == 0 {
+			continue
+		}
+		errRaised := fmt.Errorf("shard %s is changing to term %d", shard, term)
+		_, updateErr := s.store.UpdateGroup(ctx, shard, func(group *shardmap.Group) error {
+			if group.Term != seen.Term || group.Election != nil {
+				return errRaised
+			}
+			group.Term = term
+			return nil
+		})
+		err = cmp.Or(updateErr, errRaised)
+	}
+	return err
 }

@@ -96,6 +96,9 @@ func (r *restoration) attemptRestore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.raiseBackupTerms(ctx, stored.Groups, newest); err != nil {
+		return err
+	}
 	primaries := r.openPrimaries(state, newest.Map.Database)
 	fences, err := readFinalFences(ctx, primaries, newest)
 	if err != nil {

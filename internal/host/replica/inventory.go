@@ -29,17 +29,23 @@ type inventory struct {
 	host, directory string
 	view            *shardmap.View
 	logger          *slog.Logger
+	installation    *postgres.Installation
 	// changed has an element while the file is outdated.
 	changed chan struct{}
 
 	mutex   sync.Mutex
 	content maprestore.Inventory
+
+	// backupMutex serializes inspectBackups, and guards backupDatabase, which is the database of a backup or "".
+	backupMutex    sync.Mutex
+	backupDatabase string
 }
 
 func newInventory(options Options) *inventory {
 	i := &inventory{
 		host: options.Node.Name, directory: options.Node.GetDirectory(), view: options.View, logger: options.Logger,
-		changed: make(chan struct{}, 1), content: maprestore.Inventory{Instances: map[string]maprestore.Instance{}},
+		installation: options.Installation,
+		changed:      make(chan struct{}, 1), content: maprestore.Inventory{Instances: map[string]maprestore.Instance{}},
 	}
 	encoded, err := os.ReadFile(filepath.Join(i.directory, inventoryFileName))
 	if err == nil {
@@ -63,6 +69,10 @@ func (i *inventory) recordGroups() {
 	for shard, group := range state.Groups {
 		recorded := i.content.Instances[shard].Group
 		if _, index := group.FindMember(i.host); recorded == nil && index < 0 || isOtherGroup(recorded, group) {
+			continue
+		}
+		// Only a stale store lacks the first primary again. A restore from its version would create that primary anew.
+		if recorded != nil && recorded.TimelineStart.Timeline != 0 && group.TimelineStart.Timeline == 0 {
 			continue
 		}
 		if instance := (maprestore.Instance{Group: group, StoreID: state.Settings.StoreID}); instance != i.content.Instances[shard] {
@@ -122,9 +132,10 @@ func (i *inventory) cloneContent() maprestore.Inventory {
 	return maprestore.Inventory{Settings: i.content.Settings, Instances: maps.Clone(i.content.Instances)}
 }
 
-// buildReport returns the content with each instance's Timeline.
+// buildReport returns the content with each instance's Timeline, and with the backups.
 func (i *inventory) buildReport() maprestore.Inventory {
 	report := i.cloneContent()
+	report.Backups = i.inspectBackups()
 	for shard, instance := range report.Instances {
 		instance.Timeline = physical.Directory(filepath.Join(i.getInstancePath(shard), postgres.DataDirectoryName)).FindLastTimeline()
 		report.Instances[shard] = instance

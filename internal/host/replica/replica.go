@@ -133,7 +133,7 @@ func (r *replica) reconcileInstance(ctx context.Context, group *shardmap.Group) 
 	if err := r.manager.inventory.checkOrigin(group); err != nil {
 		return false, err
 	}
-	if err := errors.Join(r.supervisor.discardFailedServer(), r.files.installSyncedCopy()); err != nil {
+	if err := errors.Join(r.discardReaddressedServer(), r.supervisor.discardFailedServer(), r.files.installSyncedCopy()); err != nil {
 		return false, err
 	}
 	defer r.fetcher.stopReceiver()
@@ -146,7 +146,21 @@ func (r *replica) reconcileInstance(ctx context.Context, group *shardmap.Group) 
 	if err := r.recordRestore(ctx, group); err != nil {
 		return false, err
 	}
+	if len(group.Replicas) == 1 && !r.supervisor.server.isConfigured {
+		if err := r.archive.queueRecoveredHistory(); err != nil {
+			r.logger.Warn("cannot archive the timeline history; take a new base backup", "error", err)
+		}
+	}
 	return r.executeAction(ctx, group, replicastep.ChooseAction(r.observeInstance(), group))
+}
+
+// discardReaddressedServer kills an adopted postmaster that listens on a former address of the host, where no client looks for it.
+func (r *replica) discardReaddressedServer() error {
+	if server := &r.supervisor.server; server.postmaster == nil || server.logOffset != nil || !r.instance.ListensOnOtherHost() {
+		return nil
+	}
+	r.logger.Warn("PostgreSQL listens on a former address of the host; restarting it", "address", r.instance.Address)
+	return r.supervisor.killServer()
 }
 
 // recordRestore precedes the start of a data directory, and so the election that would adopt its timeline.

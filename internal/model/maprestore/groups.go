@@ -13,6 +13,8 @@ type Inventory struct {
 	Settings shardmap.Settings `json:"settings"`
 	// Instances is by shard name.
 	Instances map[string]Instance `json:"instances"`
+	// Backups is by shard name. It is read for each report, and is not stored.
+	Backups map[string]Backup `json:"backups,omitempty"`
 }
 
 // Instance has the last version of a managed group that an agent has seen.
@@ -24,21 +26,33 @@ type Instance struct {
 	Timeline uint32 `json:"timeline,omitempty"`
 }
 
-// RestoreManagedGroups returns each group that a quorum of its hosts has, in a higher term.
+// RestoreManagedGroups returns each group that a quorum of its hosts has, in a higher term, or whose replica on one of them is a Backup.
 // Any other was deleted while a host was absent, or has lost commits.
 func RestoreManagedGroups(inventories map[string]*Inventory) (groups []*shardmap.Group) {
-	instancesByShard := map[string][]Instance{}
-	for _, inventory := range inventories {
+	instancesByShard, backupsByShard := map[string][]Instance{}, map[string]map[string]Backup{}
+	for host, inventory := range inventories {
+		for shard, backup := range inventory.Backups {
+			if backupsByShard[shard] == nil {
+				backupsByShard[shard] = map[string]Backup{}
+			}
+			backupsByShard[shard][host] = backup
+		}
 		for shard, instance := range inventory.Instances {
 			instancesByShard[shard] = append(instancesByShard[shard], instance)
 		}
 	}
-	for _, instances := range instancesByShard {
+	for shard, instances := range instancesByShard {
 		newest := slices.MaxFunc(instances, func(a, b Instance) int { return compareGroupVersions(a.Group, b.Group) }).Group
 		instances = slices.DeleteFunc(instances, func(other Instance) bool { return other.Group.OriginStoreID != newest.OriginStoreID })
-		if len(instances) >= len(newest.Replicas)-newest.CountSynchronousStandbys() {
-			highest := slices.MaxFunc(instances, func(a, b Instance) int { return cmp.Compare(a.Timeline, b.Timeline) })
-			groups = append(groups, restoreManagedGroup(*newest, highest.Timeline))
+		highestTimeline := slices.MaxFunc(instances, func(a, b Instance) int { return cmp.Compare(a.Timeline, b.Timeline) }).Timeline
+		hasBackup := false
+		for _, replica := range newest.Replicas {
+			if backup, exists := backupsByShard[shard][replica.Host]; exists {
+				hasBackup, highestTimeline = true, max(highestTimeline, backup.Timeline)
+			}
+		}
+		if hasBackup || len(instances) >= len(newest.Replicas)-newest.CountSynchronousStandbys() {
+			groups = append(groups, restoreManagedGroup(*newest, highestTimeline))
 		}
 	}
 	return groups
@@ -86,6 +100,8 @@ func (c *Copy) RestoreAttachedGroup(shard string, inspected shardmap.Group) (*sh
 			shard, attachment.Timeline, stored.Timeline, stored.Addresses)
 	}
 	inspected.Name, inspected.Term = shard, stored.Term+CounterIncrement
+	inspected.IsRestored = stored.IsRestored ||
+		stored.Timeline != 0 && attachment.Timeline > stored.Timeline && attachment.CanLoseCommits(attachment.WasStandby)
 	inspected.LayoutID, _ = shardmap.ParseLayoutID(shard)
 	return &inspected, nil
 }

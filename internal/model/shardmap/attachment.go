@@ -23,6 +23,8 @@ type Attachment struct {
 	ForkedTimelines map[string]uint32 `json:"forked_timelines,omitempty"`
 	// SynchronousStandbyCount is the number in the primary's synchronous_standby_names.
 	SynchronousStandbyCount int `json:"synchronous_standby_count"`
+	// WasStandby is true if the primary has requested WAL from another server since its start. Only an inspection sets it.
+	WasStandby bool `json:"-"`
 	// AgentHost is the Host.Name of the agent that runs the shard's reader and applier.
 	AgentHost string `json:"agent_host"`
 }
@@ -37,6 +39,12 @@ type ServerSet struct {
 // SharesAddress reports whether a and other list a common server.
 func (a *Attachment) SharesAddress(other *Attachment) bool {
 	return slices.ContainsFunc(a.Addresses, func(address string) bool { return slices.Contains(other.Addresses, address) })
+}
+
+// CanLoseCommits reports whether a successor of the primary can lack acknowledged commits. A successor that was no standby is a restored backup.
+// Without AllowsAsynchronousFailover, the operator promotes only a standby that has them all.
+func (a *Attachment) CanLoseCommits(wasSuccessorStandby bool) bool {
+	return !wasSuccessorStandby || a.AllowsAsynchronousFailover && a.SynchronousStandbyCount < max(len(a.Addresses)-1, 1)
 }
 
 // GetLogin returns the administrator of an attached group, or nil for a managed one.

@@ -62,7 +62,8 @@ type Group struct {
 	ParentEnd WALPosition `json:"parent_end,omitzero"`
 	// LastTimeline is the highest timeline that any replica was ever told to create.
 	LastTimeline uint32 `json:"last_timeline"`
-	// IsRestored is true once the operator has restored the shard from a backup. It can then lack the lookup entries of other shards' rows.
+	// IsRestored is true after a restore from a backup, or a failover that can have lost commits.
+	// The shard can then lack the lookup entries of other shards' rows.
 	IsRestored bool `json:"is_restored,omitempty"`
 	// MaxConnectionCount is the default max_connections of all replicas, whatever their machines. It is 0 in a group of release 0.1.
 	MaxConnectionCount int64 `json:"max_connection_count,omitempty"`

@@ -23,8 +23,9 @@ import (
 const (
 	pidFileName = "postmaster.pid"
 	// The indexes of lines in postmaster.pid.
-	pidLine    = 0
-	statusLine = 7
+	pidLine           = 0
+	listenAddressLine = 5
+	statusLine        = 7
 
 	pollInterval = 5 * time.Millisecond
 	logTailSize  = 1000
@@ -105,6 +106,13 @@ func (i *Instance) IsLockedBy(postmaster *process.Process) bool {
 
 // IsStopping reports whether the postmaster has begun a shutdown.
 func (i *Instance) IsStopping() bool { return i.readPIDFileLine(statusLine) == "stopping" }
+
+// ListensOnOtherHost reports whether the postmaster has started with another host than that of Address.
+func (i *Instance) ListensOnOtherHost() bool {
+	expectedHost, _ := splitAddress(i.Address)
+	host := i.readPIDFileLine(listenAddressLine)
+	return host != "" && host != expectedHost
+}
 
 func (i *Instance) readPIDFileLine(index int) string {
 	content, _ := os.ReadFile(i.GetDataPath(pidFileName)) // A missing file has no lines.
