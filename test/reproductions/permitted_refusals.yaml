@@ -38,6 +38,7 @@ clients/statement-trigger-computes-batch-id-on-each-shard: ["computes a volatile
 clients/volatile-set-function-runs-on-each-shard: ["a volatile function in this condition"]
 datapath/resync-deletes-last-copy-without-verification: ["a follower can have the last copy of a row"]
 elections/missing-library-destroys-restarted-replicas: ["refuses the libraries of postgres.settings"]
+guards/owner-code-changes-other-owners-table: ["would run it with every owner's rights"]
 guards/owner-code-reads-other-owners-table-in-move: ["beyond the rights of its owner"]
 guards/reference-write-needs-privileges-of-all-columns: ["with the client's privileges", "its policies hide a changed row"]
 guards/role-advances-other-owners-sequence: ["permission denied to advance sequence"]

@@ -53,7 +53,7 @@ type Plan struct {
 	// Sequences replaces shardmap.Map.Sequences.
 	Sequences []shardmap.Sequence `json:"sequences,omitempty"`
 	// CheckedCode becomes shardmap.Map.CheckedCode.
-	CheckedCode []string `json:"-"`
+	CheckedCode []string `json:"checked_code,omitzero"`
 	// EstimatedBytes and EstimatedRows are the binary COPY data of the sharded tables.
 	EstimatedBytes int64 `json:"estimated_bytes"`
 	EstimatedRows  int64 `json:"estimated_rows"`
