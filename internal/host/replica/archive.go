@@ -60,6 +60,8 @@ type walArchive struct {
 	checkTime time.Time
 	// firstPending is replicastep.ArchiveBounds.FirstPending.
 	firstPending string
+	// linkedNames has the segments that linkUnqueuedSegments has linked, so that it does not link them again once they are archived.
+	linkedNames []string
 	// completedTimeline is the last timeline whose earlier history files were queued.
 	completedTimeline uint32
 	// isCopying is true if the last check left unarchived segments to copy. The standby is then not ready.
@@ -103,7 +105,7 @@ func (a *walArchive) retainPending(ctx context.Context, standby, primary *pgx.Co
 		return nil, err
 	}
 	if standby != primary {
-		if startLSN, err = a.keepReleasedSegments(ctx, standby, timeline, startLSN); err != nil {
+		if startLSN, err = a.keepReleasedSegments(ctx, standby, primary, timeline, startLSN); err != nil {
 			return nil, err
 		}
 	}

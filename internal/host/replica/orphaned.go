@@ -65,6 +65,9 @@ func (a *walArchive) keepReadySegments() error {
 		return nil
 	}
 	entries, err := os.ReadDir(a.instance.GetDataPath(archiveStatusPrefix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A base backup gets the directory at its first start.
+	}
 	var names []string
 	for _, entry := range entries {
 		if name, isReady := strings.CutSuffix(entry.Name(), ".ready"); isReady && segmentNamePattern.MatchString(name) {
@@ -77,12 +80,13 @@ func (a *walArchive) keepReadySegments() error {
 	return a.linkOrphans("pg_wal/", names)
 }
 
-// keepReleasedSegments precedes an advance of the slot of standby to targetLSN, which the primary of timeline has reported.
-// It returns the position to which the slot may advance.
-func (a *walArchive) keepReleasedSegments(ctx context.Context, standby *pgx.Conn, timeline uint32, targetLSN string) (string, error) {
+// keepReleasedSegments precedes an advance of the slot of standby to targetLSN, which primary has reported on timeline.
+// It links each retained segment of an earlier timeline that primary has not queued, also after targetLSN: primary can lack
+// those, and archives its own timeline without waiting for them. It returns the position to which the slot may advance.
+func (a *walArchive) keepReleasedSegments(ctx context.Context, standby, primary *pgx.Conn, timeline uint32, targetLSN string) (string, error) {
 	var startLSN, endLSN uint64
-	err := standby.QueryRow(ctx, `SELECT (coalesce(min(restart_lsn), end_lsn) - '0/0')::bigint, (end_lsn - '0/0')::bigint, end_lsn::text
-		FROM least($2::pg_lsn, pg_last_wal_replay_lsn()) AS end_lsn LEFT JOIN pg_replication_slots ON slot_name = $1 GROUP BY end_lsn`,
+	err := standby.QueryRow(ctx, `SELECT (coalesce(min(restart_lsn), end_lsn) - '0/0')::bigint, (end_lsn - '0/0')::bigint, least($2::pg_lsn, end_lsn)::text
+		FROM pg_last_wal_replay_lsn() AS end_lsn LEFT JOIN pg_replication_slots ON slot_name = $1 GROUP BY end_lsn`,
 		a.slotName, targetLSN).Scan(&startLSN, &endLSN, &targetLSN)
 	if err != nil || startLSN >= endLSN {
 		return targetLSN, err
@@ -91,7 +95,26 @@ func (a *walArchive) keepReleasedSegments(ctx context.Context, standby *pgx.Conn
 	if err != nil {
 		return "", err
 	}
-	return targetLSN, a.linkOrphans("pg_wal/", history.ListAncestorSegments(startLSN, endLSN))
+	return targetLSN, a.linkUnqueuedSegments(ctx, primary, history.ListAncestorSegments(startLSN, endLSN))
+}
+
+// linkUnqueuedSegments links those of names that have no .ready file on primary, and are not in linkedNames.
+func (a *walArchive) linkUnqueuedSegments(ctx context.Context, primary *pgx.Conn, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	var unqueuedNames, newNames []string
+	err := primary.QueryRow(ctx, `WITH unqueued AS (
+			SELECT unnest($1::text[]) EXCEPT SELECT replace(name, '.ready', '') FROM pg_ls_archive_statusdir())
+		SELECT ARRAY(TABLE unqueued), ARRAY(TABLE unqueued EXCEPT SELECT unnest($2::text[]))`, names, a.linkedNames).Scan(&unqueuedNames, &newNames)
+	if err != nil {
+		return err
+	}
+	if err := a.linkOrphans("pg_wal/", newNames); err != nil {
+		return err
+	}
+	a.linkedNames = unqueuedNames
+	return nil
 }
 
 // archiveOrphans archives and deletes the orphaned segments until ctx ends.
