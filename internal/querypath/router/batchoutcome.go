@@ -70,6 +70,8 @@ func (b *batch) classifyServerError(transaction transactionFacts) (followUp, err
 	case code == fence.CodeNotOwner, code == fence.CodeFrozen,
 		code == codeSerializationFailure && strings.Contains(err.Where, "pgrekey."):
 		return followUpNone, &transientError{cause: err}
+	case code == codeIOError && strings.Contains(err.Where, "assert_postmaster_alive()"): // The primary's disk has failed.
+		return followUpNone, &transientError{cause: err}
 	case code == codeLockNotAvailable && b.hasOwnLockTimeout && err.Routine == "ProcessInterrupts",
 		code == codeQueryCanceled && b.hasWatchedLockTimeout && transaction.isDeadlockVictim && !transaction.isAborted:
 		if b.probesLocks {
