@@ -28,7 +28,7 @@ docs/guarantees.md is unchanged.
 | Promise | Change | Decision |
 |---|---|---|
 | A failover takes 3 s | The 10 s of a hung disk left the known issues, but a local cluster keeps them | Known issue again, with the 6 s of stalled replication |
-| The map can be restored | Its refusal after the loss of targets that own ranges left the known issues, and became a caveat | It is a known issue: see below |
+| The map can be restored | Its refusal after the loss of targets that own ranges left the known issues, and became a caveat | Belongs in the known issues: see below |
 | The leader follows a promoted server | Without standbys, only if the others answer | Stays: it prevents a loss, and has an upgrade step. The refusal of `cluster attach` is a bug |
 | Checks in an update of a shard key | They can use every table, not only reference tables | Already a known issue |
 | A client can pause in a result | On attached shards, for 256 MiB and 30 s | Stays, with an upgrade step: the cost of ending a dead router's locks |
