@@ -140,3 +140,34 @@ func TestFailover_IncompleteCopyAcknowledgesNoCommit(t *testing.T) {
 	standby.bringOnline()
 	cluster.requireConsistency()
 }
+
+// The rewound replica answers no probe and has no usable data, but the other standby has every commit that it acknowledged.
+func TestFailover_PrimaryHostFailsDuringRewind(t *testing.T) {
+	t.Parallel()
+	for name, isStopped := range map[string]bool{"the rewound instance is starting": false, "the rewound instance is stopped": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			rewound, successor, _ := cluster.failOverDivergedPrimary()
+			successor.executeSQL(holdCopiesStatement)
+			rewound.bringOnline()
+			successor.waitUntilTrue("SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn IS NOT NULL")
+			successor.executeSQL("ALTER SYSTEM RESET hot_standby")
+			cluster.insertRows(5)
+			term := cluster.getStatus().Shards[0].Term
+			successor.takeOffline()
+			if isStopped {
+				require.NoError(t, rewound.instance.Kill())
+			}
+			cluster.waitForNewTerm(term)
+			cluster.insertRows(1)
+			successor.bringOnline()
+			cluster.requireConsistency()
+			store := cluster.openStore()
+			waitUntil(t, "the end of each rewind is recorded", func() bool {
+				state, err := store.LoadState(t.Context())
+				return err == nil && len(state.Groups["shard1_000"].RewindingIndexes) == 0
+			})
+		})
+	}
+}

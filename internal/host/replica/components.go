@@ -41,7 +41,7 @@ func newReplica(manager *Manager, state *shardmap.State, group *shardmap.Group, 
 	}
 	rewinder := &rewinder{
 		manager: r.manager, logger: r.logger, instance: r.instance, self: r.self, files: r.files, timelines: timelines,
-		supervisor: r.supervisor,
+		supervisor: r.supervisor, disk: r.disk,
 	}
 	r.restarter = &restarter{
 		manager: r.manager, logger: r.logger, self: r.self, health: r.health, spareSlot: spareSlot, supervisor: r.supervisor,

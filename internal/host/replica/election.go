@@ -32,7 +32,8 @@ func (v *voter) voteWithoutData(ctx context.Context, group *shardmap.Group) erro
 			return err
 		}
 	}
-	return v.self.castVote(ctx, group, shardmap.Vote{IsRewinding: v.files.hasMarker(rewindingMarker)})
+	isRewinding := v.files.hasMarker(rewindingMarker)
+	return v.self.castVote(ctx, group, shardmap.Vote{IsRewinding: isRewinding, HasRecordedDisk: isRewinding && v.supervisor.isRewindProven})
 }
 
 func (v *voter) voteWithData(ctx context.Context, group *shardmap.Group) error {

@@ -90,6 +90,7 @@ func (r *replica) run(ctx context.Context) {
 				r.logger.Debug("cannot record the system identifier", "error", err)
 			}
 			r.disk.recordDisk(termCtx, group)
+			r.standby.rewinder.recordRewindEnd(termCtx, group)
 			r.replacer.finishReplacement(termCtx, group)
 			r.checkArchive(termCtx, group)
 			isReady = !r.archive.isCopying

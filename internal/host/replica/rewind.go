@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/model/failover"
 	"github.com/pgrekey/pgrekey/internal/model/replicastep"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -34,6 +36,7 @@ type rewinder struct {
 	files      *dataFiles
 	timelines  *historyFiles
 	supervisor *supervisor
+	disk       *diskIdentity
 }
 
 // waitForWatermark reports whether the stored watermark is beyond position, which is the end of this replica's diverged WAL.
@@ -71,12 +74,20 @@ func (w *rewinder) rewindData(ctx context.Context, group *shardmap.Group, primar
 	if err != nil {
 		return err
 	}
+	isProven := !w.self.isLearner(group) && (w.supervisor.server.isCaughtUp || w.disk.hasRecordedDisk(group))
+	if isProven {
+		// failover.ErrObsolete also prevents the rewind, because an election has begun.
+		if _, err := w.manager.Store.UpdateGroup(ctx, w.self.shard, failover.RecordRewind(group.Term, w.self.index, true)); err != nil {
+			return err
+		}
+	}
 	if err := w.stopForRewind(ctx, group, primary); err != nil {
 		return err
 	}
 	if err := w.files.setMarker(rewindingMarker, true); err != nil {
 		return err
 	}
+	w.supervisor.isRewindProven = isProven
 	walPath, stagingPath := w.instance.GetDataPath("pg_wal"), w.files.getStagingPath()
 	err = errors.Join(w.files.removeStaging(), os.Mkdir(stagingPath, 0o700), linkSegments(walPath, stagingPath, forkSegment))
 	if err != nil {
@@ -100,6 +111,18 @@ func (w *rewinder) rewindData(ctx context.Context, group *shardmap.Group, primar
 		w.logger.Debug("cannot flush the primary's WAL after the rewind", "error", err)
 	}
 	return w.startRewound(ctx, group, primaryAddress)
+}
+
+// recordRewindEnd requires that the replica is ready. The next reconciliation repeats it after a failure.
+func (w *rewinder) recordRewindEnd(ctx context.Context, group *shardmap.Group) {
+	if !slices.Contains(group.RewindingIndexes, w.self.index) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	if err := w.self.updateGroup(ctx, failover.RecordRewind(group.Term, w.self.index, false)); err != nil {
+		w.logger.Debug("cannot record the end of the rewind", "error", err)
+	}
 }
 
 // stopForRewind takes the checkpoints that pg_rewind needs, which have no timeout, and stops the standby cleanly.

@@ -85,6 +85,9 @@ type supervisor struct {
 	server    server
 	// failureCount is the number of failed starts and stalls since the standby last made progress.
 	failureCount int
+	// isRewindProven is true if this agent began a rewind of a proven disk, and has not let the replica acknowledge commits since.
+	// It is not stored, because a restored disk could have an old rewindingMarker.
+	isRewindProven bool
 }
 
 func (s *supervisor) hasUsableData() bool {
@@ -125,7 +128,9 @@ func (s *supervisor) resetServer() { s.server = server{} }
 func (s *supervisor) writeConfiguration(group *shardmap.Group, primaryAddress string) error {
 	limits := s.settings.computeLimits(group)
 	settings := s.settings.buildSettings(group, limits, primaryAddress, s.server.excludedName)
-	if primaryAddress != "" && s.files.isMarkedIncomplete() {
+	if !s.files.isMarkedIncomplete() {
+		s.isRewindProven = false
+	} else if primaryAddress != "" {
 		name := s.self.formatOwnName() + incompleteNameSuffix
 		settings["primary_conninfo"] = s.instance.FormatPrimaryConnection(primaryAddress, s.self.database, name)
 	}

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -159,6 +160,7 @@ func (d *Decider) countStartingWitnesses(now time.Time, group *shardmap.Group) (
 	silenceDuration := min(now.Sub(d.termTime), now.Sub(d.replicas[group.PrimaryIndex].answerTime))
 	for index, standby := range d.replicas {
 		isRefusing := index != group.PrimaryIndex && now.Sub(standby.refusalTime) <= maxProbeGap && now.Sub(standby.answerTime) > maxProbeGap
+		isRefusing = isRefusing && !slices.Contains(group.RewindingIndexes, index) // checkPrimary counts those.
 		if isRefusing && min(silenceDuration, now.Sub(standby.refusingSince)) > startingWitnessTimeout {
 			count++
 		}
@@ -207,9 +209,16 @@ func (d *Decider) Decide(now time.Time, group *shardmap.Group) Decision {
 // of them answered throughout the silence. So an overloaded or partitioned controller starts none.
 func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
 	primary := d.replicas[group.PrimaryIndex]
-	witnessCount, laggingCount, hasSeenWholeSilence := 0, 0, false
+	witnessCount, rewindingCount, laggingCount, hasSeenWholeSilence := 0, 0, 0, false
 	for index, standby := range d.replicas {
-		if index == group.PrimaryIndex || now.Sub(standby.answerTime) > maxProbeGap {
+		if index == group.PrimaryIndex {
+			continue
+		}
+		if now.Sub(standby.answerTime) > maxProbeGap {
+			// A rewinding standby acknowledges no commit, and cannot answer again without a primary.
+			if slices.Contains(group.RewindingIndexes, index) {
+				rewindingCount++
+			}
 			continue
 		}
 		// A probe can report WAL that arrived one interval earlier.
@@ -235,7 +244,7 @@ func (d *Decider) checkPrimary(now time.Time, group *shardmap.Group) Decision {
 		now.Sub(d.termTime) > diskStallTimeout
 	startingCount := d.countStartingWitnesses(now, group)
 	switch quorum := countQuorum(group); {
-	case isSilent && (hasSeenWholeSilence || startingCount > 0) && witnessCount+startingCount >= quorum:
+	case isSilent && (hasSeenWholeSilence || startingCount > 0) && witnessCount+startingCount+rewindingCount >= quorum:
 		return Decision{Step: StartElection(group.Term, false), Reason: "the primary is silent"}
 	case (isDiskStalled || d.countSyncingStandbys(now, group) >= quorum) && witnessCount >= quorum:
 		return Decision{Step: StartElection(group.Term, false), Reason: "the primary cannot write its WAL"}

@@ -24,6 +24,7 @@ const tickInterval = 50 * time.Millisecond
 //	replicas N                                 the group has N replicas, at most 5
 //	silence I                                  replica I stops answering
 //	refuse I                                   replica I refuses each probe from now on, because it is starting
+//	rewind I begin|end                         replica I records the start or the end of its rewind
 //	unused                                     no client has written to the group
 //	run DURATION                               time passes, with probes and decisions
 //	suspend DURATION                           time passes without the controller running
@@ -82,6 +83,9 @@ func (s *scenario) executeCommand(line string) {
 	case "silence", "refuse":
 		s.scan(arguments, "%d", &index)
 		s.answers[index], s.isRefusing[index] = nil, command == "refuse"
+	case "rewind":
+		s.scan(arguments, "%d", &index)
+		require.NoError(s.t, failover.RecordRewind(s.group.Term, index, hasWord("begin"))(s.group))
 	case "unused":
 		s.isUnused = true
 	case "run":

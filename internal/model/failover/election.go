@@ -54,6 +54,16 @@ func RecordDisk(term int64, replicaIndex int, diskID string) Step {
 	})
 }
 
+// RecordRewind adds replicaIndex to Group.RewindingIndexes if isRewinding, and removes it otherwise.
+func RecordRewind(term int64, replicaIndex int, isRewinding bool) Step {
+	return newStep(term, func(group *shardmap.Group) {
+		group.RewindingIndexes = slices.DeleteFunc(group.RewindingIndexes, func(index int) bool { return index == replicaIndex })
+		if isRewinding {
+			group.RewindingIndexes = append(group.RewindingIndexes, replicaIndex)
+		}
+	})
+}
+
 // StartElection starts an election, or restarts the running one with no votes.
 func StartElection(term int64, isPrimaryStopped bool) Step {
 	return newStep(term, func(group *shardmap.Group) {
@@ -190,6 +200,7 @@ func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
 }
 
 // hasProvenDisk reports whether the voter is known to have every commit that it acknowledged.
+// Those of a rewinding voter precede the watermark instead, which the winner must reach.
 func hasProvenDisk(vote *shardmap.Vote) bool {
 	return (vote.IsCaughtUp || vote.HasRecordedDisk) && !vote.HasForeignWAL
 }

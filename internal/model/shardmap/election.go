@@ -46,6 +46,7 @@ type Vote struct {
 	// postmaster started, which proves that it did not start from an old disk.
 	IsCaughtUp bool `json:"is_caught_up,omitempty"`
 	// HasRecordedDisk is true if the replica's disk is the one in Group.DiskIDs, which proves the same.
+	// With IsRewinding, the disk was proven when the rewind began, and the replica has acknowledged nothing since.
 	HasRecordedDisk bool `json:"has_recorded_disk,omitempty"`
 	// IsRewinding is true if Position is zero because of an unfinished rewind. A rewind begins only
 	// when the stored watermark is beyond the replica's WAL, and so beyond every commit that it acknowledged.

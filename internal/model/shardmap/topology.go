@@ -69,6 +69,9 @@ type Group struct {
 	MaxConnectionCount int64 `json:"max_connection_count,omitempty"`
 	// DiskIDs identifies, by index in Replicas, the disk that last had every commit that the replica acknowledged.
 	DiskIDs map[int]string `json:"disk_ids,omitempty"`
+	// RewindingIndexes are the replicas that began a rewind of a proven disk and have not caught up since.
+	// It only lets an election start without their probes. Their votes say whether they count.
+	RewindingIndexes []int `json:"rewinding_indexes,omitempty"`
 	// Election is set while the group has no primary. PrimaryIndex is then the previous primary.
 	Election *Election `json:"election,omitempty"`
 	// Switchover is the last request in this primary's term, or nil.
