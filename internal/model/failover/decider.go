@@ -277,7 +277,7 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 		return Decision{Reason: "too few voters are known to have every acknowledged commit; " + describeRemedy(group)}
 	}
 	position := election.Votes[winner].Position
-	if position.Compare(d.watermark) < 0 {
+	if position.Compare(d.watermark) < 0 && !isRestoredBackup(group, winner) {
 		return Decision{
 			Reason: fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old; start the other replicas",
 				position, d.watermark),

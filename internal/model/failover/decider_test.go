@@ -25,6 +25,7 @@ const tickInterval = 50 * time.Millisecond
 //	silence I                                  replica I stops answering
 //	refuse I                                   replica I refuses each probe from now on, because it is starting
 //	rewind I begin|end                         replica I records the start or the end of its rewind
+//	restored                                   an agent has found data that was recovered from the archive
 //	unused                                     no client has written to the group
 //	run DURATION                               time passes, with probes and decisions
 //	suspend DURATION                           time passes without the controller running
@@ -86,6 +87,8 @@ func (s *scenario) executeCommand(line string) {
 	case "rewind":
 		s.scan(arguments, "%d", &index)
 		require.NoError(s.t, failover.RecordRewind(s.group.Term, index, hasWord("begin"))(s.group))
+	case "restored":
+		require.NoError(s.t, failover.RecordRestore(0, true)(s.group))
 	case "unused":
 		s.isUnused = true
 	case "run":

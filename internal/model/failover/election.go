@@ -69,7 +69,7 @@ func StartElection(term int64, isPrimaryStopped bool) Step {
 	return newStep(term, func(group *shardmap.Group) {
 		election := &shardmap.Election{Votes: make([]*shardmap.Vote, len(group.Replicas)), IsPrimaryStopped: isPrimaryStopped}
 		if group.Election != nil {
-			election.RestartCount = group.Election.RestartCount + 1
+			election.RestartCount, election.BackupIndex = group.Election.RestartCount+1, group.Election.BackupIndex
 		}
 		group.Term, group.Election = term+1, election
 	})
@@ -94,6 +94,9 @@ func nameWinner(term int64, replicaIndex int) Step {
 	return newStep(term, func(group *shardmap.Group) {
 		if group.Election.WinnerIndex == nil {
 			group.Election.WinnerIndex = &replicaIndex
+			if isRestoredBackup(group, replicaIndex) {
+				group.Election.BackupIndex = &replicaIndex
+			}
 			// The recovery of a backup creates a timeline that the group does not know, and an old copy of the group lacks some.
 			for _, vote := range group.Election.Votes {
 				if vote != nil {
@@ -197,6 +200,19 @@ func findWinner(group *shardmap.Group, haveAbsenteesTimedOut bool) (int, bool) {
 		return winner, len(withData)+len(rewinding) >= quorum || winner == group.PrimaryIndex
 	}
 	return winner, len(withData) >= quorum && haveAbsenteesTimedOut // The result fails toleratesOldDisk, which names the reason.
+}
+
+// isRestoredBackup reports whether the voter at replicaIndex has a recovered backup, and all other replicas have voted with empty disks.
+// Its position is not comparable with the watermark, because the recovery reuses the number of a timeline that the archive lacks.
+func isRestoredBackup(group *shardmap.Group, replicaIndex int) bool {
+	election := group.Election
+	for index, vote := range election.Votes {
+		if vote == nil || vote.IsRewinding || vote.HasData() != (index == replicaIndex) {
+			return false
+		}
+	}
+	return group.IsRestored &&
+		(election.Votes[replicaIndex].HasForeignWAL || election.BackupIndex != nil && *election.BackupIndex == replicaIndex)
 }
 
 // hasProvenDisk reports whether the voter is known to have every commit that it acknowledged.

@@ -32,6 +32,8 @@ type Election struct {
 	RestartCount int `json:"restart_count,omitempty"`
 	// WinnerIndex is the replica that must promote itself to Group.LastTimeline, or nil.
 	WinnerIndex *int `json:"winner_index,omitempty"`
+	// BackupIndex is the replica that won with a recovered backup, or nil. A restart keeps it, because a promotion clears Vote.HasForeignWAL.
+	BackupIndex *int `json:"backup_index,omitempty"`
 }
 
 // Vote is a replica's promise to receive no more WAL in this term, with the end of its WAL.
