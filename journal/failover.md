@@ -102,7 +102,7 @@ Reading the code for this found three more gaps, which are closed. The last has 
 - A diverged standby whose agent is dead can connect to a re-elected primary, and report a position of its own timeline. The probe now ignores a standby that has replayed more than it was sent.
 - The old instance was stopped for the whole backup, so a silent primary had too few witnesses. It now runs detached until the backup is complete.
 
-Not built: an election by a rewinding replica and one other while the primary is absent. The disk ID cannot prove that the marker is recent, because the check of the last WAL segment needs a running server.
+A rewinding replica and one other [can elect a primary](bug-no-election-during-rewind.md). The disk ID cannot prove that the marker is recent, so the agent remembers it.
 
 ## Measured
 
