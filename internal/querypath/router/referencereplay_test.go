@@ -79,6 +79,49 @@ func TestRun_ReferenceCopiesRepeatTheLeadersTriggerResults(t *testing.T) {
 	}
 }
 
+func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
+	t.Parallel()
+	const (
+		refused   = "refused"
+		setTime   = "IF pg_trigger_depth() > 1 THEN RETURN NEW; END IF; UPDATE rates SET updated_at = now() WHERE id = NEW.id;"
+		updateOne = "UPDATE rates SET price = 7 WHERE id = 1"
+	)
+	scenarios := []struct{ timing, body, sql, expected string }{
+		{"AFTER", setTime + "UPDATE logs SET entry = r.price, updated_at = now() FROM rates r WHERE r.id = NEW.id", updateOne, "7"},
+		{"AFTER", setTime + "SELECT sum(price) INTO value FROM rates; UPDATE logs SET entry = value", "UPDATE rates SET price = 7", "14"},
+		{"AFTER", setTime + "UPDATE logs SET entry = r.updated_at FROM rates r WHERE r.id = NEW.id", updateOne, refused},
+		{"AFTER", setTime + "UPDATE logs SET entry = to_json(r) FROM rates r WHERE r.id = NEW.id", updateOne, refused},
+		{"AFTER", setTime + "UPDATE logs SET entry = to_json(r.*) FROM rates r WHERE r.id = NEW.id", updateOne, refused},
+	}
+	var schemaSQL strings.Builder
+	schemaSQL.WriteString("CREATE TABLE logs (customer_id bigint, tenant_id bigint, entry text, updated_at timestamptz);")
+	var names []string
+	for index, scenario := range scenarios {
+		names = append(names, fmt.Sprint("rates", index))
+		timing, condition, _ := strings.Cut(scenario.timing, " ")
+		schemaSQL.WriteString(strings.ReplaceAll(`
+			CREATE TABLE rates (id integer PRIMARY KEY, name text DEFAULT 'a",\)', price integer, updated_at timestamptz, version integer DEFAULT 0);
+			INSERT INTO rates (id, price) VALUES (1, 1), (2, 2);
+			CREATE FUNCTION write_rates() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE value text; BEGIN `+scenario.body+`; RETURN NEW; END $$;
+			CREATE TRIGGER write_log `+timing+` UPDATE ON rates FOR EACH ROW `+condition+` EXECUTE FUNCTION write_rates();
+			CREATE FUNCTION increment_rates() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version := NEW.version + 1; RETURN NEW; END';
+			CREATE TRIGGER write_version BEFORE UPDATE ON rates FOR EACH ROW EXECUTE FUNCTION increment_rates();`, "rates", names[index]))
+	}
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, schemaSQL.String(), names...)
+	conn := c.openConnection()
+	executeSQL(t, conn, "INSERT INTO logs VALUES ($1, 1), ($2, 1)", c.findCustomer(0), c.findCustomer(1))
+	for index, scenario := range scenarios {
+		executeSQL(t, conn, "UPDATE logs SET entry = ''")
+		err := tryExecute(t, conn, strings.ReplaceAll(scenario.sql, "rates", names[index]))
+		if scenario.expected == refused {
+			require.ErrorContains(t, err, "cannot repeat", scenario)
+			continue
+		}
+		require.NoError(t, err, scenario)
+		assert.Equal(t, []string{scenario.expected, scenario.expected}, queryColumn[string](t, conn, "SELECT entry FROM logs"), scenario)
+	}
+}
+
 func TestRun_ReferenceCopiesStoreRowsOfOneStatementTogether(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE TABLE logs (customer_id bigint, tenant_id bigint, entry text);

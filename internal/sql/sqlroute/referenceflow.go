@@ -28,6 +28,7 @@ type flowStep struct {
 	usesWriteResult, isDeclaration      bool
 	// dependsOnShardedRows is true inside a loop or a condition that reads a sharded table.
 	dependsOnShardedRows bool
+	columnReads          columnReads
 }
 
 // flowFunction is a function that a trigger reaches.
@@ -117,6 +118,9 @@ func (s *schema) addTableUses(step *flowStep, code *CodeEffects) {
 		default:
 			step.readReferences = appendDistinct(step.readReferences, use.Table.GetRootName())
 		}
+	}
+	if step.readReferences != nil {
+		step.columnReads = s.collectColumnReads(code)
 	}
 	step.usesWriteResult = step.writtenReferences != nil && writeResultPattern.MatchString(code.Text) && !step.startsWith("perform", "call")
 }

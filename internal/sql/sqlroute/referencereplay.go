@@ -31,7 +31,9 @@ type replayedChange struct {
 	table *catalog.Table
 	event tableEvent
 	// isNested is true if a trigger or an action has made it.
-	isNested bool
+	isNested       bool
+	oldRow, newRow reportedRow
+	hasRowSecurity bool
 }
 
 // replayOptions is the last parameter of fencesql.ApplyReferenceChanges.
@@ -128,22 +130,25 @@ func (w *ReferenceWrite) PlanReplay(reports []string) (string, error) {
 func (w *ReferenceWrite) decodeChanges(reports []string) (changes []replayedChange, err error) {
 	for _, text := range reports {
 		var report struct {
-			Relation     string  `json:"relation"`
-			OldRow       *string `json:"old_row"`
-			NewRow       *string `json:"new_row"`
-			TriggerDepth int     `json:"trigger_depth"`
+			Relation     string   `json:"relation"`
+			OldRow       *string  `json:"old_row"`
+			NewRow       *string  `json:"new_row"`
+			RowColumns   []string `json:"row_columns"`
+			TriggerDepth int      `json:"trigger_depth"`
 		}
 		if err := json.Unmarshal([]byte(text), &report); err != nil {
 			return nil, fmt.Errorf("decode the change of a reference table: %w", err)
 		}
 		change := replayedChange{event: tableEvent{event: catalog.EventUpdate}, isNested: report.TriggerDepth > 0}
+		change.oldRow, change.newRow = parseReportedRow(report.OldRow, report.RowColumns), parseReportedRow(report.NewRow, report.RowColumns)
 		if report.OldRow == nil {
 			change.event.event = catalog.EventInsert
 		} else if report.NewRow == nil {
 			change.event.event = catalog.EventDelete
 		}
 		if names, _ := catalog.ParseQualifiedName(report.Relation); len(names) == 2 { // The copies reject any other name.
-			change.table = w.schema.relations[tableName{names[0], names[1]}].table
+			named := w.schema.relations[tableName{names[0], names[1]}]
+			change.table, change.hasRowSecurity = named.table, named.policies != nil
 		}
 		if change.table != nil {
 			change.event.rootName = change.table.GetRootName()
@@ -164,17 +169,14 @@ func (w *ReferenceWrite) countMergeableChanges(changes []replayedChange) int {
 	return len(changes)
 }
 
-// listLaterTables returns the root names of the tables that a copy changes after the statement that stores changes[index].
-func listLaterTables(changes []replayedChange, index, mergedCount int) (rootNames []string) {
+// listLaterChanges returns the changes that a copy stores after the statement that stores changes[index].
+func listLaterChanges(changes []replayedChange, index, mergedCount int) []replayedChange {
 	first, end := changes[index], max(index+1, mergedCount)
 	mergesDeletes := index >= mergedCount && first.event.event == catalog.EventDelete && !first.table.IsKeyless()
 	for mergesDeletes && end < len(changes) && changes[end].table == first.table && changes[end].event == first.event {
 		end++
 	}
-	for _, change := range changes[end:] {
-		rootNames = appendDistinct(rootNames, change.event.rootName)
-	}
-	return rootNames
+	return changes[end:]
 }
 
 // checkReplay refuses changes if code would write other sharded rows on a copy that stores the first mergedCount by one statement.
@@ -186,9 +188,9 @@ func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) 
 		if index < 0 {
 			continue
 		}
-		laterTables := listLaterTables(changes, index, mergedCount)
+		laterChanges := listLaterChanges(changes, index, mergedCount)
 		cause := replayed.unrepeatableCause
-		if cause == "" && w.readsOtherState(replayed, changes, laterTables) {
+		if cause == "" && w.readsOtherState(replayed, changes, laterChanges) {
 			cause = "reads a reference table for that while the statement changes it"
 		} else if cause == "" && replayed.canHaveCaughtViolation(changes) {
 			cause = "can have caught a violation in its own write to a reference table"
@@ -198,8 +200,9 @@ func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) 
 				replayed.code.Name, replayed.code.Table, cause)
 		}
 		for _, trigger := range replayed.shardedTriggers {
+			reads := w.schema.collectColumnReads(trigger)
 			if !replayed.function.isBeforeRow && slices.ContainsFunc(trigger.Uses, func(use TableUse) bool {
-				return !use.IsWrite && slices.Contains(laterTables, use.Table.GetRootName())
+				return !use.IsWrite && reads.isAffectedBy(laterChanges, use.Table.GetRootName())
 			}) {
 				return newRefusal(hint, "trigger %s of table %s reads a reference table while the statement changes it, "+
 					"which the other shards cannot repeat", trigger.Name, trigger.Table)
@@ -226,19 +229,19 @@ func (r *replayedCode) canHaveCaughtViolation(changes []replayedChange) bool {
 
 // readsOtherState reports whether the sharded writes of replayed depend on a table that a copy has in another state than the leader.
 // A copy stores the writes of a BEFORE trigger before it fires that, and those of an AFTER trigger afterwards.
-func (w *ReferenceWrite) readsOtherState(replayed *replayedCode, changes []replayedChange, laterTables []string) bool {
+func (w *ReferenceWrite) readsOtherState(replayed *replayedCode, changes []replayedChange, laterChanges []replayedChange) bool {
 	isOnlyFiring := !slices.ContainsFunc(changes[1:], func(change replayedChange) bool { return !change.isNested || change.event == replayed.event })
 	var writtenTables []string
-	hasOtherState := func(rootName string) bool {
+	nestedChanges := slices.DeleteFunc(slices.Clone(changes), func(change replayedChange) bool { return !change.isNested })
+	hasOtherState := func(reads *columnReads, rootName string) bool {
 		isWritten := slices.Contains(writtenTables, rootName)
 		if replayed.function.isBeforeRow {
-			return !isWritten && slices.Contains(replayed.writes, rootName) &&
-				slices.ContainsFunc(changes, func(change replayedChange) bool { return change.isNested && change.event.rootName == rootName })
+			return !isWritten && slices.Contains(replayed.writes, rootName) && reads.isAffectedBy(nestedChanges, rootName)
 		}
-		return slices.Contains(laterTables, rootName) && (isWritten || !isOnlyFiring || !w.isOnlyWriter(replayed, rootName))
+		return reads.isAffectedBy(laterChanges, rootName) && (isWritten || !isOnlyFiring || !w.isOnlyWriter(replayed, rootName))
 	}
 	return replayed.function.hasFlow(false, func(step *flowStep) bool {
-		isSource := slices.ContainsFunc(step.readReferences, hasOtherState)
+		isSource := slices.ContainsFunc(step.readReferences, func(rootName string) bool { return hasOtherState(&step.columnReads, rootName) })
 		writtenTables = append(writtenTables, step.writtenReferences...)
 		return isSource
 	})
