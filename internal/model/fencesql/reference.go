@@ -4,6 +4,8 @@ package fencesql
 const (
 	// CodeReferenceChange marks an INFO message of the leader whose text is one change, in JSON.
 	CodeReferenceChange = "PR030"
+	// CodeIncomingReferenceRow marks an INFO message of the leader with the NEW of its first BEFORE trigger, in JSON.
+	CodeIncomingReferenceRow = "PR038"
 	// CodeNewReferenceCopies marks the INFO message by which the leader includes the new shards before the map does.
 	CodeNewReferenceCopies = "PR039"
 	// ApplyReferenceChanges runs on every other shard. It needs the authorization of a row move.

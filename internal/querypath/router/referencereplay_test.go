@@ -82,9 +82,13 @@ func TestRun_ReferenceCopiesRepeatTheLeadersTriggerResults(t *testing.T) {
 func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
 	t.Parallel()
 	const (
-		refused   = "refused"
-		setTime   = "IF pg_trigger_depth() > 1 THEN RETURN NEW; END IF; UPDATE rates SET updated_at = now() WHERE id = NEW.id;"
-		updateOne = "UPDATE rates SET price = 7 WHERE id = 1"
+		refused     = "refused"
+		setTime     = "IF pg_trigger_depth() > 1 THEN RETURN NEW; END IF; UPDATE rates SET updated_at = now() WHERE id = NEW.id;"
+		updateOne   = "UPDATE rates SET price = 7 WHERE id = 1"
+		appendPrice = "UPDATE logs SET entry = entry || NEW.price"
+		limitPrice  = "NEW.price := least(NEW.price, 5)"
+		assignTime  = "NEW.updated_at := clock_timestamp();"
+		ifChanged   = "IF NEW IS DISTINCT FROM OLD THEN "
 	)
 	scenarios := []struct{ timing, body, sql, expected string }{
 		{"AFTER", setTime + "UPDATE logs SET entry = r.price, updated_at = now() FROM rates r WHERE r.id = NEW.id", updateOne, "7"},
@@ -92,6 +96,28 @@ func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
 		{"AFTER", setTime + "UPDATE logs SET entry = r.updated_at FROM rates r WHERE r.id = NEW.id", updateOne, refused},
 		{"AFTER", setTime + "UPDATE logs SET entry = to_json(r) FROM rates r WHERE r.id = NEW.id", updateOne, refused},
 		{"AFTER", setTime + "UPDATE logs SET entry = to_json(r.*) FROM rates r WHERE r.id = NEW.id", updateOne, refused},
+		{"AFTER", setTime + appendPrice, updateOne, "7"},
+		{"AFTER", setTime + appendPrice + " || (SELECT sum(price) FROM rates)", "UPDATE rates SET price = 7", "714714"},
+		{"AFTER WHEN (pg_trigger_depth() = 0)", "UPDATE rates SET price = 0 WHERE id <> NEW.id;" + appendPrice, updateOne, "7"},
+		{"AFTER", appendPrice + " || pg_trigger_depth(); UPDATE rates SET price = price + 1 WHERE id = 1 AND price < 9", updateOne, "718293"},
+		{"BEFORE", appendPrice + ";" + limitPrice, updateOne, "7"},
+		{"BEFORE", appendPrice + ";" + limitPrice, "UPDATE rates SET price = price + 6", "78"},
+		{"BEFORE", appendPrice + ";" + limitPrice + ";" + appendPrice, updateOne, "75"},
+		{"BEFORE", limitPrice + ";" + appendPrice, updateOne, "5"},
+		{"BEFORE", "FOR step IN 1..2 LOOP " + appendPrice + ";" + limitPrice + "; END LOOP", updateOne, "75"},
+		{"BEFORE", "IF NEW.price > 5 THEN " + limitPrice + ";" + appendPrice + "; END IF", updateOne, "5"},
+		{"BEFORE WHEN (NEW.price > 5)", limitPrice + ";" + appendPrice, updateOne, "5"},
+		{"BEFORE", "value := NEW.price; SELECT 5 INTO NEW.price; UPDATE logs SET entry = value", updateOne, "7"},
+		{"BEFORE", appendPrice + `; NEW := json_populate_record(NEW, '{"price": 5}')`, updateOne, "7"},
+		{"BEFORE", "NEW.name := NEW.price; UPDATE logs SET entry = NEW.name; NEW.name := '';" + limitPrice, updateOne, "7"},
+		{"BEFORE", "NEW.name := gen_random_uuid(); UPDATE logs SET entry = NEW.name; NEW.name := ''", updateOne, refused},
+		{"BEFORE", "UPDATE logs SET entry = NEW.version", "UPDATE rates SET version = 3 WHERE id = 1", "3"},
+		{"BEFORE", ifChanged + assignTime + appendPrice + "; END IF", updateOne, "7"},
+		{"BEFORE", ifChanged + assignTime + appendPrice + "; END IF", "UPDATE rates SET price = 2, version = 0, updated_at = NULL", "2"},
+		{"BEFORE WHEN (NEW IS DISTINCT FROM OLD)", appendPrice, "UPDATE rates SET price = 2, version = 0", "2"},
+		{"BEFORE", assignTime + ifChanged + appendPrice + "; END IF", "UPDATE rates SET price = 2", "22"},
+		{"BEFORE", assignTime + "IF ROW(NEW.*) IS DISTINCT FROM ROW(OLD.*) THEN " + appendPrice + "; END IF", updateOne, "7"},
+		{"BEFORE", assignTime + "UPDATE logs SET entry = to_json(NEW)", updateOne, refused},
 	}
 	var schemaSQL strings.Builder
 	schemaSQL.WriteString("CREATE TABLE logs (customer_id bigint, tenant_id bigint, entry text, updated_at timestamptz);")
@@ -118,6 +144,38 @@ func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err, scenario)
+		assert.Equal(t, []string{scenario.expected, scenario.expected}, queryColumn[string](t, conn, "SELECT entry FROM logs"), scenario)
+	}
+}
+
+func TestRun_ReferenceTriggersGetIncomingRowsAndDepths(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE TABLE logs (customer_id bigint, tenant_id bigint, entry text);
+		CREATE TABLE regions (id integer PRIMARY KEY); INSERT INTO regions VALUES (1), (2);
+		CREATE TABLE rates (id integer PRIMARY KEY, region_id integer REFERENCES regions ON UPDATE CASCADE ON DELETE CASCADE, version integer);
+		INSERT INTO rates VALUES (1, 1), (2, 1), (3, 2);
+		CREATE FUNCTION log_depth() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN UPDATE logs SET entry = entry || pg_trigger_depth(); RETURN NULL; END';
+		CREATE TRIGGER log_depth AFTER UPDATE OR DELETE ON rates FOR EACH ROW EXECUTE FUNCTION log_depth();
+		CREATE TABLE plans (id serial PRIMARY KEY, dropped integer, "Price" integer, tags text[], doubled integer GENERATED ALWAYS AS ("Price" * 2) STORED)
+			PARTITION BY RANGE (id);
+		CREATE TABLE all_plans PARTITION OF plans DEFAULT; ALTER TABLE plans DROP dropped;
+		CREATE FUNCTION limit_price() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE logs SET entry = concat(entry, NEW."Price", NEW.tags[1], ' '); NEW."Price" := least(NEW."Price", 5); NEW.tags[1] := 'z'; RETURN NEW; END $$;
+		CREATE TRIGGER limit_price BEFORE INSERT OR UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION limit_price();
+		CREATE FUNCTION log_sum() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN UPDATE logs SET entry = entry || (SELECT sum(doubled) FROM plans); RETURN NULL; END';
+		CREATE TRIGGER log_sum AFTER UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION log_sum();`, "regions", "rates", "plans")
+	conn := c.openConnection()
+	executeSQL(t, conn, "INSERT INTO logs VALUES ($1, 1), ($2, 1)", c.findCustomer(0), c.findCustomer(1))
+	for _, scenario := range []struct{ sql, expected string }{
+		{"UPDATE regions SET id = 3 WHERE id = 1", "11"},
+		{"DELETE FROM regions", "111"},
+		{`INSERT INTO plans ("Price", tags) VALUES (7, '{a}'), (3, NULL)`, "7a 3 "},
+		{`UPDATE plans SET "Price" = id + 7, tags = '{b}'`, "8b 9b 2020"},
+	} {
+		executeSQL(t, conn, "UPDATE logs SET entry = ''")
+		executeSQL(t, conn, scenario.sql)
 		assert.Equal(t, []string{scenario.expected, scenario.expected}, queryColumn[string](t, conn, "SELECT entry FROM logs"), scenario)
 	}
 }

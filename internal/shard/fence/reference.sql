@@ -9,7 +9,7 @@ DROP FUNCTION IF EXISTS pgrekey.begin_uncopied_reference_write;
 -- lets verification find a moment at which none has committed only in part.
 CREATE OR REPLACE FUNCTION pgrekey.begin_reference_write(reference_role text) RETURNS void LANGUAGE sql AS $$
     SELECT pg_catalog.pg_advisory_xact_lock(1380339267, -7), pg_catalog.set_config('pgrekey.reference_role', reference_role, true),
-        pg_catalog.set_config('pgrekey.reference_change_count', '0', true)
+        pg_catalog.set_config('pgrekey.reference_change_count', '0', true), pg_catalog.set_config('pgrekey.reference_restored_columns', '', true)
 $$;
 
 -- The rollback of a subtransaction restores the count of changes, but cannot take back their reports.

@@ -4,11 +4,41 @@
 -- That also suppresses the foreign keys of sharded tables, and triggers that use such tables, of which each shard has other rows.
 -- If those matter, a copy runs all triggers, and copy_reference_row discards their effects on reference tables.
 
+-- The first BEFORE trigger. A copy's statement has the leader's final values, but a trigger can read a field of NEW before
+-- it is assigned. So the leader reports its incoming row, and a copy restores the columns that the router lists from that row.
+CREATE OR REPLACE FUNCTION pgrekey.transfer_incoming_row() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    column_names CONSTANT pg_catalog.jsonb :=
+        pg_catalog.current_setting('pgrekey.reference_restored_columns')::pg_catalog.jsonb -> (TG_TABLE_SCHEMA || '.' || TG_TABLE_NAME);
+BEGIN
+    IF pg_catalog.current_setting('pgrekey.reference_role') = 'leader' THEN
+        RAISE INFO '%', pg_catalog.json_build_object('incoming_row', pgrekey.format_value(NEW), 'trigger_depth', pg_catalog.pg_trigger_depth() - 1)
+            USING ERRCODE = 'PR038';
+    ELSIF column_names IS NOT NULL AND pg_catalog.pg_trigger_depth() = pgrekey.get_reference_write_depth() + 1
+        AND pg_catalog.current_setting('pgrekey.reference_operation') = TG_OP || TG_RELID::text THEN
+        IF pg_catalog.current_setting('pgrekey.reference_incoming_row') = '' THEN
+            RAISE EXCEPTION 'the first shard has not reported the incoming row of reference table %', TG_RELID::regclass
+                USING ERRCODE = 'serialization_failure', HINT = 'Retry the transaction. If the error persists, enable the triggers of pgrekey.';
+        END IF;
+        EXECUTE (SELECT pg_catalog.format('SELECT %s FROM (SELECT $2::%s AS incoming OFFSET 0) AS parsed', pg_catalog.string_agg(pg_catalog.format(
+                     CASE WHEN column_names ? name THEN '(incoming).%I' ELSE '($1).%I' END, name), ',' ORDER BY ordinality), TG_RELID::regclass)
+                 FROM pg_catalog.unnest(pgrekey.list_row_columns(TG_RELID)) WITH ORDINALITY AS listed (name))
+            INTO NEW USING NEW, pg_catalog.current_setting('pgrekey.reference_incoming_row');
+    END IF;
+    RETURN NEW;
+END $$;
+
+-- Returns the pg_trigger_depth() of a copy's own statement. See nested_reference_write.
+CREATE OR REPLACE FUNCTION pgrekey.get_reference_write_depth() RETURNS integer LANGUAGE sql STABLE AS $$
+    SELECT coalesce(nullif(pg_catalog.current_setting('pgrekey.reference_write_depth', true), ''), '0')::integer
+$$;
+
 -- The last BEFORE trigger of a copy. It undoes what the application's triggers computed differently, and
 -- skips the writes of triggers, rules and foreign keys to reference tables, which the leader has reported too.
 CREATE OR REPLACE FUNCTION pgrekey.copy_reference_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    IF pg_catalog.pg_trigger_depth() > 1 OR pg_catalog.current_setting('pgrekey.reference_operation') <> TG_OP || TG_RELID::text THEN
+    IF pg_catalog.pg_trigger_depth() > pgrekey.get_reference_write_depth() + 1
+        OR pg_catalog.current_setting('pgrekey.reference_operation') <> TG_OP || TG_RELID::text THEN
         RETURN NULL;
     ELSIF TG_OP = 'DELETE' THEN
         RETURN OLD;
@@ -149,7 +179,7 @@ BEGIN
     END LOOP;
 END $$;
 
--- Returns the statement for a run of changes, which the setting pgrekey.reference_run has as a JSON array of [number, old row, new row].
+-- Returns the statement for a run of changes, which the setting pgrekey.reference_run has as a JSON array of [number, old row, new row, incoming row].
 -- An UPDATE joins by inequalities. Without sequential scans, its only plan is then a loop over the run, in the leader's order.
 CREATE OR REPLACE FUNCTION pgrekey.format_reference_run(operation text, root regclass, relation regclass, column_list text, selection text)
 RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -178,7 +208,8 @@ DROP FUNCTION IF EXISTS pgrekey.list_reference_statements(json), pgrekey.list_re
 -- An update sets only the leader's columns if assigned_columns has them, so that it fires the same triggers for UPDATE OF.
 -- With is_merged, consecutive changes of one kind are a statement of format_reference_run, and new_text is its run.
 CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json, assigned_columns jsonb, is_merged boolean DEFAULT false)
-RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean)
+RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean,
+               incoming_text text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     change record;
@@ -192,7 +223,7 @@ DECLARE
     run json[];
 BEGIN
     FOR change IN SELECT *, lead(relation) OVER next AS next_relation, lead(old_row) OVER next AS next_old_row, lead(new_row) OVER next AS next_new_row
-                  FROM ROWS FROM (json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text))
+                  FROM ROWS FROM (json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text, incoming_row text))
                       WITH ORDINALITY WINDOW next AS (ORDER BY ordinality) ORDER BY ordinality LOOP
         IF described_relation IS DISTINCT FROM change.relation THEN
             described_relation := change.relation;
@@ -220,7 +251,7 @@ BEGIN
             PERFORM pgrekey.check_column_triggers(change.relation, change.old_row, change.new_row);
         END IF;
         IF is_merged THEN
-            run := array_append(run, json_build_array(change.ordinality, change.old_row, change.new_row));
+            run := array_append(run, json_build_array(change.ordinality, change.old_row, change.new_row, change.incoming_row));
         END IF;
         CONTINUE WHEN change.next_relation = change.relation AND (is_merged OR operation = 'DELETE') AND (is_unique OR operation = 'INSERT')
             AND (change.old_row IS NULL, change.new_row IS NULL) = (change.next_old_row IS NULL, change.next_new_row IS NULL);
@@ -231,6 +262,7 @@ BEGIN
                   FROM (SELECT $1[1]::%2$s AS pgrekey_old) AS earlier WHERE %5$s'
             END, root, change.relation, stored_columns, settable_columns, selection);
         new_text := change.new_row;
+        incoming_text := change.incoming_row;
         IF is_merged THEN
             statement := pgrekey.format_reference_run(operation, root, change.relation,
                                                       CASE operation WHEN 'INSERT' THEN stored_columns ELSE settable_columns END, selection);
@@ -280,7 +312,7 @@ BEGIN
         RAISE EXCEPTION 'another shard cannot update the rows of a reference table in the order of the first'
             USING ERRCODE = 'feature_not_supported', HINT = 'Change one row in each statement.';
     END IF;
-    PERFORM set_config('pgrekey.reference_change_count', change ->> 0, true);
+    PERFORM set_config('pgrekey.reference_change_count', change ->> 0, true), set_config('pgrekey.reference_incoming_row', change ->> 3, true);
     RETURN set_config('pgrekey.reference_row', change ->> 2, true);
 END $$;
 
@@ -322,39 +354,15 @@ BEGIN
     PERFORM pg_catalog.set_config('pgrekey.reference_run', '', true);
 END $$;
 
-DROP FUNCTION IF EXISTS pgrekey.apply_reference_changes(json), pgrekey.apply_reference_changes(json, boolean),
-    pgrekey.apply_reference_changes(json, boolean, jsonb);
-
--- Stores a JSON array of the leader's reports. uses_sharded_table is true if a trigger or rule of the statement can use one.
--- It keeps the client's search_path, on which a check can depend, and so qualifies every name that it uses while triggers are suppressed.
-CREATE OR REPLACE FUNCTION pgrekey.apply_reference_changes(changes json, uses_sharded_table boolean, assigned_columns jsonb, options jsonb DEFAULT '{}')
-RETURNS void LANGUAGE plpgsql AS $$
+-- Runs the statements of list_reference_statements.
+CREATE OR REPLACE FUNCTION pgrekey.store_reference_changes(changes json, assigned_columns jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    merged_count CONSTANT integer := options ->> 'merged_count';
-    merged_changes pg_catalog.json;
-    is_suppressed boolean := false;
     step record;
     changed_count pg_catalog.int8;
 BEGIN
-    PERFORM pgrekey.begin_reference_write('copy');
-    PERFORM pgrekey.check_reference_columns(changes);
-    IF NOT uses_sharded_table THEN -- Each change of session_replication_role discards the session's plans, so has_code avoids it.
-        SELECT CASE WHEN pg_catalog.bool_or(has_code) THEN NOT pg_catalog.bool_or(CASE WHEN needs_triggers OR guarded_columns IS NULL
-            THEN needs_triggers ELSE pgrekey.has_changed_column(changed, guarded_columns, old_rows, new_rows) END) END IS TRUE
-        INTO is_suppressed FROM pgrekey.describe_changed_relations(changes);
-    END IF;
-    PERFORM pg_catalog.set_config('pgrekey.reference_compared_columns', coalesce(options ->> 'compared_columns', ''), true);
-    IF merged_count IS NOT NULL THEN
-        SELECT pg_catalog.json_agg(value ORDER BY ordinality) FILTER (WHERE ordinality <= merged_count),
-            pg_catalog.json_agg(value ORDER BY ordinality) FILTER (WHERE ordinality > merged_count), false
-        INTO merged_changes, changes, is_suppressed FROM pg_catalog.json_array_elements(changes) WITH ORDINALITY;
-    END IF;
-    PERFORM pgrekey.begin_trigger_suppression(is_suppressed);
-    IF merged_count IS NOT NULL THEN
-        PERFORM pgrekey.merge_reference_changes(merged_changes, assigned_columns);
-    END IF;
     FOR step IN SELECT * FROM pgrekey.list_reference_statements(changes, assigned_columns) LOOP
         PERFORM pg_catalog.set_config('pgrekey.reference_row', step.new_text, true),
+            pg_catalog.set_config('pgrekey.reference_incoming_row', step.incoming_text, true),
             pg_catalog.set_config('pgrekey.reference_operation', step.operation, true);
         IF step.is_partition_move THEN
             changed_count := pgrekey.delete_moved_reference_rows(step.root, step.statement, step.old_rows);
@@ -366,6 +374,84 @@ BEGIN
             PERFORM pgrekey.refuse_unmatched_change(step.root);
         END IF;
     END LOOP;
+END $$;
+
+-- The trigger of the empty view nested_reference_write. It calls store_reference_changes at NEW.trigger_depth, as the inserting role.
+CREATE OR REPLACE FUNCTION pgrekey.store_nested_changes() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_catalog.pg_trigger_depth() < NEW.trigger_depth THEN
+        INSERT INTO pgrekey.nested_reference_write VALUES (NEW.*);
+    ELSE
+        PERFORM pg_catalog.set_config('pgrekey.reference_write_depth', NEW.trigger_depth::pg_catalog.text, true);
+        PERFORM pgrekey.store_reference_changes(NEW.changes, NEW.assigned_columns);
+        PERFORM pg_catalog.set_config('pgrekey.reference_write_depth', '', true);
+    END IF;
+    RETURN NULL;
+END $$;
+
+DO $$ BEGIN
+    IF pg_catalog.to_regclass('pgrekey.nested_reference_write') IS NULL THEN -- A replacement would wait for its writers.
+        CREATE VIEW pgrekey.nested_reference_write AS SELECT 0 AS trigger_depth, NULL::json AS changes, NULL::jsonb AS assigned_columns WHERE false;
+        CREATE TRIGGER pgrekey_store_nested_changes INSTEAD OF INSERT ON pgrekey.nested_reference_write
+            FOR EACH ROW EXECUTE FUNCTION pgrekey.store_nested_changes();
+        GRANT INSERT ON pgrekey.nested_reference_write TO PUBLIC;
+    END IF;
+END $$;
+
+-- Returns the runs of consecutive changes that have equal elements in the array trigger_depths, in order.
+CREATE OR REPLACE FUNCTION pgrekey.group_changes_by_depth(changes json, trigger_depths jsonb) RETURNS TABLE (trigger_depth integer, run json)
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT depth::integer, json_agg(change ORDER BY ordinality)
+    FROM (SELECT *, ordinality - row_number() OVER (PARTITION BY depth ORDER BY ordinality) AS run_offset
+          FROM ROWS FROM (json_array_elements(changes), jsonb_array_elements(trigger_depths)) WITH ORDINALITY AS listed (change, depth)) AS numbered
+    GROUP BY depth, run_offset ORDER BY min(ordinality)
+$$;
+
+DROP FUNCTION IF EXISTS pgrekey.apply_reference_changes(json), pgrekey.apply_reference_changes(json, boolean),
+    pgrekey.apply_reference_changes(json, boolean, jsonb);
+
+-- Stores a JSON array of the leader's reports. uses_sharded_table is true if a trigger or rule of the statement can use one.
+-- It keeps the client's search_path, on which a check can depend, and so qualifies every name that it uses while triggers are suppressed.
+CREATE OR REPLACE FUNCTION pgrekey.apply_reference_changes(changes json, uses_sharded_table boolean, assigned_columns jsonb, options jsonb DEFAULT '{}')
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    merged_count CONSTANT integer := options ->> 'merged_count';
+    trigger_depths CONSTANT pg_catalog.jsonb := options -> 'trigger_depths';
+    merged_changes pg_catalog.json;
+    is_suppressed boolean := false;
+    grouped record;
+BEGIN
+    PERFORM pgrekey.begin_reference_write('copy');
+    PERFORM pgrekey.check_reference_columns(changes);
+    -- Each change of session_replication_role discards the session's plans, so has_code avoids it.
+    IF NOT uses_sharded_table AND trigger_depths IS NULL THEN
+        SELECT CASE WHEN pg_catalog.bool_or(has_code) THEN NOT pg_catalog.bool_or(CASE WHEN needs_triggers OR guarded_columns IS NULL
+            THEN needs_triggers ELSE pgrekey.has_changed_column(changed, guarded_columns, old_rows, new_rows) END) END IS TRUE
+        INTO is_suppressed FROM pgrekey.describe_changed_relations(changes);
+    END IF;
+    PERFORM pg_catalog.set_config('pgrekey.reference_compared_columns', coalesce(options ->> 'compared_columns', ''), true),
+        pg_catalog.set_config('pgrekey.reference_restored_columns', coalesce(options ->> 'restored_columns', ''), true);
+    IF merged_count IS NOT NULL THEN
+        SELECT pg_catalog.json_agg(value ORDER BY ordinality) FILTER (WHERE ordinality <= merged_count),
+            pg_catalog.json_agg(value ORDER BY ordinality) FILTER (WHERE ordinality > merged_count), false
+        INTO merged_changes, changes, is_suppressed FROM pg_catalog.json_array_elements(changes) WITH ORDINALITY;
+    END IF;
+    PERFORM pgrekey.begin_trigger_suppression(is_suppressed);
+    IF merged_count IS NOT NULL THEN
+        PERFORM pgrekey.merge_reference_changes(merged_changes, assigned_columns);
+    END IF;
+    IF trigger_depths IS NULL THEN
+        PERFORM pgrekey.store_reference_changes(changes, assigned_columns);
+    ELSE
+        FOR grouped IN SELECT * FROM pgrekey.group_changes_by_depth(changes, trigger_depths) LOOP
+            IF grouped.trigger_depth = 0 THEN
+                PERFORM pgrekey.store_reference_changes(grouped.run, assigned_columns);
+            ELSE
+                INSERT INTO pgrekey.nested_reference_write VALUES (grouped.trigger_depth, grouped.run, assigned_columns);
+            END IF;
+        END LOOP;
+    END IF;
     PERFORM pgrekey.end_trigger_suppression() WHERE is_suppressed;
-    PERFORM pg_catalog.set_config('pgrekey.reference_row', '', true); -- The client may not be allowed to read every column.
+    -- The client may not be allowed to read every column.
+    PERFORM pg_catalog.set_config('pgrekey.reference_row', '', true), pg_catalog.set_config('pgrekey.reference_incoming_row', '', true);
 END $$;

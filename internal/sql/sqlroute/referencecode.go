@@ -29,8 +29,8 @@ type ReferenceWrite struct {
 	// mergesDeletes is true if the copies delete all rows of the statement's target at once.
 	mergesDeletes bool
 	replayed      []replayedCode
-	// comparedColumns is replayOptions.ComparedColumns.
-	comparedColumns map[string][]string
+	// comparedColumns and restoredColumns are those of replayOptions.
+	comparedColumns, restoredColumns map[string][]string
 }
 
 // skippedRowPattern matches the Text of a BEFORE trigger that can skip its row.
@@ -38,7 +38,8 @@ var skippedRowPattern = regexp.MustCompile(`\breturn null\b|\bsuppress_redundant
 
 // newReferenceWrite analyzes statement, which a has accepted.
 func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
-	w, assignedColumns := &ReferenceWrite{schema: a.schema, comparedColumns: map[string][]string{}}, map[string][]string{}
+	w := &ReferenceWrite{schema: a.schema, comparedColumns: map[string][]string{}, restoredColumns: map[string][]string{}}
+	assignedColumns := map[string][]string{}
 	walkNodes(func(node *pg.Node) bool {
 		if table := a.findWrittenTable(node); table != nil {
 			conflict := node.GetInsertStmt().GetOnConflictClause()
@@ -61,11 +62,7 @@ func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
 				assignedColumns[event.rootName] = []string{}
 			}
 		}
-		var setList []string
-		if event.event == catalog.EventUpdate && w.isRunOnce(event) {
-			setList = assignedColumns[event.rootName]
-		}
-		w.addReplayedCode(event, setList)
+		w.addReplayedCode(event)
 	}
 	if a.effects.usesSearchPath() {
 		w.TimeEffects.disableOverrides()

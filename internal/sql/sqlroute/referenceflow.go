@@ -146,7 +146,7 @@ func (s *flowStep) listTargets() []string {
 }
 
 // readsNewColumn reports whether the step reads the field of NEW called name.
-func (s *flowStep) readsNewColumn(name string) bool {
+func (s *flowStep) readsNewColumn(name string, ignoresRowComparison bool) bool {
 	words := s.words
 	if s.startsWith("return", "raise") {
 		return false
@@ -154,6 +154,9 @@ func (s *flowStep) readsNewColumn(name string) bool {
 		words = words[1:]
 	}
 	text := strings.Join(words, " ")
+	if ignoresRowComparison {
+		text = rowComparisonPattern.ReplaceAllString(text, "")
+	}
 	return strings.Contains(" "+text+" ", " new . "+strings.ToLower(name)+" ") || wholeRowPattern.MatchString(text)
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
@@ -34,6 +33,7 @@ type replayedChange struct {
 	isNested       bool
 	oldRow, newRow reportedRow
 	hasRowSecurity bool
+	triggerDepth   int
 }
 
 // replayOptions is the last parameter of fencesql.ApplyReferenceChanges.
@@ -42,10 +42,14 @@ type replayOptions struct {
 	MergedCount int `json:"merged_count,omitempty"`
 	// ComparedColumns has, by schema.table, the fields of NEW that a BEFORE trigger uses for sharded rows.
 	ComparedColumns map[string][]string `json:"compared_columns,omitempty"`
+	// RestoredColumns has, by schema.table, the fields of NEW that get the leader's incoming values before the BEFORE triggers of a copy.
+	RestoredColumns map[string][]string `json:"restored_columns,omitempty"`
+	// TriggerDepths has the pg_trigger_depth() at which a copy stores each change after MergedCount. It is empty if no trigger reads that.
+	TriggerDepths []int `json:"trigger_depths,omitempty"`
 }
 
-// addReplayedCode fills w.replayed and w.comparedColumns for event. assignedColumns is nil unless its SET list is known.
-func (w *ReferenceWrite) addReplayedCode(event tableEvent, assignedColumns []string) {
+// addReplayedCode fills w.replayed, w.comparedColumns and w.restoredColumns for event.
+func (w *ReferenceWrite) addReplayedCode(event tableEvent) {
 	if w.isSharded(event.rootName) || slices.ContainsFunc(w.replayed, func(other replayedCode) bool { return other.event == event }) {
 		return
 	}
@@ -63,7 +67,7 @@ func (w *ReferenceWrite) addReplayedCode(event tableEvent, assignedColumns []str
 			replayed.function, called = w.schema.listFlowFunctions(fired.code)
 			replayed.unrepeatableCause = w.schema.explainUnrepeatableFlow(&replayed.function, called)
 			if fired.code.IsBeforeRow && event.event != catalog.EventDelete {
-				w.addComparedColumns(&replayed, assignedColumns)
+				w.addNewRowColumns(&replayed)
 			}
 		}
 		if replayed.writes != nil || replayed.function.steps != nil {
@@ -80,35 +84,9 @@ func (r *replayedCode) addShardedTriggers(codes []firedCode) {
 	}
 }
 
-// addComparedColumns handles a BEFORE trigger. On a copy, its NEW starts with the leader's final values, and volatile ones are drawn again.
-func (w *ReferenceWrite) addComparedColumns(replayed *replayedCode, assignedColumns []string) {
-	assignsColumn := func(code *CodeEffects, name string) bool {
-		return code != nil && code.IsBeforeRow && slices.Contains(code.Events, replayed.event.event) &&
-			code.assignsNewRow(strings.ReplaceAll(code.Text, `"`, ""), []string{name})
-	}
-	tables := w.schema.listTables(func(table *catalog.Table) bool { return table.GetRootName() == replayed.event.rootName })
-	for _, column := range tables[0].ListStoredColumns() {
-		switch {
-		case !replayed.function.hasFlow(false, func(step *flowStep) bool { return step.readsNewColumn(column.Name) }):
-		case !slices.ContainsFunc(replayed.code.laterTriggers, func(later *CodeEffects) bool { return assignsColumn(later, column.Name) }):
-			for _, table := range tables {
-				name := table.Schema + "." + table.Name
-				w.comparedColumns[name] = appendDistinct(w.comparedColumns[name], column.Name)
-			}
-			for _, fired := range w.schema.effects.ofEvent[replayed.event] {
-				if assignsColumn(fired.code, column.Name) {
-					w.TimeEffects.addEffects(fired.effects, "")
-				}
-			}
-		case assignedColumns == nil || slices.Contains(assignedColumns, column.Name):
-			replayed.unrepeatableCause = "uses column " + column.Name + " for that, which a later trigger can change"
-		}
-	}
-}
-
 // PlanReplay returns the last parameter of fencesql.ApplyReferenceChanges for reports, or refuses the write.
 func (w *ReferenceWrite) PlanReplay(reports []string) (string, error) {
-	options := replayOptions{ComparedColumns: w.comparedColumns}
+	options := replayOptions{ComparedColumns: w.comparedColumns, RestoredColumns: w.restoredColumns}
 	if slices.ContainsFunc(w.replayed, func(code replayedCode) bool { return code.function.steps != nil || code.shardedTriggers != nil }) {
 		changes, err := w.decodeChanges(reports)
 		if err != nil {
@@ -118,6 +96,9 @@ func (w *ReferenceWrite) PlanReplay(reports []string) (string, error) {
 		if refusal != nil {
 			options.MergedCount = w.countMergeableChanges(changes)
 			refusal = w.checkReplay(changes, options.MergedCount)
+		}
+		if refusal == nil {
+			options.TriggerDepths, refusal = w.listTriggerDepths(changes, options.MergedCount)
 		}
 		if refusal != nil {
 			return "", refusal
@@ -139,7 +120,7 @@ func (w *ReferenceWrite) decodeChanges(reports []string) (changes []replayedChan
 		if err := json.Unmarshal([]byte(text), &report); err != nil {
 			return nil, fmt.Errorf("decode the change of a reference table: %w", err)
 		}
-		change := replayedChange{event: tableEvent{event: catalog.EventUpdate}, isNested: report.TriggerDepth > 0}
+		change := replayedChange{event: tableEvent{event: catalog.EventUpdate}, isNested: report.TriggerDepth > 0, triggerDepth: report.TriggerDepth}
 		change.oldRow, change.newRow = parseReportedRow(report.OldRow, report.RowColumns), parseReportedRow(report.NewRow, report.RowColumns)
 		if report.OldRow == nil {
 			change.event.event = catalog.EventInsert
