@@ -21,27 +21,57 @@ var (
 	ownNamePattern = regexp.MustCompile(` tg_(table_name|relname|relid)( : : \w+)*( \))? ([^|:)]|\) [^|]|\| \| '\?')`)
 )
 
-// listDynamicReads returns the root names of the tables that the dynamic SQL of code visibly reads: by
-// their names, or by a computed name if that can be an argument of the trigger or its own table.
+// statementTextPattern matches a string constant in lower case that starts a statement.
+var statementTextPattern = regexp.MustCompile(`['$]\s*(select|insert|update|delete|merge|with|create|alter|notify|set)\s`)
+
+// listDynamicReads returns the root names of the tables that the dynamic SQL of code visibly reads: by their names, or by a computed
+// name if that can be an argument of the trigger or its own table. A name or a statement that a query returns can be of its own table.
 func (c *CodeEffects) listDynamicReads() (rootNames []string) {
 	for _, reached := range c.sources {
-		var ownNameVariables []string
+		var ownNameVariables, queriedVariables []string
 		for _, step := range splitBody(reached.sql) {
-			text := normalizeCode(step.sql)
+			text, targets := normalizeCode("EXECUTE "+step.sql), (&flowStep{bodyStep: step}).listTargets() // The prefix expands string constants.
+			command, isExecute := step.extractDynamicCommand()
+			isQueried := c.isQueryResult(command) || command.containsAny(queriedVariables...)
 			hasOwnName := ownNamePattern.MatchString(text) || step.containsAny(ownNameVariables...)
-			if !step.containsAny("execute") {
-				if !step.containsAny("=") || step.containsAny("select", "insert", "update", "if", "raise") {
-					continue
-				} else if hasOwnName && !step.startsWith("new") {
-					ownNameVariables = append(ownNameVariables, step.words[0])
-				}
+			if targets == nil && step.containsAny(":", "default") && !step.startsWith("select", "insert", "update", "if", "raise") {
+				targets = step.words[:1] // A declaration starts with its variable.
+			}
+			hasStatementText := slices.ContainsFunc(command.words, statementTextPattern.MatchString)
+			switch {
+			case isExecute && isQueried && !statementTextPattern.MatchString(strings.ToLower(reached.sql)):
+				rootNames = appendDistinct(rootNames, c.resolveDynamicName("%", true)...)
+			case isExecute:
+			case isQueried && !hasStatementText:
+				queriedVariables = append(queriedVariables, slices.DeleteFunc(slices.Clone(targets), func(name string) bool { return name == "new" })...)
+				continue
+			case !step.containsAny("=") || step.containsAny("select", "insert", "update", "if", "raise"):
+				continue
+			case hasOwnName && !step.startsWith("new"):
+				ownNameVariables = append(ownNameVariables, step.words[0])
 			}
 			for _, match := range dynamicReadPattern.FindAllStringSubmatch(text, -1) {
-				rootNames = appendDistinct(rootNames, c.resolveDynamicName(match[1], hasOwnName)...)
+				rootNames = appendDistinct(rootNames, c.resolveDynamicName(match[1], hasOwnName || isQueried)...)
 			}
 		}
 	}
 	return rootNames
+}
+
+// extractDynamicCommand returns the words between EXECUTE and its INTO or USING, or all words if the step has no EXECUTE.
+func (s *bodyStep) extractDynamicCommand() (command bodyStep, isExecute bool) {
+	start := slices.Index(s.words, "execute") + 1
+	command.words = s.words[start:]
+	if end := slices.IndexFunc(command.words, func(word string) bool { return word == "into" || word == "using" }); start > 0 && end >= 0 {
+		command.words = command.words[:end]
+	}
+	return command, start > 0
+}
+
+// isQueryResult reports whether expression has a query, or calls current_setting or a function of the application.
+func (c *CodeEffects) isQueryResult(expression bodyStep) bool {
+	return expression.containsAny("select", "fetch", "current_setting") ||
+		slices.ContainsFunc(expression.words, func(word string) bool { return c.index.functions[word] != nil })
 }
 
 func (c *CodeEffects) resolveDynamicName(name string, hasOwnName bool) (rootNames []string) {
@@ -57,8 +87,8 @@ func (c *CodeEffects) resolveDynamicName(name string, hasOwnName bool) (rootName
 	return rootNames
 }
 
-// recomputesGroups reports whether the statement trigger code reads table only to store the aggregates of whole groups by an UPDATE.
-// The last batch with a row of a group then stores its final values.
+// recomputesGroups reports whether the statement trigger code reads table only to store the aggregates of whole groups by an UPDATE
+// or an upsert. The last batch with a row of a group then stores its final values.
 func (c *CodeEffects) recomputesGroups(table *catalog.Table) bool {
 	isFound := false
 	for _, reached := range c.sources {
@@ -71,7 +101,7 @@ func (c *CodeEffects) recomputesGroups(table *catalog.Table) bool {
 				return false
 			}
 			statement, err := parseStatement(step.sql)
-			if isFound = true; err != nil || statement.GetUpdateStmt() == nil || !isGroupUpdate(statement, table) {
+			if isFound = true; err != nil || !isGroupUpdate(statement, table) {
 				return false
 			}
 		}
@@ -79,11 +109,76 @@ func (c *CodeEffects) recomputesGroups(table *catalog.Table) bool {
 	return isFound
 }
 
+// dependsOnRows reports whether expression has a column or a subquery.
+func dependsOnRows(expression *pg.Node) bool {
+	return containsNode(func(node *pg.Node) bool { return node.GetColumnRef() != nil || node.GetSubLink() != nil }, expression)
+}
+
+// convertUpsert returns the DO UPDATE clause of insert, or nil if that can keep an aggregate that an earlier batch has inserted.
+func convertUpsert(insert *pg.InsertStmt) *pg.UpdateStmt {
+	conflict, query := insert.GetOnConflictClause(), insert.GetSelectStmt().GetSelectStmt()
+	values := query.GetTargetList()
+	if rows := query.GetValuesLists(); len(rows) > 0 {
+		values = rows[0].GetList().GetItems()
+	}
+	aggregates := slices.DeleteFunc(slices.Clone(values), func(value *pg.Node) bool {
+		return !containsNode(func(node *pg.Node) bool {
+			return node.GetSubLink() != nil || node.GetFuncCall().GetAggStar() || len(node.GetFuncCall().GetArgs()) > 0
+		}, value)
+	})
+	assignments := slices.DeleteFunc(slices.Clone(conflict.GetTargetList()), func(item *pg.Node) bool { return !dependsOnRows(item) })
+	if len(assignments) < max(1, len(aggregates)) || conflict.WhereClause != nil || query.GetHavingClause() != nil {
+		return nil
+	}
+	return &pg.UpdateStmt{Relation: insert.Relation, TargetList: conflict.TargetList}
+}
+
+// readsPreviousValue is isCumulativeUpdate, but attributes an unqualified name in a subquery to table if that has such a column.
+func readsPreviousValue(update *pg.UpdateStmt, table *catalog.Table) (isFound bool) {
+	targetName := cmp.Or(update.Relation.Alias.GetAliasname(), update.Relation.Relname)
+	walkNodes(func(node *pg.Node) bool {
+		if node.GetColumnRef() == nil && node.GetSubLink() == nil {
+			return true
+		}
+		isFound = isFound || containsNode(func(inner *pg.Node) bool {
+			fields := inner.GetColumnRef().GetFields()
+			isTargetColumn := len(fields) > 1 && getString(fields[len(fields)-2]) == targetName ||
+				len(fields) == 1 && (inner == node || table.FindColumn(getString(fields[0])) == nil)
+			return isTargetColumn &&
+				slices.ContainsFunc(update.TargetList, func(item *pg.Node) bool { return item.GetResTarget().Name == deriveColumnName(inner) })
+		}, node)
+		return false
+	}, update.TargetList...)
+	return isFound
+}
+
+// keepsFirstValue reports whether the WHERE clause of update tests a column that it computes for NULL or against a constant.
+func keepsFirstValue(update *pg.UpdateStmt) (isFound bool) {
+	targetName := cmp.Or(update.Relation.Alias.GetAliasname(), update.Relation.Relname)
+	walkNodes(func(node *pg.Node) bool {
+		operand := node.GetNullTest().GetArg()
+		if node.GetAExpr().GetRexpr().GetAConst() != nil {
+			operand = node.GetAExpr().Lexpr
+		}
+		if fields := operand.GetColumnRef().GetFields(); len(fields) == 1 || len(fields) > 1 && getString(fields[0]) == targetName {
+			isFound = isFound || slices.ContainsFunc(update.TargetList, func(item *pg.Node) bool {
+				return item.GetResTarget().Name == deriveColumnName(operand) && dependsOnRows(item)
+			})
+		}
+		return node.GetSubLink() == nil
+	}, update.WhereClause)
+	return isFound
+}
+
 // isGroupUpdate requires that the queries of table select their rows by equalities, and that the rest of statement
 // names only those columns of table which the equalities or a GROUP BY name.
 func isGroupUpdate(statement *pg.Node, table *catalog.Table) bool {
 	var groupColumns, outerColumns []string
-	target := statement.GetUpdateStmt().Relation
+	update := cmp.Or(statement.GetUpdateStmt(), convertUpsert(statement.GetInsertStmt()))
+	if update == nil || readsPreviousValue(update, table) || keepsFirstValue(update) {
+		return false
+	}
+	target := update.Relation
 	targetName := cmp.Or(target.Alias.GetAliasname(), target.Relname)
 	isGrouped, hasQuery := target.Relname != table.Name, false
 	isTable := func(node *pg.Node) bool { return node.GetRangeVar().GetRelname() == table.Name }
@@ -111,7 +206,7 @@ func isGroupUpdate(statement *pg.Node, table *catalog.Table) bool {
 		return false
 	}, statement)
 	isAssigned := func(name string) bool {
-		return slices.ContainsFunc(statement.GetUpdateStmt().TargetList, func(item *pg.Node) bool { return item.GetResTarget().Name == name })
+		return slices.ContainsFunc(update.TargetList, func(item *pg.Node) bool { return item.GetResTarget().Name == name })
 	}
 	return hasQuery && isGrouped && !slices.ContainsFunc(outerColumns, func(name string) bool {
 		return !slices.Contains(groupColumns, name) && !isAssigned(name)

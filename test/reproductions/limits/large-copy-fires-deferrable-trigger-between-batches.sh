@@ -8,6 +8,9 @@ update='UPDATE lines SET total = (SELECT sum(amount) FROM lines WHERE customer_i
     WHERE customer_id = $1 AND invoice_id = $2 AND line_number = $3'
 if [[ ${IS_DYNAMIC:-} ]]; then
     statement="EXECUTE '$update' USING NEW.customer_id, NEW.invoice_id, NEW.line_number" trigger="TRIGGER store_total AFTER INSERT ON lines"
+    [[ ! ${QUERIES_NAME:-} ]] || statement="DECLARE relation text; BEGIN
+        SELECT indrelid::regclass INTO relation FROM pg_index WHERE indexrelid = 'lines_pkey'::regclass;
+        EXECUTE format('${update//lines/%1\$I}', relation) USING NEW.customer_id, NEW.invoice_id, NEW.line_number; END"
 else
     statement=${update//\$1/NEW.customer_id} statement=${statement//\$2/NEW.invoice_id} statement=${statement//\$3/NEW.line_number}
     trigger="CONSTRAINT TRIGGER store_total AFTER INSERT ON lines DEFERRABLE"
