@@ -55,6 +55,8 @@ limits/directly-indexed-generated-key-is-not-checked: ["so a supplied value cann
 limits/granting-view-chooses-tied-reference-row-on-each-shard: ["selects different rows of a reference table"]
 limits/large-copy-fires-deferrable-trigger-between-batches: ["must run after the last row of a COPY"]
 limits/large-copy-fires-dynamic-trigger-between-batches: ["must run after the last row of a COPY"]
+limits/large-copy-fires-trigger-that-queries-table-name: ["must run after the last row of a COPY"]
+limits/large-copy-keeps-aggregate-of-first-batch: ["must run after the last row of a COPY"]
 limits/reference-row-trigger-generates-value-on-each-shard: ["uses a value of NEW for that"]
 limits/reference-trigger-loses-returned-id-on-copies: ["uses the result of its own write to a reference table"]
 limits/stored-invalid-value-stops-copy: ["is not valid input for its type"]
