@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** `pg_stat_archiver` counts no failure for an exit status above 125, which ends the archiver, or for a command that hangs.
 
-**Fix.** `retire` is also refused if the shard has no archiver process, or if three segments are pending and none was archived for 10 minutes. The second condition has no test.
+**Fix.** `retire` is also refused if the shard has no archiver process, or if three segments are pending and none was archived for 10 minutes. The second condition was [replaced](bug-retire-accepted-a-recently-hung-archiver.md).
 
 **Rejected.** The age of the oldest `.ready` file: pgrekey's role on an attached shard may not list them.
 

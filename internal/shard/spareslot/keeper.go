@@ -50,11 +50,13 @@ type Keeper struct {
 	IsAttached      bool
 	// IsRequired is the result of the function IsRequired.
 	IsRequired bool
-	// RequestStreamAdvance, unless nil, gets the position of a new spare slot, which is unusable until the stream's slot reaches it.
+	// RequestStreamAdvance, unless nil, gets a position that the stream's slot must reach before a new spare slot is usable.
 	RequestStreamAdvance func(walpos.LSN)
 
 	pair
 	nextAdvanceTime time.Time
+	// isConsistent is the result of the last advanceSlot.
+	isConsistent bool
 	// logDelay is the time before nextLogTime. It doubles until the slot is consistent.
 	nextLogTime time.Time
 	logDelay    time.Duration
@@ -66,6 +68,7 @@ func (k *Keeper) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer k.close(ctx)
+	k.isConsistent = false // The server can have restarted with a new slot.
 	for {
 		if err := k.runAction(ctx); err != nil || !k.IsRequired {
 			return err
@@ -98,7 +101,7 @@ func (k *Keeper) runAction(ctx context.Context) error {
 		return err
 	}
 	if !o.server.hasSpare {
-		k.nextAdvanceTime = time.Time{}
+		k.nextAdvanceTime, k.isConsistent = time.Time{}, false
 	}
 	if o.server.spareLSN > o.primary.streamLSN && k.RequestStreamAdvance != nil {
 		k.RequestStreamAdvance(o.server.spareLSN)
@@ -111,8 +114,25 @@ func (k *Keeper) runAction(ctx context.Context) error {
 	case actionDrop:
 		return DropSlots(ctx, k.server.Conn)
 	default:
+		return k.requestConsistentPoint(ctx, o)
+	}
+}
+
+// requestConsistentPoint handles a slot that began as a file, and has reached the stream's slot without becoming consistent.
+// The record that it needs is then after the stream's slot, which on an idle shard advances only on request.
+func (k *Keeper) requestConsistentPoint(ctx context.Context, o observation) error {
+	position := o.server.spareLSN
+	isAtStream := position != 0 && position == o.primary.streamLSN && position <= o.server.endLSN
+	if k.isConsistent || o.creator != creatorAgent || o.primary.isStandby || !isAtStream {
 		return nil
 	}
+	if err := k.advanceIfDue(ctx, position); err != nil {
+		return err
+	}
+	if !k.isConsistent && k.RequestStreamAdvance != nil {
+		k.RequestStreamAdvance(o.primary.endLSN)
+	}
+	return nil
 }
 
 // dropAbandonedSlots drops the stream's slot of a former primary, which would retain WAL forever.
@@ -159,6 +179,7 @@ func (k *Keeper) advanceIfDue(ctx context.Context, target walpos.LSN) error {
 	if err != nil {
 		return err
 	}
+	k.isConsistent = isConsistent
 	delay := min(advanceDelayFactor*time.Since(startTime), maxAdvanceDelay)
 	if !isConsistent {
 		k.nextAdvanceTime = time.Now().Add(delay)

@@ -2,6 +2,7 @@ package spareslot_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,8 +88,12 @@ func (f *fixture) installFile() {
 }
 
 func (f *fixture) startKeeper() (stop func()) {
+	return f.runInBackground(&spareslot.Keeper{Primary: buildConfig(f.primary), Server: buildConfig(f.standby), IsRequired: true})
+}
+
+func (f *fixture) runInBackground(keeper *spareslot.Keeper) (stop func()) {
 	ctx, cancel := context.WithCancel(f.t.Context())
-	keeper, stopped := &spareslot.Keeper{Primary: buildConfig(f.primary), Server: buildConfig(f.standby), IsRequired: true}, make(chan bool)
+	stopped := make(chan bool)
 	go func() {
 		defer close(stopped)
 		for timeutil.Sleep(ctx, time.Millisecond) == nil {
@@ -124,6 +129,34 @@ func TestKeeper_RequestsThatTheStreamReachesANewSpareSlot(t *testing.T) {
 	}
 	require.ErrorIs(t, keeper.Run(ctx), context.Canceled)
 	require.Equal(t, f.queryText(f.standbyConn, "SELECT confirmed_flush_lsn FROM pg_replication_slots"), requestedLSN.String())
+}
+
+func TestKeeper_MakesASlotConsistentOnAnIdleShard(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]string{"stream at the slot": "SELECT", "stream after the slot": "INSERT INTO public.items VALUES (1)"} {
+		t.Run(name, func(t *testing.T) {
+			f := createFixture(t, true)
+			f.executeSQL(f.primaryConn, "SELECT pg_create_logical_replication_slot('"+streamName+"', 'pgoutput')")
+			f.installFile()
+			f.executeSQL(f.primaryConn, statement)
+			f.confirmStream()
+			f.waitForReplay()
+			keeper := &spareslot.Keeper{Primary: buildConfig(f.primary), Server: buildConfig(f.standby), IsRequired: true}
+			var requestTime atomic.Pointer[time.Time]
+			requestTime.Store(new(time.Now()))
+			keeper.RequestStreamAdvance = func(position walpos.LSN) { // An idle stream advances only on request.
+				requestTime.Store(new(time.Now()))
+				_, _ = f.primaryConn.Exec(t.Context(), "SELECT pg_replication_slot_advance($1, $2::text::pg_lsn)", streamName, position.String())
+			}
+			defer f.runInBackground(keeper)()
+			require.Eventually(t, func() bool {
+				canTakeOver, _ := spareslot.CanTakeOver(t.Context(), buildConfig(f.primary), buildConfig(f.standby))
+				return canTakeOver
+			}, waitTimeout, 50*time.Millisecond)
+			require.Eventually(t, func() bool { return time.Since(*requestTime.Load()) > time.Second },
+				waitTimeout, 50*time.Millisecond, "the requests continue although the slot is consistent")
+		})
+	}
 }
 
 func TestRestore_YieldsEveryUnconfirmedTransaction(t *testing.T) {
