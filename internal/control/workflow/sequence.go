@@ -100,11 +100,17 @@ func (d *driver) recordSequences(ctx context.Context, cluster *sequence.Cluster)
 	if err != nil || len(records) == 0 {
 		return err
 	}
+	if err := cluster.DiscardOriginalValues(ctx, records); err != nil {
+		return err
+	}
 	updated, err := d.UpdateMap(ctx, func(newest *shardmap.Map) error {
 		if newest.Epoch != cluster.Map.Epoch+1 { // The store has already raised the epoch.
 			return errSuperseded
 		}
-		newest.Sequences = slices.Concat(newest.Sequences, records)
+		kept := slices.DeleteFunc(slices.Clone(newest.Sequences), func(former shardmap.Sequence) bool {
+			return slices.ContainsFunc(records, func(record shardmap.Sequence) bool { return record.Name == former.Name })
+		})
+		newest.Sequences = slices.Concat(kept, records)
 		return nil
 	})
 	if err == nil {

@@ -7,25 +7,37 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 )
 
-// alterableQuery selects the sequences that the session can alter.
-const alterableQuery = `SELECT formatted_name FROM application_relation WHERE relkind = 'S' AND pg_has_role(relowner, 'USAGE')`
+// alterableQuery selects the sequences that the session can alter, with their declared increments.
+const alterableQuery = `SELECT formatted_name, increment FROM application_relation
+	JOIN pgrekey.declared_sequence ON seqrelid = oid WHERE pg_has_role(relowner, 'USAGE')`
+
+type alterableSequence struct {
+	Name      string
+	Increment int64
+}
 
 // FindUnrecorded returns a record for each sequence that the map lacks and that issues the same values on every shard,
 // as after the same CREATE SEQUENCE on each. Once the map has the record, a Balancer gives the shards their classes.
+// A record with another increment is that of a dropped sequence, and must be replaced.
 func (c *Cluster) FindUnrecorded(ctx context.Context) (records []shardmap.Sequence, err error) {
 	shards := c.Map.ListShards()
-	var names []string
+	var alterable []alterableSequence
 	err = c.RunOnPrimaries(ctx, shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
-		names, err = introspect.QueryCatalog(ctx, conn, alterableQuery, pgx.RowTo[string])
+		alterable, err = introspect.QueryCatalog(ctx, conn, alterableQuery, pgx.RowToStructByPos[alterableSequence])
 		return err
 	})
-	names = slices.DeleteFunc(names, func(name string) bool { // An attachment has accepted the overlap of those in SequenceShards.
-		return c.Map.SequenceShards[name] != "" ||
-			slices.ContainsFunc(c.Map.Sequences, func(recorded shardmap.Sequence) bool { return recorded.Name == name })
-	})
+	var names []string
+	for _, sequence := range alterable { // An attachment has accepted the overlap of those in SequenceShards.
+		if c.Map.SequenceShards[sequence.Name] == "" && !slices.ContainsFunc(c.Map.Sequences, func(recorded shardmap.Sequence) bool {
+			return recorded.Name == sequence.Name && recorded.Increment == sequence.Increment
+		}) {
+			names = append(names, sequence.Name)
+		}
+	}
 	if err != nil || len(names) == 0 {
 		return nil, err
 	}
@@ -53,6 +65,19 @@ func (c *Cluster) FindUnrecorded(ctx context.Context) (records []shardmap.Sequen
 		}
 	}
 	return records, nil
+}
+
+// DiscardOriginalValues makes RestoreSequences skip the sequences of records, which FindUnrecorded has returned.
+// Their original values overlap, so a shard that returned to them would issue values again.
+func (c *Cluster) DiscardOriginalValues(ctx context.Context, records []shardmap.Sequence) error {
+	return c.RunOnPrimaries(ctx, c.Map.ListShards(), func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		return postgres.ExecuteDurably(conn.PgConn(), func() error {
+			_, err := conn.Exec(ctx, `INSERT INTO pgrekey.altered_sequence SELECT seqrelid, $2, seqincrement, seqmax, seqstart, seqincrement, seqmax
+				FROM jsonb_to_recordset($1) AS record (name text) JOIN pg_sequence ON seqrelid = to_regclass(name)
+				ON CONFLICT (relation) DO UPDATE SET original_value = NULL`, records, StageInherited)
+			return err
+		})
+	})
 }
 
 // haveSameValues reports whether several shards have a sequence with the same bounds and remainder, and no class.
