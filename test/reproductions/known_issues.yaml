@@ -3,11 +3,6 @@
   failures:
     - script: limits/function-of-trigger-sums-follower-rows
       verdict: "expected sum of the totals 2000,"
-- title: "An old map while the shards are down"
-  failures:
-    - script: operations/stale-map-catches-up-while-shards-are-down
-      verdict: "expected after "
-      is_intermittent: true
 - title: "An omitted last shard"
   failures:
     - script: limits/attach-accepts-omitted-shard-without-sequence
@@ -82,11 +77,6 @@
   failures:
     - script: queries/column-grant-fails-between-cuts
       verdict: "expected sum 400,"
-- title: "A power loss with an external `log_directory`"
-  failures:
-    - script: elections/external-log-directory-blocks-restart-after-power-loss
-      verdict: "expected a primary within 40 s of the restart,"
-      is_intermittent: true
 - title: "A stored value that is not valid input"
   failures:
     - script: limits/unsampled-invalid-value-stops-copy
