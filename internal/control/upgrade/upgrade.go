@@ -44,8 +44,10 @@ func CompleteTables(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map)
 }
 
 // ConvertShard upgrades shard on the administrator's conn. shardMap is the result of CompleteTables.
-// sourceLimits is from the first shard of ListShards. After a crash all steps run again, so each must be idempotent.
-func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, sourceLimits sequence.Limits) error {
+// sourceLimits and triggers are from the first shard of ListShards. After a crash all steps run again, so each must be idempotent.
+func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, sourceLimits sequence.Limits,
+	triggers []fence.ApplicationTrigger,
+) error {
 	if version, err := fence.ReadFormatVersion(ctx, conn); err != nil || version == 0 {
 		return err // The move installs the present format on a new shard that has none.
 	}
@@ -55,6 +57,7 @@ func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, s
 	}
 	for _, runStep := range []func() error{
 		func() error { return fence.UpgradeSchema(ctx, conn, shardMap, shard) },
+		func() error { return fence.InstallReadTriggers(ctx, conn, shardMap, shard, triggers) },
 		func() error { return storedtime.InstallWrappers(ctx, conn, shardMap.Tables) },
 		func() error { return lookup.UpgradeSchema(ctx, conn, layout, shardMap.Tables) },
 		func() error { return applier.UpgradeSchema(ctx, conn) },

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
@@ -19,22 +21,37 @@ var (
 	commentPattern = regexp.MustCompile(`(?s)('[^']*')|--[^\n]*|/\*.*?\*/`)
 	// sourcePattern matches a table, its alias and the start of its condition.
 	sourcePattern = regexp.MustCompile(`(?is)\b(?:from|update)\s+(?:only\s+)?(?:(` + namePattern + `)\.)?(` + namePattern + `)` +
-		`(?:\s+(?:as\s+)?` + namePattern + `)??\s+(?:where|set\s(?:[^;()]|\((?:[^;()]|\((?:[^;()]|\([^;()]*\))*\))*\))*?\bwhere)\b`)
+		`(?:\s+(?:as\s+)?(` + namePattern + `))??\s+(?:where|set\s(?:[^;()]|\((?:[^;()]|\((?:[^;()]|\([^;()]*\))*\))*\))*?\bwhere)\b`)
+	// quotedPattern matches the text that is no keyword: a string, a quoted name, or a name after a dot.
+	quotedPattern       = regexp.MustCompile(`'[^']*'|"[^"]*"|\.` + namePattern)
 	conditionEndPattern = regexp.MustCompile(`(?i)[;()]|\b(?:order|group|limit|into|for|returning|loop)\b|$`)
 	conjunctionPattern  = regexp.MustCompile(`(?i)\band\b`)
+	// eventTestPattern matches a branch that does not depend on the row's values, and branchPattern any branch.
+	eventTestPattern = regexp.MustCompile(`(?i)\b(?:els|else)?if\b(?:\b(?:tg_op|in|or)\b|'\w+'|[\s(),=<>!])+then\b`)
+	branchPattern    = regexp.MustCompile(`(?i)\b(?:then|loop)\b`)
 	// The first group of columnPattern is the qualifier.
 	columnPattern  = regexp.MustCompile(`^(?:(` + namePattern + `)\.)?(` + namePattern + `)$`)
 	literalPattern = regexp.MustCompile(`^(?:'[^'\\]*'|-?\d+)$`)
-	// restrictionPattern matches a term that can be omitted, because it does not decide to which tenant a row belongs.
-	restrictionPattern = regexp.MustCompile(`(?i)^(?:not\s+)?[\w."]+(?:\s+is\s+(?:not\s+)?(?:null|true|false)|\s*(?:<>|!=|[<>]=?)\s*[\w."'-]+)?$`)
+	// restrictionPattern matches a term that does not decide to which tenant a row belongs.
+	// Its groups are a negation, the operand, a test of that alone, and the second operand of a comparison.
+	restrictionPattern = regexp.MustCompile(`(?i)^(not\s+)?([\w."]+)` +
+		`(?:(\s+is\s+(?:not\s+)?(?:null|true|false)|\s*=\s*(?:true|false))|\s*(?:<>|!=|[<>]=?)\s*([\w."'-]+))?$`)
 )
 
 // triggerQuery selects the rows of table, which are called pgrekey_other, by the row pgrekey_row.
 type triggerQuery struct {
 	table *catalog.Table
+	// alias is the name of table in the trigger's query.
+	alias string
 	// variable is "new" or "old".
 	variable  string
 	condition string
+	// omittedColumns has the columns of table that the trigger's query tests in a term that condition lacks.
+	omittedColumns []string
+	// parameterColumns has the columns of pgrekey_row in condition.
+	parameterColumns []string
+	// isExact is false if condition lacks a term, or the trigger may not reach the query.
+	isExact bool
 }
 
 func parseName(text string) string {
@@ -42,6 +59,11 @@ func parseName(text string) string {
 		return strings.ReplaceAll(strings.TrimSuffix(quoted, `"`), `""`, `"`)
 	}
 	return strings.ToLower(text)
+}
+
+// maskQuotedText replaces the matches of quotedPattern by as many spaces.
+func maskQuotedText(text string) string {
+	return quotedPattern.ReplaceAllStringFunc(text, func(match string) string { return strings.Repeat(" ", len(match)) })
 }
 
 // listTriggerQueries returns the queries in body, which is code of table, that lack the table's key in keys.
@@ -57,8 +79,13 @@ func listTriggerQueries(body string, table *catalog.Table, tables []catalog.Tabl
 			schema = parseName(body[offset+match[2] : offset+match[3]])
 		}
 		name, rest := parseName(body[offset+match[4]:offset+match[5]]), body[offset+match[1]:]
+		alias := name
+		if match[6] >= 0 {
+			alias = parseName(body[offset+match[6] : offset+match[7]])
+		}
+		end := conditionEndPattern.FindStringIndex(maskQuotedText(rest))[0]
 		offset += match[5] // The assignments can have a subquery.
-		end := conditionEndPattern.FindStringIndex(rest)[0]
+		isAfterBranch := branchPattern.MatchString(eventTestPattern.ReplaceAllString(body[:offset], ""))
 		if strings.HasPrefix(rest[end:], "(") {
 			continue
 		}
@@ -68,7 +95,8 @@ func listTriggerQueries(body string, table *catalog.Table, tables []catalog.Tabl
 			if read.IsPartitioned || read.IsReference || len(key.Columns) == 0 || read.FormatName() != fullName && read.Root != fullName {
 				continue
 			}
-			if query, isFound := parseCondition(rest[:end], table, read, key); isFound && !slices.Contains(queries, query) {
+			if query, isFound := parseCondition(rest[:end], alias, table, read, key); isFound {
+				query.isExact = query.isExact && !isAfterBranch
 				queries = append(queries, query)
 			}
 		}
@@ -76,12 +104,13 @@ func listTriggerQueries(body string, table *catalog.Table, tables []catalog.Tabl
 }
 
 // parseCondition accepts a conjunction that compares no column of key. The result has the same value in every session.
-func parseCondition(text string, written, read *catalog.Table, key keyspace.Key) (query triggerQuery, isFound bool) {
+func parseCondition(text, alias string, written, read *catalog.Table, key keyspace.Key) (query triggerQuery, isFound bool) {
 	var terms []string
-	query.table = read
+	query.table, query.alias, query.isExact = read, alias, true
 	for _, term := range conjunctionPattern.Split(text, -1) {
 		left, right, isEquality := strings.Cut(term, "=")
-		if restrictionPattern.MatchString(strings.TrimSpace(term)) {
+		if match := restrictionPattern.FindStringSubmatch(strings.TrimSpace(term)); match != nil {
+			terms = append(terms, query.parseRestriction(match[1], match[2], match[3], match[4])...)
 			continue
 		} else if !isEquality {
 			return query, false
@@ -103,14 +132,45 @@ func parseCondition(text string, written, read *catalog.Table, key keyspace.Key)
 		case source != nil && column.KeyType != "" && source.KeyType == column.KeyType && (query.variable == "" || query.variable == variable):
 			field := "pgrekey_row." + sqltext.QuoteIdentifier(source.Name)
 			query.variable, terms = variable, append(terms, field+" IS NOT NULL", operand+" = "+field)
+			query.parameterColumns = append(query.parameterColumns, source.Name)
 		case !literalPattern.MatchString(right):
 			return query, false
 		case column.KeyType == keyspace.TypeText || column.KeyType == keyspace.TypeInteger:
 			terms = append(terms, operand+"::text = "+sqltext.QuoteLiteral(strings.Trim(right, "'")))
+		default:
+			query.omitTerm(left)
 		}
 	}
 	query.condition = strings.Join(terms, " AND ")
 	return query, query.variable != ""
+}
+
+// parseRestriction returns the terms for the groups of restrictionPattern. It omits a comparison, which can depend on the session.
+func (q *triggerQuery) parseRestriction(negation, operand, test, secondOperand string) []string {
+	column := q.findColumn(operand)
+	if column == nil || secondOperand != "" || column.BuiltInTypeOID != pgtype.BoolOID && !strings.HasSuffix(strings.ToLower(test), "null") {
+		q.omitTerm(operand, secondOperand)
+		return nil
+	}
+	return []string{negation + "pgrekey_other." + sqltext.QuoteIdentifier(column.Name) + test}
+}
+
+func (q *triggerQuery) omitTerm(operands ...string) {
+	q.isExact = false
+	for _, operand := range operands {
+		if column := q.findColumn(operand); column != nil {
+			q.omittedColumns = append(q.omittedColumns, column.Name)
+		}
+	}
+}
+
+// findColumn returns nil unless text is a column of q.table.
+func (q *triggerQuery) findColumn(text string) *catalog.Column {
+	match := columnPattern.FindStringSubmatch(text)
+	if match == nil || match[1] != "" && parseName(match[1]) != q.alias {
+		return nil
+	}
+	return q.table.FindColumn(parseName(match[2]))
 }
 
 // parseRowColumn returns "" and nil unless text is a stored column of NEW or OLD.

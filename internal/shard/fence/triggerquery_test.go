@@ -1,9 +1,11 @@
 package fence
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
@@ -15,26 +17,42 @@ func TestListTriggerQueries(t *testing.T) {
 	tables := []catalog.Table{{Schema: "public", Name: "lines", Columns: []catalog.Column{
 		{Name: "id", KeyType: keyspace.TypeInteger}, {Name: "tenant_id", KeyType: keyspace.TypeInteger},
 		{Name: "parent_id", KeyType: keyspace.TypeInteger}, {Name: "kind", KeyType: keyspace.TypeText},
+		{Name: "order", KeyType: keyspace.TypeInteger}, {Name: "is_deleted", BuiltInTypeOID: pgtype.BoolOID}, {Name: "due_date"},
 	}}}
 	keys := map[string]keyspace.Key{tables[0].FormatName(): {Columns: []keyspace.Column{{Name: "tenant_id"}}}}
 	shortener := strings.NewReplacer("pgrekey_other.", "", `pgrekey_row."id" IS NOT NULL AND `, "", "pgrekey_", "", `"`, "")
 	for body, expected := range map[string][]string{
-		"SELECT count(*) INTO n FROM lines WHERE parent_id = NEW.id;":                       {"new: parent_id = row.id"},
-		`DELETE FROM public."lines" AS l WHERE old.ID = l.parent_id AND l.kind = 'a';`:      {"old: parent_id = row.id AND kind::text = E'a'"},
-		"PERFORM FROM lines l WHERE parent_id = NEW.id AND kind IS NOT NULL AND id <> 1;":   {"new: parent_id = row.id"},
-		"-- FROM lines WHERE id = NEW.id;\nRETURN NEW;":                                     nil,
-		"PERFORM FROM lines WHERE parent_id = NEW.id AND tenant_id = NEW.tenant_id;":        nil,
-		"PERFORM FROM lines WHERE parent_id = NEW.id OR kind = 'a';":                        nil,
-		"PERFORM FROM lines WHERE kind = NEW.kind AND parent_id = find_parent(NEW.id);":     nil,
-		"PERFORM FROM lines WHERE kind = NEW.kind AND parent_id = local_variable;":          nil,
-		"PERFORM FROM lines WHERE kind = NEW.id; PERFORM FROM other.lines WHERE id=NEW.id;": nil,
+		"SELECT count(*) INTO n FROM lines WHERE parent_id = NEW.id;":                  {"new: parent_id = row.id"},
+		`DELETE FROM public."lines" AS l WHERE old.ID = l.parent_id AND l.kind = 'a';`: {"old: parent_id = row.id AND kind::text = E'a'"},
+		"PERFORM FROM lines l WHERE parent_id = NEW.id AND kind IS NOT NULL AND id <> 1;": {
+			"new: parent_id = row.id AND kind IS NOT NULL, inexact [id]",
+		},
+		"PERFORM FROM lines l WHERE id = NEW.id AND NOT l.is_deleted AND is_deleted = false AND other.kind IS NULL;": {
+			"new: id = row.id AND NOT is_deleted AND is_deleted = false, inexact []",
+		},
+		"PERFORM FROM lines WHERE id = NEW.id AND kind = 'for sale' AND due_date = 'today' AND NEW.id < lines.order;": {
+			"new: id = row.id AND kind::text = E'for sale', inexact [due_date order]",
+		},
+		`PERFORM FROM lines WHERE id = NEW.id AND "order" > 1 AND tenant_id = NEW.tenant_id;`: nil,
+		"IF (TG_OP = 'DELETE') THEN PERFORM FROM lines WHERE id = OLD.id; END IF;":            {"old: id = row.id"},
+		"IF NEW.kind = 'a' THEN RETURN NEW; END IF; PERFORM FROM lines WHERE id = NEW.id;":    {"new: id = row.id, inexact []"},
+		"-- FROM lines WHERE id = NEW.id;\nRETURN NEW;":                                       nil,
+		"PERFORM FROM lines WHERE parent_id = NEW.id AND tenant_id = NEW.tenant_id;":          nil,
+		"PERFORM FROM lines WHERE parent_id = NEW.id OR kind = 'a';":                          nil,
+		"PERFORM FROM lines WHERE kind = NEW.kind AND parent_id = find_parent(NEW.id);":       nil,
+		"PERFORM FROM lines WHERE kind = NEW.kind AND parent_id = local_variable;":            nil,
+		"PERFORM FROM lines WHERE kind = NEW.id; PERFORM FROM other.lines WHERE id=NEW.id;":   nil,
 		"UPDATE lines SET kind = (SELECT max(kind) FROM lines WHERE parent_id = NEW.id) WHERE id = NEW.id;": {
 			"new: id = row.id", "new: parent_id = row.id",
 		},
 	} {
 		var actual []string
 		for _, query := range listTriggerQueries(body, &tables[0], tables, keys) {
-			actual = append(actual, query.variable+": "+shortener.Replace(query.condition))
+			description := query.variable + ": " + shortener.Replace(query.condition)
+			if !query.isExact {
+				description += fmt.Sprint(", inexact ", query.omittedColumns)
+			}
+			actual = append(actual, description)
 		}
 		require.Equal(t, expected, actual, body)
 	}
