@@ -26,3 +26,6 @@ start_move --shards=2 --assume-colocated count_comments
 run_pgrekey reshard cutover --tenant 11
 timeout_seconds=15 assert_sql "within 15 s the position" 1 \
     "INSERT INTO comments (customer_id, tenant_id, kind, target_id) VALUES (1, 2, 'post', 7) RETURNING position"
+timeout_seconds=15 assert_sql "with one snapshot the position" 2 "BEGIN ISOLATION LEVEL REPEATABLE READ" \
+    "INSERT INTO comments (customer_id, tenant_id, kind, target_id) VALUES (1, 2, 'post', 9)" \
+    "INSERT INTO comments (customer_id, tenant_id, kind, target_id) VALUES (1, 2, 'post', 7) RETURNING position" COMMIT
