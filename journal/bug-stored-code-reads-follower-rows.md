@@ -41,7 +41,7 @@ whose owner answers the same query. A trigger after it makes the router repeat t
 If it matches live rows of other tenants, the statement is repeated, and a `COPY` fails.
 
 **Not fixed.** Without a foreign key: a join, a variable, a called function (`function-of-trigger-sums-follower-rows`, an expected failure), a statement trigger, the time between a statement and its deferred trigger,
-a row that arrives and leaves between the two triggers, and a move that an earlier release has started. For such code with a foreign key: an abort, during which only real duplicates may stay parked,
+and a row that arrives and leaves between the two triggers. For such code with a foreign key: an abort, during which only real duplicates may stay parked,
 and a source transaction that the stream divides.
 
 **Tests:** `trigger-sums-follower-rows-that-arrive-after-reuse`, `trigger-sums-late-follower-rows-of-reused-key`, `trigger-without-foreign-key-sums-follower-rows`, `enclosed-triggers-keep-working-between-cuts`, `TestListTriggerQueries`.

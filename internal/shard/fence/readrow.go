@@ -132,7 +132,8 @@ func formatPairedParking(index int, parking string) string {
 
 // formatReadStatements returns the PL/pgSQL statement that parks the follower rows of query, and the case that answers its report.
 // The second trigger has the limit 1, so that its report is truncated. With one snapshot, a row that the stream has changed can
-// neither be parked nor hidden. In a commit no owner can be asked, so a row fails it only if the trigger would certainly read that row.
+// neither be parked nor hidden, so the first has no limit and fails if a row remains.
+// In a commit no owner can be asked, so a row fails it only if the trigger would certainly read that row.
 func (i *installer) formatReadStatements(query triggerQuery) (parking, ownerCase string) {
 	isOwned := (&followerCode{installer: i, table: query.table}).formatOwnership()
 	source := fmt.Sprintf("FROM ONLY %s AS pgrekey_other WHERE %s", query.table.FormatName(), query.condition)
@@ -154,8 +155,8 @@ func (i *installer) formatReadStatements(query triggerQuery) (parking, ownerCase
 	return fmt.Sprintf(`IF %s THEN
 		pgrekey_row := %s;
 		IF EXISTS (SELECT %s) THEN
-			PERFORM pgrekey.park_follower_rows(%s, %s,
-				coalesce(TG_ARGV[1], nullif(current_setting('pgrekey.max_referrer_count', true), ''))::bigint, TG_RELID, %s, pgrekey_row);
+			PERFORM pgrekey.park_follower_rows(%s, %s, coalesce(TG_ARGV[1], CASE current_setting('transaction_isolation')
+				WHEN 'read committed' THEN nullif(current_setting('pgrekey.max_referrer_count', true), '') END)::bigint, TG_RELID, %s, pgrekey_row);
 			IF current_setting('transaction_isolation') <> 'read committed' AND EXISTS (SELECT %[3]s) THEN
 				PERFORM pgrekey.raise_refusal('40001', 'could not serialize access: a trigger would read a follower row that the move has changed');
 			END IF;
