@@ -96,6 +96,10 @@ func (w *Workflow) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { w.resolveMigrations(ctx) })
 	tasks.Go(func() { w.confirmMaps(ctx) })
+	// A restore can write the first map, in the format of an earlier release.
+	if _, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool { return state.Map != nil }); err != nil {
+		return
+	}
 	d.upgradeFormats(ctx)
 	tasks.Go(func() { w.detectStaleMap(ctx) })
 	tasks.Go(func() { w.repairLostCuts(ctx) })

@@ -74,10 +74,10 @@ type ImplicitCode struct {
 
 // OwnerLimits says what the owner of a table or a domain cannot do.
 type OwnerLimits struct {
-	// ForbiddenNames has the Table.FormatName of the relations that it cannot read in full, and the unqualified
+	// ForbiddenNames has the Table.FormatName of the relations of which it cannot read every row, and the unqualified
 	// names of other owners' sequences and of the SECURITY DEFINER functions that it cannot call.
 	ForbiddenNames []string `json:"forbidden_names"`
-	// UnwritableNames has the Table.FormatName of the relations on which it lacks INSERT, UPDATE or DELETE.
+	// UnwritableNames has the Table.FormatName of the relations on which it lacks INSERT, UPDATE or DELETE, or is subject to policies.
 	UnwritableNames []string `json:"unwritable_names"`
 }
 
@@ -108,6 +108,8 @@ type Relation struct {
 	HasColumnPrivileges bool `json:"has_column_privileges"`
 	// GrantsAccess is true for a view that a role may read without the right to read its relations.
 	GrantsAccess bool `json:"grants_access"`
+	// IsDefinerView is true for a view without security_invoker, which reads its relations with the rights of its owner.
+	IsDefinerView bool `json:"is_definer_view"`
 }
 
 // GeneratedKey is a unique index for which Table.FindGeneratedColumn would return GeneratedColumn.

@@ -18,6 +18,9 @@ SELECT json_build_object(
                     AND NOT starts_with(index_name, 'pgrekey_')),
             'view_query', CASE relkind WHEN 'v' THEN pg_get_viewdef(relation.oid) END,
             'view_columns', (SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = relation.oid AND relkind = 'v'),
+            'is_definer_view', relkind = 'v' AND NOT EXISTS (
+                SELECT FROM pg_options_to_table((SELECT reloptions FROM pg_class WHERE oid = relation.oid))
+                WHERE CASE option_name WHEN 'security_invoker' THEN option_value::boolean END),
             'has_row_security', relrowsecurity,
             'has_write_only_rows', relrowsecurity AND EXISTS (
                 SELECT FROM pg_policy AS policy WHERE polrelid = relation.oid AND CASE WHEN polpermissive
@@ -207,7 +210,14 @@ FROM (
             SELECT pg_roles.oid AS owner_oid, rolname, ARRAY(
                 SELECT CASE relkind WHEN 'S' THEN relname::text ELSE formatted_name END
                 FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND NOT pg_has_role(pg_roles.oid, relowner, 'USAGE')
-                    AND (relkind = 'S' OR relrowsecurity AND NOT rolbypassrls OR NOT has_table_privilege(pg_roles.oid, oid, 'SELECT')
+                    AND (relkind = 'S' OR NOT has_any_column_privilege(pg_roles.oid, oid, 'SELECT')
+                         OR relrowsecurity AND NOT rolbypassrls AND (
+                            SELECT bool_or(polpermissive AND is_true) AND bool_and(polpermissive OR is_true)
+                            FROM pg_policy, LATERAL (SELECT CASE WHEN starts_with(polqual::text, '{CONST ')
+                                THEN pg_get_expr(polqual, 0) = 'true' ELSE false END) AS qualifier (is_true)
+                            WHERE polrelid = application_relation.oid AND polcmd IN ('r', '*') AND polqual IS NOT NULL AND EXISTS (
+                                SELECT FROM unnest(polroles) AS role_oid WHERE role_oid = 0 OR pg_has_role(pg_roles.oid, role_oid, 'USAGE'))
+                         ) IS NOT TRUE
                          OR NOT has_schema_privilege(pg_roles.oid, relnamespace, 'USAGE'))
                 UNION
                 SELECT proname::text FROM pg_proc WHERE prosecdef AND pronamespace IN (SELECT oid FROM application_schema)
@@ -215,7 +225,8 @@ FROM (
                 ORDER BY 1) AS names, ARRAY(
                 SELECT formatted_name FROM application_relation WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT (
                     has_table_privilege(pg_roles.oid, oid, 'INSERT') AND has_table_privilege(pg_roles.oid, oid, 'UPDATE')
-                    AND has_table_privilege(pg_roles.oid, oid, 'DELETE')) ORDER BY 1) AS unwritable_names,
+                    AND has_table_privilege(pg_roles.oid, oid, 'DELETE')
+                    AND (NOT relrowsecurity OR rolbypassrls OR pg_has_role(pg_roles.oid, relowner, 'USAGE'))) ORDER BY 1) AS unwritable_names,
                 EXISTS (SELECT FROM application_relation WHERE NOT pg_has_role(pg_roles.oid, relowner, 'USAGE')) AS has_other_owners
             FROM pg_roles WHERE oid IN (SELECT owner_oid FROM stored_row_code))
         SELECT json_agg(json_build_object('kind', kind, 'name', name, 'table', formatted_name, 'sql', sql, 'limited_owner', (

@@ -28,10 +28,7 @@ func (q *query) needsOwner() bool { return q.readsReferenceTable || q.callsNextv
 // sequenceNamePattern captures the last part of a name that ends a string constant or a parameter.
 var sequenceNamePattern = regexp.MustCompile(`(?:"([^"]+)"|([^\s.'"]+))(?:'|$)`)
 
-// shardIdentityPattern matches the ways in which a function, whose text is the same on every shard, can get an ID of its shard.
-var shardIdentityPattern = regexp.MustCompile(`(?i)current_setting|current_database|current_catalog|inet_server_|pg_control_system`)
-
-// addSequenceTexts records the SQL that hidden reaches, if it calls nextval. Code that can add its shard's ID stays on any shard.
+// addSequenceTexts records the SQL that hidden reaches, if it calls nextval.
 func (a *analyzer) addSequenceTexts(hidden *hiddenSQL) {
 	if !hidden.callsNextval {
 		return
@@ -43,12 +40,8 @@ func (a *analyzer) addSequenceTexts(hidden *hiddenSQL) {
 	for function := range isReached {
 		reachedSQL = append(reachedSQL, function.texts...)
 	}
-	var texts [][]byte
 	for _, sql := range reachedSQL {
-		texts = append(texts, []byte(maskTimeWrappers(sql)))
-	}
-	if !slices.ContainsFunc(texts, shardIdentityPattern.Match) {
-		a.dependence.sequenceTexts = append(a.dependence.sequenceTexts, texts...)
+		a.dependence.sequenceTexts = append(a.dependence.sequenceTexts, []byte(maskTimeWrappers(sql)))
 	}
 }
 

@@ -49,7 +49,8 @@ func TestPlan_RouteFindsAnOverlappingSequenceInStoredCode(t *testing.T) {
 		Relations: []catalog.Relation{{Schema: "public", Name: "next_id", ViewQuery: "SELECT nextval('public.ids'::regclass)"}},
 	})
 	for sql, expected := range map[string]string{
-		"SELECT get_number()": sequenceShard, "TABLE next_id": sequenceShard, "SELECT get_shard_id()": preferredShard,
+		"SELECT get_number()": sequenceShard, "TABLE next_id": sequenceShard, "SELECT get_shard_id()": sequenceShard,
+		"SELECT nextval('other_ids')": preferredShard,
 	} {
 		plan, err := planner.GetPlan(shardMap, defaultSearchPath, sql)
 		require.NoError(t, err, sql)
