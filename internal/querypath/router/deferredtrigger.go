@@ -42,9 +42,13 @@ func (tx *transaction) listCommandTexts() []string {
 	return statements
 }
 
+func (tx *transaction) hasDeferredWrite() bool {
+	return slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.hasDeferredMarker })
+}
+
 // formatDeferredTriggerRun returns the statement that runs the deferred triggers on any of the pinned participants.
 func (tx *transaction) formatDeferredTriggerRun() string {
-	if !slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.hasDeferredMarker }) {
+	if !tx.hasDeferredWrite() {
 		return runDeferredChecksSQL
 	}
 	namedModes, _ := json.Marshal(sqlroute.ListConstraintModes(tx.listCommandTexts())) // The type cannot fail.

@@ -47,7 +47,7 @@ func (tc *transactionControl) failTransaction() {
 }
 
 func (tc *transactionControl) commitTransaction() error {
-	if err := tc.transaction.RestoreAccessMode(pinnedShards{}); err != nil {
+	if err := tc.transaction.RestoreAccessMode(pinnedShards{}, tc.transaction.hasDeferredWrite()); err != nil {
 		tc.rollBackTransaction()
 		return err
 	}

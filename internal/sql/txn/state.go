@@ -165,6 +165,8 @@ func (tx *State[P]) SetModes(shards Shards[P], plan *sqlroute.Plan) error {
 const (
 	createReadOnlySavepointSQL  = "SAVEPOINT pgrekey_read_only"
 	releaseReadOnlySavepointSQL = "RELEASE pgrekey_read_only"
+	// A constraint violation leaves the events pending, because only the commit can tell whether a follower row caused it.
+	runReadOnlyTriggersSQL = "DO 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN integrity_constraint_violation THEN NULL; END'"
 )
 
 func (tx *State[P]) hasWritableParent() bool {
@@ -172,12 +174,21 @@ func (tx *State[P]) hasWritableParent() bool {
 }
 
 // RestoreAccessMode precedes the commit. It undoes a SET TRANSACTION READ ONLY that followed a write.
-func (tx *State[P]) RestoreAccessMode(shards Shards[P]) error {
+// If hasDeferredWrite, the deferred triggers first run in that mode.
+func (tx *State[P]) RestoreAccessMode(shards Shards[P], hasDeferredWrite bool) error {
 	if !tx.hasWritableParent() {
 		return nil
 	}
+	// A commit ends the client's savepoints, and a mode that was set in one, before it runs the triggers.
+	index := slices.IndexFunc(tx.Commands, func(replayed Command) bool { return replayed.setsReadOnly || replayed.savepoint != nil })
+	commitsReadOnly := tx.Commands[index].setsReadOnly
 	// The clone leaves the commands in a copy of the state, which BeginChain reads.
 	tx.Commands = slices.DeleteFunc(slices.Clone(tx.Commands), func(replayed Command) bool { return replayed.setsReadOnly })
+	if hasDeferredWrite && commitsReadOnly {
+		if err := tx.RunOnPinned(shards, runReadOnlyTriggersSQL); err != nil {
+			return err
+		}
+	}
 	return tx.RunOnPinned(shards, releaseReadOnlySavepointSQL)
 }
 

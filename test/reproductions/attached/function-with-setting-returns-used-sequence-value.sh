@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# The schema is equal on both shards, and the application takes every id from the first shard's sequence. `attach` only warns about a later move.
-# Expected: `attach` refuses, or `SELECT nextval` through a router returns unused values. Actual: it returns ids that rows already have.
+# Trigger: a sequence overlaps between two attached shards, and every id came from the first. A function reads a setting and returns its nextval.
+# WITHOUT_TRIGGER=1 gives the shards disjoint intervals.
+# Expected: unused values. Actual: the function runs on any shard, and returns ids that rows already have.
 . "$(dirname "$0")/../lib.sh"
 for index in 0 1; do
     start_server $index
@@ -17,4 +18,7 @@ SQL
 for _ in {1..20}; do
     run_refusable_sql "SELECT generate_id()"
     ((result > 100)) || report_fault "an id above the 100 that rows have" "$result"
+done
+for customer_id in 0 1 2 3; do
+    run_sql BEGIN "SELECT generate_id()" "INSERT INTO invoices VALUES ($customer_id, -1)" "SELECT generate_id()" COMMIT
 done

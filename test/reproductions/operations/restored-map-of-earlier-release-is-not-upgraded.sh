@@ -1,19 +1,21 @@
 #!/usr/bin/env bash
-# Trigger: the controllers of an earlier release ($PGREKEY_RELEASED) lose their disks, and all nodes restart with this release, as on rebuilt machines.
-# A restore from that release's base backups has the same effect. WITHOUT_TRIGGER=1 restarts the controllers after the restore.
-# Promise: "The leading controller then upgrades each shard, and logs any that it is waiting for. Routers accept clients when it has finished."
-# Expected: the row is served, or the restore is refused. Actual: `cluster restore` succeeds, no upgrade starts, and every login hangs.
+# Trigger: the controllers lose their disks, and the shard's copy of the map has format version 3, as after release 0.3.0.
+# The script sets that version itself, because release 0.1.0 ($PGREKEY_RELEASED) stores no copy. WITHOUT_TRIGGER=1 leaves the copy as it is.
+# Expected: the leader upgrades the restored map, and the row is served. Actual: no upgrade starts, and every login hangs.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../operations/deployment.bash"
-. "$(dirname "$0")/../operations/upgrade.bash"
-use_first_release
+. "$(dirname "$0")/deployment.bash"
 start_deployment --replicas 3 <<<"CREATE TABLE invoices (customer_id bigint PRIMARY KEY)"
 run_sql "INSERT INTO invoices VALUES (1)"
-sleep 2 # The leader copies the map to the shard.
-stop_nodes router0 host0 host1 host2 controller0 controller1 controller2
+shard_dsn=$(get_primary_dsns current)
+dsn=$shard_dsn wait_until 40 is_sql_true "SELECT length(content) > 0 FROM pgrekey.map_copy" || fail_setup "the shard has no copy of the map"
+stop_nodes router0 controller0 controller1 controller2
+if [[ ! ${WITHOUT_TRIGGER:-} ]]; then
+    dsn=$shard_dsn run_sql "SELECT replace(encode(content, 'base64'), chr(10), '') FROM pgrekey.map_copy"
+    content=$(base64 --decode <<<"$result" | gunzip | sed -E 's/"format_version":[0-9]+/"format_version":3/' | gzip | base64)
+    dsn=$shard_dsn run_sql "UPDATE pgrekey.map_copy SET content = decode('$content', 'base64')"
+fi
+stop_nodes host0 host1 host2
 rm -rf "${nodes_directory:?}"/controller[012]
-PGREKEY=$new_binary
 start_all_nodes
-timeout_seconds=90 run_refusable_pgrekey cluster restore
-if [[ ${WITHOUT_TRIGGER:-} ]]; then stop_nodes controller0 controller1 controller2; start_nodes controller0 controller1 controller2; fi
+timeout_seconds=90 assert_pgrekey cluster restore
 timeout_seconds=5 wait_until 40 is_sql_true "SELECT count(*) = 1 FROM invoices" || report_fault "the row within 40 s of the restore" "$result"
