@@ -12,6 +12,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/change"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 // listParkedRanges returns the ranges in which a shard of layout has a parked row.
@@ -28,6 +29,34 @@ func (p clusterProgress) listParkedRanges(layout *shardmap.Layout) (ranges []int
 func newConflictError(layoutName string, ranges []int) error {
 	return fmt.Errorf("rows of %d ranges violate a unique index on the %s layout; `pgrekey reshard conflicts list` shows them",
 		len(ranges), layoutName)
+}
+
+// checkNoParkedRows fails if a follower has a parked row in the ranges of the drained cut. The barriers
+// cover only the rows that the applier has seen, and a writer can park rows that no change leads it to.
+func (d *driver) checkNoParkedRows(ctx context.Context, shardMap *shardmap.Map) error {
+	cut := shardMap.Move.Cut
+	_, followers := shardMap.ListOwnersAndFollowers(cut.Ranges, cut.IsRollback)
+	return d.runOnPrimaries(ctx, followers, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		schema, err := change.NewSchema(shardMap, shard)
+		if err != nil {
+			return err
+		}
+		tables, err := conflict.ListAllocatedParkedTables(ctx, conn, schema)
+		if err != nil || len(tables) == 0 {
+			return err
+		}
+		// The applier has prepared the role. postgres.RunRestricted would repeat that while writes are held.
+		restricted, err := pgx.ConnectConfig(ctx, postgres.BuildRestrictedConfig(conn.Config()))
+		if err != nil {
+			return err
+		}
+		defer restricted.Close(ctx)
+		if err := conflict.CheckRangesUnparked(ctx, restricted, schema.RangeLayout, tables, cut.Ranges); err != nil {
+			return err
+		}
+		_, err = fence.EmitBarrier(ctx, conn) // A failover must not undo the unparking that the check has seen.
+		return err
+	})
 }
 
 // ListConflicts returns the real duplicates of the running move: those that remain after every stream has passed a barrier.

@@ -109,7 +109,7 @@ func (c *duplicateCut) PrepareFollowers(ctx context.Context, shardMap *shardmap.
 	if err != nil {
 		return err
 	}
-	return c.driver.PrepareFollowers(ctx, shardMap)
+	return c.prepareLookups(ctx, shardMap, shardMap.Move.Cut.Ranges, true)
 }
 
 // saveDuplicates copies the rows that a duplicateCut has left parked to fence.DuplicateTable. It precedes applier.RemoveState.

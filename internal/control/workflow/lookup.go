@@ -34,5 +34,8 @@ func (d *driver) AdvanceFollowers(ctx context.Context, shardMap *shardmap.Map) e
 
 // PrepareFollowers implements cutover.Cluster.
 func (d *driver) PrepareFollowers(ctx context.Context, shardMap *shardmap.Map) error {
+	if err := d.checkNoParkedRows(ctx, shardMap); err != nil {
+		return err
+	}
 	return d.prepareLookups(ctx, shardMap, shardMap.Move.Cut.Ranges, shardMap.Move.Cut.IsRollback)
 }

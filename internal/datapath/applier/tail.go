@@ -11,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
 	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const (
@@ -143,8 +144,11 @@ func (t *tailWriter) commitBatches(ctx context.Context, calls []*call[*tailBatch
 func (t *tailWriter) runTransaction(ctx context.Context, commit *tailCommit) error {
 	hasWork := len(commit.batches) > 0 || len(t.streams.listIdleWatermarks()) > 0
 	recordProgress := func() error { return t.recordProgress(ctx, commit) }
+	// From the first cut on, writers can park rows that only a sweep finds. Without such rows the transaction writes nothing.
+	move := t.Shuffle.View.GetState().Map.Move
+	needsSweep := t.changes.hasParkedRows() || move != nil && move.Phase == shardmap.PhaseStreaming && move.EverMoved.CountRanges() > 0
 	switch {
-	case (hasWork || t.changes.hasParkedRows()) && t.streams.hasStreamingSource():
+	case (hasWork || needsSweep) && t.streams.hasStreamingSource():
 		return t.changes.commitDeliveries(ctx, t.session, commit.deliveries, recordProgress)
 	case hasWork: // Everything goes to the inbox, so a slow drain or index build does not hold back the sources' slots.
 		return t.session.runTransaction(ctx, recordProgress)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
@@ -28,6 +30,37 @@ func selectTables(ctx context.Context, conn *pgx.Conn, schema *change.Schema, fo
 	for _, table := range schema.Tables {
 		conditions[table.Index] = fmt.Sprintf("EXISTS (SELECT FROM %s AS parked WHERE %s)", table.FormatParkedName(), formatCondition(table))
 	}
+	return filterTables(ctx, conn, schema, conditions)
+}
+
+// ListAllocatedParkedTables returns the tables of schema whose parked table has a block. It reads no row, so conn can be a superuser's.
+func ListAllocatedParkedTables(ctx context.Context, conn *pgx.Conn, schema *change.Schema) ([]*change.Table, error) {
+	conditions := make([]string, len(schema.Tables))
+	for _, table := range schema.Tables {
+		conditions[table.Index] = fmt.Sprintf("pg_relation_size(to_regclass('%s')) > 0", table.FormatParkedName())
+	}
+	return filterTables(ctx, conn, schema, conditions)
+}
+
+// CheckRangesUnparked fails if one of tables has a parked row in ranges of layout.
+func CheckRangesUnparked(ctx context.Context, conn *pgx.Conn, layout *shardmap.Layout, tables []*change.Table, ranges []int) error {
+	batch, rangeSet := &pgx.Batch{}, shardmap.NewRangeSet(layout.CountRanges(), ranges...)
+	for _, table := range tables {
+		rangeIndex := fencesql.FormatRangeExpression(layout, layout.TableKeys[table.QuotedName].FormatIDExpression(""))
+		query := fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE %s)", table.FormatParkedName(), fencesql.FormatMembershipCondition(rangeSet, rangeIndex))
+		batch.Queue(query).QueryRow(func(row pgx.Row) error {
+			var hasRows bool
+			if err := row.Scan(&hasRows); err != nil || !hasRows {
+				return err
+			}
+			return fmt.Errorf("table %s has parked rows in the ranges of the cut, which the applier has not moved back yet", table.QuotedName)
+		})
+	}
+	return conn.SendBatch(ctx, batch).Close()
+}
+
+// filterTables returns the tables of schema whose SQL condition is true. conditions is by table index.
+func filterTables(ctx context.Context, conn *pgx.Conn, schema *change.Schema, conditions []string) ([]*change.Table, error) {
 	rows, _ := conn.Query(ctx, "SELECT unnest(array_positions(ARRAY["+strings.Join(conditions, ", ")+"]::boolean[], true)) - 1")
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (*change.Table, error) {
 		tableIndex, err := pgx.RowTo[int](row)

@@ -17,6 +17,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/datapath/reader"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
 	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -211,7 +212,7 @@ func (v *Verifier) RecheckRows(ctx context.Context, reader *reader.Reader, reque
 	return response, err
 }
 
-// sumRows reads the rows of each identity, whether or not they are parked.
+// sumRows reads the rows of each identity. A parked row counts unless the shard owns its range, because no client then sees it.
 func (v *Verifier) sumRows(ctx context.Context, conn *pgx.Conn, identities [][]byte) (*shufflepb.RowSums, error) {
 	batch, binaryFormat, statementNames := &pgconn.Batch{}, []int16{pgx.BinaryFormatCode}, map[*change.Table]string{}
 	for _, identity := range identities {
@@ -220,7 +221,7 @@ func (v *Verifier) sumRows(ctx context.Context, conn *pgx.Conn, identities [][]b
 			return nil, err
 		}
 		if statementNames[table] == "" {
-			query := v.formatRowQuery(table, table.QuotedName) + " UNION ALL " + v.formatRowQuery(table, table.FormatParkedName())
+			query := v.formatRowQuery(table, table.QuotedName) + " UNION ALL " + v.formatParkedRowQuery(table)
 			statement, err := conn.Prepare(ctx, query, query)
 			if err != nil {
 				return nil, err
@@ -240,6 +241,13 @@ func (v *Verifier) sumRows(ctx context.Context, conn *pgx.Conn, identities [][]b
 		sums.Sums = append(sums.Sums, sum)
 	}
 	return sums, err
+}
+
+func (v *Verifier) formatParkedRowQuery(table *change.Table) string {
+	layout := v.Schema.RangeLayout
+	rangeIndex := fencesql.FormatRangeExpression(layout, layout.TableKeys[table.QuotedName].FormatIDExpression(""))
+	owned := shardmap.NewRangeSet(layout.CountRanges(), v.OwnedRanges.ListRanges()...)
+	return v.formatRowQuery(table, table.FormatParkedName()) + " AND NOT " + fencesql.FormatMembershipCondition(owned, rangeIndex)
 }
 
 func (v *Verifier) formatRowQuery(table *change.Table, relation string) string {

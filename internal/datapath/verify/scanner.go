@@ -144,6 +144,7 @@ func (s *Scanner) scanChunk(ctx context.Context, session *bulkread.Session, tabl
 	selectList := table.FormatIdentitySelectList() + ", " + formatRowHash(table.Table, chunk.Relation, s.Verification) + ", ctid"
 	fields, values := make([]change.Value, len(table.Identity)+2), make([]change.Value, len(table.Columns))
 	batches := make([][]byte, len(s.Schema.PeerLayout.Shards)+1)
+	isParked := chunk.Relation == table.FormatParkedName()
 	var next digest.Digest
 	addRow := func(row []byte) error {
 		if err := change.ParseCopyRow(row, fields); err != nil {
@@ -161,6 +162,9 @@ func (s *Scanner) scanChunk(ctx context.Context, session *bulkread.Session, tabl
 		batch := &batches[len(batches)-1]
 		next.Kind = digest.KindFollower
 		if s.OwnedRanges.Contains(location.Range) && !location.IsMisplaced {
+			if isParked { // No client sees the row, and the applier does not move it back.
+				return nil
+			}
 			next.Kind, batch = digest.KindOwner, &batches[location.PeerIndex]
 		}
 		*batch = next.AppendTo(*batch)

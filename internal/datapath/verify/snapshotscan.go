@@ -33,7 +33,11 @@ func (s *snapshotSession) scanTable(ctx context.Context, table *catalog.Table, s
 	groups := groupSums{}
 	for session, ranges := range s.snapshots {
 		for _, name := range names {
-			selectList := s.formatSelectList(table, name, scan, ranges.Intersect(scan.GetRanges()))
+			scannedRanges := ranges.Intersect(scan.GetRanges())
+			if name != names[0] { // No client sees a row that is parked on its owner.
+				scannedRanges = scannedRanges.Subtract(s.OwnedRanges)
+			}
+			selectList := s.formatSelectList(table, name, scan, scannedRanges)
 			var err error
 			if table.IsReference {
 				chunk := bulkread.Chunk{Relation: name, Condition: scan.GetKeyCondition()}
