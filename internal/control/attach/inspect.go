@@ -31,6 +31,9 @@ const (
 
 // Inspector checks attached servers, and collects every problem. It changes nothing.
 type Inspector struct {
+	// StoredGroups has the groups that a repeated attachment replaces, by name. It is nil for any other inspection.
+	StoredGroups map[string]*shardmap.Group
+
 	connector *postgres.Connector
 	database  string
 
@@ -124,7 +127,7 @@ func (i *Inspector) inspectGroup(ctx context.Context, group *shardmap.Group, rol
 	}
 	attachment := group.Attachment
 	attachment.SystemID, attachment.Timeline, attachment.SynchronousStandbyCount =
-		primary.SystemID, primary.Timeline, primary.countSynchronousStandbys()
+		primary.SystemID, primary.Timeline, primary.computeRequiredStandbyCount(attachment)
 	attachment.WasStandby = primary.WasStandby
 	address := attachment.Addresses[group.PrimaryIndex]
 	conn, err := i.connector.WithLogin(&attachment.Login).Connect(ctx, address, i.database)
@@ -140,7 +143,7 @@ func (i *Inspector) inspectGroup(ctx context.Context, group *shardmap.Group, rol
 	}
 	missing, err := preflight.ListMissingPrivileges(ctx, conn)
 	if i.addProblems(group.Name, missing); len(missing) == 0 {
-		i.checkFailover(group, primary) // It needs the privilege to see the standbys.
+		i.checkFailover(ctx, group, primary) // It needs the privilege to see the standbys.
 	}
 	i.checkRoles(ctx, group.Name, attachment.Login, address, roles)
 	if err != nil || attachment.AllowsAsynchronousFailover {
@@ -226,14 +229,19 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 }
 
 // checkFailover checks that commits wait for standbys, and that no other shard has the same primary.
-func (i *Inspector) checkFailover(group *shardmap.Group, primary probe) {
+func (i *Inspector) checkFailover(ctx context.Context, group *shardmap.Group, primary probe) {
 	switch requiredCount := primary.countSynchronousStandbys(); {
 	case readerNamePattern.MatchString(primary.SynchronousStandbyNames):
 		i.addProblem(group.Name, fmt.Sprintf("synchronous_standby_names = '%s' would count the stream of a move as a standby",
 			primary.SynchronousStandbyNames),
 			"list the application_name of each standby there")
 	case requiredCount == 0 && !group.Attachment.AllowsAsynchronousFailover:
-		i.addProblem(group.Name, "synchronous_standby_names is empty, so a failover is asynchronous", "make a standby synchronous, "+waiverRemedy)
+		if i.canRunWithoutStandbys(ctx, group) {
+			i.addWarning(group.Name, "synchronous_standby_names is empty; until a standby is synchronous, streams and cuts stop, "+
+				"and a failover can lose acknowledged writes")
+		} else {
+			i.addProblem(group.Name, "synchronous_standby_names is empty, so a failover is asynchronous", "make a standby synchronous, "+waiverRemedy)
+		}
 	case primary.ConnectedStandbyCount < requiredCount:
 		i.addProblem(group.Name, fmt.Sprintf("%d of %d synchronous standbys are connected, so no commit finishes",
 			primary.ConnectedStandbyCount, requiredCount), "start the standbys")
@@ -246,6 +254,17 @@ func (i *Inspector) checkFailover(group *shardmap.Group, primary probe) {
 	if other != "" {
 		i.addProblem(group.Name, "the server is also that of "+other, "give each shard its own server")
 	}
+}
+
+// canRunWithoutStandbys reports whether group was attached with synchronous standbys, and its primary is the recorded one
+// or replaces one that cannot commit. Monitor keeps such a shard in service too.
+func (i *Inspector) canRunWithoutStandbys(ctx context.Context, group *shardmap.Group) bool {
+	stored := i.StoredGroups[group.Name]
+	if stored == nil || stored.Attachment.AllowsAsynchronousFailover || stored.Attachment.SystemID != group.Attachment.SystemID {
+		return false
+	}
+	return stored.Attachment.Addresses[stored.PrimaryIndex] == group.Attachment.Addresses[group.PrimaryIndex] ||
+		!canCommitThroughStandbys(ctx, i.connector, stored.Attachment, stored.PrimaryIndex, i.database, 0)
 }
 
 // checkRoles logs in as each of roles, as a router will.

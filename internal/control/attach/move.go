@@ -120,7 +120,7 @@ func (i *Inspector) checkSource(ctx context.Context, conn *pgx.Conn, state *shar
 		if err != nil {
 			return err
 		}
-		i.checkFailover(group, primary)
+		i.checkFailover(ctx, group, primary)
 		if err := i.checkNoOtherMove(ctx, conn, group.Name); err != nil {
 			return err
 		}

@@ -268,6 +268,7 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 	if !stored.IsAttached(current) || len(servers.Attachments) != len(current.Shards) || servers.Database != stored.Map.Database {
 		return ErrAlreadyInitialized
 	}
+	a.inspector.StoredGroups = stored.Groups
 	if a.request.Rule.Function == "" {
 		a.groups, err = a.inspector.CreateGroups(ctx, stored, current.ID, servers.Attachments, servers.Roles)
 	} else if err = a.buildState(ctx, stored, current.ID); err == nil && !reflect.DeepEqual(a.state.Map.Current, current) {
@@ -289,7 +290,7 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 				group.Attachment.Addresses[group.PrimaryIndex], group.Name)
 		}
 		group.Attachment.AgentHost = previous.AgentHost
-		group.IsRestored = a.canLackCommits(ctx, group, previous)
+		group.IsRestored = a.canLackCommits(ctx, group, stored.Groups[group.Name])
 	}
 	if err := a.updateTargetPasswords(ctx, stored); err != nil {
 		return err
@@ -304,11 +305,15 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 	return err
 }
 
-// canLackCommits reports whether the primary of group has replaced that of previous, and can lack its acknowledged commits.
-func (a *attachment) canLackCommits(ctx context.Context, group *shardmap.Group, previous *shardmap.Attachment) bool {
-	next := group.Attachment
-	if next.SystemID != previous.SystemID || next.Timeline == previous.Timeline {
+// canLackCommits reports whether the primary of group has replaced that of stored, and can lack its acknowledged commits.
+func (a *attachment) canLackCommits(ctx context.Context, group, stored *shardmap.Group) bool {
+	next, previous := group.Attachment, stored.Attachment
+	if next.SystemID != previous.SystemID {
 		return false
+	}
+	if next.Timeline == previous.Timeline { // Two promotions can choose the same timeline.
+		return !next.AllowsAsynchronousFailover && next.Addresses[group.PrimaryIndex] != previous.Addresses[stored.PrimaryIndex] &&
+			!a.inspector.CanCommit(ctx, group)
 	}
 	return next.Timeline < previous.Timeline || previous.CanLoseCommits(next.WasStandby) ||
 		previous.ForkedTimelines[next.Addresses[group.PrimaryIndex]] != 0 || !a.inspector.CanCommit(ctx, group)
