@@ -25,7 +25,7 @@ func (w *Workflow) repairLostCuts(ctx context.Context) {
 	d, checkedTerms, checkedEpochs := &driver{Workflow: w}, map[string]int64{}, map[string]bool{}
 	defer d.connections.CloseConnections(ctx)
 	listUncheckedShards := func(state *shardmap.State) []string {
-		if state.Map == nil || !isBetweenCuts(state.Map.Move) && !hasAbortedMove(state.Map) {
+		if state.Map == nil || !isBetweenCuts(state.Map.Move) && !hasEndedMove(state.Map) {
 			return nil
 		}
 		return slices.DeleteFunc(state.Map.ListShards(), func(shard string) bool {
@@ -59,21 +59,23 @@ func isBetweenCuts(move *shardmap.Move) bool {
 	return move != nil && move.Phase == shardmap.PhaseStreaming && move.Cut == nil
 }
 
-func hasAbortedMove(shardMap *shardmap.Map) bool {
-	return shardMap.Move == nil && shardMap.LastMove != nil && shardMap.LastMove.Phase == shardmap.PhaseAborted &&
-		shardMap.Migration == nil && !shardMap.IsDetached && !shardMap.NeedsUpgrade()
+func hasEndedMove(shardMap *shardmap.Map) bool {
+	return shardMap.Move == nil && shardMap.LastMove != nil && shardMap.Migration == nil && !shardMap.IsDetached && !shardMap.NeedsUpgrade()
 }
 
-// repeatAbort ends the last move on shard, whose fence still has its ranges.
-func (d *driver) repeatAbort(ctx context.Context, shardMap *shardmap.Map, shard string, checkedEpochs map[string]bool) error {
+// repeatMoveRemoval ends the last move on shard, whose fence still has its ranges.
+func (d *driver) repeatMoveRemoval(ctx context.Context, shardMap *shardmap.Map, shard string, checkedEpochs map[string]bool) error {
 	if err := d.compareEpochs(ctx, shardMap, checkedEpochs); err != nil {
 		return err
 	}
-	d.Logger.Warn("repeating the end of an abort that a failover has lost", "shard", shard)
-	aborting := *shardMap
-	aborting.Move = new(*shardMap.LastMove)
-	aborting.Move.Phase = shardmap.PhaseAborting
-	return d.removeMoveFromShards(ctx, &aborting, []string{shard})
+	d.Logger.Warn("repeating the end of a move that a failover has lost", "shard", shard)
+	ending := *shardMap
+	ending.Move = new(*shardMap.LastMove)
+	ending.Move.Phase = shardmap.PhaseAborting
+	if shardMap.LastMove.Phase == shardmap.PhaseRetired {
+		ending.Move.Phase = shardmap.PhaseRetiring
+	}
+	return d.removeMoveFromShards(ctx, &ending, []string{shard})
 }
 
 // repairFence removes one kind of contradiction between the fence of shard and shardMap, which has no cut, or reports that there is none.
@@ -91,7 +93,7 @@ func (d *driver) repairFence(ctx context.Context, shardMap *shardmap.Map, shard 
 	}
 	move := shardMap.Move
 	if move == nil && state.RangeLayoutID == shardMap.LastMove.Target.ID {
-		return false, d.repeatAbort(ctx, shardMap, shard, checkedEpochs)
+		return false, d.repeatMoveRemoval(ctx, shardMap, shard, checkedEpochs)
 	} else if move == nil {
 		return true, nil
 	}
