@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,15 +63,18 @@ func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, reque
 	if err := w.repairReferenceTables(ctx, state.Map, sources); err != nil {
 		return err
 	}
-	generations, err := w.readNextGenerations(ctx, state, sources)
-	if err != nil {
-		return err
+	// A stream that has lost its slot runs only after the release of its protected ranges. The client repeats the command after streamErr.
+	generations, streamErr := w.readNextGenerations(ctx, state, sources)
+	if streamErr != nil && (ResyncRequest{}).checkProtectedRanges(move, sources) == nil {
+		return streamErr
 	}
-	return w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
+	err = w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
 		if shardMap.Move == nil || shardMap.Move.Target.ID != move.Target.ID {
 			return errNoMove
 		}
-		raiseGenerations(shardMap.Move, generations)
+		if streamErr == nil {
+			raiseGenerations(shardMap.Move, generations)
+		}
 		if err := request.checkProtectedRanges(shardMap.Move, sources); err != nil {
 			return err
 		}
@@ -79,6 +83,7 @@ func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, reque
 		}
 		return nil
 	})
+	return cmp.Or(err, streamErr)
 }
 
 // repairReferenceTables makes those of shards equal to the leader's. It takes one shard at a time, since each holds their writes briefly.
