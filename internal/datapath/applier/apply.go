@@ -45,8 +45,10 @@ type applyTransaction struct {
 	parked tupleSet
 	// screensRows leaves the rows parked that would fail the transaction.
 	screensRows bool
-	// hasReferenceChanges is true once it has run lockReferrersSQL.
+	// hasReferenceChanges is true once it has called lockReferrers for its changes.
 	hasReferenceChanges bool
+	// isReferrerLockContended is true if lockReferrers has timed out, in this attempt or an earlier one.
+	isReferrerLockContended bool
 }
 
 // recordParkedRows follows the commit of another transaction that has parked rows.
@@ -70,9 +72,11 @@ func (a *changeApplier) commitDeliveries(ctx context.Context, s *session, delive
 	if a.hasUnsweptRows.Swap(false) {
 		a.isParking, a.sweep = true, newSweepOfUnknownRows(a.Schema.RangeLayout.CountRanges())
 	}
-	screensRows := false
+	screensRows, t := false, &applyTransaction{}
 	commit := func() error {
-		t := &applyTransaction{changeApplier: a, session: s, parked: tupleSet{}, screensRows: screensRows}
+		t = &applyTransaction{
+			changeApplier: a, session: s, parked: tupleSet{}, screensRows: screensRows, isReferrerLockContended: t.isReferrerLockContended,
+		}
 		return postgres.ExecuteDurably(s.conn.PgConn(), func() error { return t.runSteps(ctx, deliveries, recordProgress) })
 	}
 	for conflictCount := 0; ; {
@@ -96,6 +100,9 @@ func (a *changeApplier) commitDeliveries(ctx context.Context, s *session, delive
 
 func (t *applyTransaction) runSteps(ctx context.Context, deliveries []*delivery, recordProgress func() error) error {
 	if err := t.beginTransaction(ctx); err != nil {
+		return err
+	}
+	if err := t.lockContendedReferrers(ctx); err != nil {
 		return err
 	}
 	if err := t.applyDeliveries(ctx, deliveries); err != nil {
@@ -213,18 +220,19 @@ func (t *applyTransaction) checkNotClosing(changes []*change.NetChange) error {
 func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetChange) (missing []*change.NetChange, err error) {
 	referenceChanges, changes := t.splitReferenceChanges(changes)
 	removals := changes
-	if !t.isParking && len(changes) > 0 && !t.Schema.Tables[changes[0].TableIndex].IsKeyless() {
+	if !t.isParking && !t.isReferrerLockContended && len(changes) > 0 && !t.Schema.Tables[changes[0].TableIndex].IsKeyless() {
 		if removals, changes, missing, err = t.applyInParallel(ctx, changes); err != nil {
 			return nil, err
 		}
 	}
 	removals, changes = slices.Concat(removals, referenceChanges), slices.Concat(changes, referenceChanges)
 	if t.owned.CountRanges() > 0 && len(changes) > 0 {
-		statements := limitIdleTimeSQL
 		if len(referenceChanges) > 0 {
-			statements, t.hasReferenceChanges = statements+"; "+lockReferrersSQL, true
+			t.hasReferenceChanges, err = true, t.lockReferrers(ctx)
+		} else {
+			_, err = t.session.conn.Exec(ctx, limitIdleTimeSQL)
 		}
-		if _, err := t.session.conn.Exec(ctx, statements); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -20,6 +20,9 @@ import (
 // lockReferrersSQL waits for the writers that have parked referring rows, and makes others wait for the transaction's rows.
 const lockReferrersSQL = "SELECT pg_advisory_xact_lock(1380339267, -8)"
 
+// contendedLockTimeout is how long lockContendedReferrers waits for open writers, and so how long it delays a new one.
+const contendedLockTimeout = "800ms"
+
 // referrerQuery returns, for each foreign key to the table $1, the index of each table in $2 that has it, and its join condition.
 // A parked table has no generated column.
 const referrerQuery = `SELECT ordinal - 1, string_agg(comparison ||
@@ -120,16 +123,41 @@ func (j referrerJoin) formatTupleQuery(keyQuery, relation string) string {
 // formerReferrers has the joins by the index of the referring table.
 type formerReferrers map[int][]referrerJoin
 
+func (t *applyTransaction) isAbortRunning() bool {
+	move := t.Shuffle.View.GetState().Map.Move
+	return move == nil || move.Request != nil && move.Request.Command == shardmap.CommandAbort && !move.Request.IsDone
+}
+
+// lockReferrers runs limitIdleTimeSQL and lockReferrersSQL. An abort parks no referrers, so it omits a contended lock.
+func (t *applyTransaction) lockReferrers(ctx context.Context) error {
+	statements := limitIdleTimeSQL
+	if !t.isReferrerLockContended || !t.isAbortRunning() {
+		statements += "; " + lockReferrersSQL
+	}
+	_, err := t.session.conn.Exec(ctx, statements)
+	t.isReferrerLockContended = t.isReferrerLockContended || isLockFailure(err)
+	return err
+}
+
+// lockContendedReferrers keeps overlapping writers from starving the applier. It precedes
+// the transaction's row locks, so it can wait longer than applyLockTimeout without a deadlock.
+func (t *applyTransaction) lockContendedReferrers(ctx context.Context) error {
+	if !t.isReferrerLockContended || t.isAbortRunning() {
+		return nil
+	}
+	_, err := t.session.conn.Exec(ctx, fmt.Sprintf("%s; SET LOCAL lock_timeout = '%s'; %s; SET LOCAL lock_timeout = '%s'",
+		limitIdleTimeSQL, contendedLockTimeout, lockReferrersSQL, applyLockTimeout))
+	return err
+}
+
 // lockFormerReferrers describes the rows that refer to a parked row of the tables with parkedIndexes.
 // It returns none during an abort, which may leave only real duplicates parked.
 func (t *applyTransaction) lockFormerReferrers(ctx context.Context, parkedIndexes []int) (formerReferrers, error) {
 	referrers, references := formerReferrers{}, t.findAssumedReferences()
-	if move := t.Shuffle.View.GetState().Map.Move; move == nil ||
-		move.Request != nil && move.Request.Command == shardmap.CommandAbort && !move.Request.IsDone ||
-		!slices.ContainsFunc(parkedIndexes, func(tableIndex int) bool { return references.isInvolved[tableIndex] }) {
+	if t.isAbortRunning() || !slices.ContainsFunc(parkedIndexes, func(tableIndex int) bool { return references.isInvolved[tableIndex] }) {
 		return referrers, nil
 	}
-	if _, err := t.session.conn.Exec(ctx, limitIdleTimeSQL+"; "+lockReferrersSQL); err != nil {
+	if err := t.lockReferrers(ctx); err != nil {
 		return nil, err
 	}
 	var names []string
