@@ -17,10 +17,14 @@ The shards' copy of the map has the flag, and a repeated `cluster attach` keeps 
 
 **Rejected.** Comparing the fork point with the last probed position: it misses the commits since that probe.
 
-**Limits.** Not detected: a backup that starts without a new timeline, and, on a synchronous shard, one that is recovered with `standby.signal` and
-`primary_conninfo` and is then promoted, which looks like a restarted standby.
+The leader also sets it when the primary's flush position falls between two probes, as after a backup that starts without a new timeline.
+
+**Not fixed.** Such a backup stays undetected if the leader has probed no later position than it starts with, as after a change of the leader.
+So does, on a synchronous shard, one that is recovered with `standby.signal` and `primary_conninfo` and is then promoted, which looks like a restarted standby
+(`promoted-backup-hides-rows-of-intact-shard`, an expected failure). A comparison of its fork point with the standbys' last flush position was not built:
+that position can be inside a record, so an ordinary failover would sometimes lose the index too.
 
 **Cost.** Lookups of that shard's entries run on every shard until the next move, also after an asynchronous switchover that lost nothing,
 and if a promoted server restarts before a controller has seen it. Not measured.
 
-**Tests:** `restored-attached-shard-hides-rows-of-intact-shard`, `asynchronous-failover-hides-rows-of-intact-shard`, which also checks that a synchronous failover keeps the index.
+**Tests:** `backup-without-new-timeline-hides-rows-of-intact-shard`, `restored-attached-shard-hides-rows-of-intact-shard`, `asynchronous-failover-hides-rows-of-intact-shard`, which also checks that a synchronous failover keeps the index.

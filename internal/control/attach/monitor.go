@@ -87,19 +87,20 @@ func (m *Monitor) monitorServer(ctx context.Context, s server, database string) 
 	connConfig := m.Connector.WithLogin(&s.login).BuildConfig(s.address, database)
 	connConfig.RuntimeParams["application_name"], connConfig.ConnectTimeout = "pgrekey_probe", probeTimeout
 	var forkedTimeline uint32
+	var previous probe
 	for ok := true; ok; ok = timeutil.Sleep(ctx, serverProbeInterval) == nil {
 		conn, err := pgx.ConnectConfig(ctx, connConfig)
 		if err != nil {
 			continue
 		}
-		for deadline := time.Now().Add(connectionLifetime); m.probeServer(ctx, conn, s, &forkedTimeline) == nil && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(connectionLifetime); m.probeServer(ctx, conn, s, &forkedTimeline, &previous) == nil && time.Now().Before(deadline); {
 			_ = timeutil.Sleep(ctx, serverProbeInterval)
 		}
 		_ = conn.Close(ctx) // The connection has no transaction.
 	}
 }
 
-func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, forkedTimeline *uint32) error {
+func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, forkedTimeline *uint32, previous *probe) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout+4*commitProbeTimeout)
 	defer cancel()
 	readCtx, cancelRead := context.WithTimeout(ctx, probeTimeout)
@@ -109,6 +110,10 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	if err != nil || seen == nil {
 		return err
 	}
+	if err := m.recordRestore(ctx, seen, s.address, previous, &result); err != nil {
+		return err
+	}
+	*previous = result
 	*forkedTimeline = cmp.Or(*forkedTimeline, seen.Attachment.ForkedTimelines[s.address])
 	if !m.mustRecord(ctx, seen, s.address, &result, forkedTimeline) {
 		return m.storeForkedTimeline(ctx, seen, s.address, *forkedTimeline)
@@ -129,6 +134,23 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	if err == nil {
 		m.Logger.Info("the primary of an attached shard changed", "shard", s.shard, "address", s.address,
 			"timeline", result.Timeline, "term", group.Term)
+	}
+	return err
+}
+
+// recordRestore sets Group.IsRestored if the server at address is the primary, and its WAL is shorter in result than in previous.
+// That is the only sign of a backup that starts without a new timeline.
+func (m *Monitor) recordRestore(ctx context.Context, seen *shardmap.Group, address string, previous, result *probe) error {
+	if address != seen.Attachment.Addresses[seen.PrimaryIndex] || result.SystemID != previous.SystemID ||
+		result.Timeline != previous.Timeline || result.FlushedWALBytes >= previous.FlushedWALBytes {
+		return nil
+	}
+	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
+		group.Term, group.IsRestored = group.Term+1, true
+		return nil
+	})
+	if err == nil {
+		m.Logger.Warn("the primary of an attached shard has lost flushed WAL, as after a restore", "shard", seen.Name, "address", address)
 	}
 	return err
 }

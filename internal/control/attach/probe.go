@@ -16,7 +16,8 @@ const probeQuery = `SELECT system_identifier::text, pg_postmaster_start_time(),
 	(SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum')),
 	coalesce(current_setting('max_active_replication_origins', true), current_setting('max_replication_slots'))::integer,
 	(SELECT count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'pgrekey_')),
-	pg_last_wal_receive_lsn() IS NOT NULL
+	pg_last_wal_receive_lsn() IS NOT NULL,
+	CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END::bigint
 FROM pg_control_system()`
 
 var (
@@ -39,6 +40,8 @@ type probe struct {
 	MaxOriginCount, ForeignOriginCount int
 	// WasStandby is shardmap.Attachment.WasStandby.
 	WasStandby bool
+	// FlushedWALBytes is the flush position of a primary, and 0 on a standby.
+	FlushedWALBytes int64
 }
 
 func readProbe(ctx context.Context, conn *pgx.Conn) (probe, error) {
