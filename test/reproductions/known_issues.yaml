@@ -22,6 +22,10 @@
     - script: limits/directly-indexed-generated-key-is-not-checked
       verdict: "expected SQLSTATE 23505 for the second row,"
       is_intermittent: true
+- title: "An undetected restore of an attached shard"
+  failures:
+    - script: attached/promoted-backup-hides-rows-of-intact-shard
+      verdict: "expected 20 rows of the intact shard by customer_id,"
 - title: "A fan-out beside two commits"
   failures:
     - script: limits/fan-out-sees-deleted-row-and-its-replacement
