@@ -95,6 +95,10 @@
     - script: waits/cut-holds-reads-without-controller-majority
       verdict: "expected an answer within 5 s,"
       is_intermittent: true
+- title: "An open reuse of a key"
+  failures:
+    - script: limits/open-key-reuse-blocks-cut-of-other-tenant
+      verdict: "expected reshard cutover to finish,"
 - title: "Sessions that end early"
   failures:
     - script: clients/password-change-breaks-open-sessions
