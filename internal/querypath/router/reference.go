@@ -93,6 +93,11 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 	copies.repeatsNotifications, copies.timeEffects = effects.HasOverridableNotify, &plan.ReferenceWrite.TimeEffects
 	copies.keys.earlierReports, copies.statementTime = step.keys.reports, decodeStatementTime(changes[0])
 	_, err = w.steps.runStep(copies)
+	if exception, isFound := errors.AsType[*pgwire.Error](err); isFound && strings.HasPrefix(exception.Routine, "exec_stmt_") {
+		if refusal := plan.ReferenceWrite.CheckCopyException(exception.Message, exception.Where); refusal != nil {
+			return refusal
+		}
+	}
 	omitContext(err)
 	// A shard that was a follower in its step has left the actions and the triggers to the owner, which can have been a follower too.
 	skipsFollowerRows := step.conflicts.hasParkedRows || copies.conflicts.hasParkedRows || effects.HasShardedReferenceCode

@@ -82,13 +82,19 @@ func TestRun_ReferenceCopiesRepeatTheLeadersTriggerResults(t *testing.T) {
 func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
 	t.Parallel()
 	const (
-		refused     = "refused"
-		setTime     = "IF pg_trigger_depth() > 1 THEN RETURN NEW; END IF; UPDATE rates SET updated_at = now() WHERE id = NEW.id;"
-		updateOne   = "UPDATE rates SET price = 7 WHERE id = 1"
-		appendPrice = "UPDATE logs SET entry = entry || NEW.price"
-		limitPrice  = "NEW.price := least(NEW.price, 5)"
-		assignTime  = "NEW.updated_at := clock_timestamp();"
-		ifChanged   = "IF NEW IS DISTINCT FROM OLD THEN "
+		refused      = "refused"
+		setTime      = "IF pg_trigger_depth() > 1 THEN RETURN NEW; END IF; UPDATE rates SET updated_at = now() WHERE id = NEW.id;"
+		updateOne    = "UPDATE rates SET price = 7 WHERE id = 1"
+		appendPrice  = "UPDATE logs SET entry = entry || NEW.price"
+		limitPrice   = "NEW.price := least(NEW.price, 5)"
+		assignTime   = "NEW.updated_at := clock_timestamp();"
+		setPrice     = "UPDATE logs SET entry = NEW.price"
+		ifExcessive  = "IF NEW.price > 5 THEN UPDATE rates SET price = 5 WHERE id = NEW.id;"
+		setName      = "UPDATE rates SET name = '' WHERE id = NEW.id AND name <> '';"
+		duplicateID  = "BEGIN UPDATE rates SET id = 2 WHERE id = NEW.id;"
+		settingGuard = "IF current_setting('app.nested', true) = 'on' THEN RETURN NEW; END IF; PERFORM set_config('app.nested', 'on', true);" +
+			setName + "PERFORM set_config('app.nested', '', true);"
+		ifChanged = "IF NEW IS DISTINCT FROM OLD THEN "
 	)
 	scenarios := []struct{ timing, body, sql, expected string }{
 		{"AFTER", setTime + "UPDATE logs SET entry = r.price, updated_at = now() FROM rates r WHERE r.id = NEW.id", updateOne, "7"},
@@ -100,6 +106,31 @@ func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
 		{"AFTER", setTime + appendPrice + " || (SELECT sum(price) FROM rates)", "UPDATE rates SET price = 7", "714714"},
 		{"AFTER WHEN (pg_trigger_depth() = 0)", "UPDATE rates SET price = 0 WHERE id <> NEW.id;" + appendPrice, updateOne, "7"},
 		{"AFTER", appendPrice + " || pg_trigger_depth(); UPDATE rates SET price = price + 1 WHERE id = 1 AND price < 9", updateOne, "718293"},
+		{"AFTER", ifExcessive + "END IF;" + setPrice, updateOne, refused},
+		{"AFTER", ifExcessive + "END IF;" + setPrice, "UPDATE rates SET price = 4", "4"},
+		{"AFTER", ifExcessive + "RETURN NEW; END IF;" + setPrice, updateOne, "5"},
+		{"AFTER", ifExcessive + "ELSE " + setPrice + "; END IF", updateOne, "5"},
+		{"AFTER", ifExcessive + "END IF; UPDATE logs SET updated_at = updated_at + NEW.price * interval '1 s'", updateOne, ""},
+		{"AFTER", setPrice + ";" + ifExcessive + "END IF", updateOne, "5"},
+		{"AFTER", setName + setPrice, updateOne, "7"},
+		{"AFTER WHEN (NEW.price <> OLD.price)", setName + appendPrice + " || NEW.version", updateOne, "71"},
+		{"AFTER", settingGuard + appendPrice, updateOne, refused},
+		{"AFTER", settingGuard + setPrice, updateOne, "7"},
+		{"AFTER", duplicateID + setPrice + "; EXCEPTION WHEN OTHERS THEN NULL; END", updateOne, refused},
+		{"AFTER WHEN (NEW.name <> OLD.name)", duplicateID + setPrice + "; EXCEPTION WHEN OTHERS THEN NULL; END", updateOne, ""},
+		{"AFTER", "BEGIN " + setName + setPrice + "; EXCEPTION WHEN no_data_found THEN NULL; END", updateOne, "7"},
+		{"AFTER", duplicateID + "EXCEPTION WHEN unique_violation THEN value := 1; END; UPDATE logs SET entry = value", updateOne, refused},
+		{"AFTER", duplicateID + "EXCEPTION WHEN OTHERS THEN NULL; END;" + setPrice, updateOne, "7"},
+		{"AFTER", "BEGIN " + setTime + setPrice + "; EXCEPTION WHEN OTHERS THEN NULL; END", updateOne, "7"},
+		{"AFTER", "BEGIN " + setName + setPrice + "; EXCEPTION WHEN OTHERS THEN RAISE; END", updateOne, "7"},
+		{"AFTER", "BEGIN SELECT id INTO STRICT value FROM rates WHERE price = 2;" + appendPrice + "; EXCEPTION WHEN no_data_found THEN NULL; END",
+			"UPDATE rates SET price = 7", ""},
+		{"AFTER", "PERFORM set_config('app.a', random()::text, true); UPDATE logs SET entry = current_setting('app.a')", updateOne, refused},
+		{"AFTER", "PERFORM set_config('app.a', NEW.price::text, true); UPDATE logs SET entry = current_setting('app.a')", updateOne, "7"},
+		{"AFTER", setTime + "IF NOT FOUND THEN RAISE 'no rate %', NEW.id USING ERRCODE = '23503'; END IF;" + setPrice, updateOne, refused},
+		{"AFTER", setTime + "ASSERT FOUND;" + setPrice, updateOne, refused},
+		{"AFTER", strings.TrimSuffix(setTime, ";") + " RETURNING id INTO STRICT value;" + setPrice, updateOne, refused},
+		{"AFTER", setTime + "IF FOUND AND NEW.price < 0 THEN RAISE 'negative price'; END IF;" + setPrice, updateOne, "7"},
 		{"BEFORE", appendPrice + ";" + limitPrice, updateOne, "7"},
 		{"BEFORE", appendPrice + ";" + limitPrice, "UPDATE rates SET price = price + 6", "78"},
 		{"BEFORE", appendPrice + ";" + limitPrice + ";" + appendPrice, updateOne, "75"},
@@ -146,6 +177,21 @@ func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
 		require.NoError(t, err, scenario)
 		assert.Equal(t, []string{scenario.expected, scenario.expected}, queryColumn[string](t, conn, "SELECT entry FROM logs"), scenario)
 	}
+}
+
+func TestRun_ReferenceTriggerKeepsExceptionAboutShardedRows(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE TABLE logs (customer_id bigint, tenant_id bigint);
+		CREATE TABLE plans (id integer PRIMARY KEY); CREATE TABLE drafts (id integer PRIMARY KEY);
+		CREATE FUNCTION check_plan() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			DELETE FROM drafts; IF FOUND THEN RAISE 'plan has drafts'; END IF;
+			IF EXISTS (SELECT FROM logs WHERE tenant_id = NEW.id) THEN RAISE 'plan has logs'; END IF; RETURN NULL; END $$;
+		CREATE TRIGGER check_plan AFTER INSERT ON plans FOR EACH ROW EXECUTE FUNCTION check_plan()`, "plans", "drafts")
+	conn := c.openConnection()
+	executeSQL(t, conn, "INSERT INTO logs VALUES ($1, 1), ($2, 2)", c.findCustomer(0), c.findCustomer(1))
+	requireCode(t, "P0001", tryExecute(t, conn, "INSERT INTO plans VALUES (1)"))
+	requireCode(t, "P0001", tryExecute(t, conn, "INSERT INTO plans VALUES (2)"))
+	executeSQL(t, conn, "INSERT INTO plans VALUES (3)")
 }
 
 func TestRun_ReferenceTriggersGetIncomingRowsAndDepths(t *testing.T) {

@@ -17,6 +17,8 @@ var (
 	writeResultPattern = regexp.MustCompile(`\b(returning|found|row_count)\b`)
 	// wholeRowPattern matches a use of all fields of NEW in the joined words of a step.
 	wholeRowPattern = regexp.MustCompile(`\bnew( \. \*| [^.]|$)`)
+	// raisedPrefixPattern matches a RAISE of an error, and captures the constant start of its message.
+	raisedPrefixPattern = regexp.MustCompile(`(?i)^raise\s+(?:exception\s+)?'([^%']*)`)
 )
 
 // flowStep is a step of a function with its uses of tables, which include those of the functions that it calls.
@@ -29,6 +31,10 @@ type flowStep struct {
 	// dependsOnShardedRows is true inside a loop or a condition that reads a sharded table.
 	dependsOnShardedRows bool
 	columnReads          columnReads
+	// writtenShardedTables has root names. changesShardedRows is false if the step only inserts rows into them.
+	writtenShardedTables          []string
+	changesShardedRows            bool
+	readSettings, writtenSettings []string
 }
 
 // flowFunction is a function that a trigger reaches.
@@ -59,28 +65,63 @@ func (f *flowFunction) writesShardedRows() bool {
 	return slices.ContainsFunc(f.steps, func(step flowStep) bool { return step.writesShardedRows })
 }
 
-// listHandledWrites returns the root names of the reference tables whose unique violation decides whether sharded rows are written.
-func (f *flowFunction) listHandledWrites() (rootNames []string) {
-	var blockWrites []string
-	hasShardedWrite := false
+// listHandledSteps returns the steps whose error an exception handler can catch, and so decide which sharded rows are written.
+// It omits the handlers that name only ignoredConditions.
+func (f *flowFunction) listHandledSteps(ignoredConditions ...string) (handled []*flowStep) {
+	// handlerStart is 0 before the block's EXCEPTION.
+	type block struct{ start, handlerStart int }
+	var blocks []block
 	for index, step := range f.steps {
+		last := len(blocks) - 1
 		switch {
-		case step.startsWith("begin"):
-			blockWrites, hasShardedWrite = nil, false
-		case step.startsWith("when") && step.containsAny("unique_violation"):
-			handler := flowFunction{steps: f.steps[index:]}
-			isBlockEnd := func(other flowStep) bool { return other.startsWith("end") && !other.containsAny("if", "loop", "case") }
-			if length := slices.IndexFunc(handler.steps, isBlockEnd); length > 0 {
-				handler.steps = handler.steps[:length]
+		case step.startsWith("begin") || step.containsAny("begin") && strings.HasPrefix(step.sql, "<<"):
+			blocks = append(blocks, block{start: index})
+		case last < 0:
+		case step.startsWith("exception"):
+			blocks[last].handlerStart = index
+		case step.startsWith("end") && !step.containsAny("if", "loop", "case"):
+			if ended := blocks[last]; ended.handlerStart > 0 && f.hasHandlerFlow(ended.start, ended.handlerStart, index, ignoredConditions) {
+				for position := ended.start; position < ended.handlerStart; position++ {
+					handled = append(handled, &f.steps[position])
+				}
 			}
-			if hasShardedWrite || handler.writesShardedRows() ||
-				slices.ContainsFunc(handler.steps, func(other flowStep) bool { return other.startsWith("return") }) {
-				rootNames = appendDistinct(rootNames, blockWrites...)
-			}
+			blocks = blocks[:last]
 		}
-		blockWrites, hasShardedWrite = append(blockWrites, step.writtenReferences...), hasShardedWrite || step.writesShardedRows
 	}
-	return rootNames
+	return handled
+}
+
+// hasHandlerFlow reports whether sharded rows depend on the handlers, from handlerStart to end, of the block that begins at start.
+func (f *flowFunction) hasHandlerFlow(start, handlerStart, end int, ignoredConditions []string) bool {
+	isCondition := func(word string) bool {
+		return word != "when" && word != "or" && word != "then" && !slices.Contains(ignoredConditions, word)
+	}
+	catchingCount, isCatching, hasReturn := 0, false, false
+	for _, step := range f.steps[handlerStart:end] {
+		hasReturn = hasReturn || step.startsWith("return", "exit", "continue")
+		if step.depth == f.steps[handlerStart].depth && step.startsWith("when") {
+			if isCatching = slices.ContainsFunc(step.words, isCondition); isCatching {
+				catchingCount++
+			}
+		} else if isCatching && step.depth == f.steps[handlerStart].depth && step.raisesError() {
+			catchingCount, isCatching = catchingCount-1, false
+		}
+	}
+	body, index := flowFunction{steps: f.steps[start:handlerStart]}, -1
+	return catchingCount > 0 && (hasReturn || body.writesShardedRows() || f.hasFlow(false, func(step *flowStep) bool {
+		index++
+		return start <= index && index < end && !step.isHeader() && step.listTargets() != nil
+	}))
+}
+
+// listSettingNames returns the first argument of each call of functionName in the normalized text, or "" if that is not constant.
+func listSettingNames(text, functionName string) (names []string) {
+	for _, match := range settingCallPattern.FindAllStringSubmatch(text, -1) {
+		if match[1] == functionName {
+			names = append(names, match[2])
+		}
+	}
+	return names
 }
 
 func (s *schema) listFlowSteps(index *codeIndex, function reachedSQL) (steps []flowStep) {
@@ -113,6 +154,10 @@ func (s *schema) addTableUses(step *flowStep, code *CodeEffects) {
 		switch {
 		case !use.Table.IsReference:
 			step.readsShardedRows, step.writesShardedRows = step.readsShardedRows || !use.IsWrite, step.writesShardedRows || use.IsWrite
+			if use.IsWrite {
+				step.writtenShardedTables = appendDistinct(step.writtenShardedTables, use.Table.GetRootName())
+				step.changesShardedRows = step.changesShardedRows || !use.IsInsert || strings.Contains(code.Text, "on conflict")
+			}
 		case use.IsWrite:
 			step.writtenReferences = appendDistinct(step.writtenReferences, use.Table.GetRootName())
 		default:
@@ -122,6 +167,7 @@ func (s *schema) addTableUses(step *flowStep, code *CodeEffects) {
 	if step.readReferences != nil {
 		step.columnReads = s.collectColumnReads(code)
 	}
+	step.readSettings, step.writtenSettings = listSettingNames(code.Text, "current_setting"), listSettingNames(code.Text, "set_config")
 	step.usesWriteResult = step.writtenReferences != nil && writeResultPattern.MatchString(code.Text) && !step.startsWith("perform", "call")
 }
 
@@ -163,7 +209,12 @@ func (s *flowStep) readsNewColumn(name string, ignoresRowComparison bool) bool {
 // hasFlow reports whether a write of sharded rows depends on a step for which isSource is true. It calls isSource once for each step,
 // in order, until it has the result. With hasSkippedWrites, FOUND and ROW_COUNT of a write to a reference table are sources too.
 func (f *flowFunction) hasFlow(hasSkippedWrites bool, isSource func(*flowStep) bool) bool {
-	var variables []string
+	return f.hasFlowTo(hasSkippedWrites, isSource, func(step *flowStep) bool { return step.writesShardedRows })
+}
+
+// hasFlowTo is hasFlow for the steps for which isSink is true, instead of the writes of sharded rows.
+func (f *flowFunction) hasFlowTo(hasSkippedWrites bool, isSource, isSink func(*flowStep) bool) bool {
+	var variables, settings []string
 	// The steps at controlledDepth or deeper run under a condition that depends on a source.
 	controlledDepth, isFoundAffected := -1, false
 	for index := range f.steps {
@@ -172,14 +223,14 @@ func (f *flowFunction) hasFlow(hasSkippedWrites bool, isSource func(*flowStep) b
 			controlledDepth = -1
 		}
 		isAffected := isSource(step) || controlledDepth >= 0 || step.containsAny(variables...) ||
-			isFoundAffected && step.containsAny("found", "row_count")
+			isFoundAffected && step.containsAny("found", "row_count") || hasCommonElement(step.readSettings, settings)
 		if step.setsFound() {
 			isFoundAffected = isAffected || hasSkippedWrites && step.writtenReferences != nil
 		}
 		switch {
 		case !isAffected:
 			continue
-		case step.writesShardedRows:
+		case isSink(step):
 			return true
 		case step.startsWith("return", "exit", "continue") && step.depth > 0:
 			controlledDepth = 0
@@ -188,6 +239,7 @@ func (f *flowFunction) hasFlow(hasSkippedWrites bool, isSource func(*flowStep) b
 		case controlledDepth < 0 && step.isHeader():
 			controlledDepth = step.depth + 1
 		}
+		settings = append(settings, step.writtenSettings...)
 		for _, name := range step.listTargets() {
 			if name != "new" || !f.isBeforeRow {
 				variables = append(variables, name)
@@ -250,4 +302,32 @@ func (s *schema) generatesSharedValue(step *flowStep) bool {
 	}
 	checker.findConstantGenerator(statement)
 	return checker.hasConstantGenerator
+}
+
+// CheckCopyException returns a refusal if a copy's exception with message and context comes from a test of a write that the copy skips.
+func (w *ReferenceWrite) CheckCopyException(message, context string) error {
+	innermostFrame, _, _ := strings.Cut(strings.ReplaceAll(context, `"`, ""), "\n")
+	for _, event := range slices.Concat(w.ownEvents, w.nestedEvents) {
+		for _, fired := range w.schema.effects.ofEvent[event] {
+			if fired.code != nil && fired.code.Kind == "trigger" && slices.ContainsFunc(fired.code.sources, func(reached reachedSQL) bool {
+				return reached.functionName != "" && strings.Contains(innermostFrame, reached.functionName+"(") &&
+					canRaiseForSkippedWrite(w.schema.listFlowSteps(fired.code.index, reached), message)
+			}) {
+				return newRefusal("Test the condition by a query before that write.", "trigger %s of table %s checks the result of its own write "+
+					"to a reference table, which the other shards cannot repeat: %s", fired.code.Name, fired.code.Table, message)
+			}
+		}
+	}
+	return nil
+}
+
+// canRaiseForSkippedWrite reports whether one of steps that can raise message depends on the result of a write to a reference table.
+func canRaiseForSkippedWrite(steps []flowStep, message string) bool {
+	function := flowFunction{steps: steps}
+	return function.hasFlowTo(true, func(step *flowStep) bool { return step.usesWriteResult }, func(step *flowStep) bool {
+		if match := raisedPrefixPattern.FindStringSubmatch(step.sql); match != nil {
+			return strings.HasPrefix(message, match[1])
+		}
+		return step.raisesError() || step.startsWith("assert") || step.usesWriteResult && step.containsAny("strict")
+	})
 }

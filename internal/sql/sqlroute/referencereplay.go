@@ -171,10 +171,14 @@ func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) 
 		}
 		laterChanges := listLaterChanges(changes, index, mergedCount)
 		cause := replayed.unrepeatableCause
-		if cause == "" && w.readsOtherState(replayed, changes, laterChanges) {
+		switch {
+		case cause != "":
+		case w.readsOtherState(replayed, changes, laterChanges), replayed.readsPartialTransitionTable(changes, mergedCount):
 			cause = "reads a reference table for that while the statement changes it"
-		} else if cause == "" && replayed.canHaveCaughtViolation(changes) {
+		case replayed.canHaveCaughtViolation(changes, w.AssignedColumns):
 			cause = "can have caught a violation in its own write to a reference table"
+		default:
+			cause = w.explainNestedFiring(replayed, changes)
 		}
 		if cause != "" {
 			return newRefusal(hint, "trigger %s of reference table %s writes a sharded table and %s, which the other shards cannot repeat",
@@ -193,19 +197,43 @@ func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) 
 	return nil
 }
 
-// canHaveCaughtViolation reports whether a write of listHandledWrites has fewer changes than the trigger has firings. No copy gets its error.
-func (r *replayedCode) canHaveCaughtViolation(changes []replayedChange) bool {
-	return slices.ContainsFunc(r.function.listHandledWrites(), func(rootName string) bool {
-		missingCount := 0
+// canHaveCaughtViolation reports whether a write of listHandledSteps has fewer changes than the trigger has firings. No copy gets its error.
+func (r *replayedCode) canHaveCaughtViolation(changes []replayedChange, assignedColumns string) bool {
+	var rootNames []string
+	for _, step := range r.function.listHandledSteps("no_data_found", "too_many_rows") {
+		rootNames = appendDistinct(rootNames, step.writtenReferences...)
+	}
+	return slices.ContainsFunc(rootNames, func(rootName string) bool {
+		missingCount := len(r.listFirings(changes, assignedColumns))
 		for _, change := range changes {
-			if change.event == r.event {
-				missingCount++
-			} else if change.isNested && change.event.rootName == rootName {
+			if change.isNested && change.event.rootName == rootName {
 				missingCount--
 			}
 		}
 		return missingCount > 0
 	})
+}
+
+// readsPartialTransitionTable reports whether the sharded rows of a row trigger depend on a transition table whose rows a copy stores
+// by several statements. Changes at one trigger depth count as those of one statement.
+func (r *replayedCode) readsPartialTransitionTable(changes []replayedChange, mergedCount int) bool {
+	if r.function.steps == nil || r.code.TransitionTables == nil || r.code.isStatementTrigger() {
+		return false
+	}
+	checker := rowwiseChecker{tableNames: r.code.TransitionTables}
+	var checkedDepths []int
+	for index, change := range changes {
+		if change.event != r.event || slices.Contains(checkedDepths, change.triggerDepth) {
+			continue
+		}
+		checkedDepths = append(checkedDepths, change.triggerDepth)
+		if slices.ContainsFunc(listLaterChanges(changes, index, mergedCount), func(later replayedChange) bool {
+			return later.event == r.event && later.triggerDepth == change.triggerDepth
+		}) {
+			return r.function.hasFlow(false, func(step *flowStep) bool { return checker.isUsedBy(&step.bodyStep) || step.containsAny("execute") })
+		}
+	}
+	return false
 }
 
 // readsOtherState reports whether the sharded writes of replayed depend on a table that a copy has in another state than the leader.
@@ -221,11 +249,14 @@ func (w *ReferenceWrite) readsOtherState(replayed *replayedCode, changes []repla
 		}
 		return reads.isAffectedBy(laterChanges, rootName) && (isWritten || !isOnlyFiring || !w.isOnlyWriter(replayed, rootName))
 	}
-	return replayed.function.hasFlow(false, func(step *flowStep) bool {
+	handledSteps, hasHandledSource := replayed.function.listHandledSteps(), false
+	hasFlow := replayed.function.hasFlow(false, func(step *flowStep) bool {
 		isSource := slices.ContainsFunc(step.readReferences, func(rootName string) bool { return hasOtherState(&step.columnReads, rootName) })
 		writtenTables = append(writtenTables, step.writtenReferences...)
+		hasHandledSource = hasHandledSource || isSource && step.containsAny("strict") && slices.Contains(handledSteps, step)
 		return isSource
 	})
+	return hasFlow || hasHandledSource
 }
 
 // isOnlyWriter reports whether no other code than replayed can write the table called rootName.
