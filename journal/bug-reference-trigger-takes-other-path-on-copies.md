@@ -12,6 +12,7 @@ Found by an independent tester (a model) and a review of the manual. 0.3.0 has t
 | `IF NOT FOUND THEN RAISE` rejected a valid write | A copy skips the tested write | The router reports that exception as `0A000`, with the reason |
 
 **Cost.** The leader reports only changed rows. So a write under such a handler is also refused if it has not run or has matched no row.
+[One case stays open](bug-reference-trigger-misses-error-of-one-firing.md).
 
 **Tests:** `reference-row-trigger-reads-partial-transition-table`, `nested-reference-triggers-run-in-reverse-order`, `reference-trigger-misses-caught-error`,
 `reference-trigger-passes-value-in-setting`, `reference-trigger-raises-false-not-found` and `TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads`.

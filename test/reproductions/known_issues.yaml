@@ -3,6 +3,10 @@
   failures:
     - script: limits/function-of-trigger-sums-follower-rows
       verdict: "expected sum of the totals 2000,"
+- title: "Errors that a reference table's trigger catches"
+  failures:
+    - script: limits/reference-trigger-misses-error-of-one-firing
+      verdict: "expected the balances 0 0,"
 - title: "An omitted last shard"
   failures:
     - script: limits/attach-accepts-omitted-shard-without-sequence
