@@ -58,10 +58,14 @@ func (c *Cluster) newRestoration(name string, all []shardPositions) *restoration
 	if index := slices.IndexFunc(c.Map.Sequences, func(sequence shardmap.Sequence) bool { return sequence.Name == name }); index >= 0 {
 		r.sequence = c.Map.Sequences[index]
 	}
+	remainders := map[int64]bool{}
 	for shardIndex, positions := range all {
 		if state := positions[name]; state != nil && state.hasOriginalValue {
-			r.states[shardIndex] = state
+			r.states[shardIndex], remainders[computeRemainder(state.originalValue, state.Increment)] = state, true
 		}
+	}
+	if r.sequence.Name == "" && len(remainders) > 1 { // Only the record tells intervals from remainders, so the classes stay.
+		clear(r.states)
 	}
 	return r
 }

@@ -12,17 +12,19 @@ import (
 )
 
 // alterableQuery selects the sequences that the session can alter, with their declared increments.
-const alterableQuery = `SELECT formatted_name, increment FROM application_relation
-	JOIN pgrekey.declared_sequence ON seqrelid = oid WHERE pg_has_role(relowner, 'USAGE')`
+const alterableQuery = `SELECT formatted_name, increment, oid IN (SELECT relation FROM pgrekey.altered_sequence)
+	FROM application_relation JOIN pgrekey.declared_sequence ON seqrelid = oid WHERE pg_has_role(relowner, 'USAGE')`
 
 type alterableSequence struct {
 	Name      string
 	Increment int64
+	// IsAltered is false for a sequence that direct DDL has recreated, and for one with the application's own scheme.
+	IsAltered bool
 }
 
 // FindUnrecorded returns a record for each sequence that the map lacks and that issues the same values on every shard,
 // as after the same CREATE SEQUENCE on each. Once the map has the record, a Balancer gives the shards their classes.
-// A record with another increment is that of a dropped sequence, and must be replaced.
+// A record with the same name is that of a dropped sequence, and must be replaced.
 func (c *Cluster) FindUnrecorded(ctx context.Context) (records []shardmap.Sequence, err error) {
 	shards := c.Map.ListShards()
 	var alterable []alterableSequence
@@ -33,7 +35,7 @@ func (c *Cluster) FindUnrecorded(ctx context.Context) (records []shardmap.Sequen
 	var names []string
 	for _, sequence := range alterable { // An attachment has accepted the overlap of those in SequenceShards.
 		if c.Map.SequenceShards[sequence.Name] == "" && !slices.ContainsFunc(c.Map.Sequences, func(recorded shardmap.Sequence) bool {
-			return recorded.Name == sequence.Name && recorded.Increment == sequence.Increment
+			return sequence.IsAltered && recorded.Name == sequence.Name && recorded.Increment == sequence.Increment
 		}) {
 			names = append(names, sequence.Name)
 		}
@@ -41,15 +43,17 @@ func (c *Cluster) FindUnrecorded(ctx context.Context) (records []shardmap.Sequen
 	if err != nil || len(names) == 0 {
 		return nil, err
 	}
+	all, err := c.readAllPositions(ctx, shards)
+	if err != nil || !slices.ContainsFunc(names, func(name string) bool {
+		return all[0][name] != nil && haveSameValues(listStates(all, &shardmap.Sequence{Name: name, Increment: all[0][name].Increment}))
+	}) {
+		return nil, err
+	}
 	var definitions []State
 	err = c.RunOnPrimaries(ctx, shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
 		definitions, err = readDefinitions(ctx, conn)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	all, err := c.readAllPositions(ctx, shards)
 	if err != nil {
 		return nil, err
 	}
