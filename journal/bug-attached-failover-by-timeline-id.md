@@ -23,7 +23,7 @@ A drill also took over if the primary was down when a leader first saw it (`dril
 A promoted server that cannot commit through standbys of its own is now followed only if the primary cannot commit at all, and if the other listed standbys show that their WAL ends before the fork of its timeline.
 One that is absent or still replaying proves nothing. So a failover to the last of three servers needs `cluster attach`, which the leader logs.
 
-**Not covered:** a synchronous standby that the DSN omits, and shards without synchronous standbys, whose failovers can lose writes anyway.
+A standby that the DSN omits has [its own fix](bug-drill-beside-an-unlisted-standby.md). **Not covered:** shards without synchronous standbys, whose failovers can lose writes anyway.
 
 **Cost.** A failover from a silent primary is followed up to 1 s later.
 

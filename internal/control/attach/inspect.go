@@ -128,7 +128,7 @@ func (i *Inspector) inspectGroup(ctx context.Context, group *shardmap.Group, rol
 	attachment := group.Attachment
 	attachment.SystemID, attachment.Timeline, attachment.SynchronousStandbyCount =
 		primary.SystemID, primary.Timeline, primary.computeRequiredStandbyCount(attachment)
-	attachment.WasStandby = primary.WasStandby
+	attachment.WasStandby, attachment.UnlistedStandbyCount = primary.WasStandby, primary.countUnlistedStandbys(attachment)
 	address := attachment.Addresses[group.PrimaryIndex]
 	conn, err := i.connector.WithLogin(&attachment.Login).Connect(ctx, address, i.database)
 	if err != nil {

@@ -114,6 +114,9 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 		return err
 	}
 	*previous = result
+	if err := m.storeUnlistedStandbyCount(ctx, seen, s.address, &result); err != nil {
+		return err
+	}
 	*forkedTimeline = cmp.Or(*forkedTimeline, seen.Attachment.ForkedTimelines[s.address])
 	if !m.mustRecord(ctx, seen, s.address, &result, forkedTimeline) {
 		return m.storeForkedTimeline(ctx, seen, s.address, *forkedTimeline)
@@ -126,6 +129,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 		attachment := group.Attachment
 		if result.Timeline != attachment.Timeline || s.address != attachment.Addresses[group.PrimaryIndex] {
 			group.IsRestored = group.IsRestored || attachment.CanLoseCommits(result.WasStandby)
+			attachment.UnlistedStandbyCount = result.countUnlistedStandbys(attachment)
 		}
 		group.Term, group.PrimaryIndex, attachment.Timeline = group.Term+1, slices.Index(attachment.Addresses, s.address), result.Timeline
 		attachment.SynchronousStandbyCount = result.computeRequiredStandbyCount(attachment)
@@ -152,6 +156,27 @@ func (m *Monitor) recordRestore(ctx context.Context, seen *shardmap.Group, addre
 	if err == nil {
 		m.Logger.Warn("the primary of an attached shard has lost flushed WAL, as after a restore", "shard", seen.Name, "address", address)
 	}
+	return err
+}
+
+// countUnlistedStandbys returns how many more synchronous standbys the primary has than attachment lists.
+func (p *probe) countUnlistedStandbys(attachment *shardmap.Attachment) int {
+	return max(p.ConnectedStandbyCount-(len(attachment.Addresses)-1), 0)
+}
+
+// storeUnlistedStandbyCount raises Attachment.UnlistedStandbyCount if the server at address is the primary.
+func (m *Monitor) storeUnlistedStandbyCount(ctx context.Context, seen *shardmap.Group, address string, result *probe) error {
+	standbyCount := result.countUnlistedStandbys(seen.Attachment)
+	if address != seen.Attachment.Addresses[seen.PrimaryIndex] || standbyCount <= seen.Attachment.UnlistedStandbyCount {
+		return nil
+	}
+	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
+		if group.Term != seen.Term {
+			return errUnchanged
+		}
+		group.Attachment.UnlistedStandbyCount = max(group.Attachment.UnlistedStandbyCount, standbyCount)
+		return nil
+	})
 	return err
 }
 
@@ -215,12 +240,13 @@ func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address
 		return true
 	}
 	unproven := m.listUnprovenStandbys(ctx, group, address, result.Timeline)
-	if len(unproven) < attachment.SynchronousStandbyCount {
+	if len(unproven)+attachment.UnlistedStandbyCount < attachment.SynchronousStandbyCount {
 		return true
 	}
 	if loggedTerm, _ := m.warnedTerms.Swap(address, group.Term); loggedTerm != group.Term {
 		m.Logger.Warn("a promoted server can lack commits that other standbys have acknowledged; start the primary, make those standbys "+
-			"follow the promoted server, or accept the loss with `pgrekey cluster attach`", "shard", group.Name, "address", address, "standbys", unproven)
+			"follow the promoted server, or accept the loss with `pgrekey cluster attach`", "shard", group.Name, "address", address,
+			"standbys", unproven, "unlisted_standby_count", attachment.UnlistedStandbyCount)
 	}
 	return false
 }

@@ -23,6 +23,9 @@ type Attachment struct {
 	ForkedTimelines map[string]uint32 `json:"forked_timelines,omitempty"`
 	// SynchronousStandbyCount is the number in the primary's synchronous_standby_names.
 	SynchronousStandbyCount int `json:"synchronous_standby_count"`
+	// UnlistedStandbyCount is the most synchronous standbys that the primary has had beyond those of Addresses.
+	// Only the leader reads the field, so a change does not increase Group.Term.
+	UnlistedStandbyCount int `json:"unlisted_standby_count,omitempty"`
 	// WasStandby is true if the primary has requested WAL from another server since its start. Only an inspection sets it.
 	WasStandby bool `json:"-"`
 	// AgentHost is the Host.Name of the agent that runs the shard's reader and applier.

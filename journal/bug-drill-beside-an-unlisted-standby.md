@@ -1,0 +1,16 @@
+# A drill took over beside a standby that the DSN omitted
+
+**Found by** an independent reviewer (a model), among the open cases of [bug-attached-failover-by-timeline-id.md](bug-attached-failover-by-timeline-id.md).
+
+**Symptom.** The primary acknowledged a row through the unlisted standby, and then restarted. The leader followed a server that had been promoted before that row.
+
+**Cause.** Such a server is followed if the other standbys prove that they have no later WAL. Only the listed ones were counted.
+
+**Fix.** `cluster attach` and the leader store how many more synchronous standbys the primary has had than the DSN lists. Each counts as unproven. A failover or `cluster attach` counts anew.
+Refusing such a DSN was rejected: a single address, and `pg_receivewal` as a standby, are ordinary use.
+
+**Limit.** The count misses an unlisted standby that was connected only while a listed one was not synchronous.
+
+**Cost.** On such a shard, a failover to a server without standbys of its own needs `cluster attach`, which the leader logs.
+
+**Test.** `test/reproductions/attached/drill-standby-takes-over-beside-unlisted-standby.sh`.
