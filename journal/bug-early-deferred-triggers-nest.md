@@ -17,7 +17,7 @@ Two probe triggers reveal a `SET CONSTRAINTS ALL`, and the router passes the nam
 
 **Modes that cannot be restored.** PostgreSQL does not reveal a `SET CONSTRAINTS name` of stored code, and sets modes by name, which two constraints can share.
 So a commit on one shard is plain if a deferred trigger can fire another. A commit that must run the triggers first is refused if that other trigger writes, and one of those cases applies to it
-(`two-phase-commit-loses-constraint-mode-of-stored-code`, `constraint-with-same-name-makes-deferred-trigger-immediate`, `TestRun_PlainCommitKeepsModesOfNestedTriggers`). A mere check can still run at another time there.
+(`two-phase-commit-loses-constraint-mode-of-stored-code`, `constraint-with-same-name-makes-deferred-trigger-immediate`, `TestRun_PlainCommitKeepsModesOfNestedTriggers`). A mere check can still run at another time there: `two-phase-commit-runs-deferred-check-early` is an expected failure. No fix was tried; a refusal would also fail the commits that pass today.
 
 **Cost.** Only with such triggers: a row in an unlogged table for each transaction and round, a scan of `pg_constraint` for each round, and for a fan-out a savepoint and a read of `pg_locks`,
 because the marker assigns the transaction ID by which the router finds the shards that a statement has changed. Not measured.

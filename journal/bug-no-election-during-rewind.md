@@ -20,3 +20,6 @@ The proof is in the agent's memory and ends with the first configuration that ca
 All of 150 runs with 0.3 to 0.8 s wrote again.
 
 **Tests:** `TestFailover_PrimaryHostFailsDuringRewind`, `primary_fails_during_rewind.txt`.
+
+**A short partition now costs more.** An independent tester (a model) cut off the primary for 2.5 s during the rewind of a shard of 2 GB. The election cancelled the rewind and made the primary diverge, so writes resumed 10.9 and 14.0 s after the partition, against 0.5 and 1.3 s on 0.3.0. No row was lost.
+The leader cannot tell that partition from a power loss, after which writes waited without a bound, so the fix stays. A longer timeout, or a preference for the former primary, was not tried.

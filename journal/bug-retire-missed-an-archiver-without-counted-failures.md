@@ -13,3 +13,5 @@ Found by an independent tester (a model).
 **Cost.** None.
 
 **Test:** `retire-accepts-shard-whose-archiver-cannot-start`, which passes by that refusal.
+
+**A suspended archiver.** Another tester stopped an idle archiver, whose wait event then stays `ArchiverMain`. A backlog of over three segments on the present timeline now starts the same wait: `retire-accepts-shard-whose-archiver-is-suspended`.

@@ -81,6 +81,8 @@
       is_intermittent: true
     - script: limits/gathered-read-computes-unjoined-row
       verdict: "expected ratio 5,"
+    - script: limits/two-phase-commit-runs-deferred-check-early
+      verdict: "expected count of lines 4, got ERROR P0001"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts

@@ -19,10 +19,13 @@ const (
 	// archiverTimeout is the time for one file after which an archiver counts as hung.
 	archiverTimeout      = 20 * time.Second
 	archiverPollInterval = 100 * time.Millisecond
-	// archiverProgressQuery returns the number of finished attempts, and whether another is running.
+	// archiverProgressQuery returns the number of finished attempts, and whether another is running or over three segments are waiting.
 	// pgrekey's role on an attached shard may not list the .ready files.
 	archiverProgressQuery = `SELECT archived_count + failed_count,
 		EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'archiver' AND wait_event IS DISTINCT FROM 'ArchiverMain')
+		OR (last_archived_wal ~ ('^' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '[0-9A-F]{16}$')
+			AND last_archived_wal COLLATE "C" < pg_walfile_name('0/1'::pg_lsn +
+				greatest(pg_current_wal_lsn() - '0/1' - 3 * pg_size_bytes(current_setting('wal_segment_size')), 0))) IS TRUE
 		FROM pg_stat_archiver`
 )
 
