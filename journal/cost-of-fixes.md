@@ -36,3 +36,20 @@ The same method, in another sitting, for the fixes of release 0.3.0:
 | Between cuts: sum of the table | 171 (162 to 186) | 174 (169 to 183) |
 
 The medians of the writes are 2 to 9% lower, which fits their additional step, but all ranges overlap.
+
+The same method, in a third sitting, for the fixes of release 0.4.0:
+
+| Workload | cc5dd91, release 0.3.0 | 1fdbd08 |
+|---|---|---|
+| Point read | 7,324 (7,306 to 7,914) | 7,085 (6,989 to 7,981) |
+| Update | 6,662 (6,519 to 6,852) | 6,512 (6,417 to 7,176) |
+| Update in a transaction | 3,110 (3,036 to 3,224) | 3,135 (2,836 to 3,318) |
+| Two updates, mostly on two shards | 1,170 (1,160 to 1,349) | 1,151 (1,148 to 1,298) |
+| Sum of the table | 1,079 (1,036 to 1,100) | 1,055 (1,055 to 1,104) |
+| Between cuts: point read | 6,719 (6,532 to 6,874) | 6,528 (6,283 to 7,330) |
+| Between cuts: update | 5,197 (4,820 to 5,302) | 5,116 (4,728 to 5,594) |
+| Between cuts: update in a transaction | 2,604 (2,447 to 2,671) | 2,761 (2,444 to 2,808) |
+| Between cuts: two updates | 994 (966 to 1,053) | 1,059 (994 to 1,071) |
+| Between cuts: sum of the table | 175 (173 to 186) | 177 (170 to 180) |
+
+The medians differ by -3 to +7%, and all ranges overlap.
