@@ -83,6 +83,10 @@
       verdict: "expected ratio 5,"
     - script: limits/two-phase-commit-runs-deferred-check-early
       verdict: "expected count of lines 4, got ERROR P0001"
+    - script: limits/reference-trigger-meets-follower-rows
+      verdict: "expected sum of the rates 80, got ERROR"
+    - script: limits/reference-trigger-fails-on-generated-domain
+      verdict: "expected rates 20 20, got ERROR 23502"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts

@@ -58,6 +58,7 @@ limits/large-copy-fires-dynamic-trigger-between-batches: ["must run after the la
 limits/large-copy-fires-trigger-that-queries-table-name: ["must run after the last row of a COPY"]
 limits/large-copy-keeps-aggregate-of-first-batch: ["must run after the last row of a COPY"]
 limits/nested-reference-triggers-run-in-reverse-order: ["has first fired a trigger that writes the same table"]
+limits/reference-partition-move-skips-update-trigger: ["before a row moves to another partition"]
 limits/reference-row-trigger-generates-value-on-each-shard: ["uses a value of NEW for that"]
 limits/reference-trigger-loses-returned-id-on-copies: ["uses the result of its own write to a reference table"]
 limits/reference-trigger-misses-caught-error: ["can have caught a violation"]

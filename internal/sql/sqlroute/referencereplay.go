@@ -165,6 +165,10 @@ func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) 
 	const hint = "Write the sharded rows in the application."
 	for position := range w.replayed {
 		replayed := &w.replayed[position]
+		if replayed.hasFiredForMovedRow(changes) {
+			return newRefusal(hint, "trigger %s of reference table %s writes a sharded table before a row moves to another partition, "+
+				"which the other shards cannot repeat", replayed.code.Name, replayed.code.Table)
+		}
 		index := slices.IndexFunc(changes, func(change replayedChange) bool { return change.event == replayed.event })
 		if index < 0 {
 			continue
@@ -195,6 +199,25 @@ func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) 
 		}
 	}
 	return nil
+}
+
+// hasFiredForMovedRow reports whether r is a BEFORE UPDATE trigger of a row that a copy deletes from one partition and inserts into another.
+func (r *replayedCode) hasFiredForMovedRow(changes []replayedChange) bool {
+	if !r.function.isBeforeRow || r.event.event != catalog.EventUpdate {
+		return false
+	}
+	var sourcePartitions []*catalog.Table
+	for _, change := range changes {
+		switch {
+		case change.event.rootName != r.event.rootName:
+		case change.event.event == catalog.EventDelete:
+			sourcePartitions = appendDistinct(sourcePartitions, change.table)
+		case change.event.event == catalog.EventInsert &&
+			slices.ContainsFunc(sourcePartitions, func(partition *catalog.Table) bool { return partition != change.table }):
+			return true
+		}
+	}
+	return false
 }
 
 // canHaveCaughtViolation reports whether a write of listHandledSteps has fewer changes than the trigger has firings. No copy gets its error.
