@@ -9,7 +9,9 @@
 **Fix.** `cluster attach` and the leader store how many more synchronous standbys the primary has had than the DSN lists. Each counts as unproven. A failover or `cluster attach` counts anew.
 Refusing such a DSN was rejected: a single address, and `pg_receivewal` as a standby, are ordinary use.
 
-**Limit.** The count misses an unlisted standby that was connected only while a listed one was not synchronous.
+**The first attempt counted walsenders.** A second tester let a standby reconnect beside its former walsender, which blocked a later failover (`reconnected-standby-blocks-later-failover`). The count is now of distinct names and addresses.
+
+**Still open.** The count misses an unlisted standby beside a listed one that is not synchronous: `asynchronous-drill-standby-hides-unlisted-standby` is an expected failure. Matching each listed server with its walsender was not tried.
 
 **Cost.** On such a shard, a failover to a server without standbys of its own needs `cluster attach`, which the leader logs.
 

@@ -15,3 +15,5 @@ The first enclosing trigger copies `WHEN`, unless that is volatile or follows an
 A query that does match a live row of another shard, against `--assume-colocated`, can also read outdated rows with the same values.
 
 **Tests:** `unused-trigger-branch-stalls-insert`, `unused-trigger-branch-fails-deferred-write`, `trigger-reads-outdated-beside-live-follower-rows`.
+
+**A comment hid the commit.** A second tester put a comment or a space before `SET CONSTRAINTS`, and got `40001` again. `isCommitting` now skips both: `commented-set-constraints-fails-deferred-write`.

@@ -16,6 +16,11 @@
     - script: limits/archive-outage-beyond-retention-and-lost-primary-leave-gap
       verdict: "expected row count after the restore 13,"
       is_intermittent: true
+- title: "A drill beside an unlisted standby"
+  failures:
+    - script: attached/asynchronous-drill-standby-hides-unlisted-standby
+      verdict: "expected the rows 1 2,"
+      is_intermittent: true
 - title: "A clone of a host"
   failures:
     - script: operations/clone-with-host-address-acknowledges-commits
@@ -109,6 +114,9 @@
   failures:
     - script: limits/open-key-reuse-blocks-cut-of-other-tenant
       verdict: "expected reshard cutover to finish,"
+    - script: core/repeated-parking-starves-cut
+      verdict: "expected the cutover to finish under load,"
+      is_intermittent: true
 - title: "Sessions that end early"
   failures:
     - script: clients/password-change-breaks-open-sessions

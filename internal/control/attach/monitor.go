@@ -161,7 +161,7 @@ func (m *Monitor) recordRestore(ctx context.Context, seen *shardmap.Group, addre
 
 // countUnlistedStandbys returns how many more synchronous standbys the primary has than attachment lists.
 func (p *probe) countUnlistedStandbys(attachment *shardmap.Attachment) int {
-	return max(p.ConnectedStandbyCount-(len(attachment.Addresses)-1), 0)
+	return max(p.DistinctStandbyCount-(len(attachment.Addresses)-1), 0)
 }
 
 // storeUnlistedStandbyCount raises Attachment.UnlistedStandbyCount if the server at address is the primary.

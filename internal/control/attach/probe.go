@@ -17,7 +17,8 @@ const probeQuery = `SELECT system_identifier::text, pg_postmaster_start_time(),
 	coalesce(current_setting('max_active_replication_origins', true), current_setting('max_replication_slots'))::integer,
 	(SELECT count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'pgrekey_')),
 	pg_last_wal_receive_lsn() IS NOT NULL,
-	CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END::bigint
+	CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END::bigint,
+	(SELECT count(DISTINCT (application_name, client_addr)) FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))
 FROM pg_control_system()`
 
 var (
@@ -42,6 +43,8 @@ type probe struct {
 	WasStandby bool
 	// FlushedWALBytes is the flush position of a primary, and 0 on a standby.
 	FlushedWALBytes int64
+	// DistinctStandbyCount is ConnectedStandbyCount without the former walsender of a standby that has reconnected.
+	DistinctStandbyCount int
 }
 
 func readProbe(ctx context.Context, conn *pgx.Conn) (probe, error) {
