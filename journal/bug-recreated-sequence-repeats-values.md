@@ -12,4 +12,6 @@
 
 **The first fix was incomplete.** A second tester recreated the sequence with the same increment. The balancer then used the dropped one's record, with its bounds and position, and `detach` rewound it.
 `FindUnrecorded` now also examines each sequence that pgrekey has not altered: `recreated-sequence-gets-bounds-of-dropped-one`, `detach-rewinds-recreated-sequence`. That doubles the leader's reads of positions while a sequence has the application's own scheme.
-A recreation in the milliseconds between that search and the balancer's read still gets the old record.
+
+**Still open.** The first of those scripts then failed in CI. If the balancer runs while only some shards have the new sequence, it takes that for an interrupted change and applies the old record.
+Both scripts fail with a pause of 2 s between the shards, so both are intermittent expected failures. Not tried: storing each shard's OID of the sequence in the record.

@@ -28,6 +28,12 @@
       is_intermittent: true
 - title: "DDL without a router"
   failures:
+    - script: limits/recreated-sequence-gets-bounds-of-dropped-one
+      verdict: "expected a value of at most 999999,"
+      is_intermittent: true
+    - script: attached/detach-rewinds-recreated-sequence
+      verdict: "expected unused values on server"
+      is_intermittent: true
     - script: limits/directly-indexed-generated-key-is-not-checked
       verdict: "expected SQLSTATE 23505 for the second row,"
       is_intermittent: true
