@@ -80,8 +80,8 @@ func (p *participant) releaseConnection() {
 	p.shards.request.mutex.Lock()
 	p.shards.request.participants = slices.DeleteFunc(p.shards.request.participants, func(other *participant) bool { return other == p })
 	p.shards.request.mutex.Unlock()
-	if p.holdsCommits {
-		p.connection.Interrupt()
+	if p.holdsCommits { // The reset releases the hold's locks. Closing would cost a new backend for each retry of a held request.
+		p.connection.RequireReset()
 	}
 	if p.connection.ForgetUndefinedSettings(p.shards.customSettings.isDefined); p.isMigrating { // DDL can run any code.
 		p.connection.RequireReset()

@@ -274,6 +274,32 @@ func TestRun_RowIsSeenOnceAfterMovingThroughAThirdShard(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
+// Each retry of the held statement fails under a commit hold, before the step that releases it.
+func TestRun_StatementHeldByAPreparedRowMoveKeepsItsConnections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0, router.Options{})
+	conn, shards := c.openConnection(), c.view.GetState().Map.Current.Shards
+	admin := c.admins[shards[0]]
+	executeSQL(t, conn, insertSQL, 1, c.findCustomer(0), 1)
+	sql := fmt.Sprintf("SELECT count(*) FROM items WHERE customer_id IN (%d, %d)", c.findCustomer(0), c.findCustomer(1))
+	require.NoError(t, <-startQuery(t, conn, sql, 1))
+	backendPIDs := queryColumn[int](t, admin, "SELECT pid FROM pg_stat_activity WHERE usename = $1", conn.Config().User)
+	require.NotEmpty(t, backendPIDs)
+	finish := c.preparePartly([]string{shards[2], shards[0]}, true,
+		fmt.Sprintf("INSERT INTO items VALUES (1, %d, 1);", c.findCustomer(2)), "DELETE FROM items;")
+
+	result := startQuery(t, conn, sql, 0)
+	time.Sleep(time.Second) // A commit hold only probes until the transaction has been prepared for 0.25 s.
+	requireHeld(t, result)
+	finish("COMMIT")
+	require.NoError(t, <-result)
+	require.Subset(t, queryColumn[int](t, admin, "SELECT pid FROM pg_stat_activity"), backendPIDs)
+	require.Eventually(t, func() bool {
+		tag, err := admin.Exec(t.Context(), "SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1380339280")
+		return err == nil && tag.RowsAffected() == 0
+	}, time.Minute, 10*time.Millisecond, "a pooled connection keeps the locks of the commit hold")
+}
+
 // BenchmarkRun_FanOutDuringCommits measures one client's sum over four shards, beside clients that commit transfers without a pause.
 func BenchmarkRun_FanOutDuringCommits(b *testing.B) {
 	c := startCluster(b, 4, 0, router.Options{})

@@ -53,6 +53,8 @@ type Resolver struct {
 	Logger    *slog.Logger
 	// DecisionRetention is the age from which a decision that no router has deleted is checked. Zero means 30 s.
 	DecisionRetention time.Duration
+	// ScanInterval is the longest time between two scans of a primary. Zero means scanInterval.
+	ScanInterval time.Duration
 }
 
 // Run returns when ctx has ended and every worker has stopped.
@@ -94,6 +96,8 @@ type shardResolver struct {
 	shard string
 	// firstSeenTimes has the names of the prepared transactions of the last scan.
 	firstSeenTimes map[string]time.Time
+	// scannedState is the view's state at the start of the last scan, or nil.
+	scannedState *shardmap.State
 	// busyCoordinators has the shards that a goroutine is asking, so that a silent one delays no other.
 	busyCoordinators sync.Map
 	tasks            sync.WaitGroup
@@ -122,7 +126,9 @@ func (s *shardResolver) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		err := s.runOnPrimary(ctx, s.shard, "", func(ctx context.Context, conn *pgx.Conn) (err error) {
 			for err == nil {
-				err = errors.Join(s.scanPrepared(ctx, conn), timeutil.Sleep(ctx, scanInterval))
+				if err = s.scanPrepared(ctx, conn); err == nil {
+					err = s.waitForNextScan(ctx)
+				}
 			}
 			return err
 		})
@@ -131,9 +137,29 @@ func (s *shardResolver) run(ctx context.Context) {
 	}
 }
 
-// scanPrepared starts to resolve the transactions that the previous scan found too.
-// The first scan of a term resolves all, because a failover has ended the connections that prepared them.
+// waitForNextScan returns early when any shard has a new primary, because the transactions that it coordinated block writes.
+func (s *shardResolver) waitForNextScan(ctx context.Context) error {
+	s.View.WaitWithTimeout(ctx, cmp.Or(s.ScanInterval, scanInterval), func(state *shardmap.State) bool {
+		for shard := range state.Groups {
+			if s.hasNewPrimary(state, shard) {
+				return true
+			}
+		}
+		return false
+	})
+	return ctx.Err()
+}
+
+// hasNewPrimary reports whether shard has a primary in state that it did not have in scannedState, which must not be nil.
+func (s *shardResolver) hasNewPrimary(state *shardmap.State, shard string) bool {
+	group, scanned := state.Groups[shard], s.scannedState.Groups[shard]
+	return group != nil && group.HasPrimary() && scanned != nil && (!scanned.HasPrimary() || scanned.Term != group.Term)
+}
+
+// scanPrepared starts to resolve the transactions that the previous scan found too. After a failover of the
+// participant or of the coordinator it does not wait for a second scan, because the router has lost that connection.
 func (s *shardResolver) scanPrepared(ctx context.Context, conn *pgx.Conn) error {
+	state := s.View.GetState()
 	listCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	transactions, err := listPrepared(listCtx, conn)
@@ -144,11 +170,11 @@ func (s *shardResolver) scanPrepared(ctx context.Context, conn *pgx.Conn) error 
 	for _, prepared := range transactions {
 		firstSeenTime, wasSeen := s.firstSeenTimes[prepared.name]
 		firstSeenTimes[prepared.name] = cmp.Or(firstSeenTime, time.Now())
-		if wasSeen || s.firstSeenTimes == nil {
+		if wasSeen || s.scannedState == nil || s.hasNewPrimary(state, prepared.coordinator) {
 			byCoordinator[prepared.coordinator] = append(byCoordinator[prepared.coordinator], prepared)
 		}
 	}
-	s.firstSeenTimes = firstSeenTimes
+	s.firstSeenTimes, s.scannedState = firstSeenTimes, state
 	for coordinator, inDoubt := range byCoordinator {
 		if _, isBusy := s.busyCoordinators.LoadOrStore(coordinator, true); isBusy {
 			continue

@@ -73,8 +73,12 @@ func startCluster(t *testing.T) *cluster {
 }
 
 func (c *cluster) startResolver(state *shardmap.State) {
+	c.startResolverOnView(shardmap.NewView(state), 0)
+}
+
+func (c *cluster) startResolverOnView(view *shardmap.View, scanInterval time.Duration) {
 	resolver := &twophase.Resolver{
-		Host: "host", View: shardmap.NewView(state), Connector: c.servers[0].Connector,
+		Host: "host", View: view, Connector: c.servers[0].Connector, ScanInterval: scanInterval,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)), DecisionRetention: 100 * time.Millisecond,
 	}
 	ctx, isStopped := c.t.Context(), make(chan struct{})
@@ -197,6 +201,28 @@ func TestResolver_IgnoresUnreplicatedDecision(t *testing.T) {
 		require.Equal(t, []int{0, 1, 1}, c.countRows("pg_prepared_xacts"))
 	}
 	postgrestest.SetStandbyNames(t, c.admins[0], "")
+	c.waitUntilEmpty("pg_prepared_xacts")
+	require.Equal(t, []int{1, 1, 1}, c.countRows("public.marks"))
+}
+
+// Only the first scan is periodic, so the new primary must cause the one that resolves the second transaction.
+func TestResolver_ResolvesWhenTheCoordinatorHasANewPrimary(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	view := shardmap.NewView(c.state)
+	decided, _ := c.prepareMark(1)
+	require.NoError(t, decided.Decide())
+	c.startResolverOnView(view, time.Hour)
+	c.waitUntilEmpty("pg_prepared_xacts")
+	c.waitUntilEmpty("pgrekey.commit_decision")
+
+	_, coordinator := c.prepareMark(2)
+	require.NoError(t, coordinator.Close(t.Context()))
+	group := *c.state.Groups[shardmap.FormatShardName(1, 0)]
+	group.Term++
+	state := &shardmap.State{Map: c.state.Map, Groups: maps.Clone(c.state.Groups)}
+	state.Groups[group.Name] = &group
+	view.SetState(state)
 	c.waitUntilEmpty("pg_prepared_xacts")
 	require.Equal(t, []int{1, 1, 1}, c.countRows("public.marks"))
 }
