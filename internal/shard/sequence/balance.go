@@ -41,10 +41,13 @@ func (b *Balancer) BalanceSequences(ctx context.Context, cluster *Cluster) (name
 		b.epoch, b.baselines = shardMap.Epoch, map[string][]*State{}
 	}
 	hasCut := shardMap.Move != nil && shardMap.Move.EverMoved.CountRanges() > 0
+	isSkipped := func(sequence *shardmap.Sequence, states []*State) bool { // No record is replaced during a move.
+		return states == nil || shardMap.Move == nil && isRecordObsolete(sequence, states)
+	}
 	depths := map[string][]int{}
 	for _, sequence := range shardMap.Sequences {
 		switch states := listStates(all, &sequence); {
-		case states == nil:
+		case isSkipped(&sequence, states):
 		case areAllInterleaved(states) && !haveOverlap(&sequence, states):
 			depths[sequence.Name] = b.reviewUse(&sequence, states)
 		case hasCut || slices.ContainsFunc(states, isInterleaved) || isIntervalEnding(&sequence, states) || hasLeftClass(states),
@@ -59,7 +62,12 @@ func (b *Balancer) BalanceSequences(ctx context.Context, cluster *Cluster) (name
 	if len(names) == 0 {
 		return nil, nil
 	}
-	return names, cluster.assignClasses(ctx, func(sequence *shardmap.Sequence, _ []*State) []int { return depths[sequence.Name] })
+	return names, cluster.assignClasses(ctx, func(sequence *shardmap.Sequence, states []*State) []int {
+		if isSkipped(sequence, states) {
+			return nil
+		}
+		return depths[sequence.Name]
+	})
 }
 
 // haveOverlap reports whether two shards share values, as after an asynchronous failover that lost a change.

@@ -215,3 +215,62 @@ func TestCluster_ChangesClassesOnline(t *testing.T) {
 		require.GreaterOrEqual(t, c.drawValues(0, 1), int64(200))
 	})
 }
+
+func TestCluster_HandlesSequenceRecreatedShardByShard(t *testing.T) {
+	t.Parallel()
+	server := postgrestest.StartServer(t)
+	createInterleavedCluster := func(t *testing.T) *testCluster {
+		c := createCluster(t, server, [3]string{"START 1000000", "START 2000000", "START 3000000"})
+		c.prepareCut(oldShards, newShards)
+		c.Map.Move = nil
+		return c
+	}
+	runBalancer := func(c *testCluster) {
+		_, err := new(sequence.Balancer).BalanceSequences(c.t.Context(), &c.Cluster)
+		require.NoError(c.t, err)
+	}
+	recreateSequence := func(c *testCluster, shardCount int, options string) {
+		for _, conn := range c.clients[:shardCount] {
+			executeSQL(c.t, conn, "DROP SEQUENCE ids; CREATE SEQUENCE ids "+options)
+			runBalancer(c)
+		}
+	}
+	requireUniqueValues := func(t *testing.T, values []int64) {
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(values))), len(values))
+	}
+
+	t.Run("another MAXVALUE gets a new record, also after a failed update of the map", func(t *testing.T) {
+		c := createInterleavedCluster(t)
+		recreateSequence(c, 3, "MAXVALUE 999999")
+		for _, updatesMap := range []bool{false, true} {
+			records, err := c.FindUnrecorded(t.Context())
+			require.NoError(t, err)
+			require.Len(t, records, 1)
+			require.NoError(t, c.DiscardOriginalValues(t.Context(), records))
+			if updatesMap {
+				c.Map.Sequences = records
+			}
+			runBalancer(c)
+		}
+		values := c.drawDuring(3, func() {})
+		requireUniqueValues(t, values)
+		require.LessOrEqual(t, slices.Max(values), int64(999999))
+	})
+
+	t.Run("a restoration keeps the classes of shards with the same START", func(t *testing.T) {
+		c := createInterleavedCluster(t)
+		recreateSequence(c, 3, "")
+		require.NoError(t, c.RestoreSequences(t.Context(), oldShards))
+		requireUniqueValues(t, c.drawDuring(3, func() {}))
+	})
+
+	t.Run("a single shard gets a class, and keeps it if the others have no original values", func(t *testing.T) {
+		c := createInterleavedCluster(t)
+		require.NoError(t, c.DiscardOriginalValues(t.Context(), c.Map.Sequences))
+		values := c.drawDuring(3, func() {})
+		recreateSequence(c, 1, "START 3000000")
+		require.NoError(t, c.RestoreSequences(t.Context(), oldShards))
+		requireUniqueValues(t, append(values, c.drawDuring(3, func() {})...))
+		require.NotEqual(t, "1", c.queryText(0, "SELECT seqincrement::text FROM pg_sequence WHERE seqrelid = 'ids'::regclass"))
+	})
+}

@@ -67,7 +67,31 @@ func (c *Cluster) newRestoration(name string, all []shardPositions) *restoration
 	if r.sequence.Name == "" && len(remainders) > 1 { // Only the record tells intervals from remainders, so the classes stay.
 		clear(r.states)
 	}
+	if r.findStage(StageInterleaved) != nil && haveOverlappingOriginals(name, all) {
+		clear(r.states)
+	}
 	return r
+}
+
+// haveOverlappingOriginals reports whether two shards would share values of the sequence called name after a restoration,
+// because both declared the same START or one keeps its class. That follows direct DDL that recreated it one shard at a time.
+func haveOverlappingOriginals(name string, all []shardPositions) bool {
+	type progression struct{ startValue, remainder int64 }
+	isUsed := map[progression]bool{}
+	for _, positions := range all {
+		switch state := positions[name]; {
+		case state == nil:
+		case state.hasOriginalValue:
+			original := progression{state.declaredStartValue, computeRemainder(state.originalValue, state.Increment)}
+			if isUsed[original] {
+				return true
+			}
+			isUsed[original] = true
+		case isInterleaved(state):
+			return true
+		}
+	}
+	return false
 }
 
 // findStage returns a state at stage, or nil.

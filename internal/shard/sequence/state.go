@@ -57,6 +57,10 @@ type State struct {
 	// originalValue is the next value under the shard's own scheme, if pgrekey has altered that.
 	originalValue    int64
 	hasOriginalValue bool
+	// isAltered is as in alterableSequence.
+	isAltered bool
+	// declaredStartValue and declaredMaxValue are StartValue and MaxValue without pgrekey's changes.
+	declaredStartValue, declaredMaxValue int64
 }
 
 // definitionsQuery returns each sequence, with a subquery for the maximum of each

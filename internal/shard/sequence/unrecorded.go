@@ -11,9 +11,13 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 )
 
+// isAlteredSQL is false for a row of DiscardOriginalValues, because the update of the map can have failed after it.
+const isAlteredSQL = "(declared.stage <> 'inherited' OR original_value IS NOT NULL)"
+
 // alterableQuery selects the sequences that the session can alter, with their declared increments.
-const alterableQuery = `SELECT formatted_name, increment, oid IN (SELECT relation FROM pgrekey.altered_sequence)
-	FROM application_relation JOIN pgrekey.declared_sequence ON seqrelid = oid WHERE pg_has_role(relowner, 'USAGE')`
+const alterableQuery = `SELECT formatted_name, increment, ` + isAlteredSQL + `
+	FROM application_relation JOIN pgrekey.declared_sequence AS declared ON seqrelid = oid
+	LEFT JOIN pgrekey.altered_sequence ON relation = seqrelid WHERE pg_has_role(relowner, 'USAGE')`
 
 type alterableSequence struct {
 	Name      string
@@ -81,6 +85,24 @@ func (c *Cluster) DiscardOriginalValues(ctx context.Context, records []shardmap.
 				ON CONFLICT (relation) DO UPDATE SET original_value = NULL`, records, StageInherited)
 			return err
 		})
+	})
+}
+
+// isRecordObsolete reports whether direct DDL has recreated the sequence of record with another MAXVALUE on some or all shards.
+// FindUnrecorded replaces record once every shard has the new sequence. With the same MAXVALUE, record still applies.
+func isRecordObsolete(record *shardmap.Sequence, states []*State) bool {
+	unalteredIndex := slices.IndexFunc(states, func(state *State) bool { return !state.isAltered })
+	if unalteredIndex < 0 {
+		return false
+	}
+	newMaxValue := states[unalteredIndex].MaxValue
+	if !slices.ContainsFunc(states, func(state *State) bool { return state.isAltered }) {
+		return haveSameValues(states) && newMaxValue < record.MaxValue
+	}
+	// An interrupted assignClasses leaves no overlap with an interleaved shard.
+	// If it has raised a shard's MAXVALUE, newMaxValue can be the end of another shard's interval.
+	return slices.ContainsFunc(states, isInterleaved) && haveOverlap(record, states) && !slices.ContainsFunc(states, func(state *State) bool {
+		return isInterleaved(state) && (state.MaxValue == newMaxValue || state.MaxValue != state.declaredMaxValue)
 	})
 }
 
