@@ -128,7 +128,7 @@ func (i *Inspector) inspectGroup(ctx context.Context, group *shardmap.Group, rol
 	attachment := group.Attachment
 	attachment.SystemID, attachment.Timeline, attachment.SynchronousStandbyCount =
 		primary.SystemID, primary.Timeline, primary.computeRequiredStandbyCount(attachment)
-	attachment.WasStandby, attachment.UnlistedStandbyCount = primary.WasStandby, primary.countUnlistedStandbys(attachment)
+	attachment.WasStandby = primary.WasStandby
 	address := attachment.Addresses[group.PrimaryIndex]
 	conn, err := i.connector.WithLogin(&attachment.Login).Connect(ctx, address, i.database)
 	if err != nil {
@@ -183,7 +183,7 @@ func (i *Inspector) probeServers(ctx context.Context, group *shardmap.Group) ([]
 	return probes, errs
 }
 
-// findPrimary sets group.PrimaryIndex to the primary on the highest timeline.
+// findPrimary sets group.PrimaryIndex to the primary on the highest timeline, and Attachment.UnlistedStandbyCount.
 func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (primary probe, err error) {
 	addresses := group.Attachment.Addresses
 	probes, errs := i.probeServers(ctx, group)
@@ -195,7 +195,9 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 	if primary.Timeline == 0 {
 		return primary, errors.Join(append([]error{fmt.Errorf("none of %v is a reachable primary", addresses)}, errs...)...)
 	}
+	var standbyNames []string
 	for index, other := range probes {
+		standbyNames = append(standbyNames, other.StandbyName)
 		switch address := addresses[index]; {
 		case errs[index] != nil:
 			i.addWarning(group.Name, "server %s was not checked: %v", address, errs[index])
@@ -225,6 +227,7 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 					"which a move can make of any transaction with several keys; set it to 100 and restart the server", addresses[index])
 		}
 	}
+	group.Attachment.UnlistedStandbyCount = primary.countUnlistedStandbys(slices.Delete(standbyNames, group.PrimaryIndex, group.PrimaryIndex+1))
 	return primary, nil
 }
 

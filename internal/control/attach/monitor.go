@@ -45,6 +45,8 @@ type Monitor struct {
 	Logger     *slog.Logger
 	// warnedTerms has, by address, the last term in which mustRecord has logged that it waits for other standbys.
 	warnedTerms sync.Map
+	// standbyNames has the last probe.StandbyName, by address.
+	standbyNames sync.Map
 }
 
 // server is one address of an attached shard.
@@ -114,6 +116,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 		return err
 	}
 	*previous = result
+	m.standbyNames.Store(s.address, result.StandbyName)
 	if err := m.storeUnlistedStandbyCount(ctx, seen, s.address, &result); err != nil {
 		return err
 	}
@@ -129,7 +132,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 		attachment := group.Attachment
 		if result.Timeline != attachment.Timeline || s.address != attachment.Addresses[group.PrimaryIndex] {
 			group.IsRestored = group.IsRestored || attachment.CanLoseCommits(result.WasStandby)
-			attachment.UnlistedStandbyCount = result.countUnlistedStandbys(attachment)
+			attachment.UnlistedStandbyCount = result.countUnlistedStandbys(m.listStandbyNames(attachment, s.address))
 		}
 		group.Term, group.PrimaryIndex, attachment.Timeline = group.Term+1, slices.Index(attachment.Addresses, s.address), result.Timeline
 		attachment.SynchronousStandbyCount = result.computeRequiredStandbyCount(attachment)
@@ -159,14 +162,33 @@ func (m *Monitor) recordRestore(ctx context.Context, seen *shardmap.Group, addre
 	return err
 }
 
-// countUnlistedStandbys returns how many more synchronous standbys the primary has than attachment lists.
-func (p *probe) countUnlistedStandbys(attachment *shardmap.Attachment) int {
-	return max(p.DistinctStandbyCount-(len(attachment.Addresses)-1), 0)
+// countUnlistedStandbys returns how many more synchronous standbys the primary has than its DSN lists.
+// listedNames has the StandbyName of every other listed server. Each counts as synchronous unless its walsender is asynchronous.
+func (p *probe) countUnlistedStandbys(listedNames []string) int {
+	unlistedCount := p.DistinctStandbyCount
+	for _, name := range listedNames {
+		if !slices.Contains(p.AsynchronousStandbyNames, name) {
+			unlistedCount--
+		}
+	}
+	return max(unlistedCount, 0)
+}
+
+// listStandbyNames returns the last probe.StandbyName of each address of attachment except primaryAddress.
+func (m *Monitor) listStandbyNames(attachment *shardmap.Attachment, primaryAddress string) (names []string) {
+	for _, address := range attachment.Addresses {
+		if address != primaryAddress {
+			stored, _ := m.standbyNames.Load(address)
+			name, _ := stored.(string)
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // storeUnlistedStandbyCount raises Attachment.UnlistedStandbyCount if the server at address is the primary.
 func (m *Monitor) storeUnlistedStandbyCount(ctx context.Context, seen *shardmap.Group, address string, result *probe) error {
-	standbyCount := result.countUnlistedStandbys(seen.Attachment)
+	standbyCount := result.countUnlistedStandbys(m.listStandbyNames(seen.Attachment, address))
 	if address != seen.Attachment.Addresses[seen.PrimaryIndex] || standbyCount <= seen.Attachment.UnlistedStandbyCount {
 		return nil
 	}

@@ -10,7 +10,8 @@ import (
 )
 
 // probeQuery returns the fields of probe.
-const probeQuery = `SELECT system_identifier::text, pg_postmaster_start_time(),
+const probeQuery = `WITH walsender AS MATERIALIZED (SELECT application_name, client_addr, sync_state FROM pg_stat_replication)
+SELECT system_identifier::text, pg_postmaster_start_time(),
 	CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
 	current_setting('synchronous_standby_names'), current_setting('wal_level'), current_setting('max_prepared_transactions')::integer,
 	(SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum')),
@@ -18,7 +19,10 @@ const probeQuery = `SELECT system_identifier::text, pg_postmaster_start_time(),
 	(SELECT count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'pgrekey_')),
 	pg_last_wal_receive_lsn() IS NOT NULL,
 	CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END::bigint,
-	(SELECT count(DISTINCT (application_name, client_addr)) FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))
+	(SELECT count(DISTINCT (application_name, client_addr)) FROM walsender WHERE sync_state <> 'async'),
+	ARRAY(SELECT application_name FROM walsender WHERE application_name <> '' GROUP BY 1 HAVING every(sync_state = 'async')),
+	coalesce(CASE WHEN pg_is_in_recovery() THEN (SELECT coalesce(substring(conninfo FROM ' application_name=([^ ]+)'),
+		substring(conninfo FROM ' fallback_application_name=([^ ]+)')) FROM pg_stat_wal_receiver) END, '')
 FROM pg_control_system()`
 
 var (
@@ -43,8 +47,12 @@ type probe struct {
 	WasStandby bool
 	// FlushedWALBytes is the flush position of a primary, and 0 on a standby.
 	FlushedWALBytes int64
-	// DistinctStandbyCount is ConnectedStandbyCount without the former walsender of a standby that has reconnected.
+	// DistinctStandbyCount counts the synchronous and potential standbys, without the former walsender of one that has reconnected.
 	DistinctStandbyCount int
+	// AsynchronousStandbyNames has each application_name that only asynchronous walsenders have.
+	AsynchronousStandbyNames []string
+	// StandbyName is the application_name of the server's WAL receiver, or empty without one.
+	StandbyName string
 }
 
 func readProbe(ctx context.Context, conn *pgx.Conn) (probe, error) {
