@@ -11,7 +11,9 @@ Refusing such a DSN was rejected: a single address, and `pg_receivewal` as a sta
 
 **The first attempt counted walsenders.** A second tester let a standby reconnect beside its former walsender, which blocked a later failover (`reconnected-standby-blocks-later-failover`). The count is now of distinct names and addresses.
 
-**Still open.** The count misses an unlisted standby beside a listed one that is not synchronous: `asynchronous-drill-standby-hides-unlisted-standby` is an expected failure. Matching each listed server with its walsender was not tried.
+**The second attempt took every listed standby for a synchronous one** (`asynchronous-drill-standby-hides-unlisted-standby`). A listed server is now matched with the primary's walsenders by its `application_name`, and is not subtracted if they are asynchronous.
+An unlisted standby in the state `potential` counts too, because it acknowledges commits as soon as the listed one is promoted (`drill-standby-takes-over-beside-potential-standby`).
+A listed standby that was never probed while it streamed, or whose name has a space, still counts as synchronous.
 
 **Cost.** On such a shard, a failover to a server without standbys of its own needs `cluster attach`, which the leader logs.
 

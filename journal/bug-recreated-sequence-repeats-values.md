@@ -13,5 +13,13 @@
 **The first fix was incomplete.** A second tester recreated the sequence with the same increment. The balancer then used the dropped one's record, with its bounds and position, and `detach` rewound it.
 `FindUnrecorded` now also examines each sequence that pgrekey has not altered: `recreated-sequence-gets-bounds-of-dropped-one`, `detach-rewinds-recreated-sequence`. That doubles the leader's reads of positions while a sequence has the application's own scheme.
 
-**Still open.** The first of those scripts then failed in CI. If the balancer runs while only some shards have the new sequence, it takes that for an interrupted change and applies the old record.
-Both scripts fail with a pause of 2 s between the shards, so both are intermittent expected failures. Not tried: storing each shard's OID of the sequence in the record.
+**The second fix had a race,** which CI found. While only some shards had the new sequence, the balancer took that for an interrupted change.
+It applied the old record's bounds, and stored overlapping original values, to which `detach` returned.
+
+- With another `MAXVALUE`, the balancer now skips the sequence until the leader has replaced the record (`isRecordObsolete`), as it does with another increment. Shards whose definitions stay different can therefore share values.
+- With the same `MAXVALUE`, it still gives each shard a class above the dropped sequence's values. That keeps a sequence unique that is recreated on one shard only, which OIDs in the record would not.
+- `detach` keeps the classes if two shards declared the same `START` and have the same remainder, or if one has no original value.
+
+Tests: `TestCluster_HandlesSequenceRecreatedShardByShard`, which calls the balancer between the shards, `slowly-recreated-sequence-gets-bounds-of-dropped-one` and `detach-rewinds-slowly-recreated-sequence`.
+
+**Still open.** If the dropped sequence had the application's own scheme, a new one can look like a shard's original interval or remainder. It then gets the old position and `MAXVALUE`: `recreated-sequence-gets-bounds-of-dropped-scheme` is an expected failure.

@@ -16,11 +16,6 @@
     - script: limits/archive-outage-beyond-retention-and-lost-primary-leave-gap
       verdict: "expected row count after the restore 13,"
       is_intermittent: true
-- title: "A drill beside an unlisted standby"
-  failures:
-    - script: attached/asynchronous-drill-standby-hides-unlisted-standby
-      verdict: "expected the rows 1 2,"
-      is_intermittent: true
 - title: "A clone of a host"
   failures:
     - script: operations/clone-with-host-address-acknowledges-commits
@@ -28,11 +23,8 @@
       is_intermittent: true
 - title: "DDL without a router"
   failures:
-    - script: limits/recreated-sequence-gets-bounds-of-dropped-one
+    - script: attached/recreated-sequence-gets-bounds-of-dropped-scheme
       verdict: "expected a value of at most 999999,"
-      is_intermittent: true
-    - script: attached/detach-rewinds-recreated-sequence
-      verdict: "expected unused values on server"
       is_intermittent: true
     - script: limits/directly-indexed-generated-key-is-not-checked
       verdict: "expected SQLSTATE 23505 for the second row,"
