@@ -78,6 +78,7 @@ operations/restored-copy-of-local-cluster-writes-to-original: ["another process 
 operations/retire-accepts-shard-whose-archiver-cannot-start: ["the old shards archive their WAL and these new ones do not"]
 operations/retire-accepts-shard-whose-archiver-hangs: ["the archiver has not finished its file"]
 operations/retire-accepts-shard-whose-archiver-is-suspended: ["the archiver has not finished its file"]
+operations/retire-accepts-suspended-archiver-after-base-backup: ["the archiver has not finished its file"]
 operations/stale-map-catches-up-while-shards-are-down: ["map is out of date"]
 queries/reference-row-is-locked-by-two-transactions: ["would exist on only one shard"]
 reports/alter-type-using-function-erases-values: ["can run SQL that the router cannot route"]

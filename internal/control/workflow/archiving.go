@@ -20,13 +20,16 @@ const (
 	archiverTimeout      = 20 * time.Second
 	archiverPollInterval = 100 * time.Millisecond
 	// archiverProgressQuery returns the number of finished attempts, and whether another is running or over three segments are waiting.
-	// pgrekey's role on an attached shard may not list the .ready files.
+	// Its argument is readyBacklogCondition, or false: pgrekey's role on an attached shard may not list the .ready files.
 	archiverProgressQuery = `SELECT archived_count + failed_count,
 		EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'archiver' AND wait_event IS DISTINCT FROM 'ArchiverMain')
 		OR (last_archived_wal ~ ('^' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '[0-9A-F]{16}$')
 			AND last_archived_wal COLLATE "C" < pg_walfile_name('0/1'::pg_lsn +
 				greatest(pg_current_wal_lsn() - '0/1' - 3 * pg_size_bytes(current_setting('wal_segment_size')), 0))) IS TRUE
-		FROM pg_stat_archiver`
+		OR %s FROM pg_stat_archiver`
+	// readyBacklogCondition also holds if last_archived_wal is a backup history file, whose name is the backup's start and not the
+	// archiver's position. It omits the non-empty .ready files of an agent, which do not wake the archiver.
+	readyBacklogCondition = `(SELECT count(*) > 3 FROM pg_ls_archive_statusdir() WHERE name ~ '^[0-9A-F]{24}\.ready$' AND size = 0)`
 )
 
 // archivingQuery returns why the server is not configured to archive its WAL, and why it fails to. Each is empty otherwise.
@@ -73,14 +76,22 @@ func readArchivingProblem(ctx context.Context, conn *pgx.Conn) (string, error) {
 
 // isArchiverHung returns false as soon as the archiver is idle or finishes an attempt, and true after archiverTimeout.
 func isArchiverHung(ctx context.Context, conn *pgx.Conn) (isBusy bool, err error) {
+	var canListFiles bool
+	if err := conn.QueryRow(ctx, "SELECT has_function_privilege('pg_ls_archive_statusdir()', 'EXECUTE')").Scan(&canListFiles); err != nil {
+		return false, err
+	}
+	query := fmt.Sprintf(archiverProgressQuery, "false")
+	if canListFiles {
+		query = fmt.Sprintf(archiverProgressQuery, readyBacklogCondition)
+	}
 	var firstCount int64
-	err = conn.QueryRow(ctx, archiverProgressQuery).Scan(&firstCount, &isBusy)
+	err = conn.QueryRow(ctx, query).Scan(&firstCount, &isBusy)
 	for deadline := time.Now().Add(archiverTimeout); err == nil && isBusy && time.Now().Before(deadline); {
 		if err := timeutil.Sleep(ctx, archiverPollInterval); err != nil {
 			return false, err
 		}
 		var attemptCount int64
-		err = conn.QueryRow(ctx, archiverProgressQuery).Scan(&attemptCount, &isBusy)
+		err = conn.QueryRow(ctx, query).Scan(&attemptCount, &isBusy)
 		isBusy = isBusy && attemptCount == firstCount
 	}
 	return isBusy, err

@@ -3,6 +3,7 @@ package workflow
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,9 +17,13 @@ import (
 
 // An asynchronous failover of an attached shard can lose the steps of finished cuts, so that its fence contradicts the map.
 // The leader therefore compares the two once in each term of such a shard.
+// A managed shard can be restored only outside a move, but from an archive that lacks the end of the last one.
 
 // fenceRepairTimeout bounds one attempt on one shard.
 const fenceRepairTimeout = 5 * time.Second
+
+// fenceRecheckInterval applies to a restored shard with one replica, whose term does not change when it is restored again.
+const fenceRecheckInterval = 5 * time.Second
 
 // repairLostCuts returns when ctx ends.
 func (w *Workflow) repairLostCuts(ctx context.Context) {
@@ -30,13 +35,21 @@ func (w *Workflow) repairLostCuts(ctx context.Context) {
 		}
 		return slices.DeleteFunc(state.Map.ListShards(), func(shard string) bool {
 			group := state.Groups[shard]
-			return group == nil || group.Attachment == nil || group.Term == checkedTerms[shard]
+			return group == nil || !canLoseCuts(state.Map, group) || group.Term == checkedTerms[shard]
 		})
 	}
 	for {
-		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool { return len(listUncheckedShards(state)) > 0 })
-		if err != nil {
+		hasUncheckedShards := w.Shuffle.View.WaitWithTimeout(ctx, fenceRecheckInterval,
+			func(state *shardmap.State) bool { return len(listUncheckedShards(state)) > 0 })
+		if ctx.Err() != nil {
 			return
+		}
+		state := w.Shuffle.View.GetState()
+		if !hasUncheckedShards {
+			maps.DeleteFunc(checkedTerms, func(shard string, _ int64) bool {
+				group := state.Groups[shard]
+				return group != nil && group.Attachment == nil && len(group.Replicas) == 1
+			})
 		}
 		for _, shard := range listUncheckedShards(state) {
 			if state := w.Shuffle.View.GetState(); slices.Contains(listUncheckedShards(state), shard) {
@@ -54,6 +67,10 @@ func (w *Workflow) repairLostCuts(ctx context.Context) {
 	}
 }
 
+func canLoseCuts(shardMap *shardmap.Map, group *shardmap.Group) bool {
+	return group.Attachment != nil || group.IsRestored && hasEndedMove(shardMap)
+}
+
 // isBetweenCuts accepts a nil move.
 func isBetweenCuts(move *shardmap.Move) bool {
 	return move != nil && move.Phase == shardmap.PhaseStreaming && move.Cut == nil
@@ -68,7 +85,7 @@ func (d *driver) repeatMoveRemoval(ctx context.Context, shardMap *shardmap.Map, 
 	if err := d.compareEpochs(ctx, shardMap, checkedEpochs); err != nil {
 		return err
 	}
-	d.Logger.Warn("repeating the end of a move that a failover has lost", "shard", shard)
+	d.Logger.Warn("repeating the end of a move that a failover or a restore has lost", "shard", shard)
 	ending := *shardMap
 	ending.Move = new(*shardMap.LastMove)
 	ending.Move.Phase = shardmap.PhaseAborting

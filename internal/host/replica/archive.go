@@ -153,6 +153,21 @@ func (a *walArchive) setStatus(name string, isInherited bool) error {
 	return errors.Join(a.instance.WriteDataFile(created, content), removeIfPresent(a.instance.GetDataPath(removed)))
 }
 
+// markReadyFilesInherited precedes the start of a single replica, which can have crashed between archive_command and the rename to .done.
+func (a *walArchive) markReadyFilesInherited() error {
+	directory := a.instance.GetDataPath(archiveStatusPrefix)
+	if a.command == "" || !fileutil.IsPresent(directory) {
+		return nil
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if name, isReady := strings.CutSuffix(entry.Name(), ".ready"); isReady {
+			err = errors.Join(err, a.setStatus(name, true))
+		}
+	}
+	return err
+}
+
 // finishPromotion queues the history files before timeline once its own is archived.
 // A recovery stops its search for the latest timeline at the first missing one, which may be a placeholder.
 func (a *walArchive) finishPromotion(timeline uint32) error {
