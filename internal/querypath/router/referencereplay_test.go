@@ -94,7 +94,10 @@ func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
 		duplicateID  = "BEGIN UPDATE rates SET id = 2 WHERE id = NEW.id;"
 		settingGuard = "IF current_setting('app.nested', true) = 'on' THEN RETURN NEW; END IF; PERFORM set_config('app.nested', 'on', true);" +
 			setName + "PERFORM set_config('app.nested', '', true);"
-		ifChanged = "IF NEW IS DISTINCT FROM OLD THEN "
+		ifChanged    = "IF NEW IS DISTINCT FROM OLD THEN "
+		setOwnPrice  = setPrice + " WHERE tenant_id = NEW.id;"
+		setNextPrice = "UPDATE rates SET price = NEW.price + 1 WHERE id = NEW.id + 1;"
+		handledWrite = duplicateID + setPrice + "; EXCEPTION WHEN OTHERS THEN NULL; END;"
 	)
 	scenarios := []struct{ timing, body, sql, expected string }{
 		{"AFTER", setTime + "UPDATE logs SET entry = r.price, updated_at = now() FROM rates r WHERE r.id = NEW.id", updateOne, "7"},
@@ -112,6 +115,16 @@ func TestRun_ReferenceTriggerIsRefusedOnlyForDifferentReads(t *testing.T) {
 		{"AFTER", ifExcessive + "ELSE " + setPrice + "; END IF", updateOne, "5"},
 		{"AFTER", ifExcessive + "END IF; UPDATE logs SET updated_at = updated_at + NEW.price * interval '1 s'", updateOne, ""},
 		{"AFTER", setPrice + ";" + ifExcessive + "END IF", updateOne, "5"},
+		{"AFTER", setPrice + ";" + ifExcessive + "END IF", "UPDATE rates SET price = 10 - 3 * id", refused},
+		{"AFTER", setOwnPrice + ifExcessive + "END IF", "UPDATE rates SET price = 7", "5"},
+		{"AFTER", ifExcessive + "END IF;" + setOwnPrice + "NULL", updateOne, refused},
+		{"AFTER", setNextPrice + setOwnPrice + "NULL", updateOne, "7"},
+		{"AFTER", setNextPrice + setPrice + " WHERE tenant_id = NEW.id OR true", updateOne, refused},
+		{"AFTER", setNextPrice + "NEW.id := 1;" + setOwnPrice + "NULL", updateOne, refused},
+		{"AFTER", "IF NEW.name <> OLD.name THEN " + handledWrite + "END IF;" + setPrice, updateOne, "7"},
+		{"AFTER", "IF NEW.price <> OLD.price THEN " + handledWrite + "END IF", updateOne, refused},
+		{"AFTER", "IF NEW.name <> OLD.name THEN NULL; ELSE " + handledWrite + "END IF", updateOne, refused},
+		{"AFTER", "IF NEW.name <> OLD.name THEN NULL; END IF;" + handledWrite + "NULL", updateOne, refused},
 		{"AFTER", setName + setPrice, updateOne, "7"},
 		{"AFTER WHEN (NEW.price <> OLD.price)", setName + appendPrice + " || NEW.version", updateOne, "71"},
 		{"AFTER", settingGuard + appendPrice, updateOne, refused},

@@ -152,22 +152,50 @@ func readsPreviousValue(update *pg.UpdateStmt, table *catalog.Table) (isFound bo
 	return isFound
 }
 
-// keepsFirstValue reports whether the WHERE clause of update tests a column that it computes for NULL or against a constant.
-func keepsFirstValue(update *pg.UpdateStmt) (isFound bool) {
+// keepsFirstValue reports whether a later batch can skip a row that update has changed, because its WHERE clause reads an assigned
+// column or an aggregate of table. A test that a computed column differs from its new value skips only rows that are up to date.
+func keepsFirstValue(update *pg.UpdateStmt, table *catalog.Table) (isFound bool) {
 	targetName := cmp.Or(update.Relation.Alias.GetAliasname(), update.Relation.Relname)
+	findAssignment := func(node *pg.Node) *pg.Node {
+		fields := node.GetColumnRef().GetFields()
+		for _, item := range update.TargetList {
+			if (len(fields) == 1 || len(fields) > 1 && getString(fields[0]) == targetName) && item.GetResTarget().Name == deriveColumnName(node) {
+				return item
+			}
+		}
+		return nil
+	}
+	isComputed := func(node *pg.Node) bool { return findAssignment(node) != nil && dependsOnRows(findAssignment(node)) }
+	aggregateNames := listAggregateNames(table, slices.Concat(update.FromClause, update.WithClause.GetCtes())...)
 	walkNodes(func(node *pg.Node) bool {
-		operand := node.GetNullTest().GetArg()
-		if node.GetAExpr().GetRexpr().GetAConst() != nil {
-			operand = node.GetAExpr().Lexpr
+		if test := node.GetAExpr(); test != nil && (test.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || getString(test.Name[0]) == "<>") &&
+			dependsOnRows(test.Lexpr) && dependsOnRows(test.Rexpr) && containsNode(isComputed, node) {
+			return false
 		}
-		if fields := operand.GetColumnRef().GetFields(); len(fields) == 1 || len(fields) > 1 && getString(fields[0]) == targetName {
-			isFound = isFound || slices.ContainsFunc(update.TargetList, func(item *pg.Node) bool {
-				return item.GetResTarget().Name == deriveColumnName(operand) && dependsOnRows(item)
-			})
-		}
+		isFound = isFound || findAssignment(node) != nil || node.GetSubLink() != nil && listAggregateNames(table, node) != nil ||
+			node.GetColumnRef() != nil && slices.Contains(aggregateNames, deriveColumnName(node))
 		return node.GetSubLink() == nil
 	}, update.WhereClause)
 	return isFound
+}
+
+// listAggregateNames returns the names of the output columns that the queries in nodes compute by a built-in aggregate, if one reads table.
+func listAggregateNames(table *catalog.Table, nodes ...*pg.Node) (names []string) {
+	isAggregate := func(call *pg.FuncCall) bool {
+		return getBuiltinClasses()[builtinName{name: getBuiltinName(call.Funcname)}] == classAggregate
+	}
+	readsTable := false
+	walkNodes(func(node *pg.Node) bool {
+		readsTable = readsTable || node.GetRangeVar().GetRelname() == table.Name
+		if item := node.GetResTarget(); item != nil && containsCall(isAggregate, node) {
+			names = append(names, cmp.Or(item.Name, deriveColumnName(item.Val)))
+		}
+		return true
+	}, nodes...)
+	if !readsTable {
+		return nil
+	}
+	return names
 }
 
 // isGroupUpdate requires that the queries of table select their rows by equalities, and that the rest of statement
@@ -175,7 +203,7 @@ func keepsFirstValue(update *pg.UpdateStmt) (isFound bool) {
 func isGroupUpdate(statement *pg.Node, table *catalog.Table) bool {
 	var groupColumns, outerColumns []string
 	update := cmp.Or(statement.GetUpdateStmt(), convertUpsert(statement.GetInsertStmt()))
-	if update == nil || readsPreviousValue(update, table) || keepsFirstValue(update) {
+	if update == nil || readsPreviousValue(update, table) || keepsFirstValue(update, table) {
 		return false
 	}
 	target := update.Relation
@@ -202,7 +230,8 @@ func isGroupUpdate(statement *pg.Node, table *catalog.Table) bool {
 			}
 			return true
 		}, slices.Concat(query.GroupClause, query.FromClause, []*pg.Node{query.WhereClause})...)
-		isGrouped = isGrouped && !containsCall(func(call *pg.FuncCall) bool { return call.Over != nil }, query.TargetList...)
+		isGrouped = isGrouped && query.HavingClause == nil &&
+			!containsCall(func(call *pg.FuncCall) bool { return call.Over != nil }, query.TargetList...)
 		return false
 	}, statement)
 	isAssigned := func(name string) bool {

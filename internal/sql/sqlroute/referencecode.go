@@ -31,6 +31,8 @@ type ReferenceWrite struct {
 	replayed      []replayedCode
 	// comparedColumns and restoredColumns are those of replayOptions.
 	comparedColumns, restoredColumns map[string][]string
+	// partitionMoveTriggers has, by the root name of each updated partitioned table, one of its triggers that write sharded rows.
+	partitionMoveTriggers map[string]*CodeEffects
 }
 
 // skippedRowPattern matches the Text of a BEFORE trigger that can skip its row.
@@ -39,6 +41,7 @@ var skippedRowPattern = regexp.MustCompile(`\breturn null\b|\bsuppress_redundant
 // newReferenceWrite analyzes statement, which a has accepted.
 func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
 	w := &ReferenceWrite{schema: a.schema, comparedColumns: map[string][]string{}, restoredColumns: map[string][]string{}}
+	w.partitionMoveTriggers = map[string]*CodeEffects{}
 	assignedColumns := map[string][]string{}
 	walkNodes(func(node *pg.Node) bool {
 		if table := a.findWrittenTable(node); table != nil {
@@ -63,6 +66,9 @@ func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
 			}
 		}
 		w.addReplayedCode(event)
+		if event.event == catalog.EventUpdate {
+			w.addPartitionMoveTrigger(event.rootName)
+		}
 	}
 	if a.effects.usesSearchPath() {
 		w.TimeEffects.disableOverrides()

@@ -304,21 +304,46 @@ func (s *schema) generatesSharedValue(step *flowStep) bool {
 	return checker.hasConstantGenerator
 }
 
-// CheckCopyException returns a refusal if a copy's exception with message and context comes from a test of a write that the copy skips.
+// CheckCopyException returns a refusal if a copy's exception with message and context comes from a test of a write that the copy skips,
+// or stores before it fires the trigger.
 func (w *ReferenceWrite) CheckCopyException(message, context string) error {
 	innermostFrame, _, _ := strings.Cut(strings.ReplaceAll(context, `"`, ""), "\n")
 	for _, event := range slices.Concat(w.ownEvents, w.nestedEvents) {
 		for _, fired := range w.schema.effects.ofEvent[event] {
-			if fired.code != nil && fired.code.Kind == "trigger" && slices.ContainsFunc(fired.code.sources, func(reached reachedSQL) bool {
-				return reached.functionName != "" && strings.Contains(innermostFrame, reached.functionName+"(") &&
-					canRaiseForSkippedWrite(w.schema.listFlowSteps(fired.code.index, reached), message)
-			}) {
-				return newRefusal("Test the condition by a query before that write.", "trigger %s of table %s checks the result of its own write "+
-					"to a reference table, which the other shards cannot repeat: %s", fired.code.Name, fired.code.Table, message)
+			if fired.code == nil || fired.code.Kind != "trigger" {
+				continue
+			}
+			for _, reached := range fired.code.sources {
+				if reached.functionName == "" || !strings.Contains(innermostFrame, reached.functionName+"(") {
+					continue
+				}
+				if canRaiseForSkippedWrite(w.schema.listFlowSteps(fired.code.index, reached), message) {
+					return newRefusal("Test the condition by a query before that write.", "trigger %s of table %s checks the result of its own write "+
+						"to a reference table, which the other shards cannot repeat: %s", fired.code.Name, fired.code.Table, message)
+				} else if fired.code.IsBeforeRow && !w.isSharded(event.rootName) && fired.code.readsOwnReferenceWrite() {
+					return newRefusal("Write that table in an AFTER trigger, or use a CHECK constraint.", "BEFORE trigger %s of table %s checks a "+
+						"reference table that it writes, which the other shards cannot repeat: %s", fired.code.Name, fired.code.Table, message)
+				}
 			}
 		}
 	}
 	return nil
+}
+
+// readsOwnReferenceWrite reports whether c uses only reference tables, and reads one that it writes. The leader has then passed its checks.
+func (c *CodeEffects) readsOwnReferenceWrite() bool {
+	var reads, writes []string
+	for _, use := range c.Uses {
+		switch {
+		case !use.Table.IsReference:
+			return false
+		case use.IsWrite:
+			writes = append(writes, use.Table.GetRootName())
+		default:
+			reads = append(reads, use.Table.GetRootName())
+		}
+	}
+	return c.UnsafeCause == "" && hasCommonElement(reads, writes)
 }
 
 // canRaiseForSkippedWrite reports whether one of steps that can raise message depends on the result of a write to a reference table.

@@ -29,7 +29,7 @@ func (w *ReferenceWrite) explainNestedFiring(outer *replayedCode, changes []repl
 			continue
 		}
 		hasOtherValues := nested.code != outer.code || nested.readsChangedField(firings)
-		if hasOtherValues && outer.function.hasConflictAfterReferenceWrite(&nested.function) {
+		if hasOtherValues && outer.hasConflictInCalledFunction(nested) || w.hasReorderedWrites(outer, nested, firings, changes) {
 			return "has first fired a trigger that writes the same table"
 		} else if (hasOtherValues || !nested.function.hasIdempotentWrites()) && nested.dependsOnSettingOf(outer) {
 			return "changes a setting for a trigger that it fires"
@@ -99,14 +99,14 @@ func (f *flowFunction) hasIdempotentWrites() bool {
 	})
 }
 
-// hasConflictAfterReferenceWrite reports whether a step that can follow a write to a reference table conflicts with a step of nested.
-func (f *flowFunction) hasConflictAfterReferenceWrite(nested *flowFunction) bool {
+// listStepsAfterReferenceWrite returns the indexes of the steps that can follow a write to a reference table.
+func (f *flowFunction) listStepsAfterReferenceWrite() (indexes []int) {
 	for index, write := range f.steps {
 		if write.writtenReferences == nil {
 			continue
 		}
 		depth, isOtherBranch := write.depth, false
-		for _, step := range f.steps[index+1:] {
+		for offset, step := range f.steps[index+1:] {
 			if step.depth < depth {
 				depth, isOtherBranch = step.depth, false
 			}
@@ -115,8 +115,57 @@ func (f *flowFunction) hasConflictAfterReferenceWrite(nested *flowFunction) bool
 			} else if step.depth == depth && step.startsWith("return") {
 				break
 			}
-			if slices.ContainsFunc(nested.steps, step.conflictsWith) {
-				return true
+			indexes = appendDistinct(indexes, index+1+offset)
+		}
+	}
+	return indexes
+}
+
+// hasConflictInCalledFunction reports whether a function that r calls writes a reference table, and then conflicts with a step of nested.
+func (r *replayedCode) hasConflictInCalledFunction(nested *replayedCode) bool {
+	nestedSteps := slices.Clone(nested.function.steps)
+	var calledNames []string
+	for _, function := range nested.called {
+		if function.writesShardedRows() {
+			nestedSteps, calledNames = append(nestedSteps, function.steps...), append(calledNames, strings.ToLower(function.name))
+		}
+	}
+	nestedSteps = slices.DeleteFunc(nestedSteps, func(step flowStep) bool {
+		return step.startsWith("perform", "call") && step.containsAny(calledNames...)
+	})
+	return slices.ContainsFunc(r.called, func(function flowFunction) bool {
+		return slices.ContainsFunc(function.listStepsAfterReferenceWrite(), func(index int) bool {
+			return slices.ContainsFunc(nestedSteps, function.steps[index].conflictsWith)
+		})
+	})
+}
+
+func (r *replayedCode) isAfterRowTrigger() bool {
+	return r.code != nil && r.code.Kind == "trigger" && !r.code.IsBeforeRow && !r.code.isStatementTrigger()
+}
+
+// hasReorderedWrites reports whether the leader can have run one of nestedFirings before a conflicting step that a copy runs first:
+// in the rest of outer, in a later trigger of its row, or in a trigger of a later row.
+func (w *ReferenceWrite) hasReorderedWrites(outer, nested *replayedCode, nestedFirings, changes []replayedChange) bool {
+	for position := range w.replayed {
+		pending := &w.replayed[position]
+		isQueued := pending.event == outer.event && outer.isAfterRowTrigger() && pending.isAfterRowTrigger() &&
+			!pending.code.IsInitiallyDeferred && !nested.code.IsInitiallyDeferred
+		if pending.function.steps == nil || pending != outer && !isQueued || pending.code == nested.code && !nested.readsChangedField(nestedFirings) {
+			continue
+		}
+		pendingFirings, laterSteps := pending.listFirings(changes, w.AssignedColumns), outer.function.listStepsAfterReferenceWrite()
+		for index, step := range pending.function.steps {
+			followsWrite := pending == outer && slices.Contains(laterSteps, index) || pending.code.Name > outer.code.Name
+			for _, nestedStep := range nested.function.steps {
+				if !followsWrite && !isQueued || !step.conflictsWith(nestedStep) {
+					continue
+				}
+				pendingField, nestedField := findCommonFilter(pending, nested, &step, &nestedStep)
+				pairs := listFiringPairs(pendingFirings, nestedFirings, pendingField, nestedField)
+				if len(pairs) > 0 && (followsWrite || w.hasEarlierCause(outer, pairs, changes)) {
+					return true
+				}
 			}
 		}
 	}

@@ -17,6 +17,8 @@ type replayedCode struct {
 	// code is nil for an action.
 	code     *CodeEffects
 	function flowFunction
+	// called has the other functions that a trigger reaches, if it writes sharded rows.
+	called []flowFunction
 	// unrepeatableCause completes the sentence "it ...", or is empty.
 	unrepeatableCause string
 	// writes has the root names of the tables that the code can write, also through other code.
@@ -34,6 +36,8 @@ type replayedChange struct {
 	oldRow, newRow reportedRow
 	hasRowSecurity bool
 	triggerDepth   int
+	// index is the position among the reports.
+	index int
 }
 
 // replayOptions is the last parameter of fencesql.ApplyReferenceChanges.
@@ -63,9 +67,8 @@ func (w *ReferenceWrite) addReplayedCode(event tableEvent) {
 			}
 		}
 		if w.writesShardedRows(fired) && fired.code.Kind == "trigger" {
-			var called []flowFunction
-			replayed.function, called = w.schema.listFlowFunctions(fired.code)
-			replayed.unrepeatableCause = w.schema.explainUnrepeatableFlow(&replayed.function, called)
+			replayed.function, replayed.called = w.schema.listFlowFunctions(fired.code)
+			replayed.unrepeatableCause = w.schema.explainUnrepeatableFlow(&replayed.function, replayed.called)
 			if fired.code.IsBeforeRow && event.event != catalog.EventDelete {
 				w.addNewRowColumns(&replayed)
 			}
@@ -87,7 +90,8 @@ func (r *replayedCode) addShardedTriggers(codes []firedCode) {
 // PlanReplay returns the last parameter of fencesql.ApplyReferenceChanges for reports, or refuses the write.
 func (w *ReferenceWrite) PlanReplay(reports []string) (string, error) {
 	options := replayOptions{ComparedColumns: w.comparedColumns, RestoredColumns: w.restoredColumns}
-	if slices.ContainsFunc(w.replayed, func(code replayedCode) bool { return code.function.steps != nil || code.shardedTriggers != nil }) {
+	if len(w.partitionMoveTriggers) > 0 ||
+		slices.ContainsFunc(w.replayed, func(code replayedCode) bool { return code.function.steps != nil || code.shardedTriggers != nil }) {
 		changes, err := w.decodeChanges(reports)
 		if err != nil {
 			return "", err
@@ -134,6 +138,7 @@ func (w *ReferenceWrite) decodeChanges(reports []string) (changes []replayedChan
 		if change.table != nil {
 			change.event.rootName = change.table.GetRootName()
 		}
+		change.index = len(changes)
 		changes = append(changes, change)
 	}
 	return changes, nil
@@ -163,12 +168,12 @@ func listLaterChanges(changes []replayedChange, index, mergedCount int) []replay
 // checkReplay refuses changes if code would write other sharded rows on a copy that stores the first mergedCount by one statement.
 func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) *Error {
 	const hint = "Write the sharded rows in the application."
+	if trigger := w.findMovedRowTrigger(changes); trigger != nil {
+		return newRefusal(hint, "trigger %s of reference table %s writes a sharded table after or before a row moves to another partition, "+
+			"which the other shards cannot repeat", trigger.Name, trigger.Table)
+	}
 	for position := range w.replayed {
 		replayed := &w.replayed[position]
-		if replayed.hasFiredForMovedRow(changes) {
-			return newRefusal(hint, "trigger %s of reference table %s writes a sharded table before a row moves to another partition, "+
-				"which the other shards cannot repeat", replayed.code.Name, replayed.code.Table)
-		}
 		index := slices.IndexFunc(changes, func(change replayedChange) bool { return change.event == replayed.event })
 		if index < 0 {
 			continue
@@ -201,33 +206,56 @@ func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) 
 	return nil
 }
 
-// hasFiredForMovedRow reports whether r is a BEFORE UPDATE trigger of a row that a copy deletes from one partition and inserts into another.
-func (r *replayedCode) hasFiredForMovedRow(changes []replayedChange) bool {
-	if !r.function.isBeforeRow || r.event.event != catalog.EventUpdate {
-		return false
+// findMovedRowTrigger returns a trigger that writes sharded rows, if an update can have moved a row of its table to another partition.
+// A copy runs a DELETE and an INSERT instead, which fire other triggers, and show them other rows.
+func (w *ReferenceWrite) findMovedRowTrigger(changes []replayedChange) *CodeEffects {
+	type statementKey struct {
+		rootName     string
+		triggerDepth int
 	}
-	var sourcePartitions []*catalog.Table
+	sourcePartitions := map[statementKey]*catalog.Table{}
 	for _, change := range changes {
-		switch {
-		case change.event.rootName != r.event.rootName:
+		key, trigger := statementKey{change.event.rootName, change.triggerDepth}, w.partitionMoveTriggers[change.event.rootName]
+		switch source := sourcePartitions[key]; {
+		case trigger == nil:
 		case change.event.event == catalog.EventDelete:
-			sourcePartitions = appendDistinct(sourcePartitions, change.table)
-		case change.event.event == catalog.EventInsert &&
-			slices.ContainsFunc(sourcePartitions, func(partition *catalog.Table) bool { return partition != change.table }):
-			return true
+			sourcePartitions[key] = change.table
+		case change.event.event == catalog.EventInsert && source != nil && source != change.table:
+			return trigger
 		}
 	}
-	return false
+	return nil
+}
+
+// addPartitionMoveTrigger fills w.partitionMoveTriggers for the updated table called rootName.
+func (w *ReferenceWrite) addPartitionMoveTrigger(rootName string) {
+	if !slices.ContainsFunc(w.schema.tables, func(table catalog.Table) bool {
+		return table.IsReference && table.IsPartitioned && table.GetRootName() == rootName
+	}) {
+		return
+	}
+	for _, event := range catalog.Events {
+		for _, fired := range w.schema.effects.ofEvent[tableEvent{rootName, event}] {
+			if w.writesShardedRows(fired) && fired.code.Kind == "trigger" {
+				w.partitionMoveTriggers[rootName] = fired.code
+			}
+		}
+	}
 }
 
 // canHaveCaughtViolation reports whether a write of listHandledSteps has fewer changes than the trigger has firings. No copy gets its error.
 func (r *replayedCode) canHaveCaughtViolation(changes []replayedChange, assignedColumns string) bool {
 	var rootNames []string
-	for _, step := range r.function.listHandledSteps("no_data_found", "too_many_rows") {
+	handledSteps := r.function.listHandledSteps("no_data_found", "too_many_rows")
+	for _, step := range handledSteps {
 		rootNames = appendDistinct(rootNames, step.writtenReferences...)
 	}
 	return slices.ContainsFunc(rootNames, func(rootName string) bool {
-		missingCount := len(r.listFirings(changes, assignedColumns))
+		missingCount := len(slices.DeleteFunc(r.listFirings(changes, assignedColumns), func(firing replayedChange) bool {
+			return !slices.ContainsFunc(handledSteps, func(step *flowStep) bool {
+				return slices.Contains(step.writtenReferences, rootName) && !r.skipsStep(step, firing)
+			})
+		}))
 		for _, change := range changes {
 			if change.isNested && change.event.rootName == rootName {
 				missingCount--

@@ -1,0 +1,13 @@
+# A large `COPY` kept what a conditional update had stored for its first batch
+
+**Found by** an independent tester (a model).
+
+**Symptom.** For an invoice that spanned two batches, a statement trigger kept a partial sum, or marked the invoice for that sum.
+
+**Cause.** [The exemption for whole groups](bug-copy-misjudges-stored-aggregates.md) admitted a `WHERE` clause on a column that gets a constant, or on the aggregate. The last batch then skipped the row.
+
+**Fix.** `keepsFirstValue` covers every assigned column and built-in aggregate in `WHERE`, except in a test that a computed column differs from its new value. `HAVING` ends the exemption too.
+
+**Cost.** Such a `COPY` is refused above one batch, also if its condition is monotonic.
+
+**Tests:** `large-copy-keeps-first-batch-by-status`, `large-copy-tests-partial-aggregate` and `TestCopy_CheckBatchesFindsReadsOfTheTable`.
