@@ -6,7 +6,7 @@
 
 **Cause.** A copy runs a `DELETE` and an `INSERT`. [The earlier refusal](bug-reference-partition-move-skips-a-trigger.md) covered only `BEFORE UPDATE` row triggers.
 
-**Fix.** `findMovedRowTrigger` refuses the move if any trigger of the table writes sharded rows.
+**Fix.** `findMovedRowTrigger` refuses the move if any trigger of the table writes sharded rows, except an `AFTER` row trigger that neither reads that table nor writes a reference table.
 
 **Cost.** It also refuses triggers whose effect would have been equal. Updates within a partition are unaffected.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The leader reports such an update as a delete and an insert, and the copies run those.
 
-**Fix.** `checkReplay` refuses the write if such a trigger writes sharded rows. Updates within a partition, and `AFTER` triggers, are unaffected.
+**Fix.** `checkReplay` refuses the write if such a trigger writes sharded rows. Updates within a partition are unaffected. [Other triggers](bug-reference-partition-move-fires-other-triggers.md) followed.
 Repeating the update itself was not tried: the reports do not say which delete and insert belong together.
 
 **Cost.** That refusal.

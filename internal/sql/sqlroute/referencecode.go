@@ -31,7 +31,7 @@ type ReferenceWrite struct {
 	replayed      []replayedCode
 	// comparedColumns and restoredColumns are those of replayOptions.
 	comparedColumns, restoredColumns map[string][]string
-	// partitionMoveTriggers has, by the root name of each updated partitioned table, one of its triggers that write sharded rows.
+	// partitionMoveTriggers has, by the root name of each updated partitioned table, a trigger whose sharded writes a copy cannot repeat for a move.
 	partitionMoveTriggers map[string]*CodeEffects
 }
 

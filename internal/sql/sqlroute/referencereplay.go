@@ -206,7 +206,7 @@ func (w *ReferenceWrite) checkReplay(changes []replayedChange, mergedCount int) 
 	return nil
 }
 
-// findMovedRowTrigger returns a trigger that writes sharded rows, if an update can have moved a row of its table to another partition.
+// findMovedRowTrigger returns one of w.partitionMoveTriggers, if an update can have moved a row of its table to another partition.
 // A copy runs a DELETE and an INSERT instead, which fire other triggers, and show them other rows.
 func (w *ReferenceWrite) findMovedRowTrigger(changes []replayedChange) *CodeEffects {
 	type statementKey struct {
@@ -236,11 +236,24 @@ func (w *ReferenceWrite) addPartitionMoveTrigger(rootName string) {
 	}
 	for _, event := range catalog.Events {
 		for _, fired := range w.schema.effects.ofEvent[tableEvent{rootName, event}] {
-			if w.writesShardedRows(fired) && fired.code.Kind == "trigger" {
+			if w.writesShardedRows(fired) && fired.code.Kind == "trigger" && !w.canRepeatForMovedRow(fired.code, tableEvent{rootName, event}) {
 				w.partitionMoveTriggers[rootName] = fired.code
 			}
 		}
 	}
+}
+
+// canRepeatForMovedRow reports whether trigger is an AFTER ROW trigger that a move does not fire for event, or that depends only on its row.
+func (w *ReferenceWrite) canRepeatForMovedRow(trigger *CodeEffects, event tableEvent) bool {
+	if trigger.IsBeforeRow || trigger.isStatementTrigger() {
+		return false
+	}
+	own, called := w.schema.listFlowFunctions(trigger)
+	usesChangedTable := slices.ContainsFunc(own.steps, func(step flowStep) bool {
+		return step.writtenReferences != nil || slices.Contains(step.readReferences, event.rootName)
+	})
+	return event.event == catalog.EventUpdate ||
+		!usesChangedTable && trigger.TransitionTables == nil && w.schema.explainUnrepeatableFlow(&own, called) == ""
 }
 
 // canHaveCaughtViolation reports whether a write of listHandledSteps has fewer changes than the trigger has firings. No copy gets its error.
