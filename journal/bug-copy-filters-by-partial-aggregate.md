@@ -6,7 +6,8 @@
 
 **Cause.** [The exemption for whole groups](bug-copy-misjudges-stored-aggregates.md) admitted a `WHERE` clause on a column that gets a constant, or on the aggregate. The last batch then skipped the row.
 
-**Fix.** `keepsFirstValue` covers every assigned column and built-in aggregate in `WHERE`, except in a test that a computed column differs from its new value. `HAVING` ends the exemption too.
+**Fix.** `keepsFirstValue` covers every assigned column and built-in aggregate in `WHERE`, except in a test that a computed column differs from its new value. `HAVING` ends the exemption too, and so does an upsert that lists an aggregate's column but does not assign it.
+A trigger of the table with the aggregates still sees those of each batch; no fix was tried.
 
 **Cost.** Such a `COPY` is refused above one batch, also if its condition is monotonic.
 

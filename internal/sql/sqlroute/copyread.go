@@ -115,7 +115,7 @@ func dependsOnRows(expression *pg.Node) bool {
 }
 
 // convertUpsert returns the DO UPDATE clause of insert, or nil if that can keep an aggregate that an earlier batch has inserted.
-func convertUpsert(insert *pg.InsertStmt) *pg.UpdateStmt {
+func convertUpsert(insert *pg.InsertStmt, table *catalog.Table) *pg.UpdateStmt {
 	conflict, query := insert.GetOnConflictClause(), insert.GetSelectStmt().GetSelectStmt()
 	values := query.GetTargetList()
 	if rows := query.GetValuesLists(); len(rows) > 0 {
@@ -129,6 +129,12 @@ func convertUpsert(insert *pg.InsertStmt) *pg.UpdateStmt {
 	assignments := slices.DeleteFunc(slices.Clone(conflict.GetTargetList()), func(item *pg.Node) bool { return !dependsOnRows(item) })
 	if len(assignments) < max(1, len(aggregates)) || conflict.WhereClause != nil || query.GetHavingClause() != nil {
 		return nil
+	}
+	for index, column := range insert.Cols[:min(len(insert.Cols), len(values))] {
+		isAssigned := slices.ContainsFunc(assignments, func(item *pg.Node) bool { return item.GetResTarget().Name == column.GetResTarget().Name })
+		if !isAssigned && (containsCall(isBuiltinAggregate, values[index]) || listAggregateNames(table, values[index]) != nil) {
+			return nil
+		}
 	}
 	return &pg.UpdateStmt{Relation: insert.Relation, TargetList: conflict.TargetList}
 }
@@ -179,15 +185,16 @@ func keepsFirstValue(update *pg.UpdateStmt, table *catalog.Table) (isFound bool)
 	return isFound
 }
 
+func isBuiltinAggregate(call *pg.FuncCall) bool {
+	return getBuiltinClasses()[builtinName{name: getBuiltinName(call.Funcname)}] == classAggregate
+}
+
 // listAggregateNames returns the names of the output columns that the queries in nodes compute by a built-in aggregate, if one reads table.
 func listAggregateNames(table *catalog.Table, nodes ...*pg.Node) (names []string) {
-	isAggregate := func(call *pg.FuncCall) bool {
-		return getBuiltinClasses()[builtinName{name: getBuiltinName(call.Funcname)}] == classAggregate
-	}
 	readsTable := false
 	walkNodes(func(node *pg.Node) bool {
 		readsTable = readsTable || node.GetRangeVar().GetRelname() == table.Name
-		if item := node.GetResTarget(); item != nil && containsCall(isAggregate, node) {
+		if item := node.GetResTarget(); item != nil && containsCall(isBuiltinAggregate, node) {
 			names = append(names, cmp.Or(item.Name, deriveColumnName(item.Val)))
 		}
 		return true
@@ -202,7 +209,7 @@ func listAggregateNames(table *catalog.Table, nodes ...*pg.Node) (names []string
 // names only those columns of table which the equalities or a GROUP BY name.
 func isGroupUpdate(statement *pg.Node, table *catalog.Table) bool {
 	var groupColumns, outerColumns []string
-	update := cmp.Or(statement.GetUpdateStmt(), convertUpsert(statement.GetInsertStmt()))
+	update := cmp.Or(statement.GetUpdateStmt(), convertUpsert(statement.GetInsertStmt(), table))
 	if update == nil || readsPreviousValue(update, table) || keepsFirstValue(update, table) {
 		return false
 	}

@@ -13,6 +13,8 @@ func TestCopy_CheckBatchesFindsReadsOfTheTable(t *testing.T) {
 	const queryName = "SELECT id INTO name FROM lines; "
 	const upsertSum = "INSERT INTO lines (customer_id, total) SELECT customer_id, " +
 		"(SELECT sum(total) FROM invoices WHERE invoices.customer_id = added.customer_id) FROM added ON CONFLICT (customer_id) "
+	const upsertCount = "INSERT INTO lines (customer_id, total) SELECT customer_id, " +
+		"(SELECT count(*) FROM invoices WHERE invoices.customer_id = added.customer_id) FROM added ON CONFLICT (customer_id) DO UPDATE SET "
 	const joinedSum = "UPDATE lines SET total = sums.amount FROM (SELECT customer_id, sum(total) AS amount FROM invoices GROUP BY customer_id) " +
 		"AS sums, added WHERE sums.customer_id = lines.customer_id AND added.customer_id = lines.customer_id"
 	const groupSum = "UPDATE lines SET total = (SELECT sum(total) FROM invoices WHERE invoices.customer_id = added.customer_id"
@@ -35,6 +37,8 @@ func TestCopy_CheckBatchesFindsReadsOfTheTable(t *testing.T) {
 		{false, false, upsertSum + "DO UPDATE SET total = excluded.total"},
 		{false, true, upsertSum + "DO UPDATE SET total = lines.total + excluded.total"},
 		{false, true, upsertSum + "DO NOTHING"},
+		{false, false, upsertCount + "total = excluded.total"},
+		{false, true, upsertCount + "id = excluded.id"},
 		{false, false, joinedSum},
 		{false, false, joinedSum + " AND lines.total IS DISTINCT FROM sums.amount"},
 		{false, true, joinedSum + " AND sums.amount < 30"},
