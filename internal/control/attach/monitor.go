@@ -45,8 +45,18 @@ type Monitor struct {
 	Logger     *slog.Logger
 	// warnedTerms has, by address, the last term in which mustRecord has logged that it waits for other standbys.
 	warnedTerms sync.Map
-	// standbyNames has the last probe.StandbyName, by address.
-	standbyNames sync.Map
+	// lastProbes has the last probe, by address.
+	lastProbes sync.Map
+	// pendingDecreases has a pendingDecrease, by the address of a primary.
+	pendingDecreases sync.Map
+}
+
+// pendingDecrease is a value below Attachment.UnlistedStandbyCount that consecutive probes of a primary have shown in term.
+type pendingDecrease struct {
+	term         int64
+	standbyCount int
+	// walBytes is the flush position of the second of those probes, which follows every commit that a removed standby has acknowledged.
+	walBytes int64
 }
 
 // server is one address of an attached shard.
@@ -116,7 +126,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 		return err
 	}
 	*previous = result
-	m.standbyNames.Store(s.address, result.StandbyName)
+	m.lastProbes.Store(s.address, result)
 	if err := m.storeUnlistedStandbyCount(ctx, seen, s.address, &result); err != nil {
 		return err
 	}
@@ -178,27 +188,63 @@ func (p *probe) countUnlistedStandbys(listedNames []string) int {
 func (m *Monitor) listStandbyNames(attachment *shardmap.Attachment, primaryAddress string) (names []string) {
 	for _, address := range attachment.Addresses {
 		if address != primaryAddress {
-			stored, _ := m.standbyNames.Load(address)
-			name, _ := stored.(string)
-			names = append(names, name)
+			names = append(names, m.getLastProbe(address).StandbyName)
 		}
 	}
 	return names
 }
 
-// storeUnlistedStandbyCount raises Attachment.UnlistedStandbyCount if the server at address is the primary.
+func (m *Monitor) getLastProbe(address string) probe {
+	stored, _ := m.lastProbes.Load(address)
+	result, _ := stored.(probe)
+	return result
+}
+
+// confirmDecrease reports whether standbyCount may replace a higher Attachment.UnlistedStandbyCount: every listed standby must have
+// flushed what the removed ones can have acknowledged. It must get each result of the primary, which is at address.
+func (m *Monitor) confirmDecrease(seen *shardmap.Group, address string, result *probe, standbyCount int) bool {
+	attachment := seen.Attachment
+	if standbyCount >= attachment.UnlistedStandbyCount || result.SystemID != attachment.SystemID || result.Timeline != attachment.Timeline {
+		m.pendingDecreases.Delete(address)
+		return false
+	}
+	stored, _ := m.pendingDecreases.Load(address)
+	pending, isPending := stored.(pendingDecrease)
+	if !isPending || pending.term != seen.Term || pending.standbyCount != standbyCount {
+		m.pendingDecreases.Store(address, pendingDecrease{term: seen.Term, standbyCount: standbyCount})
+		return false
+	}
+	pending.walBytes = cmp.Or(pending.walBytes, result.FlushedWALBytes)
+	m.pendingDecreases.Store(address, pending)
+	return !slices.ContainsFunc(attachment.Addresses, func(other string) bool {
+		standby := m.getLastProbe(other)
+		return other != address &&
+			(standby.SystemID != result.SystemID || standby.ReceivedTimeline != result.Timeline || standby.ReceivedWALBytes < pending.walBytes)
+	})
+}
+
+// storeUnlistedStandbyCount updates Attachment.UnlistedStandbyCount if the server at address is the primary.
 func (m *Monitor) storeUnlistedStandbyCount(ctx context.Context, seen *shardmap.Group, address string, result *probe) error {
+	if address != seen.Attachment.Addresses[seen.PrimaryIndex] {
+		return nil
+	}
 	standbyCount := result.countUnlistedStandbys(m.listStandbyNames(seen.Attachment, address))
-	if address != seen.Attachment.Addresses[seen.PrimaryIndex] || standbyCount <= seen.Attachment.UnlistedStandbyCount {
+	canDecrease := m.confirmDecrease(seen, address, result, standbyCount)
+	if !canDecrease && standbyCount <= seen.Attachment.UnlistedStandbyCount {
 		return nil
 	}
 	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
 		if group.Term != seen.Term {
 			return errUnchanged
 		}
-		group.Attachment.UnlistedStandbyCount = max(group.Attachment.UnlistedStandbyCount, standbyCount)
+		if canDecrease || standbyCount > group.Attachment.UnlistedStandbyCount {
+			group.Attachment.UnlistedStandbyCount = standbyCount
+		}
 		return nil
 	})
+	if err == nil {
+		m.Logger.Info("the number of synchronous standbys that the DSN omits has changed", "shard", seen.Name, "standby_count", standbyCount)
+	}
 	return err
 }
 
@@ -219,6 +265,9 @@ func (m *Monitor) storeForkedTimeline(ctx context.Context, seen *shardmap.Group,
 		group.Attachment.ForkedTimelines = timelines
 		return nil
 	})
+	if err == nil {
+		m.Logger.Info("stored the forked timeline of a server", "shard", seen.Name, "address", address, "timeline", timeline)
+	}
 	return err
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // probeQuery returns the fields of probe.
-const probeQuery = `WITH walsender AS MATERIALIZED (SELECT application_name, client_addr, sync_state FROM pg_stat_replication)
+const probeQuery = `WITH walsender AS MATERIALIZED (SELECT application_name, backend_start, reply_time, sync_state FROM pg_stat_replication)
 SELECT system_identifier::text, pg_postmaster_start_time(),
 	CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
 	current_setting('synchronous_standby_names'), current_setting('wal_level'), current_setting('max_prepared_transactions')::integer,
@@ -19,10 +19,12 @@ SELECT system_identifier::text, pg_postmaster_start_time(),
 	(SELECT count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'pgrekey_')),
 	pg_last_wal_receive_lsn() IS NOT NULL,
 	CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END::bigint,
-	(SELECT count(DISTINCT (application_name, client_addr)) FROM walsender WHERE sync_state <> 'async'),
+	(SELECT count(*) FROM walsender WHERE sync_state <> 'async' AND NOT EXISTS (SELECT FROM walsender AS later WHERE later.sync_state <> 'async'
+		AND later.application_name = walsender.application_name AND later.backend_start > greatest(walsender.backend_start, walsender.reply_time))),
 	ARRAY(SELECT application_name FROM walsender WHERE application_name <> '' GROUP BY 1 HAVING every(sync_state = 'async')),
 	coalesce(CASE WHEN pg_is_in_recovery() THEN (SELECT coalesce(substring(conninfo FROM ' application_name=([^ ]+)'),
-		substring(conninfo FROM ' fallback_application_name=([^ ]+)')) FROM pg_stat_wal_receiver) END, '')
+		substring(conninfo FROM ' fallback_application_name=([^ ]+)')) FROM pg_stat_wal_receiver) END, ''),
+	coalesce((SELECT received_tli FROM pg_stat_wal_receiver), 0)::bigint, coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint
 FROM pg_control_system()`
 
 var (
@@ -48,11 +50,15 @@ type probe struct {
 	// FlushedWALBytes is the flush position of a primary, and 0 on a standby.
 	FlushedWALBytes int64
 	// DistinctStandbyCount counts the synchronous and potential standbys, without the former walsender of one that has reconnected.
+	// That walsender has had no reply since the start of another with its application_name.
 	DistinctStandbyCount int
 	// AsynchronousStandbyNames has each application_name that only asynchronous walsenders have.
 	AsynchronousStandbyNames []string
 	// StandbyName is the application_name of the server's WAL receiver, or empty without one.
 	StandbyName string
+	// ReceivedTimeline is the timeline of the server's WAL receiver, or 0 without one. ReceivedWALBytes is its flush position.
+	ReceivedTimeline uint32
+	ReceivedWALBytes int64
 }
 
 func readProbe(ctx context.Context, conn *pgx.Conn) (probe, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -290,6 +291,7 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 				group.Attachment.Addresses[group.PrimaryIndex], group.Name)
 		}
 		group.Attachment.AgentHost = previous.AgentHost
+		copyForkedTimelines(group, previous)
 		group.IsRestored = a.canLackCommits(ctx, group, stored.Groups[group.Name])
 	}
 	if err := a.updateTargetPasswords(ctx, stored); err != nil {
@@ -303,6 +305,15 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 		return nil
 	})
 	return err
+}
+
+// copyForkedTimelines keeps the drills that previous has recorded for the listed servers of group, except for its primary.
+func copyForkedTimelines(group *shardmap.Group, previous *shardmap.Attachment) {
+	next := group.Attachment
+	next.ForkedTimelines = maps.Clone(previous.ForkedTimelines)
+	maps.DeleteFunc(next.ForkedTimelines, func(address string, _ uint32) bool {
+		return next.SystemID != previous.SystemID || address == next.Addresses[group.PrimaryIndex] || !slices.Contains(next.Addresses, address)
+	})
 }
 
 // canLackCommits reports whether the primary of group has replaced that of stored, and can lack its acknowledged commits.

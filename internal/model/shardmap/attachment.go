@@ -24,6 +24,7 @@ type Attachment struct {
 	// SynchronousStandbyCount is the number in the primary's synchronous_standby_names.
 	SynchronousStandbyCount int `json:"synchronous_standby_count"`
 	// UnlistedStandbyCount is the most synchronous standbys that the primary has had beyond those of Addresses.
+	// It decreases once every listed standby has the commits that a removed one can have acknowledged.
 	// Only the leader reads the field, so a change does not increase Group.Term.
 	UnlistedStandbyCount int `json:"unlisted_standby_count,omitempty"`
 	// WasStandby is true if the primary has requested WAL from another server since its start. Only an inspection sets it.

@@ -26,8 +26,16 @@ func (c *Cluster) RestoreSequences(ctx context.Context, shards []string) error {
 		return err
 	}
 	for name := range all[0] {
-		if r := c.newRestoration(name, all); len(r.states) == 0 {
+		r := c.newRestoration(name, all)
+		if len(r.states) == 0 {
 			continue
+		}
+		if r.isSchemeUnknown { // The classes stay unless the shards have intervals.
+			if hasIntervals, err := c.hasRecordedIntervals(ctx, shards, name, r.states); err != nil {
+				return err
+			} else if !hasIntervals {
+				continue
+			}
 		}
 		// The limit must follow a recent position.
 		recent, err := c.readAllPositions(ctx, shards)
@@ -51,6 +59,23 @@ type restoration struct {
 	sequence shardmap.Sequence
 	// states has those of the shards that had their own scheme, by shard index.
 	states map[int]*State
+	// isSchemeUnknown is true if the remainders differ and the map has no record that tells intervals from interleaving, as after a rename.
+	isSchemeUnknown bool
+}
+
+// hasRecordedIntervals reports whether all shards but one have an original value of the sequence called name below the end
+// that RecordIntervalEnds has stored. states is restoration.states.
+func (c *Cluster) hasRecordedIntervals(ctx context.Context, shards []string, name string, states map[int]*State) (bool, error) {
+	if len(states) < len(shards) {
+		return false, nil
+	}
+	isInInterval := make([]bool, len(shards))
+	err := c.RunOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		shardIndex := slices.Index(shards, shard)
+		return conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgrekey.sequence_interval WHERE sequence_oid = to_regclass($1) AND end_value > $2)",
+			name, states[shardIndex].originalValue).Scan(&isInInterval[shardIndex])
+	})
+	return len(slices.DeleteFunc(isInInterval, func(isInside bool) bool { return isInside })) == 1, err
 }
 
 func (c *Cluster) newRestoration(name string, all []shardPositions) *restoration {
@@ -64,9 +89,7 @@ func (c *Cluster) newRestoration(name string, all []shardPositions) *restoration
 			r.states[shardIndex], remainders[computeRemainder(state.originalValue, state.Increment)] = state, true
 		}
 	}
-	if r.sequence.Name == "" && len(remainders) > 1 { // Only the record tells intervals from remainders, so the classes stay.
-		clear(r.states)
-	}
+	r.isSchemeUnknown = r.sequence.Name == "" && len(remainders) > 1
 	if r.findStage(StageInterleaved) != nil && haveOverlappingOriginals(name, all) {
 		clear(r.states)
 	}

@@ -2,7 +2,8 @@
 # shellcheck disable=SC2034,SC2154 # The variables are shared with lib.sh and the scripts.
 archive=$work_directory/wal backup=$work_directory/restore/data
 install -d -m 777 "$archive" "${backup%/*}"
-archive_flags=(--postgres-setting archive_mode=on --postgres-setting archive_timeout=1min --postgres-setting
+# archive_timeout is omitted, so the elapsed time does not decide which commits a restore loses.
+archive_flags=(--postgres-setting archive_mode=on --postgres-setting
     "archive_command=test ! -f $archive/%f && cp %p $archive/%f.\$\$ && sync $archive/%f.\$\$ && mv $archive/%f.\$\$ $archive/%f")
 get_shard_dsn() { get_cluster_status ".shards[] | select(.name == \"$1\").replicas[] | select(.role == \"primary\").dsn"; } # SHARD
 take_base_backup() { run_server_program pg_basebackup --dbname "$(get_shard_dsn "$1")" --pgdata "$backup" --checkpoint fast; } # SHARD
