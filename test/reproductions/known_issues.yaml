@@ -16,6 +16,12 @@
     - script: limits/archive-outage-beyond-retention-and-lost-primary-leave-gap
       verdict: "expected row count after the restore 13,"
       is_intermittent: true
+- title: "A restore that loses commits"
+  failures:
+    - script: operations/restored-shard-repeats-generated-keys-of-intact-shard
+      verdict: "expected count of duplicate primary keys 0,"
+    - script: operations/restored-shard-keeps-outdated-reference-rows
+      verdict: "expected the joined rows 1|1 2|1,"
 - title: "A clone of a host"
   failures:
     - script: operations/clone-with-host-address-acknowledges-commits
@@ -98,6 +104,10 @@
   failures:
     - script: limits/unsampled-invalid-value-stops-copy
       verdict: "expected the copy to finish,"
+- title: "A restore from before an upgrade"
+  failures:
+    - script: operations/restored-shard-of-earlier-release-is-not-upgraded
+      verdict: "expected the updated amounts 2 2,"
 - title: "A failover that needs a rewind"
   failures:
     - script: failover/power-loss-before-former-primary-caught-up
