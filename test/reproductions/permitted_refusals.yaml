@@ -61,6 +61,7 @@ limits/large-copy-keeps-aggregate-of-first-batch: ["must run after the last row 
 limits/large-copy-keeps-first-batch-by-status: ["must run after the last row of a COPY"]
 limits/large-copy-tests-partial-aggregate: ["must run after the last row of a COPY"]
 limits/later-reference-row-fires-before-nested-firing: ["has first fired a trigger that writes the same table"]
+limits/move-changes-generated-citext-comparison: ["uses an operator = outside pg_catalog"]
 limits/nested-reference-triggers-run-in-reverse-order: ["has first fired a trigger that writes the same table"]
 limits/reference-partition-move-deletes-sharded-rows: ["before a row moves to another partition"]
 limits/reference-partition-move-gives-insert-trigger-final-row: ["before a row moves to another partition"]

@@ -64,7 +64,7 @@ func formatRestrictedBlock(template string, replacements ...string) string {
 // of the role called owner in the schema called schema, as RestrictedRole. If owner is a superuser, sql runs as it is.
 func FormatOwnerDDL(owner, schema, sql string) string {
 	return formatRestrictedBlock(ownerDDLTemplate, ":owner", "(SELECT oid FROM pg_roles WHERE rolname = "+sqltext.QuoteLiteral(owner)+")",
-		":schema", sqltext.QuoteLiteral(schema), ":sql", sqltext.QuoteLiteral(sql))
+		":schema", sqltext.QuoteLiteral(schema), ":sql", sqltext.QuoteLiteral(addOperatorSchemas(sql)))
 }
 
 // FormatTableDDL is FormatOwnerDDL for sql that uses the existing table with the quoted name tableName, and creates nothing in its schema.

@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed" // Required by go:embed.
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -26,6 +27,12 @@ func ListMissingPrivileges(ctx context.Context, conn *pgx.Conn) ([]refusal.Probl
 	return problems, nil
 }
 
+//go:embed implicitoperator.sql
+var implicitOperatorTemplate string
+
+var implicitOperatorQuery = strings.NewReplacer(":operator_schemas", postgres.OperatorSchemasQuery,
+	":superuser_roles", postgres.SuperuserRolesQuery).Replace(implicitOperatorTemplate)
+
 // ListUnsupported returns a problem for each object or setting of the server of conn that a move cannot handle.
 func ListUnsupported(ctx context.Context, conn *pgx.Conn) ([]refusal.Problem, error) {
 	problems, err := introspect.QueryCatalog(ctx, conn, unsupportedQuery, pgx.RowToStructByPos[refusal.Problem])
@@ -36,7 +43,11 @@ func ListUnsupported(ctx context.Context, conn *pgx.Conn) ([]refusal.Problem, er
 	if err != nil {
 		return nil, fmt.Errorf("read the functions of indexes, generated columns and partition keys: %w", err)
 	}
-	problems = append(problems, sessionProblems...)
+	operatorProblems, err := introspect.QueryCatalog(ctx, conn, implicitOperatorQuery, pgx.RowToStructByPos[refusal.Problem])
+	if err != nil {
+		return nil, fmt.Errorf("read the objects with implicit operators: %w", err)
+	}
+	problems = append(append(problems, sessionProblems...), operatorProblems...)
 	version := conn.PgConn().ParameterStatus("server_version")
 	if update := postgres.FindRequiredUpdate(version); update != "" {
 		problems = append(problems, refusal.Problem{

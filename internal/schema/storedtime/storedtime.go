@@ -31,6 +31,19 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN
 END`
 
+// installationTemplate also skips an object that would lose an operator, because postgres.FormatOwnerDDL may not search its schema.
+const installationTemplate = `DECLARE
+    count_query CONSTANT text := 'SELECT count(DISTINCT (classid, objid, refobjid)) FROM pg_depend WHERE refclassid = ''pg_operator''::regclass';
+    previous_count bigint;
+    current_count bigint;
+BEGIN
+    EXECUTE count_query INTO previous_count;
+    ` + replacementTemplate + `;
+    EXECUTE count_query INTO current_count;
+    IF current_count < previous_count THEN RAISE insufficient_privilege; END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+END`
+
 // ListReaders returns the objects that can read the time. Any role can call it.
 func ListReaders(ctx context.Context, conn *pgx.Conn) ([]catalog.TimeReader, error) {
 	readers, err := introspect.QueryCatalog(ctx, conn, readersQuery, pgx.RowToStructByPos[catalog.TimeReader])
@@ -45,14 +58,14 @@ func FormatInstallation(tables []catalog.Table, definitions *catalog.Definitions
 	if len(readers) == 0 {
 		return nil
 	}
-	return formatReplacements(sqlroute.SelectTimeReaders(tables, definitions, readers), sqlroute.WrapTimeReader)
+	return formatReplacements(installationTemplate, sqlroute.SelectTimeReaders(tables, definitions, readers), sqlroute.WrapTimeReader)
 }
 
-func formatReplacements(readers []catalog.TimeReader, rewriteSQL func(catalog.TimeReader) string) (statements []string) {
+func formatReplacements(template string, readers []catalog.TimeReader, rewriteSQL func(catalog.TimeReader) string) (statements []string) {
 	for _, reader := range readers {
 		if sql := rewriteSQL(reader); sql != reader.SQL {
 			ddl := sqltext.QuoteLiteral(postgres.FormatOwnerDDL(reader.Owner, reader.Schema, sql))
-			statements = append(statements, "DO "+sqltext.QuoteLiteral(fmt.Sprintf(replacementTemplate, ddl)))
+			statements = append(statements, "DO "+sqltext.QuoteLiteral(fmt.Sprintf(template, ddl)))
 		}
 	}
 	return statements
@@ -78,7 +91,7 @@ func RemoveWrappers(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	removeWrappers := func(reader catalog.TimeReader) string { return fencesql.RemoveTimeWrappers(reader.SQL) }
-	return executeStatements(ctx, conn, formatReplacements(readers, removeWrappers))
+	return executeStatements(ctx, conn, formatReplacements(replacementTemplate, readers, removeWrappers))
 }
 
 // executeStatements uses one transaction for each, so that it never holds one relation's lock while it waits for another's.

@@ -94,7 +94,11 @@ func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema, isAttach
 func formatAttachedScript(entries []Entry) string {
 	var lines []string
 	for _, entry := range entries {
-		lines = append(lines, entry.Lines...)
+		if restrictedTypePattern.MatchString(entry.Header) && postgres.HasImplicitOperator(entry.FormatSQL()) {
+			lines = append(lines, formatAdministratorScript(entry))
+		} else {
+			lines = append(lines, entry.Lines...)
+		}
 	}
 	lines = slices.DeleteFunc(lines, serverObjectPattern.MatchString)
 	for index, line := range lines {

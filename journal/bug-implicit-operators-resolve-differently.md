@@ -1,0 +1,15 @@
+# A recreated definition got another operator
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After a move, views, policies and generated columns compared `citext` as `text`. `attach` did that to a policy with `now()`. A trigger on an `ltree` column blocked a move.
+
+**Cause.** `IS DISTINCT FROM`, `NULLIF`, `CASE x WHEN` and `USING` cannot qualify their `=`, and definitions were recreated with `search_path = pg_catalog`.
+
+**Fix.** For those forms, `FormatOwnerDDL` appends the schemas that have an `=` and in which only extensions overload built-in names. A managed server's superuser keeps its path. A time wrapper is skipped if its object would lose an operator.
+
+**Cost.** `plan` refuses those forms in a generated column, a unique or exclusion index, a superuser's object, or with an operator of any other schema.
+
+**Limits, found by reading.** In those last two cases, the time wrapper misses the loss if the object also uses the operator explicitly. A `pg_dump` file given to `cluster up` sets its own empty path, as in any restore. Indexes that DDL in a move builds early were not examined. Objects that were already changed are not repaired.
+
+**Tests:** `move-makes-citext-view-case-sensitive`, `attached-target-makes-citext-view-case-sensitive`, `move-weakens-citext-policy`, `time-wrapper-weakens-citext-policy`, `distinct-test-on-extension-type-blocks-move`, `move-changes-generated-citext-comparison`.
