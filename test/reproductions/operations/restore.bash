@@ -8,6 +8,7 @@ archive_flags=(--postgres-setting archive_mode=on --postgres-setting
 get_shard_dsn() { get_cluster_status ".shards[] | select(.name == \"$1\").replicas[] | select(.role == \"primary\").dsn"; } # SHARD
 take_base_backup() { run_server_program pg_basebackup --dbname "$(get_shard_dsn "$1")" --pgdata "$backup" --checkpoint fast; } # SHARD
 archive_wal() { # SHARD
+    dsn=$(get_shard_dsn "$1") run_sql "SELECT pg_create_restore_point('archive_wal')" # pg_switch_wal does not end an empty segment.
     dsn=$(get_shard_dsn "$1") run_sql "SELECT pg_walfile_name(pg_switch_wal())"
     wait_until 20 test -f "$archive/$result" || fail_setup "segment $result is not archived"
 }
