@@ -148,8 +148,15 @@ func (i *installer) formatReadStatements(query triggerQuery) (parking, ownerCase
 	ownerCase = fmt.Sprintf("WHEN %s THEN RETURN ARRAY("+ownerFormat+");", operation, hash, source, isOwned)
 
 	// The inner subquery hides the array's length from the planner, which then always hashes it.
-	source += fmt.Sprintf(" AND NOT %s AND %s NOT IN (SELECT unnest((SELECT pgrekey.list_live_row_hashes())))", isOwned, hash)
+	isOutdated := fmt.Sprintf("NOT %s AND %s NOT IN (SELECT unnest((SELECT pgrekey.list_live_row_hashes())))", isOwned, hash)
+	testedSource := source + " AND " + isOutdated
+	if query.limitClause != "" {
+		testedSource = fmt.Sprintf("FROM (SELECT pgrekey_other.*, pgrekey_other.xmin %s %s) AS pgrekey_other WHERE %s",
+			source, query.limitClause, isOutdated)
+	}
+	source += " AND " + isOutdated
 	isNeeded := map[string]string{"new": "TG_OP <> 'DELETE'", "old": "TG_OP <> 'INSERT'"}[query.variable]
+	isNeeded = strings.Join(append([]string{isNeeded}, query.labelTests...), " AND ")
 	if !query.isExact {
 		isNeeded += " AND NOT " + isCommitting
 	}
@@ -162,6 +169,6 @@ func (i *installer) formatReadStatements(query triggerQuery) (parking, ownerCase
 				PERFORM pgrekey.raise_refusal('40001', 'could not serialize access: a trigger would read a follower row that the move has changed');
 			END IF;
 		END IF;
-	END IF;`, isNeeded, query.variable, source, sqltext.QuoteLiteral(query.table.FormatName()),
+	END IF;`, isNeeded, query.variable, testedSource, sqltext.QuoteLiteral(query.table.FormatName()),
 		sqltext.QuoteLiteral("SELECT pgrekey_other.ctid FROM (SELECT ($1).*) AS pgrekey_row, "+strings.TrimPrefix(source, "FROM ")), operation), ownerCase
 }

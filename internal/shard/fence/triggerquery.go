@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,6 +33,10 @@ var (
 	// The first group of columnPattern is the qualifier.
 	columnPattern  = regexp.MustCompile(`^(?:(` + namePattern + `)\.)?(` + namePattern + `)$`)
 	literalPattern = regexp.MustCompile(`^(?:'[^'\\]*'|-?\d+)$`)
+	// labelPattern matches a constant that is no array, record or range with bounds.
+	labelPattern = regexp.MustCompile(`^'[\pL\d_ -]+'$`)
+	// inequalityPattern has the groups of the two operands.
+	inequalityPattern = regexp.MustCompile(`^\s*([\w."]+)\s*(?:<>|!=)\s*('[^']*')\s*$`)
 	// restrictionPattern matches a term that does not decide to which tenant a row belongs.
 	// Its groups are a negation, the operand, a test of that alone, and the second operand of a comparison.
 	restrictionPattern = regexp.MustCompile(`(?i)^(not\s+)?([\w."]+)` +
@@ -52,6 +57,10 @@ type triggerQuery struct {
 	parameterColumns []string
 	// isExact is false if condition lacks a term, or the trigger may not reach the query.
 	isExact bool
+	// labelTests has a condition for each enum label in condition. It is false if the type lacks the label, so that condition would fail.
+	labelTests []string
+	// limitClause follows condition, and selects the rows that determine the result of the trigger's query. It is empty if all do.
+	limitClause string
 }
 
 func parseName(text string) string {
@@ -84,6 +93,7 @@ func listTriggerQueries(body string, table *catalog.Table, tables []catalog.Tabl
 			alias = parseName(body[offset+match[6] : offset+match[7]])
 		}
 		end := conditionEndPattern.FindStringIndex(maskQuotedText(rest))[0]
+		prefix := body[:offset+match[0]]
 		offset += match[5] // The assignments can have a subquery.
 		isAfterBranch := branchPattern.MatchString(eventTestPattern.ReplaceAllString(body[:offset], ""))
 		if strings.HasPrefix(rest[end:], "(") {
@@ -96,6 +106,9 @@ func listTriggerQueries(body string, table *catalog.Table, tables []catalog.Tabl
 				continue
 			}
 			if query, isFound := parseCondition(rest[:end], alias, table, read, key); isFound {
+				if query.isExact {
+					query.limitClause = query.formatLimitClause(body, name, prefix, rest[end:])
+				}
 				query.isExact = query.isExact && !isAfterBranch
 				queries = append(queries, query)
 			}
@@ -108,6 +121,10 @@ func parseCondition(text, alias string, written, read *catalog.Table, key keyspa
 	var terms []string
 	query.table, query.alias, query.isExact = read, alias, true
 	for _, term := range conjunctionPattern.Split(text, -1) {
+		if match := inequalityPattern.FindStringSubmatch(term); match != nil && isEnumComparison(query.findColumn(match[1]), match[2]) {
+			terms = append(terms, query.addEnumTerm(query.findColumn(match[1]), "<>", match[2]))
+			continue
+		}
 		left, right, isEquality := strings.Cut(term, "=")
 		if match := restrictionPattern.FindStringSubmatch(strings.TrimSpace(term)); match != nil {
 			terms = append(terms, query.parseRestriction(match[1], match[2], match[3], match[4])...)
@@ -135,6 +152,10 @@ func parseCondition(text, alias string, written, read *catalog.Table, key keyspa
 			query.parameterColumns = append(query.parameterColumns, source.Name)
 		case !literalPattern.MatchString(right):
 			return query, false
+		case isEnumComparison(query.findColumn(left), right):
+			terms = append(terms, query.addEnumTerm(column, "=", right))
+		case column.KeyType == keyspace.TypeInteger && !strings.HasPrefix(right, "'"):
+			terms = append(terms, operand+" = "+right)
 		case column.KeyType == keyspace.TypeText || column.KeyType == keyspace.TypeInteger:
 			terms = append(terms, operand+"::text = "+sqltext.QuoteLiteral(strings.Trim(right, "'")))
 		default:
@@ -143,6 +164,19 @@ func parseCondition(text, alias string, written, read *catalog.Table, key keyspa
 	}
 	query.condition = strings.Join(terms, " AND ")
 	return query, query.variable != ""
+}
+
+func isEnumComparison(column *catalog.Column, literal string) bool {
+	return column != nil && column.BuiltInTypeOID == 0 && column.BaseTypeName == "" && column.EqualityOperator == "" &&
+		column.KeyType == "" && labelPattern.MatchString(literal)
+}
+
+// addEnumTerm extends q.labelTests, and returns a term without a cast, so that the indexes of the trigger's query apply.
+func (q *triggerQuery) addEnumTerm(column *catalog.Column, operator, literal string) string {
+	q.labelTests = append(q.labelTests, fmt.Sprintf(
+		"EXISTS (SELECT FROM pg_attribute JOIN pg_enum ON enumtypid = atttypid WHERE attrelid = %s::regclass AND attname = %s AND enumlabel = %s)",
+		sqltext.QuoteLiteral(q.table.FormatName()), sqltext.QuoteLiteral(column.Name), literal))
+	return fmt.Sprintf("pgrekey_other.%s %s %s", sqltext.QuoteIdentifier(column.Name), operator, literal)
 }
 
 // parseRestriction returns the terms for the groups of restrictionPattern. It omits a comparison, which can depend on the session.

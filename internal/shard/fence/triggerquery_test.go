@@ -17,7 +17,8 @@ func TestListTriggerQueries(t *testing.T) {
 	tables := []catalog.Table{{Schema: "public", Name: "lines", Columns: []catalog.Column{
 		{Name: "id", KeyType: keyspace.TypeInteger}, {Name: "tenant_id", KeyType: keyspace.TypeInteger},
 		{Name: "parent_id", KeyType: keyspace.TypeInteger}, {Name: "kind", KeyType: keyspace.TypeText},
-		{Name: "order", KeyType: keyspace.TypeInteger}, {Name: "is_deleted", BuiltInTypeOID: pgtype.BoolOID}, {Name: "due_date"},
+		{Name: "order", KeyType: keyspace.TypeInteger}, {Name: "is_deleted", BuiltInTypeOID: pgtype.BoolOID},
+		{Name: "due_date", BuiltInTypeOID: pgtype.DateOID}, {Name: "status"},
 	}}}
 	keys := map[string]keyspace.Key{tables[0].FormatName(): {Columns: []keyspace.Column{{Name: "tenant_id"}}}}
 	shortener := strings.NewReplacer("pgrekey_other.", "", `pgrekey_row."id" IS NOT NULL AND `, "", "pgrekey_", "", `"`, "")
@@ -45,6 +46,9 @@ func TestListTriggerQueries(t *testing.T) {
 		"UPDATE lines SET kind = (SELECT max(kind) FROM lines WHERE parent_id = NEW.id) WHERE id = NEW.id;": {
 			"new: id = row.id", "new: parent_id = row.id",
 		},
+		"PERFORM FROM lines WHERE id = NEW.id AND status = 'open' AND status != 'done' AND parent_id = -1;": {
+			"new: id = row.id AND status = 'open' AND status <> 'done' AND parent_id = -1",
+		},
 	} {
 		var actual []string
 		for _, query := range listTriggerQueries(body, &tables[0], tables, keys) {
@@ -55,5 +59,37 @@ func TestListTriggerQueries(t *testing.T) {
 			actual = append(actual, description)
 		}
 		require.Equal(t, expected, actual, body)
+	}
+}
+
+func TestListTriggerQueries_LimitsTestedRows(t *testing.T) {
+	t.Parallel()
+	tables := []catalog.Table{{Schema: "public", Name: "lines", Columns: []catalog.Column{
+		{Name: "id", KeyType: keyspace.TypeInteger}, {Name: "total", KeyType: keyspace.TypeInteger},
+	}}}
+	keys := map[string]keyspace.Key{tables[0].FormatName(): {Columns: []keyspace.Column{{Name: "tenant_id"}}}}
+	shortener := strings.NewReplacer("pgrekey_other.", "", `"`, "")
+	for _, testCase := range []struct{ body, expected string }{
+		{"SELECT total INTO n %s ORDER BY lines.id DESC, total LIMIT 2;", "ORDER BY id DESC, total FETCH FIRST 2 ROWS WITH TIES"},
+		{"n := (SELECT total %s ORDER BY id LIMIT 1); INSERT INTO lines VALUES (n);", "ORDER BY id FETCH FIRST 17 ROWS WITH TIES"},
+		{"SELECT coalesce(MAX(total), 0) + 1 INTO NEW.total %s;", "AND total IS NOT NULL ORDER BY total DESC LIMIT 1"},
+		{"n := (SELECT min(total) %s);", "AND total IS NOT NULL ORDER BY total ASC LIMIT 1"},
+		{"IF NOT EXISTS (SELECT 1 %s) THEN", "LIMIT 1"},
+		{"IF EXISTS (SELECT 1 %s GROUP BY total HAVING count(*) > 1) THEN", ""},
+		{"SELECT max(total), count(*) INTO n, m %s;", ""},
+		{"SELECT total INTO n %s AND total > n ORDER BY id LIMIT 1;", ""},
+		{"SELECT total INTO n %s ORDER BY id LIMIT 1 OFFSET 1;", ""},
+		{"SELECT total INTO n %s ORDER BY id OFFSET 1 LIMIT 1;", ""},
+		{"SELECT total INTO n %s ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;", ""},
+		{"SELECT total INTO n %s ORDER BY 1 LIMIT 1;", ""},
+		{"SELECT total INTO n %s LIMIT 1;", ""},
+		{"SELECT total id INTO n %s ORDER BY id LIMIT 1;", ""},
+		{"SELECT DISTINCT total INTO n %s ORDER BY total LIMIT 2;", ""},
+		{"SELECT sum(total) OVER () INTO n %s ORDER BY id LIMIT 1;", ""},
+		{"DELETE FROM public.lines WHERE id = n; SELECT total INTO n %s ORDER BY id LIMIT 1;", ""},
+	} {
+		queries := listTriggerQueries(fmt.Sprintf(testCase.body, "FROM lines WHERE id = NEW.id"), &tables[0], tables, keys)
+		require.Len(t, queries, 1, testCase.body)
+		require.Equal(t, testCase.expected, shortener.Replace(queries[0].limitClause), testCase.body)
 	}
 }
