@@ -125,6 +125,10 @@
     - script: core/repeated-parking-starves-cut
       verdict: "expected the cutover to finish under load,"
       is_intermittent: true
+- title: "Slow triggers between cuts"
+  failures:
+    - script: limits/enclosing-trigger-omits-range-condition
+      verdict: "expected fewer than 100 read rows for each inserted row,"
 - title: "Sessions that end early"
   failures:
     - script: clients/password-change-breaks-open-sessions
