@@ -11,6 +11,9 @@ That explains up to 400 ms of this delay, and up to 800 ms after a faster electi
 
 **Fix.** A new primary of any shard starts a scan, which resolves the transactions of that coordinator at once.
 
+**The first fix was incomplete.** An independent tester (a model) saw its test fail intermittently. All participants now asked at once, and the loser of the decision's try-lock took the coordinator for undecided.
+It now reads again unless the coordinator holds the lock.
+
 **Cost.** One query of `pg_prepared_xacts` on each primary for each failover.
 
 **Test.** `TestResolver_ResolvesWhenTheCoordinatorHasANewPrimary`.

@@ -31,17 +31,22 @@ const (
 	undecidedTimeout = 3 * time.Second
 	// requestTimeout bounds the work on one other shard, and one query of the resolver's own.
 	requestTimeout = 5 * time.Second
+	// decisionRetryDelay precedes another read of a decision that the resolver of another participant has locked.
+	decisionRetryDelay = 10 * time.Millisecond
 )
 
 const codeInsufficientPrivilege = "42501"
+
+// coordinatorLockSQL is true for the row of pg_locks by which a coordinator holds the lock of decision $1. A resolver's is exclusive.
+const coordinatorLockSQL = `locktype = 'advisory' AND mode = 'ShareLock' AND granted
+	AND (classid, objid, objsubid) = (1380339279, pgrekey.derive_decision_lock($1)::oid, 2)`
 
 // terminateCoordinatorSQL ends the session that holds the lock of decision $1, unless it has begun to
 // commit: a signal would then end its wait for the standbys, and expose a write that a failover can lose.
 // Unless $2 is true, it also requires that the session's router is silent.
 const terminateCoordinatorSQL = `SELECT CASE WHEN pg_try_advisory_xact_lock(` + postgres.CommitLockClass + `, pid)
 		THEN pg_terminate_backend(pid, 1000) END
-	FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory' AND mode = 'ShareLock' AND granted
-	AND (classid, objid, objsubid) = (1380339279, pgrekey.derive_decision_lock($1)::oid, 2) AND ($2 OR ` + lockprobe.IsAbandonedSQL + ")"
+	FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE ` + coordinatorLockSQL + " AND ($2 OR " + lockprobe.IsAbandonedSQL + ")"
 
 // Resolver finishes the prepared transactions on the primaries of one host, and deletes their obsolete decisions.
 // It reads the view only for addresses, so it works while all controllers are down. Several may run on one shard.
@@ -98,9 +103,15 @@ type shardResolver struct {
 	firstSeenTimes map[string]time.Time
 	// scannedState is the view's state at the start of the last scan, or nil.
 	scannedState *shardmap.State
-	// busyCoordinators has the shards that a goroutine is asking, so that a silent one delays no other.
+	// busyCoordinators has each coordinatorTerm that a goroutine is asking, so that a silent one delays no other.
 	busyCoordinators sync.Map
 	tasks            sync.WaitGroup
+}
+
+// coordinatorTerm identifies one primary of a coordinating shard.
+type coordinatorTerm struct {
+	shard string
+	term  int64
 }
 
 // preparedTransaction is a row of pg_prepared_xacts.
@@ -176,11 +187,15 @@ func (s *shardResolver) scanPrepared(ctx context.Context, conn *pgx.Conn) error 
 	}
 	s.firstSeenTimes, s.scannedState = firstSeenTimes, state
 	for coordinator, inDoubt := range byCoordinator {
-		if _, isBusy := s.busyCoordinators.LoadOrStore(coordinator, true); isBusy {
+		key := coordinatorTerm{shard: coordinator}
+		if group := state.Groups[coordinator]; group != nil && group.HasPrimary() {
+			key.term = group.Term
+		}
+		if _, isBusy := s.busyCoordinators.LoadOrStore(key, true); isBusy {
 			continue
 		}
 		s.tasks.Go(func() {
-			defer s.busyCoordinators.Delete(coordinator)
+			defer s.busyCoordinators.Delete(key)
 			if err := s.resolveTransactions(ctx, coordinator, inDoubt, firstSeenTimes); err != nil && ctx.Err() == nil {
 				s.Logger.Warn("cannot resolve prepared transactions; retrying", "shard", s.shard, "coordinator", coordinator, "error", err)
 			}
@@ -210,8 +225,19 @@ func (s *shardResolver) resolveTransactions(ctx context.Context, coordinator str
 // obtainDecision returns nil while the coordinator's transaction stays open. It ends one that isOverdue or whose router is silent.
 func obtainDecision(ctx context.Context, conn *pgx.Conn, id string, isOverdue bool) (isCommitted *bool, err error) {
 	readDecision := func() error { return conn.QueryRow(ctx, "SELECT pgrekey.read_decision($1)", id).Scan(&isCommitted) }
-	if err := postgres.ExecuteDurably(conn.PgConn(), readDecision); err != nil || isCommitted != nil {
-		return isCommitted, err
+	for {
+		if err := postgres.ExecuteDurably(conn.PgConn(), readDecision); err != nil || isCommitted != nil {
+			return isCommitted, err
+		}
+		var isOpen bool
+		if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE "+coordinatorLockSQL+")", id).Scan(&isOpen); err != nil {
+			return nil, err
+		} else if isOpen {
+			break
+		}
+		if err := timeutil.Sleep(ctx, decisionRetryDelay); err != nil {
+			return nil, err
+		}
 	}
 	tag, err := conn.Exec(ctx, terminateCoordinatorSQL, id, isOverdue)
 	if err == nil && tag.RowsAffected() > 0 {

@@ -217,7 +217,8 @@ func TestResolver_ResolvesWhenTheCoordinatorHasANewPrimary(t *testing.T) {
 	c.waitUntilEmpty("pgrekey.commit_decision")
 
 	_, coordinator := c.prepareMark(2)
-	require.NoError(t, coordinator.Close(t.Context()))
+	_, err := coordinator.Exec(t.Context(), "ROLLBACK") // Unlike Close, it returns after the lock's release.
+	require.NoError(t, err)
 	group := *c.state.Groups[shardmap.FormatShardName(1, 0)]
 	group.Term++
 	state := &shardmap.State{Map: c.state.Map, Groups: maps.Clone(c.state.Groups)}
