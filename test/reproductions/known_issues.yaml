@@ -16,6 +16,11 @@
     - script: limits/archive-outage-beyond-retention-and-lost-primary-leave-gap
       verdict: "expected row count after the restore 13,"
       is_intermittent: true
+- title: "A drill beside an unlisted standby"
+  failures:
+    - script: attached/restarted-unlisted-standby-is-forgotten
+      verdict: "expected the rows 1 2,"
+      is_intermittent: true
 - title: "A restore that loses commits"
   failures:
     - script: operations/restored-shard-repeats-generated-keys-of-intact-shard

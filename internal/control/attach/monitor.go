@@ -173,11 +173,11 @@ func (m *Monitor) recordRestore(ctx context.Context, seen *shardmap.Group, addre
 }
 
 // countUnlistedStandbys returns how many more synchronous standbys the primary has than its DSN lists.
-// listedNames has the StandbyName of every other listed server. Each counts as synchronous unless its walsender is asynchronous.
+// listedNames has the StandbyName of every other listed server. One whose name is unknown counts as synchronous.
 func (p *probe) countUnlistedStandbys(listedNames []string) int {
 	unlistedCount := p.DistinctStandbyCount
 	for _, name := range listedNames {
-		if !slices.Contains(p.AsynchronousStandbyNames, name) {
+		if name == "" || slices.Contains(p.CountedStandbyNames, name) {
 			unlistedCount--
 		}
 	}

@@ -21,9 +21,9 @@ SELECT system_identifier::text, pg_postmaster_start_time(),
 	CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END::bigint,
 	(SELECT count(*) FROM walsender WHERE sync_state <> 'async' AND NOT EXISTS (SELECT FROM walsender AS later WHERE later.sync_state <> 'async'
 		AND later.application_name = walsender.application_name AND later.backend_start > greatest(walsender.backend_start, walsender.reply_time))),
-	ARRAY(SELECT application_name FROM walsender WHERE application_name <> '' GROUP BY 1 HAVING every(sync_state = 'async')),
-	coalesce(CASE WHEN pg_is_in_recovery() THEN (SELECT coalesce(substring(conninfo FROM ' application_name=([^ ]+)'),
-		substring(conninfo FROM ' fallback_application_name=([^ ]+)')) FROM pg_stat_wal_receiver) END, ''),
+	ARRAY(SELECT split_part(application_name, ' ', 1) FROM walsender WHERE sync_state <> 'async' AND application_name IS NOT NULL),
+	coalesce(CASE WHEN pg_is_in_recovery() THEN (SELECT coalesce(substring(conninfo FROM ' application_name=([^ ]{1,63})'),
+		substring(conninfo FROM ' fallback_application_name=([^ ]{1,63})')) FROM pg_stat_wal_receiver) END, ''),
 	coalesce((SELECT received_tli FROM pg_stat_wal_receiver), 0)::bigint, coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint
 FROM pg_control_system()`
 
@@ -52,9 +52,9 @@ type probe struct {
 	// DistinctStandbyCount counts the synchronous and potential standbys, without the former walsender of one that has reconnected.
 	// That walsender has had no reply since the start of another with its application_name.
 	DistinctStandbyCount int
-	// AsynchronousStandbyNames has each application_name that only asynchronous walsenders have.
-	AsynchronousStandbyNames []string
-	// StandbyName is the application_name of the server's WAL receiver, or empty without one.
+	// CountedStandbyNames has the first word of the application_name of each of those standbys.
+	CountedStandbyNames []string
+	// StandbyName is the first word of the application_name of the server's WAL receiver, or empty without one.
 	StandbyName string
 	// ReceivedTimeline is the timeline of the server's WAL receiver, or 0 without one. ReceivedWALBytes is its flush position.
 	ReceivedTimeline uint32

@@ -152,7 +152,7 @@ func (r *replica) reconcileInstance(ctx context.Context, group *shardmap.Group) 
 			r.logger.Warn("cannot archive the timeline history; take a new base backup", "error", err)
 		}
 	}
-	if len(group.Replicas) == 1 && r.supervisor.server.postmaster == nil {
+	if len(group.Replicas) == 1 && r.supervisor.server.postmaster == nil && !r.files.getDataDirectory().IsShutDown() {
 		if err := r.archive.markReadyFilesInherited(); err != nil {
 			r.logger.Warn("cannot mark the unarchived WAL, so archive_command can fail on a duplicate", "error", err)
 		}

@@ -21,6 +21,7 @@ const (
 	walLogHintsOffset, standbyLimitsOffset                 = 176, 180
 	minChecksumOffset, maxControlBytes                     = 256, 512
 	stateShutDownInRecovery, stateInArchiveRecovery        = 2, 5
+	stateShutDown                                          = 1
 )
 
 // StandbyLimitNames are the settings that must not be lower on a standby than in its control file, in that file's order.
@@ -84,6 +85,12 @@ func (d Directory) ReadOrigin() (Origin, error) {
 		SystemID: binary.NativeEndian.Uint64(content), WasPrimary: isPrimaryState && !fileutil.IsPresent(d.getPath("backup_label")),
 		HasWALLogHints: content[walLogHintsOffset] != 0,
 	}, nil
+}
+
+// IsShutDown reports whether the control file is readable, and is that of a primary after a clean shutdown.
+func (d Directory) IsShutDown() bool {
+	content, err := d.readControlFile()
+	return err == nil && binary.NativeEndian.Uint32(content[stateOffset:]) == stateShutDown
 }
 
 // ReadStandbyLimits returns the value of each of StandbyLimitNames on the primary whose WAL the directory has replayed.

@@ -46,7 +46,8 @@ type Cluster struct {
 const positionsQuery = `
 SELECT seqrelid, formatted_name, declared.stage, NOT pgrekey.is_sequence_aligned(seqrelid),
     seqmin, seqmax, seqstart, seqincrement, increment, seqcycle, last_value, is_called, least(original_value, 9223372036854775807)::bigint,
-    original_value IS NOT NULL, ` + isAlteredSQL + `, coalesce(declared_start, seqstart), max_value
+    original_value IS NOT NULL, ` + isAlteredSQL + `, coalesce(declared_start, seqstart), max_value,
+    seqrelid < 'pgrekey.altered_sequence'::regclass
 FROM pg_sequence JOIN pgrekey.declared_sequence AS declared USING (seqrelid)
 JOIN (SELECT oid, formatted_name FROM application_relation WHERE relkind = 'S' OFFSET 0) AS named ON named.oid = seqrelid
 LEFT JOIN pgrekey.altered_sequence ON relation = seqrelid
@@ -63,7 +64,8 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (shardPositions, error) 
 		_, err := introspect.QueryCatalog(ctx, conn, positionsQuery, func(row pgx.CollectableRow) (*State, error) {
 			s := &State{}
 			err := row.Scan(&s.oid, &s.Name, &s.Stage, &s.hasLeftClass, &s.MinValue, &s.MaxValue, &s.StartValue, &s.Stride, &s.Increment,
-				&s.IsCyclic, &s.LastValue, &s.IsCalled, &s.originalValue, &s.hasOriginalValue, &s.isAltered, &s.declaredStartValue, &s.declaredMaxValue)
+				&s.IsCyclic, &s.LastValue, &s.IsCalled, &s.originalValue, &s.hasOriginalValue, &s.isAltered, &s.declaredStartValue, &s.declaredMaxValue,
+				&s.predatesSchema)
 			if s.hasLeftClass {
 				s.Stage = StageInherited
 			}

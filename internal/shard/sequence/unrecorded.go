@@ -88,16 +88,16 @@ func (c *Cluster) DiscardOriginalValues(ctx context.Context, records []shardmap.
 	})
 }
 
-// isRecordObsolete reports whether direct DDL has recreated the sequence of record with another MAXVALUE on some or all shards.
-// FindUnrecorded replaces record once every shard has the new sequence. With the same MAXVALUE, record still applies.
+// isRecordObsolete reports whether direct DDL has recreated the sequence of record with a lower MAXVALUE on some or all shards.
+// FindUnrecorded replaces record once every shard has the new sequence. With any other MAXVALUE, record still applies.
 func isRecordObsolete(record *shardmap.Sequence, states []*State) bool {
-	unalteredIndex := slices.IndexFunc(states, func(state *State) bool { return !state.isAltered })
-	if unalteredIndex < 0 {
+	unalteredIndex := slices.IndexFunc(states, func(state *State) bool { return !state.isAltered && !state.predatesSchema })
+	if unalteredIndex < 0 || states[unalteredIndex].MaxValue >= record.MaxValue {
 		return false
 	}
 	newMaxValue := states[unalteredIndex].MaxValue
 	if !slices.ContainsFunc(states, func(state *State) bool { return state.isAltered }) {
-		return haveSameValues(states) && newMaxValue < record.MaxValue
+		return haveSameValues(states)
 	}
 	// An interrupted assignClasses leaves no overlap with an interleaved shard.
 	// If it has raised a shard's MAXVALUE, newMaxValue can be the end of another shard's interval.
