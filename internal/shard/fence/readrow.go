@@ -20,7 +20,7 @@ import (
 // If the owner has such a row, then the trigger does not run the query or an omitted term rejects the row. That exempts all rows with its values.
 
 // isCommitting is true in the statements that fire deferred triggers, which the router cannot repeat.
-const isCommitting = `(current_query() ~* '^([[:space:]]|/[*].*[*]/|-{2}[^[:cntrl:]]*[[:cntrl:]])*` +
+const isCommitting = `(current_query() ~* '^([[:space:]]|/[*]([^*]|[*](?!/))*[*]/|-{2}[^[:cntrl:]]*[[:cntrl:]])*` +
 	`(COMMIT|PREPARE TRANSACTION|SET CONSTRAINTS|SELECT pgrekey.run_deferred_triggers)') IS TRUE`
 
 // ApplicationTrigger is an enabled row trigger of the application in PL/pgSQL.
