@@ -10,7 +10,8 @@ Found by an independent tester (a model). No release had it.
 An omitted term disables that limit, and so does an update or delete of that table in the trigger. An insert adds 16 rows to it.
 Enum and integer constants keep their types. A query with an unknown label is skipped, because the trigger cannot run it.
 
-**Cost.** By reading the code, a follower row behind the tested rows can be read, as in 0.3.0, if a policy hides those rows or other code changes them in between.
+**Cost.** By reading the code, a follower row behind the tested rows can be read, as in 0.3.0, if other code changes them in between.
+A second tester showed that for a policy that hides them (`policy-hides-first-row-of-trigger-query`), so a table with row-level security now has no limit, and stays slow.
 
 **Not fixed.** An inequality is still omitted, unless it is `<>` with an enum label: `enclosing-trigger-omits-range-condition` reads 4,004 rows for each insert into an account with 2,000.
 Keeping it was not tried. Its operand can be a variable, depend on the session, or be a field that the trigger assigns. Other forms, such as a function in the select list, get no limit.

@@ -8,6 +8,14 @@
 
 **Fix.** For those forms, `FormatOwnerDDL` appends the schemas that have an `=` and in which only extensions overload built-in names. A managed server's superuser keeps its path. A time wrapper is skipped if its object would lose an operator.
 
+**A second tester broke the first attempt.**
+
+- The owner of a trusted extension added its own overload to it, which then ran in another owner's view (`extension-member-captures-call-in-move`). A superuser must now own each overload.
+- A `USING` that compared `text` got the extension's operator (`move-makes-join-using-case-insensitive`). A view or policy that depends on no such operator now keeps the path, and a time wrapper is skipped if its object would gain one. Rules and SQL function bodies are not examined.
+- An enclosing trigger had the same mistake in its copy of `WHEN` (`enclosing-trigger-compares-citext-as-text`, `enclosing-trigger-lacks-extension-operator`). It now omits such a condition.
+
+**Still open.** Any overload in the operator's schema causes a refusal, also of DDL: `overload-beside-citext-check-is-refused`. Not tried: counting only those that the object names, which needs one statement and about eight locks for each object.
+
 **Cost.** `plan` refuses those forms in a generated column, a unique or exclusion index, a superuser's object, or with an operator of any other schema.
 
 **Limits, found by reading.** In those last two cases, the time wrapper misses the loss if the object also uses the operator explicitly. A `pg_dump` file given to `cluster up` sets its own empty path, as in any restore. Indexes that DDL in a move builds early were not examined. Objects that were already changed are not repaired.

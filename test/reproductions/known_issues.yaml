@@ -101,6 +101,8 @@
       verdict: "expected sum of the rates 80, got ERROR"
     - script: limits/reference-trigger-fails-on-generated-domain
       verdict: "expected rates 20 20, got ERROR 23502"
+    - script: limits/overload-beside-citext-check-is-refused
+      verdict: "expected a created function, got ERROR 0A000"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts

@@ -10,15 +10,16 @@ import (
 var implicitOperatorPattern = regexp.MustCompile(`(?s)DISTINCT FROM|NULLIF\(|\bCASE \S|\bJOIN\b.* USING \(`)
 
 // OperatorSchemasQuery selects the OIDs of the schemas that have an operator =, and can follow pg_catalog in search_path
-// without letting a role intercept a call: only extensions overload built-in names there.
+// without letting a role intercept a call: only a superuser's members of extensions overload built-in names there.
 const OperatorSchemasQuery = `SELECT oprnamespace FROM pg_operator WHERE oprname = '=' AND oprnamespace <> 'pg_catalog'::regnamespace
     EXCEPT SELECT schema_oid FROM (
-        SELECT tableoid, oid, oprnamespace FROM pg_operator
+        SELECT tableoid, oid, oprnamespace, oprowner FROM pg_operator
         WHERE oid >= 16384 AND oprname IN (SELECT oprname FROM pg_operator WHERE oprnamespace = 'pg_catalog'::regnamespace)
-        UNION ALL SELECT tableoid, oid, pronamespace FROM pg_proc
+        UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc
         WHERE oid >= 16384 AND proname IN (SELECT proname FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace)
-    ) AS overload (class_oid, object_oid, schema_oid)
-    WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e'))`
+    ) AS overload (class_oid, object_oid, schema_oid, owner_oid)
+    WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class_oid, object_oid, 'e'))
+        OR owner_oid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)`
 
 // operatorPathTemplate keeps the search_path of a managed server's superuser, because a role could add an overload after the query.
 const operatorPathTemplate = `DECLARE

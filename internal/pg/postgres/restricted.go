@@ -63,8 +63,13 @@ func formatRestrictedBlock(template string, replacements ...string) string {
 // FormatOwnerDDL returns a statement for the administrator that runs sql, which creates or changes an object
 // of the role called owner in the schema called schema, as RestrictedRole. If owner is a superuser, sql runs as it is.
 func FormatOwnerDDL(owner, schema, sql string) string {
+	return FormatOwnerDDLWithBuiltInOperators(owner, schema, addOperatorSchemas(sql))
+}
+
+// FormatOwnerDDLWithBuiltInOperators is FormatOwnerDDL for sql whose implicit operators are those of pg_catalog.
+func FormatOwnerDDLWithBuiltInOperators(owner, schema, sql string) string {
 	return formatRestrictedBlock(ownerDDLTemplate, ":owner", "(SELECT oid FROM pg_roles WHERE rolname = "+sqltext.QuoteLiteral(owner)+")",
-		":schema", sqltext.QuoteLiteral(schema), ":sql", sqltext.QuoteLiteral(addOperatorSchemas(sql)))
+		":schema", sqltext.QuoteLiteral(schema), ":sql", sqltext.QuoteLiteral(sql))
 }
 
 // FormatTableDDL is FormatOwnerDDL for sql that uses the existing table with the quoted name tableName, and creates nothing in its schema.

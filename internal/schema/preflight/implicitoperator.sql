@@ -7,7 +7,7 @@ WITH dependent AS MATERIALIZED (
 )
 SELECT format('%s uses an operator = outside pg_catalog through IS DISTINCT FROM, NULLIF, CASE or USING, which a move cannot preserve there',
         pg_describe_object(classid, objid, 0)),
-    'write the comparison with ='
+    'write the comparison with =' || CASE WHEN is_resolvable THEN '' ELSE ', or keep overloads of built-in functions out of the operator''s schema' END
 FROM dependent CROSS JOIN LATERAL (
     SELECT relowner, is_evaluated, tree, sql FROM (
         SELECT adrelid, attgenerated <> '', adbin::text, pg_get_expr(adbin, adrelid)

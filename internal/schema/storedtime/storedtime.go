@@ -31,7 +31,7 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN
 END`
 
-// installationTemplate also skips an object that would lose an operator, because postgres.FormatOwnerDDL may not search its schema.
+// installationTemplate also skips an object that would lose or gain an operator under the search_path of postgres.FormatOwnerDDL.
 const installationTemplate = `DECLARE
     count_query CONSTANT text := 'SELECT count(DISTINCT (classid, objid, refobjid)) FROM pg_depend WHERE refclassid = ''pg_operator''::regclass';
     previous_count bigint;
@@ -40,7 +40,7 @@ BEGIN
     EXECUTE count_query INTO previous_count;
     ` + replacementTemplate + `;
     EXECUTE count_query INTO current_count;
-    IF current_count < previous_count THEN RAISE insufficient_privilege; END IF;
+    IF current_count <> previous_count THEN RAISE insufficient_privilege; END IF;
 EXCEPTION WHEN insufficient_privilege THEN
 END`
 

@@ -29,7 +29,8 @@ type ApplicationTrigger struct {
 	// Events has the timing and the events, as in CREATE TRIGGER.
 	Events string
 	Body   string
-	// Condition is the WHEN clause. It is empty despite HasCondition if an earlier trigger or a function's effects could change its value.
+	// Condition is the WHEN clause. It is empty despite HasCondition if an earlier trigger or a function's effects could change its value,
+	// or if it has an implicit operator that depends on search_path.
 	Condition    string
 	HasCondition bool
 }
@@ -43,7 +44,9 @@ func ListApplicationTriggers(ctx context.Context, conn *pgx.Conn) ([]Application
 			CASE WHEN EXISTS (SELECT FROM pg_trigger AS earlier WHERE earlier.tgrelid = pg_trigger.tgrelid AND earlier.tgname < pg_trigger.tgname
 					AND earlier.tgtype & pg_trigger.tgtype & 3 = 3 AND earlier.tgtype & pg_trigger.tgtype > 3 AND earlier.tgname !~ '^[!~]?pgrekey_')
 				OR EXISTS (SELECT FROM regexp_matches(tgqual::text, 'funcid ([0-9]+)', 'g') AS ids JOIN pg_proc AS called ON called.oid = ids[1]::oid
-					WHERE called.provolatile = 'v') THEN ''
+					WHERE called.provolatile = 'v'
+						OR called.pronamespace <> 'pg_catalog'::regnamespace AND tgqual::text ~ 'DISTINCTEXPR|NULLIFEXPR|CASETESTEXPR'
+							AND called.oid IN (SELECT oprcode FROM pg_operator WHERE oprname = '=')) THEN ''
 			ELSE concat(substring(pg_get_triggerdef(pg_trigger.oid) FROM ' FOR EACH ROW (WHEN .*[)]) EXECUTE FUNCTION ')) END, tgqual IS NOT NULL
 		FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace
 			JOIN pg_proc ON pg_proc.oid = tgfoid JOIN pg_language ON pg_language.oid = prolang
@@ -149,10 +152,11 @@ func (i *installer) formatReadStatements(query triggerQuery) (parking, ownerCase
 
 	// The inner subquery hides the array's length from the planner, which then always hashes it.
 	isOutdated := fmt.Sprintf("NOT %s AND %s NOT IN (SELECT unnest((SELECT pgrekey.list_live_row_hashes())))", isOwned, hash)
-	testedSource := source + " AND " + isOutdated
-	if query.limitClause != "" {
-		testedSource = fmt.Sprintf("FROM (SELECT pgrekey_other.*, pgrekey_other.xmin %s %s) AS pgrekey_other WHERE %s",
-			source, query.limitClause, isOutdated)
+	hasOutdatedRow := "EXISTS (SELECT " + source + " AND " + isOutdated + ")"
+	if query.limitClause != "" { // A policy can hide the first rows from the application.
+		hasOutdatedRow = fmt.Sprintf(`(CASE WHEN (SELECT relrowsecurity FROM pg_catalog.pg_class WHERE oid = %s::regclass) THEN %s
+			ELSE EXISTS (SELECT FROM (SELECT pgrekey_other.*, pgrekey_other.xmin %s %s) AS pgrekey_other WHERE %s) END)`,
+			sqltext.QuoteLiteral(query.table.FormatName()), hasOutdatedRow, source, query.limitClause, isOutdated)
 	}
 	source += " AND " + isOutdated
 	isNeeded := map[string]string{"new": "TG_OP <> 'DELETE'", "old": "TG_OP <> 'INSERT'"}[query.variable]
@@ -162,13 +166,13 @@ func (i *installer) formatReadStatements(query triggerQuery) (parking, ownerCase
 	}
 	return fmt.Sprintf(`IF %s THEN
 		pgrekey_row := %s;
-		IF EXISTS (SELECT %s) THEN
+		IF %s THEN
 			PERFORM pgrekey.park_follower_rows(%s, %s, coalesce(TG_ARGV[1], CASE current_setting('transaction_isolation')
 				WHEN 'read committed' THEN nullif(current_setting('pgrekey.max_referrer_count', true), '') END)::bigint, TG_RELID, %s, pgrekey_row);
-			IF current_setting('transaction_isolation') <> 'read committed' AND EXISTS (SELECT %[3]s) THEN
+			IF current_setting('transaction_isolation') <> 'read committed' AND %[3]s THEN
 				PERFORM pgrekey.raise_refusal('40001', 'could not serialize access: a trigger would read a follower row that the move has changed');
 			END IF;
 		END IF;
-	END IF;`, isNeeded, query.variable, testedSource, sqltext.QuoteLiteral(query.table.FormatName()),
+	END IF;`, isNeeded, query.variable, hasOutdatedRow, sqltext.QuoteLiteral(query.table.FormatName()),
 		sqltext.QuoteLiteral("SELECT pgrekey_other.ctid FROM (SELECT ($1).*) AS pgrekey_row, "+strings.TrimPrefix(source, "FROM ")), operation), ownerCase
 }

@@ -27,6 +27,8 @@ var (
 type ownerBatch struct {
 	schema, owner string
 	definitions   []string
+	// hasBuiltInOperators is that of each Entry.
+	hasBuiltInOperators bool
 	// trailers are the administrator's statements that follow, such as the changes of ownership.
 	trailers []string
 }
@@ -38,8 +40,9 @@ func formatAdministratorScript(entries ...Entry) string {
 	for _, entry := range entries {
 		switch {
 		case restrictedTypePattern.MatchString(entry.Header) && !entry.isSuperuserFunction():
-			if entry.schema != batch.schema || entry.owner != batch.owner {
-				statements, batch = batch.appendStatements(statements), ownerBatch{schema: entry.schema, owner: entry.owner}
+			if entry.schema != batch.schema || entry.owner != batch.owner || entry.hasBuiltInOperators != batch.hasBuiltInOperators {
+				statements = batch.appendStatements(statements)
+				batch = ownerBatch{schema: entry.schema, owner: entry.owner, hasBuiltInOperators: entry.hasBuiltInOperators}
 			}
 			batch.addDefinition(entry.Lines)
 		case entry.Type == "COMMENT", entry.Type == "SEQUENCE OWNED BY": // No definition depends on these.
@@ -74,8 +77,12 @@ func (b *ownerBatch) addTrailers(lines []string) {
 }
 
 func (b *ownerBatch) appendStatements(statements []string) []string {
+	formatDDL := postgres.FormatOwnerDDL
+	if b.hasBuiltInOperators {
+		formatDDL = postgres.FormatOwnerDDLWithBuiltInOperators
+	}
 	if len(b.definitions) > 0 {
-		statements = append(statements, postgres.FormatOwnerDDL(b.owner, b.schema, strings.Join(b.definitions, "\n"))+";")
+		statements = append(statements, formatDDL(b.owner, b.schema, strings.Join(b.definitions, "\n"))+";")
 	}
 	return append(statements, b.trailers...)
 }
