@@ -64,8 +64,8 @@ type ImplicitCode struct {
 	IsInitiallyDeferred bool `json:"is_initially_deferred"`
 	// IsBeforeRow is true for a trigger that is BEFORE and FOR EACH ROW.
 	IsBeforeRow bool `json:"is_before_row"`
-	// HasColumnList is true for a trigger with UPDATE OF.
-	HasColumnList bool `json:"has_column_list"`
+	// ColumnList has the columns of a trigger's UPDATE OF.
+	ColumnList []string `json:"column_list"`
 	// TransitionTables has the names in the REFERENCING clause of a trigger.
 	TransitionTables []string `json:"transition_tables"`
 	// LimitedOwner is set for the code that runs whenever a row is stored, unless its owner has the rights of every relation's owner.

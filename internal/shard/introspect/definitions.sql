@@ -239,8 +239,9 @@ FROM (
                     SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tginitdeferred),
                 'is_before_row', kind = 'trigger' AND EXISTS (
                     SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgtype & 3 = 3),
-                'has_column_list', kind = 'trigger' AND EXISTS (
-                    SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgattr::text <> ''),
+                'column_list', (
+                    SELECT array_agg(attname ORDER BY attname) FROM pg_trigger JOIN pg_attribute ON attrelid = tgrelid AND attnum = ANY (tgattr)
+                    WHERE kind = 'trigger' AND (tgrelid, tgname) = (relation_oid, name)),
                 'events', ARRAY(
                     SELECT write_name FROM (VALUES ('INSERT', 4, '3'), ('UPDATE', 16, '2'), ('DELETE', 8, '4')) AS write (write_name, bit, rule_type)
                     WHERE CASE kind

@@ -159,7 +159,7 @@ func readsPreviousValue(update *pg.UpdateStmt, table *catalog.Table) (isFound bo
 }
 
 // keepsFirstValue reports whether a later batch can skip a row that update has changed, because its WHERE clause reads an assigned
-// column or an aggregate of table. A test that a computed column differs from its new value skips only rows that are up to date.
+// column or an aggregate of table. A test that any computed column differs from its new value skips only rows that are up to date.
 func keepsFirstValue(update *pg.UpdateStmt, table *catalog.Table) (isFound bool) {
 	targetName := cmp.Or(update.Relation.Alias.GetAliasname(), update.Relation.Relname)
 	findAssignment := func(node *pg.Node) *pg.Node {
@@ -171,11 +171,12 @@ func keepsFirstValue(update *pg.UpdateStmt, table *catalog.Table) (isFound bool)
 		}
 		return nil
 	}
-	isComputed := func(node *pg.Node) bool { return findAssignment(node) != nil && dependsOnRows(findAssignment(node)) }
 	aggregateNames := listAggregateNames(table, slices.Concat(update.FromClause, update.WithClause.GetCtes())...)
 	walkNodes(func(node *pg.Node) bool {
-		if test := node.GetAExpr(); test != nil && (test.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || getString(test.Name[0]) == "<>") &&
-			dependsOnRows(test.Lexpr) && dependsOnRows(test.Rexpr) && containsNode(isComputed, node) {
+		if isDifferenceTest(node) && slices.ContainsFunc(update.TargetList, dependsOnRows) &&
+			!slices.ContainsFunc(update.TargetList, func(item *pg.Node) bool {
+				return dependsOnRows(item) && !containsNode(func(inner *pg.Node) bool { return findAssignment(inner) == item }, node)
+			}) {
 			return false
 		}
 		isFound = isFound || findAssignment(node) != nil || node.GetSubLink() != nil && listAggregateNames(table, node) != nil ||
@@ -183,6 +184,16 @@ func keepsFirstValue(update *pg.UpdateStmt, table *catalog.Table) (isFound bool)
 		return node.GetSubLink() == nil
 	}, update.WhereClause)
 	return isFound
+}
+
+// isDifferenceTest reports whether node is <> or IS DISTINCT FROM without a constant operand, or a disjunction of such tests.
+func isDifferenceTest(node *pg.Node) bool {
+	if disjunction := node.GetBoolExpr(); disjunction.GetBoolop() == pg.BoolExprType_OR_EXPR {
+		return !slices.ContainsFunc(disjunction.Args, func(term *pg.Node) bool { return !isDifferenceTest(term) })
+	}
+	test := node.GetAExpr()
+	return test != nil && (test.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || getString(test.Name[0]) == "<>") &&
+		dependsOnRows(test.Lexpr) && dependsOnRows(test.Rexpr)
 }
 
 func isBuiltinAggregate(call *pg.FuncCall) bool {
@@ -196,6 +207,13 @@ func listAggregateNames(table *catalog.Table, nodes ...*pg.Node) (names []string
 		readsTable = readsTable || node.GetRangeVar().GetRelname() == table.Name
 		if item := node.GetResTarget(); item != nil && containsCall(isBuiltinAggregate, node) {
 			names = append(names, cmp.Or(item.Name, deriveColumnName(item.Val)))
+		}
+		subquery, cte := node.GetRangeSubselect(), node.GetCommonTableExpr()
+		aliases := slices.Concat(subquery.GetAlias().GetColnames(), cte.GetAliascolnames())
+		for index, item := range cmp.Or(subquery.GetSubquery(), cte.GetCtequery()).GetSelectStmt().GetTargetList() {
+			if index < len(aliases) && containsCall(isBuiltinAggregate, item) {
+				names = append(names, getString(aliases[index]))
+			}
 		}
 		return true
 	}, nodes...)

@@ -42,6 +42,8 @@ func TestCopy_CheckBatchesFindsReadsOfTheTable(t *testing.T) {
 		{false, false, joinedSum},
 		{false, false, joinedSum + " AND lines.total IS DISTINCT FROM sums.amount"},
 		{false, true, joinedSum + " AND sums.amount < 30"},
+		{false, true, "UPDATE lines SET total = amount FROM (SELECT customer_id, sum(total) FROM invoices GROUP BY customer_id) " +
+			"AS sums (customer_id, amount) WHERE sums.customer_id = lines.customer_id AND amount < 30"},
 		{false, true, groupSum + "), is_summed = true FROM added WHERE added.customer_id = lines.customer_id AND NOT is_summed"},
 		{false, true, groupSum + ") FROM added WHERE added.customer_id = lines.customer_id AND lines.total IS NULL"},
 		{false, true, "FOR item IN TABLE added LOOP UPDATE lines SET total = total + (SELECT count(*) FROM invoices); END LOOP"},

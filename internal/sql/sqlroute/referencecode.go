@@ -60,7 +60,7 @@ func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
 		if event.event == catalog.EventUpdate && !w.isRunOnce(event) {
 			delete(assignedColumns, event.rootName)
 			if slices.ContainsFunc(a.schema.effects.ofEvent[event], func(fired firedCode) bool {
-				return w.writesShardedRows(fired) && fired.code.HasColumnList
+				return w.writesShardedRows(fired) && len(fired.code.ColumnList) > 0
 			}) {
 				assignedColumns[event.rootName] = []string{}
 			}

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
 
 // This file evaluates simple conditions of a trigger on the leader's reports, to prove that two firings write different rows,
@@ -85,7 +87,7 @@ func parseTriggerField(expression *pg.Node) (field triggerField) {
 
 // findCommonFilter returns the fields by which firstStep of first and secondStep of second select one column that neither trigger assigns.
 // It returns zero values if there is no such column, or if a trigger also reads other sharded rows.
-func findCommonFilter(first, second *replayedCode, firstStep, secondStep *flowStep) (firstField, secondField triggerField) {
+func (w *ReferenceWrite) findCommonFilter(first, second *replayedCode, firstStep, secondStep *flowStep) (firstField, secondField triggerField) {
 	firstFilters, secondFilters := firstStep.parseFilters(), secondStep.parseFilters()
 	for _, trigger := range []*replayedCode{first, second} {
 		if !trigger.isAfterRowTrigger() || trigger.function.assignsTriggerRecord() ||
@@ -100,11 +102,30 @@ func findCommonFilter(first, second *replayedCode, firstStep, secondStep *flowSt
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(firstFilters)) {
-		if field, isFound := secondFilters[name]; isFound {
+		if field, isFound := secondFilters[name]; isFound && w.isStableFilter(firstStep.writtenShardedTables, name) {
 			return firstFilters[name], field
 		}
 	}
 	return triggerField{}, triggerField{}
+}
+
+// isStableFilter reports whether writes to the tables rootNames are independent if they select different values of columnName.
+// The column must not be generated, and their triggers must neither assign it nor write anything but new rows of other tables.
+func (w *ReferenceWrite) isStableFilter(rootNames []string, columnName string) bool {
+	for _, event := range w.nestedEvents {
+		if slices.Contains(rootNames, event.rootName) && slices.ContainsFunc(w.schema.effects.ofEvent[event], func(fired firedCode) bool {
+			_, writes := w.schema.effects.collectFiredEffects(fired)
+			return fired.assignsNewColumn(columnName) || slices.ContainsFunc(writes, func(write tableEvent) bool {
+				return slices.Contains(rootNames, write.rootName) || fired.code != nil && write.event != catalog.EventInsert
+			})
+		}) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(w.schema.tables, func(table catalog.Table) bool {
+		column := table.FindColumn(columnName)
+		return column != nil && column.IsGenerated && slices.Contains(rootNames, table.GetRootName())
+	})
 }
 
 // firingPair has a nested change, and a change of a lower trigger depth that the leader has reported before it.

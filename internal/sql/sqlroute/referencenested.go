@@ -39,26 +39,35 @@ func (w *ReferenceWrite) explainNestedFiring(outer *replayedCode, changes []repl
 }
 
 // listFirings returns the changes for which the trigger r can write sharded rows. assignedColumns is that of ReferenceWrite.
-// A WHEN clause with fields of OLD and NEW, and without an equals sign, counts as a test for a change of those fields.
 func (r *replayedCode) listFirings(changes []replayedChange, assignedColumns string) (firings []replayedChange) {
 	function := r.prependCondition()
 	condition, definition := strings.Join(function.steps[0].words, " "), splitBody(r.code.SQL)[0]
 	hasDepthGuard := conditionDepthGuardPattern.MatchString(strings.ReplaceAll(condition, " ", "")) ||
 		r.function.hasFlow(false, func(step *flowStep) bool { return depthGuardPattern.MatchString(strings.Join(step.words, "")) })
-	comparesFields := strings.Contains(condition, "old . ") && strings.Contains(condition, "new . ") &&
-		!strings.Contains(condition, "=") && !wholeRowPattern.MatchString(condition)
-	isListed := func(name string) bool { return definition.containsAny(strings.ToLower(name)) }
+	comparesFields := isChangeTest(condition)
+	isListed := func(name string) bool {
+		return slices.Contains(r.code.ColumnList, name) || definition.containsAny(strings.ToLower(name))
+	}
 	var columnsByTable map[string][]string
 	_ = json.Unmarshal([]byte(assignedColumns), &columnsByTable) // newReferenceWrite has encoded it.
 	isAssigned := slices.ContainsFunc(columnsByTable[r.event.rootName], isListed)
 	for _, change := range changes {
-		needsChangedColumn := comparesFields || r.code.HasColumnList && (change.isNested || !isAssigned)
+		needsChangedColumn := comparesFields || len(r.code.ColumnList) > 0 && (change.isNested || !isAssigned)
 		if change.event == r.event && (!change.isNested || !hasDepthGuard) &&
 			(!needsChangedColumn || change.oldRow == nil || change.newRow == nil || slices.ContainsFunc(change.listChangedColumns(), isListed)) {
 			firings = append(firings, change)
 		}
 	}
 	return firings
+}
+
+// isChangeTest reports whether condition, the joined words of a WHEN clause, counts as a test for a change of its fields.
+// That takes fields of OLD and NEW, an inequality or opposite tests, and neither an equals sign nor a negated expression.
+func isChangeTest(condition string) bool {
+	hasText := func(text string) bool { return strings.Contains(condition, text) }
+	return hasText("old . ") && hasText("new . ") && !hasText("=") && !hasText("not (") && !wholeRowPattern.MatchString(condition) &&
+		(hasText("<") || hasText(">") || hasText("is distinct from") || hasText("is null") && hasText("is not null") ||
+			hasText("not old . ") != hasText("not new . "))
 }
 
 func (c *replayedChange) listChangedColumns() []string {
@@ -155,15 +164,21 @@ func (w *ReferenceWrite) hasReorderedWrites(outer, nested *replayedCode, nestedF
 			continue
 		}
 		pendingFirings, laterSteps := pending.listFirings(changes, w.AssignedColumns), outer.function.listStepsAfterReferenceWrite()
+		eventChanges := slices.DeleteFunc(slices.Clone(changes), func(change replayedChange) bool { return change.event != pending.event })
 		for index, step := range pending.function.steps {
-			followsWrite := pending == outer && slices.Contains(laterSteps, index) || pending.code.Name > outer.code.Name
+			// A copy runs the nested firings before all steps of a BEFORE trigger.
+			isReorderedStep := pending == outer && (slices.Contains(laterSteps, index) || outer.code.IsBeforeRow &&
+				slices.ContainsFunc(outer.function.steps[index:], func(later flowStep) bool { return later.writtenReferences != nil }))
 			for _, nestedStep := range nested.function.steps {
-				if !followsWrite && !isQueued || !step.conflictsWith(nestedStep) {
+				if !isReorderedStep && !isQueued || !step.conflictsWith(nestedStep) {
 					continue
 				}
-				pendingField, nestedField := findCommonFilter(pending, nested, &step, &nestedStep)
+				pendingField, nestedField := w.findCommonFilter(pending, nested, &step, &nestedStep)
+				if isReorderedStep && (pendingField.name == "" || listFiringPairs(eventChanges, nestedFirings, pendingField, nestedField) != nil) {
+					return true
+				}
 				pairs := listFiringPairs(pendingFirings, nestedFirings, pendingField, nestedField)
-				if len(pairs) > 0 && (followsWrite || w.hasEarlierCause(outer, pairs, changes)) {
+				if len(pairs) > 0 && (pending.code.Name > outer.code.Name || w.hasEarlierCause(outer, pairs, changes)) {
 					return true
 				}
 			}

@@ -236,21 +236,30 @@ func (w *ReferenceWrite) addPartitionMoveTrigger(rootName string) {
 	}
 	for _, event := range catalog.Events {
 		for _, fired := range w.schema.effects.ofEvent[tableEvent{rootName, event}] {
-			if w.writesShardedRows(fired) && fired.code.Kind == "trigger" && !w.canRepeatForMovedRow(fired.code, tableEvent{rootName, event}) {
+			if w.writesShardedRows(fired) && fired.code.Kind == "trigger" && !w.canRepeatForMovedRow(fired, tableEvent{rootName, event}) {
 				w.partitionMoveTriggers[rootName] = fired.code
 			}
 		}
 	}
 }
 
-// canRepeatForMovedRow reports whether trigger is an AFTER ROW trigger that a move does not fire for event, or that depends only on its row.
-func (w *ReferenceWrite) canRepeatForMovedRow(trigger *CodeEffects, event tableEvent) bool {
+// canRepeatForMovedRow reports whether fired is an AFTER ROW trigger that a move does not fire for event, or that depends only on its row.
+func (w *ReferenceWrite) canRepeatForMovedRow(fired firedCode, event tableEvent) bool {
+	trigger := fired.code
 	if trigger.IsBeforeRow || trigger.isStatementTrigger() {
 		return false
 	}
 	own, called := w.schema.listFlowFunctions(trigger)
 	usesChangedTable := slices.ContainsFunc(own.steps, func(step flowStep) bool {
 		return step.writtenReferences != nil || slices.Contains(step.readReferences, event.rootName)
+	})
+	var replayed replayedCode
+	_, writes := w.schema.effects.collectFiredEffects(fired)
+	for _, write := range writes {
+		replayed.addShardedTriggers(w.schema.effects.ofEvent[write])
+	}
+	usesChangedTable = usesChangedTable || slices.ContainsFunc(replayed.shardedTriggers, func(code *CodeEffects) bool {
+		return slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.Table.GetRootName() == event.rootName })
 	})
 	return event.event == catalog.EventUpdate ||
 		!usesChangedTable && trigger.TransitionTables == nil && w.schema.explainUnrepeatableFlow(&own, called) == ""

@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# A statement trigger stores a maximum and a count, if the maximum differs. In a large COPY, the second batch skips the row.
+# Expected: every count is 3, or a refusal. Actual: one is 1. WITHOUT_TRIGGER=1 copies less than a million values.
+# shellcheck source-path=SCRIPTDIR source=../lib.sh
+source "$(dirname "$0")/../lib.sh"
+
+condition='customer_id = line.customer_id AND invoice_id = line.invoice_id'
+start_cluster --assume-colocated all <<SQL
+CREATE TABLE lines (customer_id bigint, invoice_id int, line_number int, amount int, $(printf 'attribute%d int, ' {1..97})
+    PRIMARY KEY (customer_id, invoice_id, line_number));
+CREATE TABLE totals (customer_id bigint, invoice_id int, maximum int, line_count int, PRIMARY KEY (customer_id, invoice_id));
+CREATE FUNCTION store_totals() RETURNS trigger LANGUAGE plpgsql SET enable_seqscan = off AS \$\$ DECLARE line record; BEGIN
+    FOR line IN SELECT customer_id, invoice_id FROM new_rows LOOP
+        UPDATE totals SET maximum = computed.maximum, line_count = computed.line_count
+        FROM (SELECT max(amount) AS maximum, count(*) AS line_count FROM lines WHERE $condition) AS computed
+        WHERE $condition AND totals.maximum IS DISTINCT FROM computed.maximum;
+    END LOOP;
+    RETURN NULL;
+END \$\$;
+CREATE TRIGGER store_totals AFTER INSERT ON lines REFERENCING NEW TABLE AS new_rows EXECUTE FUNCTION store_totals();
+SQL
+invoice_count=3500; [[ ! ${WITHOUT_TRIGGER:-} ]] || invoice_count=3000
+seq $invoice_count | awk -v suffix="$(printf ',0%.0s' {1..97})" '{ for (line = 1; line <= 3; line++) print "1," $1 "," line ",10" suffix }' \
+    >"$work_directory/lines.csv"
+run_sql "INSERT INTO totals SELECT 1, generate_series(1, $invoice_count)"
+assert_sql_or_refusal "the counts" 3 "\\copy lines FROM '$work_directory/lines.csv' (FORMAT csv)" "SELECT DISTINCT line_count FROM totals"
