@@ -12,3 +12,5 @@ A trigger of the table with the aggregates still sees those of each batch; no fi
 **Cost.** Such a `COPY` is refused above one batch, also if its condition is monotonic.
 
 **Tests:** `large-copy-keeps-first-batch-by-status`, `large-copy-tests-partial-aggregate` and `TestCopy_CheckBatchesFindsReadsOfTheTable`.
+
+A second tester found that a difference test of one aggregate skipped the update of another (`large-copy-skips-update-of-second-aggregate`). The test must now cover every computed column. Aggregates that a column alias list names count too.

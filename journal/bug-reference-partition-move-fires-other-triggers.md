@@ -11,3 +11,5 @@
 **Cost.** It also refuses triggers whose effect would have been equal. Updates within a partition are unaffected.
 
 **Tests:** `reference-partition-move-deletes-sharded-rows`, `reference-partition-move-gives-insert-trigger-final-row` and `reference-partition-move-skips-statement-trigger`.
+
+A second tester found that the exception ignored a sharded table's trigger that reads the moved row's table. That is refused too (`partition-move-fires-sharded-trigger-without-row`).

@@ -103,6 +103,8 @@
       verdict: "expected rates 20 20, got ERROR 23502"
     - script: limits/overload-beside-citext-check-is-refused
       verdict: "expected a created function, got ERROR 0A000"
+    - script: limits/update-of-two-reference-trees-is-refused
+      verdict: "expected the balances 20 20, got ERROR 0A000"
 - title: "Column grants without the new key"
   failures:
     - script: queries/column-grant-fails-between-cuts
