@@ -14,7 +14,10 @@
 - A `USING` that compared `text` got the extension's operator (`move-makes-join-using-case-insensitive`). A view or policy that depends on no such operator now keeps the path, and a time wrapper is skipped if its object would gain one. Rules and SQL function bodies are not examined.
 - An enclosing trigger had the same mistake in its copy of `WHEN` (`enclosing-trigger-compares-citext-as-text`, `enclosing-trigger-lacks-extension-operator`). It now omits such a condition.
 
-**Still open.** Any overload in the operator's schema causes a refusal, also of DDL: `overload-beside-citext-check-is-refused`. Not tried: counting only those that the object names, which needs one statement and about eight locks for each object.
+**A third tester** added row comparisons, which deparse only their first operator (`move-makes-row-comparison-case-sensitive`, `move-makes-row-in-subquery-case-sensitive`). They now get the schemas too.
+
+**Still open.** A `USING` that compared `text` compares `citext` after a move if its view also has a qualified operator, or is dumped as a rule: `move-changes-join-using-beside-citext-operator`. 0.3.0 kept that case, and changed the more common opposite one.
+An extension whose creator is no longer a superuser causes a refusal. Any overload in the operator's schema causes a refusal, also of DDL: `overload-beside-citext-check-is-refused`. Not tried: counting only those that the object names, which needs one statement and about eight locks for each object.
 
 **Cost.** `plan` refuses those forms in a generated column, a unique or exclusion index, a superuser's object, or with an operator of any other schema.
 

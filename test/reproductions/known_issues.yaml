@@ -44,6 +44,10 @@
   failures:
     - script: attached/promoted-backup-hides-rows-of-intact-shard
       verdict: "expected 20 rows of the intact shard by customer_id,"
+- title: "A join that compares `citext` as `text`"
+  failures:
+    - script: limits/move-changes-join-using-beside-citext-operator
+      verdict: "expected the row count after the move 2, got 4"
 - title: "A fan-out beside two commits"
   failures:
     - script: limits/fan-out-sees-deleted-row-and-its-replacement

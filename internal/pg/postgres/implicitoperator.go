@@ -6,8 +6,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 )
 
-// implicitOperatorPattern matches the deparsed forms that look up the operator = in search_path, and cannot qualify it.
-var implicitOperatorPattern = regexp.MustCompile(`(?s)DISTINCT FROM|NULLIF\(|\bCASE \S|\bJOIN\b.* USING \(`)
+// implicitOperatorPattern matches the deparsed forms that look up a comparison operator in search_path, and cannot qualify it.
+var implicitOperatorPattern = regexp.MustCompile(`(?s)DISTINCT FROM|NULLIF\(|\bCASE \S|\bJOIN\b.* USING \(|\bROW\(|\) IN \( SELECT`)
 
 // OperatorSchemasQuery selects the OIDs of the schemas that have an operator =, and can follow pg_catalog in search_path
 // without letting a role intercept a call: only a superuser's members of extensions overload built-in names there.

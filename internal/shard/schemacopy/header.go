@@ -20,7 +20,7 @@ type catalogNames struct {
 }
 
 // builtInJoinsQuery returns the header's fields before the owner, for each view and policy that has a join with USING
-// and depends on no operator = outside pg_catalog. It is empty if the database has no such operator.
+// and depends on no comparison operator outside pg_catalog. It is empty if the database has no such operator.
 const builtInJoinsQuery = `SELECT format('Name: %s%s; Type: %s; Schema: %s', relname, suffix,
 		coalesce(type_name, CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'MATERIALIZED VIEW' END), nspname)
 	FROM (SELECT tableoid, oid, ev_class, '', NULL, ev_action::text FROM pg_catalog.pg_rewrite WHERE rulename = '_RETURN' AND oid >= 16384
@@ -30,7 +30,8 @@ const builtInJoinsQuery = `SELECT format('Name: %s%s; Type: %s; Schema: %s', rel
 	WHERE strpos(tree, ':usingClause (') > 0
 	AND EXISTS (SELECT FROM pg_catalog.pg_operator WHERE oprname = '=' AND oprnamespace <> 'pg_catalog'::regnamespace) AND NOT EXISTS (
 		SELECT FROM pg_catalog.pg_depend JOIN pg_catalog.pg_operator ON (pg_operator.tableoid, pg_operator.oid) = (refclassid, refobjid)
-		WHERE (classid, objid) = (class_oid, object_oid) AND oprname = '=' AND oprnamespace <> 'pg_catalog'::regnamespace)`
+		WHERE (classid, objid) = (class_oid, object_oid) AND oprname IN ('=', '<', '<=', '>', '>=')
+			AND oprnamespace <> 'pg_catalog'::regnamespace)`
 
 func readCatalogNames(ctx context.Context, connector *postgres.Connector, address, database string) (*catalogNames, error) {
 	conn, err := connector.Connect(ctx, address, database)

@@ -18,7 +18,7 @@ type Entry struct {
 	Lines []string
 	// schema and owner are set by catalogNames.resolveHeader, if the object's definition can have an expression.
 	schema, owner string
-	// hasBuiltInOperators is true for a view or a policy that uses no operator = outside pg_catalog. The text of USING does not show that.
+	// hasBuiltInOperators is true for a view or a policy that builtInJoinsQuery returns. The text of USING does not show its operator.
 	hasBuiltInOperators bool
 }
 
