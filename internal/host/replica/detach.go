@@ -161,7 +161,14 @@ func (d *detacher) waitForStandby(ctx context.Context, onDelay func() error) err
 	}
 	if err != nil && ctx.Err() == nil {
 		d.supervisor.failureCount++
-		return errors.Join(fmt.Errorf("start the standby: %w", err), d.supervisor.killServer())
+		cleanupErr := d.supervisor.killServer()
+		if cleanupErr == nil && errors.Is(err, errLacksWAL) {
+			var isRemoved bool
+			if isRemoved, cleanupErr = d.files.getDataDirectory().RemoveUnfinishedSegment(); isRemoved {
+				d.logger.Warn("removed the unfinished first segment of the last timeline", "error", cleanupErr)
+			}
+		}
+		return errors.Join(fmt.Errorf("start the standby: %w", err), cleanupErr)
 	}
 	return err
 }
