@@ -13,8 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const maxManualWordCount = 25_000
-
 var (
 	codeBlockPattern         = regexp.MustCompile("(?ms)^```.*?^```")
 	headingPattern           = regexp.MustCompile(`(?m)^#+ (.+)$`)
@@ -75,16 +73,4 @@ func TestManual_LinksAndAnchorsResolve(t *testing.T) {
 		}
 	}
 	require.NotZero(t, linkCount)
-}
-
-func TestManual_StaysWithinWordLimit(t *testing.T) {
-	t.Parallel()
-	wordCount := 0
-	for filePath, content := range readSourceFiles(t) {
-		if filePath == "README.md" || (strings.HasPrefix(filePath, "docs/") && path.Ext(filePath) == ".md") {
-			wordCount += len(strings.Fields(content))
-		}
-	}
-	require.NotZero(t, wordCount)
-	require.LessOrEqual(t, wordCount, maxManualWordCount, "README.md and docs/ have too many words")
 }

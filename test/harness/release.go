@@ -59,6 +59,7 @@ var releaseCommits = map[string]string{
 	FirstRelease: "39e164ad699306c1474349daedb3a41cba53c826",
 	"0.2.0":      "8f56f16e4512da0ce3c68d6aa22514fde0a84242",
 	"0.3.0":      "cc5dd91445c3b1b1ea4aee776ca485222701158e",
+	"0.4.0":      "87fac1878962ba550a55ecec725b47e918670ea5",
 }
 
 // RunForEachRelease runs test as a subtest for each earlier release.

@@ -17,7 +17,7 @@ import (
 )
 
 // FormatVersion is the version of everything in the database schema pgrekey.
-const FormatVersion = 4
+const FormatVersion = 5
 
 //go:embed schema.sql
 var schemaSQL string
