@@ -25,5 +25,5 @@ Reading the code showed two more:
 - A domain was ignored if a type of its name had another default. The router now resolves it by `search_path` (`domain-with-shared-name-stores-time-of-each-shard`).
 - A call of `current_setting` cannot be qualified if the application overloads it, so it kept its override. It is now refused (`overloaded-current-setting-binds-override`).
 
-**Test.** `test/reproductions/clients/added-column-stores-time-of-each-shard.sh`, and in that directory `altered-columns-store-time-of-each-shard.sh`.
+**Test.** `test/reproductions/time/added-column-stores-time-of-each-shard.sh`, and in that directory `altered-columns-store-time-of-each-shard.sh`.
 `conditional-column-ignores-other-commands.sh` covers `IF NOT EXISTS` beside an `ADD` or `DROP` of the same column, which the first version ignored.

@@ -8,4 +8,4 @@
 
 **Fix.** That query names the schema. It has no cost.
 
-**Test.** `test/reproductions/clients/gathered-write-confuses-target-with-common-table.sh`.
+**Test.** `test/reproductions/gathered-statements/gathered-write-confuses-target-with-common-table.sh`.

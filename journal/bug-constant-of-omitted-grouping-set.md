@@ -8,4 +8,4 @@
 
 **Fix.** It also recognizes the label. It has no cost.
 
-**Test.** `test/reproductions/clients/insert-select-stores-constant-of-omitted-grouping-set.sh`.
+**Test.** `test/reproductions/routing/insert-select-stores-constant-of-omitted-grouping-set.sh`.

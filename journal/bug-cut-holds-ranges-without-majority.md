@@ -1,6 +1,6 @@
 # A cut holds its ranges while the controllers have no majority
 
-**Found** by reading the protocol; `waits/cut-holds-reads-without-controller-majority.sh` shows it and is an expected failure.
+**Found** by reading the protocol; `cuts/cut-holds-reads-without-controller-majority.sh` shows it and is an expected failure.
 
 **Symptom.** Two of three controllers stop while a cut is pending. Reads and writes of its ranges wait until one is back. No row is lost.
 

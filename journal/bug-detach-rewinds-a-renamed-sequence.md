@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test/reproductions/attached/detach-rewinds-renamed-sequence.sh`.
+**Test.** `test/reproductions/sequences/detach-rewinds-renamed-sequence.sh`.

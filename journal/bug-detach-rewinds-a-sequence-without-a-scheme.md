@@ -12,4 +12,4 @@ A flag in the map was rejected: plans and migrations rebuild the records.
 
 **Cost.** One commit on each shard for each such discovery.
 
-**Tests.** In `test/reproductions/attached`: `detach-rewinds-directly-created-sequence.sh`, `detach-rewinds-overlapping-sequence-after-upgrade.sh` and `detach-discards-scheme-of-directly-created-sequence.sh`.
+**Tests.** In `test/reproductions/sequences`: `detach-rewinds-directly-created-sequence.sh`, `detach-rewinds-overlapping-sequence-after-upgrade.sh` and `detach-discards-scheme-of-directly-created-sequence.sh`.

@@ -21,4 +21,4 @@ A count that never decreased prevented that, but blocked failovers after an ordi
 
 **Cost.** On such a shard, a failover to a server without standbys of its own needs `cluster attach`, which the leader logs.
 
-**Test.** `test/reproductions/attached/drill-standby-takes-over-beside-unlisted-standby.sh`.
+**Test.** `test/reproductions/drills/drill-standby-takes-over-beside-unlisted-standby.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** It does now, so the statement is refused like one with a volatile condition. In an uncorrelated subquery the view is evaluated once, and works.
 
-**Test.** `test/reproductions/clients/gathered-write-evaluates-volatile-view-twice.sh`.
+**Test.** `test/reproductions/gathered-statements/gathered-write-evaluates-volatile-view-twice.sh`.

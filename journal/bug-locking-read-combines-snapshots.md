@@ -18,4 +18,4 @@ Otherwise it is repeated under its locks, and after 16 repetitions the statement
 
 **Cost** (not measured). One more round trip for such statements, and the digests. After a detected change, each shard locks up to `LIMIT` rows.
 
-**Test.** `test/reproductions/clients/locking-read-with-limit-sees-half-of-transaction.sh`, `locking-join-misses-short-lived-row` and `TestRun_LockingJoinWithLimitKeepsItsSelectList`.
+**Test.** `test/reproductions/transactions/locking-read-with-limit-sees-half-of-transaction.sh`, `locking-join-misses-short-lived-row` and `TestRun_LockingJoinWithLimitKeepsItsSelectList`.

@@ -11,4 +11,4 @@
 **Cost.** If the application has such a function, a call in stored code that no override reaches is refused on several shards, even if it is the built-in one.
 `TestRun_ApplicationDefinesNow` covers stored code.
 
-**Test.** `test/reproductions/clients/user-defined-now-is-replaced.sh`.
+**Test.** `test/reproductions/time/user-defined-now-is-replaced.sh`.

@@ -8,7 +8,7 @@
 
 **Fix.** `FindUnrecorded` compares the declared increment too, and the leader replaces the record.
 
-**Test.** `test/reproductions/limits/recreated-sequence-repeats-values.sh`.
+**Test.** `test/reproductions/sequences/recreated-sequence-repeats-values.sh`.
 
 **The first fix was incomplete.** A second tester recreated the sequence with the same increment. The balancer then used the dropped one's record, with its bounds and position, and `detach` rewound it.
 `FindUnrecorded` now also examines each sequence that pgrekey has not altered: `recreated-sequence-gets-bounds-of-dropped-one`, `detach-rewinds-recreated-sequence`. That doubles the leader's reads of positions while a sequence has the application's own scheme.

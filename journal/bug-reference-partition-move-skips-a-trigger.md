@@ -11,4 +11,4 @@ Repeating the update itself was not tried: the reports do not say which delete a
 
 **Cost.** That refusal.
 
-**Test.** `test/reproductions/limits/reference-partition-move-skips-update-trigger.sh`.
+**Test.** `test/reproductions/reference-triggers/reference-partition-move-skips-update-trigger.sh`.

@@ -8,4 +8,4 @@
 
 **Not tried.** It could parse only the restored fields.
 
-**Test.** `test/reproductions/limits/reference-trigger-fails-on-generated-domain.sh`, an expected failure.
+**Test.** `test/reproductions/reference-triggers/reference-trigger-fails-on-generated-domain.sh`, an expected failure.

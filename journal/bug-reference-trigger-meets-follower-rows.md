@@ -8,4 +8,4 @@
 
 **Not tried.** The fence could skip follower rows during a reference write, since their owners run the same trigger.
 
-**Test.** `test/reproductions/limits/reference-trigger-meets-follower-rows.sh`, an expected failure.
+**Test.** `test/reproductions/reference-triggers/reference-trigger-meets-follower-rows.sh`, an expected failure.

@@ -8,4 +8,4 @@
 
 **Not tried.** The cut could unpark its ranges while it holds the writes.
 
-**Test.** `test/reproductions/core/repeated-parking-starves-cut.sh`, an expected failure.
+**Test.** `test/reproductions/follower-rows/repeated-parking-starves-cut.sh`, an expected failure.

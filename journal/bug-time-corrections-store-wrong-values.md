@@ -15,4 +15,4 @@ That exposed a second fault: a wrapper around `DEFAULT CURRENT_TIMESTAMP` change
 A statement that fires such a trigger on several shards is also refused if it reads `search_path`, which turns the overrides off. A tester found that with `current_schema()`, which now has an override
 (`trigger-time-refuses-statement-that-reads-schema.sh`). The keyword `current_schema`, `current_setting('search_path')`, and a trigger that quotes the name `"now"` remain refused.
 
-**Test.** `test/reproductions/clients/time-correction-overwrites-supplied-value.sh`, and in that directory `trigger-compares-shard-time.sh`, `nested-trigger-copies-shard-time.sh` and `moddatetime-stores-time-of-each-shard.sh`.
+**Test.** `test/reproductions/time/time-correction-overwrites-supplied-value.sh`, and in that directory `trigger-compares-shard-time.sh`, `nested-trigger-copies-shard-time.sh` and `moddatetime-stores-time-of-each-shard.sh`.

@@ -10,4 +10,4 @@
 
 **Cost** (not measured). Such an upsert takes several more attempts.
 
-**Test.** `test/reproductions/clients/upsert-key-update-is-refused-between-cuts.sh`.
+**Test.** `test/reproductions/upserts/upsert-key-update-is-refused-between-cuts.sh`.

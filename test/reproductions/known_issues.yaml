@@ -1,125 +1,125 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
 - title: "Triggers that read follower rows"
   failures:
-    - script: limits/function-of-trigger-sums-follower-rows
+    - script: triggers/function-of-trigger-sums-follower-rows
       verdict: "expected sum of the totals 2000,"
 - title: "Errors that a reference table's trigger catches"
   failures:
-    - script: limits/reference-trigger-misses-error-of-one-firing
+    - script: reference-triggers/reference-trigger-misses-error-of-one-firing
       verdict: "expected the balances 0 0,"
 - title: "An omitted last shard"
   failures:
-    - script: limits/attach-accepts-omitted-shard-without-sequence
+    - script: attach/attach-accepts-omitted-shard-without-sequence
       verdict: "expected row count 3,"
 - title: "A lost primary during a long outage of the WAL archive"
   failures:
-    - script: limits/archive-outage-beyond-retention-and-lost-primary-leave-gap
+    - script: archiving/archive-outage-beyond-retention-and-lost-primary-leave-gap
       verdict: "expected row count after the restore 13,"
       is_intermittent: true
 - title: "A drill beside an unlisted standby"
   failures:
-    - script: attached/restarted-unlisted-standby-is-forgotten
+    - script: drills/restarted-unlisted-standby-is-forgotten
       verdict: "expected the rows 1 2,"
       is_intermittent: true
 - title: "A restore that loses commits"
   failures:
-    - script: operations/restored-shard-repeats-generated-keys-of-intact-shard
+    - script: restores/restored-shard-repeats-generated-keys-of-intact-shard
       verdict: "expected count of duplicate primary keys 0,"
-    - script: operations/restored-shard-keeps-outdated-reference-rows
+    - script: restores/restored-shard-keeps-outdated-reference-rows
       verdict: "expected the joined rows 1|1 2|1,"
 - title: "A clone of a host"
   failures:
-    - script: operations/clone-with-host-address-acknowledges-commits
+    - script: restores/clone-with-host-address-acknowledges-commits
       verdict: "expected the acknowledged row on a standby,"
       is_intermittent: true
 - title: "DDL without a router"
   failures:
-    - script: attached/recreated-sequence-gets-bounds-of-dropped-scheme
+    - script: sequences/recreated-sequence-gets-bounds-of-dropped-scheme
       verdict: "expected a value of at most 999999,"
       is_intermittent: true
-    - script: limits/directly-indexed-generated-key-is-not-checked
+    - script: sequences/directly-indexed-generated-key-is-not-checked
       verdict: "expected SQLSTATE 23505 for the second row,"
       is_intermittent: true
 - title: "An undetected restore of an attached shard"
   failures:
-    - script: attached/promoted-backup-hides-rows-of-intact-shard
+    - script: restores/promoted-backup-hides-rows-of-intact-shard
       verdict: "expected 20 rows of the intact shard by customer_id,"
 - title: "A join that compares `citext` as `text`"
   failures:
-    - script: limits/move-changes-join-using-beside-citext-operator
+    - script: schema-copy/move-changes-join-using-beside-citext-operator
       verdict: "expected the row count after the move 2, got 4"
 - title: "A fan-out beside two commits"
   failures:
-    - script: limits/fan-out-sees-deleted-row-and-its-replacement
+    - script: transactions/fan-out-sees-deleted-row-and-its-replacement
       verdict: "expected at most one row,"
       is_intermittent: true
 - title: "Code that runs with every owner's rights"
   failures:
-    - script: guards/dynamic-owner-code-reads-other-owners-table
+    - script: privileges/dynamic-owner-code-reads-other-owners-table
       verdict: "expected reads of the other owner's table: none,"
 - title: "Roles that log in to a shard"
   failures:
-    - script: limits/data-reader-reads-router-secret
+    - script: privileges/data-reader-reads-router-secret
       verdict: "expected count of readable secrets 0,"
-    - script: guards/data-writer-changes-own-sequences
+    - script: privileges/data-writer-changes-own-sequences
       verdict: "expected SQLSTATE 42501 for each setval,"
 - title: "A terminated commit"
   failures:
-    - script: leads/terminated-commit-is-read-through-other-router
+    - script: failover/terminated-commit-is-read-through-other-router
       verdict: "expected balance 1 after a read of 1,"
       is_intermittent: true
 - title: "Locks that two clients can hold"
   failures:
-    - script: limits/subquery-locks-reference-row-on-one-shard
+    - script: reference-tables/subquery-locks-reference-row-on-one-shard
       verdict: "expected SQLSTATE 55P03 for the second lock,"
 - title: "Tied reference rows in a view"
   failures:
-    - script: limits/granting-sharded-view-chooses-tied-reference-rows
+    - script: reference-tables/granting-sharded-view-chooses-tied-reference-rows
       verdict: "expected count of chosen plans 1,"
 - title: "Late snapshots"
   failures:
-    - script: limits/locking-fan-out-portal-sees-later-own-insert
+    - script: cursors/locking-fan-out-portal-sees-later-own-insert
       verdict: "expected jobs 1 2 3 4,"
-    - script: limits/repeatable-read-takes-no-snapshot-without-table
+    - script: transactions/repeatable-read-takes-no-snapshot-without-table
       verdict: "expected balance 10,"
 - title: "Each shard's own time or transaction ID"
   failures:
-    - script: limits/shards-store-different-transaction-ids
+    - script: time/shards-store-different-transaction-ids
       verdict: "expected count of transaction IDs 1,"
-    - script: limits/computed-now-is-time-of-each-shard
+    - script: time/computed-now-is-time-of-each-shard
       verdict: "expected count of times 1,"
-    - script: limits/partition-move-trigger-reads-shard-time-in-dynamic-sql
+    - script: time/partition-move-trigger-reads-shard-time-in-dynamic-sql
       verdict: "expected count of times 1,"
-    - script: limits/deferred-trigger-stores-routers-query
+    - script: time/deferred-trigger-stores-routers-query
       verdict: "expected start of the audited query INSERT INTO orders,"
 - title: "False errors"
   failures:
-    - script: guards/policy-fails-on-lagging-follower-row
+    - script: follower-rows/policy-fails-on-lagging-follower-row
       verdict: "expected row count 40,"
       is_intermittent: true
-    - script: limits/gathered-read-computes-unjoined-row
+    - script: gathered-statements/gathered-read-computes-unjoined-row
       verdict: "expected ratio 5,"
-    - script: limits/two-phase-commit-runs-deferred-check-early
+    - script: transactions/two-phase-commit-runs-deferred-check-early
       verdict: "expected count of lines 4, got ERROR P0001"
-    - script: limits/reference-trigger-meets-follower-rows
+    - script: reference-triggers/reference-trigger-meets-follower-rows
       verdict: "expected sum of the rates 80, got ERROR"
-    - script: limits/reference-trigger-fails-on-generated-domain
+    - script: reference-triggers/reference-trigger-fails-on-generated-domain
       verdict: "expected rates 20 20, got ERROR 23502"
-    - script: limits/overload-beside-citext-check-is-refused
+    - script: schema-copy/overload-beside-citext-check-is-refused
       verdict: "expected a created function, got ERROR 0A000"
-    - script: limits/update-of-two-reference-trees-is-refused
+    - script: reference-tables/update-of-two-reference-trees-is-refused
       verdict: "expected the balances 20 20, got ERROR 0A000"
 - title: "Column grants without the new key"
   failures:
-    - script: queries/column-grant-fails-between-cuts
+    - script: privileges/column-grant-fails-between-cuts
       verdict: "expected sum 400,"
 - title: "A stored value that is not valid input"
   failures:
-    - script: limits/unsampled-invalid-value-stops-copy
+    - script: column-values/unsampled-invalid-value-stops-copy
       verdict: "expected the copy to finish,"
 - title: "A restore from before an upgrade"
   failures:
-    - script: operations/restored-shard-of-earlier-release-is-not-upgraded
+    - script: upgrade/restored-shard-of-earlier-release-is-not-upgraded
       verdict: "expected the updated amounts 2 2,"
 - title: "A failover that needs a rewind"
   failures:
@@ -128,21 +128,21 @@
       is_intermittent: true
 - title: "A cut during an outage"
   failures:
-    - script: waits/cut-holds-reads-without-controller-majority
+    - script: cuts/cut-holds-reads-without-controller-majority
       verdict: "expected an answer within 5 s,"
       is_intermittent: true
 - title: "An open reuse of a key"
   failures:
-    - script: limits/open-key-reuse-blocks-cut-of-other-tenant
+    - script: follower-rows/open-key-reuse-blocks-cut-of-other-tenant
       verdict: "expected reshard cutover to finish,"
-    - script: core/repeated-parking-starves-cut
+    - script: follower-rows/repeated-parking-starves-cut
       verdict: "expected the cutover to finish under load,"
       is_intermittent: true
 - title: "Slow triggers between cuts"
   failures:
-    - script: limits/enclosing-trigger-omits-range-condition
+    - script: triggers/enclosing-trigger-omits-range-condition
       verdict: "expected fewer than 100 read rows for each inserted row,"
 - title: "Sessions that end early"
   failures:
-    - script: clients/password-change-breaks-open-sessions
+    - script: privileges/password-change-breaks-open-sessions
       verdict: "expected the sum 30,"

@@ -49,7 +49,7 @@ func TestMain(m *testing.M) {
 	})
 }
 
-// listScripts returns the name of each script, such as history/abort-loses-row, without the extension.
+// listScripts returns the name of each script, such as key-updates/abort-loses-row, without the extension.
 func listScripts(t *testing.T) (names []string) {
 	t.Helper()
 	paths, err := filepath.Glob("*/*.sh")

@@ -3,7 +3,7 @@
 # Expected: a read waits for the failover. Actual: 58030, from the check of the postmaster that follows each statement.
 # WITHOUT_TRIGGER=1 cuts the same host's power instead.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/machines.bash"
+. "$(dirname "$0")/../support/machines.bash"
 create_machines
 for host in host{1..3}; do mount_disk "$host"; done
 start_deployment --shards 1 <<<"CREATE TABLE orders (customer_id bigint, id bigint)"

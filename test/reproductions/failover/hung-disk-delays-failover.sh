@@ -4,7 +4,7 @@
 # WITHOUT_TRIGGER=1 cuts the same host's power instead.
 # Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/machines.bash"
+. "$(dirname "$0")/../support/machines.bash"
 create_machines
 for host in host{1..3}; do mount_disk "$host"; done
 start_deployment --shards 1 <<<"CREATE TABLE orders (customer_id bigint, id bigint)"

@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Trigger: a subquery runs FOR UPDATE without OF on a join with a reference row. Another client does so on another shard.
+# Expected: the second gets 55P03 from NOWAIT, or a refusal. Actual: both hold the exclusive lock of the reference row.
+# WITHOUT_TRIGGER=1 runs the join by itself.
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/common.bash"
+start_cluster --reference-table coupons <<'SQL'
+CREATE TABLE coupons (code text PRIMARY KEY); INSERT INTO coupons VALUES ('single-use');
+CREATE TABLE invoices (customer_id bigint PRIMARY KEY, code text REFERENCES coupons);
+INSERT INTO invoices VALUES (1, 'single-use'), (2, 'single-use');
+SQL
+format_lock() { # CUSTOMER_ID
+    local join="SELECT code FROM invoices JOIN coupons USING (code) WHERE customer_id = $1 FOR UPDATE NOWAIT"
+    if has_trigger; then echo "SELECT count(*) FROM ($join) AS locked"; else echo "$join"; fi
+}
+open_client holder "$dsn"
+for customer_id in 1 2; do
+    query_refusable_client holder "BEGIN; $(format_lock $customer_id)"
+    assert_sqlstate_or_refusal "the second lock" 55P03 "$(format_lock $((3 - customer_id)))"
+    query_client holder COMMIT
+done
