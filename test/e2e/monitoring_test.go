@@ -160,7 +160,7 @@ func TestMonitoring_FollowsAMove(t *testing.T) {
 	f.getOutput("reshard", "cutover", "--percent", "50")
 	require.Error(t, f.createCommand("reshard", "retire", "--yes").Run())
 
-	_, err = router.Exec(f.ctx, "LISTEN channel")
+	_, err = router.Exec(f.ctx, "LOCK invoices")
 	require.Error(t, err)
 	metrics, status := f.scrapeCluster(), f.getMoveStatus()
 	requireDeployedMetrics(t, metrics)

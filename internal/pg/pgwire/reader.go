@@ -49,6 +49,7 @@ const (
 	TypeErrorResponse        = 'E'
 	TypeNoData               = 'n'
 	TypeNoticeResponse       = 'N'
+	TypeNotificationResponse = 'A'
 	TypeParameterDescription = 't'
 	TypeParameterStatus      = 'S'
 	TypeParseComplete        = '1'

@@ -68,6 +68,8 @@ type Connection struct {
 	isClosed    atomic.Bool
 	// lacksPostmasterCheck is true if the session's statements cannot detect the death of the postmaster.
 	lacksPostmasterCheck bool
+	// onNotification is nil unless the connection is that of a Listener.
+	onNotification func(pgproto3.NotificationResponse)
 
 	status byte
 	// isBusy is true from Send until ReadyForQuery.
@@ -241,6 +243,10 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 			}
 			c.isCommitNotReplicated = true
 			c.owner.server.revokeLease()
+		case pgwire.TypeNotificationResponse:
+			if err := c.relayNotification(message); err != nil {
+				return nil, err
+			}
 		case pgwire.TypeReadyForQuery:
 			c.finishBatch(message.GetBody()[0])
 			return message, nil
@@ -260,10 +266,18 @@ func (c *Connection) finishBatch(status byte) {
 // Query runs sql by the simple protocol and returns the values of the last row.
 // An error of the server is a *pgwire.Error.
 func (c *Connection) Query(sql string) (values []string, err error) {
-	c.batch = pgwire.AppendStringMessage(c.batch, pgwire.TypeQuery, sql)
-	if err := c.writeBatch(); err != nil {
+	if err := c.sendQuery(sql); err != nil {
 		return nil, err
 	}
+	return c.readQueryResult()
+}
+
+func (c *Connection) sendQuery(sql string) error {
+	c.batch = pgwire.AppendStringMessage(c.batch, pgwire.TypeQuery, sql)
+	return c.writeBatch()
+}
+
+func (c *Connection) readQueryResult() (values []string, err error) {
 	for c.isBusy {
 		message, readErr := c.ReadMessage()
 		if readErr != nil {

@@ -21,6 +21,7 @@ func newSession(ctx context.Context, r *router, conn net.Conn) *session {
 		router: r, request: s.request, transaction: s.transaction, memory: &s.client.memory,
 		customSettings: customSettings{registry: &r.settingRegistry}, onResultTypeChange: s.forgetDescribedVersion,
 	}
+	s.shards.listener = sessionListener{client: s.client, shards: s.shards, processID: &s.processID}
 	s.buildComponents(r)
 	return s
 }
@@ -60,5 +61,6 @@ func (s *session) buildComponents(r *router) {
 	s.dispatcher = &dispatcher{
 		client: s.client, transaction: s.transaction, statements: s.statements, migrator: s.migrator, executor: executor,
 		copier: copier, advisoryLocks: s.advisoryLocks, settings: s.settings, control: s.control, ddl: ddl, cursors: s.cursors,
+		listener: &s.shards.listener,
 	}
 }

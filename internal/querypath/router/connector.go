@@ -15,6 +15,7 @@ type shardConnector struct {
 	router      *router
 	request     *requestControl
 	transaction *transaction
+	listener    sessionListener
 
 	memory         *sessionMemory
 	user           string

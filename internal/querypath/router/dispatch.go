@@ -21,6 +21,7 @@ type dispatcher struct {
 	control       *transactionControl
 	ddl           *ddlRunner
 	cursors       cursorSet
+	listener      *sessionListener
 }
 
 // admitStatement precedes each statement of the client.
@@ -45,6 +46,9 @@ func (d *dispatcher) admitStatement(plan *sqlroute.Plan, requestStartTime time.D
 
 // runStatement appends the reply of a statement that is not empty to the output.
 func (d *dispatcher) runStatement(e *execution) error {
+	if len(d.listener.commands) > 0 { // sessionListener.prepareCommit must precede the commit.
+		e.deferCommit()
+	}
 	switch plan := e.portal.statement.plan; {
 	case plan.Kind == sqlroute.KindAdvisoryCall:
 		return d.advisoryLocks.executeAdvisoryCall(e)
@@ -52,6 +56,8 @@ func (d *dispatcher) runStatement(e *execution) error {
 		return d.executeSetConfig(e)
 	case len(d.cursors) > 0 && plan.GetEffects().ReadsCursorView:
 		return pgwire.NewError(codeNotSupported, "pg_cursors is not supported while a cursor is open, because the router stores the cursors")
+	case d.listener.subscription != nil && plan.GetEffects().ReadsChannels:
+		return pgwire.NewError(codeNotSupported, "pg_listening_channels is not supported after LISTEN, because the router stores the channels")
 	case e.portal.statement.runsOnShards():
 		return d.executor.executeOnShards(e)
 	}
@@ -89,12 +95,14 @@ func (d *dispatcher) executeInRouter(e *execution) (tag string, err error) {
 		d.cursors.limitDepth(d.transaction.CountSavepoints())
 		d.executor.portals.limitDepth(d.transaction.CountSavepoints())
 		d.advisoryLocks.releaseSavepoints()
+		d.listener.limitDepth(d.transaction.CountSavepoints())
 	case sqlroute.KindRollbackTo:
 		err = d.transaction.RollBackToSavepoint(pinnedShards{}, plan, d.transaction.countRetainedParticipants())
 		if err == nil {
 			d.cursors.closeFromDepth(d.transaction.CountSavepoints())
 			d.executor.portals.closeFromDepth(d.transaction.CountSavepoints(), e.portal)
 			d.advisoryLocks.rollBackLocks()
+			d.listener.discardFromDepth(d.transaction.CountSavepoints())
 		}
 	case sqlroute.KindSet:
 		err = d.settings.changeSettings(plan.Settings)
@@ -104,6 +112,10 @@ func (d *dispatcher) executeInRouter(e *execution) (tag string, err error) {
 		err = d.discardSessionState()
 	case sqlroute.KindDeallocate:
 		err = d.deallocateStatement(plan.Name)
+	case sqlroute.KindListen, sqlroute.KindUnlisten:
+		err = d.listener.queueCommand(plan.Kind, plan.Name)
+	case sqlroute.KindNotify:
+		err = d.executor.executeNotify(e)
 	case sqlroute.KindNoOperation:
 	default:
 		err = pgwire.NewError(codeNotSupported, "the router does not support %s", plan.CommandTag)
@@ -115,7 +127,7 @@ func (d *dispatcher) discardSessionState() error {
 	if !d.transaction.IsEmpty() {
 		return pgwire.NewError(codeActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
-	if err := d.settings.resetSettings(true); err != nil {
+	if err := cmp.Or(d.settings.resetSettings(true), d.listener.queueCommand(sqlroute.KindUnlisten, "")); err != nil {
 		return err
 	}
 	if err := d.control.commitTransaction(); err != nil {

@@ -55,6 +55,9 @@ func (x *executor) routeExecution(e *execution) error {
 		return nil
 	case sqlroute.KindAnyShard:
 		request.PreferredShard = x.shards.selectCatalogShard(e.shardMap, st.plan)
+		if st.plan.GetEffects().CanNotify() {
+			request.PreferredShard = x.shards.selectNotifyingShard(e.shardMap)
+		}
 		if owner := x.transaction.identity.owner; owner != nil && readsBackendIdentity(e) {
 			request.PreferredShard = owner.shard
 		}
@@ -125,6 +128,9 @@ func (p *participant) holdsLock(target *sqlroute.Target) bool {
 func (x *executor) finishRouting(e *execution) error {
 	if e.route.WritesReferenceTable {
 		return admitReferenceWrite(e)
+	}
+	if plan := e.portal.statement.plan; plan.Kind == sqlroute.KindAnyShard && plan.GetEffects().CanNotify() {
+		reuseRangeLock(x.transaction, &e.route.Targets[0])
 	}
 	if e.needsReferenceLocks(x.transaction) {
 		return errNeedsReferenceLocks

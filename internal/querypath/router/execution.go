@@ -66,7 +66,14 @@ type execution struct {
 	participantArray [1]*participant
 }
 
-func (e *execution) getKind() sqlroute.Kind { return e.portal.statement.plan.Kind }
+// getKind returns the kind by which the statement locks, commits and is repeated.
+func (e *execution) getKind() sqlroute.Kind {
+	plan := e.portal.statement.plan
+	if plan.Kind == sqlroute.KindAnyShard && plan.GetEffects().CanNotify() {
+		return sqlroute.KindLockingRead
+	}
+	return plan.Kind
+}
 
 // deferCommit leaves the commit of an implicit transaction to the end of the request.
 func (e *execution) deferCommit() { e.isLast = false }

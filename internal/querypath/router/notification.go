@@ -7,6 +7,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
@@ -15,7 +17,37 @@ import (
 // So a transaction on one shard runs unchanged. The other participants queue their notifications until the commit.
 
 // notifierRole describes how the statements of a transaction can have notified on one shard.
-type notifierRole struct{ notifiesDirectly, queuesNotifications bool }
+type notifierRole struct {
+	notifiesDirectly, queuesNotifications bool
+	// releaseClaim undoes sessionListener.claimBackend, unless it is nil.
+	releaseClaim func()
+}
+
+// executeNotify runs a NOTIFY.
+func (x *executor) executeNotify(e *execution) error {
+	call, err := x.preparer.createSimpleStatement(e.portal.statement.plan.NotifySQL)
+	if err == nil {
+		_, err = x.runStep(&execution{portal: &portal{statement: call}, isSimpleQuery: true, isLast: e.isLast})
+	}
+	return err
+}
+
+// selectNotifyingShard returns the shard for a notifying statement without a sharded table. One
+// that the transaction already has adds no participant. Otherwise all use the first owner, which orders them.
+func (c *shardConnector) selectNotifyingShard(shardMap *shardmap.Map) string {
+	pinned := c.transaction.Pinned
+	if pinned != nil {
+		return pinned[max(0, slices.IndexFunc(pinned, func(p *participant) bool { return p.notifiesDirectly }))].shard
+	}
+	return shardMap.AppendDestinations(nil, keyspace.FullInterval, keyspace.FullInterval)[0].Shard
+}
+
+// reuseRangeLock lets such a statement use a range that its transaction has locked, so that it waits for no cut.
+func reuseRangeLock(tx *transaction, target *sqlroute.Target) {
+	if p := tx.FindPinned(target.Shard); p != nil && len(p.lockedRanges) > 0 {
+		target.Range = p.lockedRanges[0]
+	}
+}
 
 // selectNotifyMode returns the mode of the statement of e on p, and records it.
 func selectNotifyMode(e *execution, p *participant, effects *sqlroute.Effects) fencesql.NotifyMode {

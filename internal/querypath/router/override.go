@@ -12,6 +12,7 @@ import (
 func queueOverrides(e *execution, p *participant) (isEnabled bool) {
 	effects := e.portal.statement.plan.GetEffects()
 	sharesTime, mode := e.timeSource == txn.TimeShared && e.getTimeEffects().HasOverridableTime, selectNotifyMode(e, p, effects)
+	p.shards.listener.claimBackend(p)
 	if isEnabled = sharesTime || mode != fencesql.NotifyDirectly; isEnabled {
 		p.queueCommand(fencesql.FormatEnableOverrides(sharesTime, mode))
 	}

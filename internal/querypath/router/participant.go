@@ -86,6 +86,9 @@ func (p *participant) releaseConnection() {
 	if p.connection.ForgetUndefinedSettings(p.shards.customSettings.isDefined); p.isMigrating { // DDL can run any code.
 		p.connection.RequireReset()
 	}
+	if p.releaseClaim != nil {
+		p.releaseClaim()
+	}
 	p.connection.Release()
 	p.connection = nil
 }

@@ -26,6 +26,9 @@ func isPlainRead(plan *sqlroute.Plan) bool {
 
 // needsPrefetch reports whether the result of plan can depend on the snapshot of its Bind. A write has that of its Execute.
 func needsPrefetch(plan *sqlroute.Plan) bool {
+	if plan.GetEffects().CanNotify() { // A portal that is never executed sends nothing.
+		return false
+	}
 	return isPlainRead(plan) || plan.Kind == sqlroute.KindRead || plan.Kind == sqlroute.KindLockingRead ||
 		plan.Kind == sqlroute.KindAnyShard && plan.ReadsReferenceCopy() && !plan.ChangesSettings()
 }

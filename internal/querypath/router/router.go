@@ -27,6 +27,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/monitoring"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/querypath/listen"
 	"github.com/pgrekey/pgrekey/internal/querypath/lockwatch"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/shard/adminquery"
@@ -133,6 +134,7 @@ type router struct {
 	lostCommits     lostCommits
 	staleMapTimer   staleMapTimer
 	lockMonitor     *lockwatch.Monitor
+	listenService   *listen.Service
 	// contentionLock has capacity 1; see contention.go.
 	contentionLock chan struct{}
 
@@ -234,6 +236,7 @@ func newRouter(ctx context.Context, options Options) *router {
 		}),
 	}
 	r.stallScanNumber.Store(1)
+	r.listenService = &listen.Service{Ctx: ctx, Pool: r.pool, View: options.View, StaleMapTimeout: options.HoldTimeout}
 	r.environments, _ = lru.New[environmentKey, *txn.Environment](maxCachedEnvironmentCount) // The size is positive.
 	return r
 }

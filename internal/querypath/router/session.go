@@ -56,6 +56,7 @@ func (s *session) close() {
 	for len(s.request.participants) > 0 {
 		s.request.participants[0].releaseConnection()
 	}
+	s.shards.listener.closeSubscription()
 	s.migrator.closeMigration()
 	s.request.cancelCtx(nil)
 	s.portals.closePortals()
@@ -67,6 +68,11 @@ func (s *session) close() {
 }
 
 func (s *session) sendReady() error {
+	if s.shards.listener.isReceiving() {
+		if err := s.shards.listener.appendNotifications(); err != nil {
+			return err
+		}
+	}
 	s.request.mayHaveCommitted = false
 	s.settings.reportParameters()
 	s.client.output = pgwire.AppendMessage(s.client.output, pgwire.TypeReadyForQuery, s.transaction.GetStatus())

@@ -82,7 +82,8 @@ func (s *session) limitTimeout(timeout time.Duration, cause *pgwire.Error) (time
 // runWithTimeout calls run, which executes plan, and cancels it after statement_timeout or transaction_timeout.
 func (s *session) runWithTimeout(plan *sqlroute.Plan, run func() error) error {
 	timeout, cause := s.limitTimeout(s.transaction.Effective.StatementTimeout, errStatementTimeout)
-	canWait := plan.Kind.IsRouted() || plan.Copy != nil || plan.Kind == sqlroute.KindAdvisoryCall || plan.Kind == sqlroute.KindDeclareCursor
+	canWait := plan.Kind.IsRouted() || plan.Copy != nil || plan.Kind == sqlroute.KindAdvisoryCall ||
+		plan.Kind == sqlroute.KindDeclareCursor || plan.Kind == sqlroute.KindNotify
 	if timeout == 0 || !canWait {
 		return run()
 	}
@@ -116,14 +117,17 @@ func (s *session) waitForRequest() error {
 		timeout, cause = s.limitTimeout(s.transaction.Effective.IdleInTransactionTimeout, errIdleInTransactionTimeout)
 	}
 	if timeout == 0 || s.dump.participant != nil { // The server of a dump has its transaction.
-		return nil
+		return s.shards.listener.relayUntilRequest()
 	}
 	timer := time.AfterFunc(timeout, s.client.interruptRead)
-	_, _ = s.client.reader.PeekType() // The next read reports an error again.
+	err := s.shards.listener.relayUntilRequest()
+	if err == nil {
+		_, _ = s.client.reader.PeekType() // The next read reports an error again.
+	}
 	if !timer.Stop() {
 		return cause
 	}
-	return nil
+	return err
 }
 
 // readsIdleTimeout reports whether the statement of e can return the value of idleInTransactionSetting.

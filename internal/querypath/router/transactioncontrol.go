@@ -32,6 +32,7 @@ func (tc *transactionControl) resetTransaction() {
 	tx.UnpinParticipants(pinnedShards{}, 0)
 	tc.migrator.closeMigration()
 	tc.advisoryLocks.endAdvisoryTransaction()
+	tc.shards.listener.endTransaction()
 	*tx = transaction{State: txn.NewState[*participant](tx.Initial)}
 }
 
@@ -55,6 +56,9 @@ func (tc *transactionControl) commitTransaction() error {
 		return tc.commitMigration()
 	}
 	defer tc.resetTransaction()
+	if err := tc.shards.listener.prepareCommit(); err != nil {
+		return err
+	}
 	if tc.transaction.Pinned != nil {
 		tc.request.mayHaveCommitted = true
 		if err := tc.coordinator.resolveDeferredConflicts(); err != nil {
@@ -68,6 +72,7 @@ func (tc *transactionControl) commitTransaction() error {
 	}
 	tc.transaction.Initial = tc.transaction.AfterCommit
 	tc.cursors.commitCursors()
+	tc.shards.listener.confirmCommit()
 	return nil
 }
 

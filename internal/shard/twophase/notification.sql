@@ -1,5 +1,5 @@
--- notification.go describes these objects. Like PostgreSQL's own queue, the table does not survive a crash.
-CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.queued_notification (
+-- notification.go describes these objects. The table is logged, because a prepared transaction can commit after a failover.
+CREATE TABLE IF NOT EXISTS pgrekey.queued_notification (
     transaction_id xid8 DEFAULT pg_catalog.pg_current_xact_id(),
     sequence_number bigint GENERATED ALWAYS AS IDENTITY,
     channel text NOT NULL,
@@ -9,8 +9,8 @@ CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.queued_notification (
 -- It is null in the rows of format versions before 4.
 ALTER TABLE pgrekey.queued_notification ADD COLUMN IF NOT EXISTS sender_name name;
 ALTER TABLE pgrekey.queued_notification ALTER sender_name SET DEFAULT session_user;
--- On PostgreSQL 15, a promotion before a restartpoint leaves a new unlogged sequence unreadable.
-ALTER SEQUENCE pgrekey.queued_notification_sequence_number_seq SET LOGGED;
+-- It is unlogged in format versions before 5.
+ALTER TABLE pgrekey.queued_notification SET LOGGED;
 
 CREATE OR REPLACE FUNCTION pgrekey.digest_notification(channel text, payload text) RETURNS bigint LANGUAGE sql IMMUTABLE
 RETURN hashtextextended(payload, hashtextextended(channel, 0));
@@ -39,4 +39,14 @@ BEGIN
     LOOP
         PERFORM pg_notify(queued.channel, queued.payload);
     END LOOP;
+END $$;
+
+-- Returns the fields of fence.Activity.
+CREATE OR REPLACE FUNCTION pgrekey.read_activity(OUT can_notify boolean, OUT has_cut boolean, OUT owner_epoch bigint, OUT last_epoch bigint)
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    SELECT readable IS NULL OR bit_count(readable) > 0 OR EXISTS (SELECT FROM pgrekey.queued_notification),
+        coalesce(last_version % 4 <> 3, false), epoch, greatest(epoch, last_version / 4)
+    INTO can_notify, has_cut, owner_epoch, last_epoch
+    FROM pgrekey.shard_state, (SELECT max(version) AS last_version FROM pgrekey.range_state) AS ranges;
 END $$;

@@ -76,7 +76,6 @@ var refusedFunctions = []struct {
 		"a transaction ID has another meaning on each shard, also after a move has copied it",
 		"Read a row that the transaction wrote, or use a queue table with FOR UPDATE SKIP LOCKED.",
 	},
-	{regexp.MustCompile(`^pg_notify$`), "a notification reaches only one shard", "Use a queue table."},
 	{regexp.MustCompile(`^(lo_|loread$|lowrite$)`), "large objects are not sharded", "Use a bytea column."},
 	{
 		regexp.MustCompile(`^((query|table|cursor|schema|database)_to_xml|ts_stat$|ts_rewrite$)`),

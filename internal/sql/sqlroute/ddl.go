@@ -167,6 +167,9 @@ func (d *DDL) inspectCalls(tables *schema, expressions []*pg.Node) {
 			a.addHiddenSQL(&function.hiddenSQL, "function "+name)
 		}
 		a.recordRefusal(checkBuiltinFunction(name))
+		if a.inspectNotification(call); a.effects.CanNotify() {
+			a.recordRefusal(newRefusal("Notify in a statement of its own.", "function %s can notify, which every shard would repeat", name))
+		}
 		return true
 	}, expressions...)
 	d.calledEffects.addEffects(a.effects, "")

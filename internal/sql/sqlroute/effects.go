@@ -30,6 +30,8 @@ type Effects struct {
 	ReadsReferenceTable bool
 	// ReadsCursorView is true if the statement reads pg_cursors.
 	ReadsCursorView bool
+	// ReadsChannels is true if the statement calls pg_listening_channels.
+	ReadsChannels bool
 	// ReadSettings has the settings that are read by name, and LocalSettings those that stored code sets for the transaction.
 	ReadSettings, LocalSettings []string
 
@@ -141,6 +143,7 @@ func appendDistinct[Element comparable](list []Element, added ...Element) []Elem
 func (a *analyzer) inspectEffects(node *pg.Node) {
 	a.inspectTimeRead(node)
 	a.inspectNowText(node)
+	a.inspectNotification(node.GetFuncCall())
 	a.effects.inspectBackendIdentity(node)
 	// An unqualified call of current_schema() or current_schemas() outside a view resolves to an override, which ignores its own schema.
 	functionName := node.GetFuncCall().GetFuncname()

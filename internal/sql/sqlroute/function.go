@@ -18,7 +18,7 @@ import (
 
 // effectKeywords occur in every statement that writes, locks, changes the session or runs computed SQL.
 var effectKeywords = strings.Fields(`alter analyze call cluster copy create deallocate delete discard do drop execute grant insert
-	listen load lock merge notify pgrekey prepare reassign refresh reindex reset revoke set share truncate update`)
+	listen load lock merge pgrekey prepare reassign refresh reindex reset revoke set share truncate update`)
 
 // selfContainedExtensions have no compiled function that runs SQL.
 var selfContainedExtensions = strings.Fields(`btree_gin btree_gist citext cube earthdistance fuzzystrmatch hstore intarray isn ltree
@@ -119,7 +119,8 @@ func containsWord(sql, word string) bool {
 	return false
 }
 
-// scanHiddenSQL adds the direct properties of sql to result, except its effects. argumentNames is catalog.Function.ScalarArguments.
+// scanHiddenSQL adds the direct properties of sql to result. Of its effects, it adds only the notifications.
+// argumentNames is catalog.Function.ScalarArguments.
 func (s *schema) scanHiddenSQL(result *hiddenSQL, sql string, argumentNames []string) {
 	tokens, attributes := lexer{sql: sql}, newAttributeTracker(sql, argumentNames)
 	result.texts = append(result.texts, sql)
@@ -147,6 +148,7 @@ func (s *schema) scanHiddenSQL(result *hiddenSQL, sql string, argumentNames []st
 			cause = "calls " + name
 		}
 		result.refusalCause = cmp.Or(result.refusalCause, cause)
+		result.effects.inspectNotificationToken(previous, current, name)
 		result.readsReferenceTable = result.readsReferenceTable || isReference
 		result.callsNextval = result.callsNextval || isCall && name == nextvalName
 		if called := s.functions[name]; called != nil && (isCall || called.takesRow) {

@@ -22,7 +22,7 @@ type Kind int
 const (
 	// KindRead reads sharded tables. Target.SQL contains the read assertion.
 	KindRead Kind = iota + 1
-	// KindLockingRead has FOR UPDATE, FOR SHARE or the like. fencesql.WriteAssertion must precede it.
+	// KindLockingRead has FOR UPDATE, FOR SHARE or the like, or can notify. fencesql.WriteAssertion must precede it.
 	KindLockingRead
 	// KindWrite is INSERT, UPDATE or DELETE, also inside WITH. fencesql.WriteAssertion
 	// must precede it. The Targets on which it has an effect must commit atomically.
@@ -61,8 +61,7 @@ const (
 	// KindCopyOut is COPY TO STDOUT, and KindCopyIn is COPY FROM STDIN. See Plan.Copy.
 	KindCopyOut
 	KindCopyIn
-	// KindNoOperation concerns state that no session can have, as do UNLISTEN
-	// and DISCARD TEMP. The reply is Plan.CommandTag.
+	// KindNoOperation concerns state that no session can have, as does DISCARD TEMP. The reply is Plan.CommandTag.
 	KindNoOperation
 	// KindDDL changes the schema, or is TRUNCATE. See Plan.DDL.
 	KindDDL
@@ -74,6 +73,11 @@ const (
 	KindMove
 	// KindCloseCursor is CLOSE Plan.Name, or CLOSE ALL if the name is empty.
 	KindCloseCursor
+	// KindListen is LISTEN Plan.Name. KindUnlisten is UNLISTEN Plan.Name, or UNLISTEN * if the name is empty.
+	KindListen
+	KindUnlisten
+	// KindNotify is NOTIFY. See Plan.NotifySQL.
+	KindNotify
 )
 
 // IsRouted reports whether Plan.Route applies to the kind.
@@ -100,6 +104,8 @@ type Plan struct {
 	UsesCatalog bool
 	// Name is the savepoint, cursor, prepared statement or setting that Kind refers to.
 	Name string
+	// NotifySQL is the query that has the effect of a KindNotify.
+	NotifySQL string
 	// IsChained is true for COMMIT AND CHAIN and ROLLBACK AND CHAIN.
 	IsChained bool
 	// IsReadOnly is true for a KindBegin or KindSetTransaction whose last access mode is READ ONLY.

@@ -90,7 +90,6 @@ func TestPlanner_GetPlan_Refusals(t *testing.T) {
 		{"WITH x AS (UPDATE currencies SET rate = 1) SELECT FROM invoices", "0A000", "reference table"},
 		{"SELECT * FROM currencies FOR UPDATE", "0A000", "reference table"},
 		{"UPDATE pg_settings SET setting = 'off'", "0A000", "system catalog"},
-		{"LISTEN channel", "0A000", "LISTEN"},
 		{"DELETE FROM lines WHERE CURRENT OF c", "0A000", "cursors"},
 		{"COPY lines FROM '/file'", "0A000", "with a file"},
 		{"COPY lines FROM STDIN (ON_ERROR ignore)", "0A000", "option ON_ERROR"},

@@ -98,6 +98,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	if err := p.schema.checkOverrides(searchPath); err != nil && len(a.relations)+len(a.insertedRows) > 0 {
 		return err
 	}
+	a.hasLockingClause = a.hasLockingClause || a.effects.CanNotify() && a.writeCount == 0 && len(a.relations) > 0
 	p.ParameterCount, p.CommandTag = a.parameterCount, getCommandTag(statement)
 	p.query = &query{
 		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount, texts: new(atomic.Pointer[[]rewrittenText]), effects: a.effects,
@@ -195,6 +196,8 @@ func (a *analyzer) planFanOut(statement *pg.Node, top queryLevel) (*mergePlan, *
 		return nil, refuseFanOut(dependence)
 	case a.singleShardFeature != "":
 		return nil, refuseFanOut(a.singleShardFeature)
+	case a.effects.CanNotify() && selection.GetLimitCount() != nil:
+		return nil, refuseFanOut("a notification in a query with LIMIT")
 	case selection == nil, a.fragmentParts != nil:
 		return nil, nil
 	case top.scope == nil:

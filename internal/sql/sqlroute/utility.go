@@ -37,7 +37,11 @@ func (p *Plan) classifyUtility(statement *pg.Node) *Error {
 			p.CommandTag = "DEALLOCATE ALL"
 		}
 	case *pg.Node_UnlistenStmt:
-		p.Kind, p.CommandTag = KindNoOperation, "UNLISTEN"
+		p.Kind, p.CommandTag, p.Name = KindUnlisten, "UNLISTEN", typed.UnlistenStmt.Conditionname
+	case *pg.Node_ListenStmt:
+		p.Kind, p.CommandTag, p.Name = KindListen, "LISTEN", typed.ListenStmt.Conditionname
+	case *pg.Node_NotifyStmt:
+		p.classifyNotify(typed.NotifyStmt)
 	case *pg.Node_ClosePortalStmt:
 		p.Kind, p.CommandTag, p.Name = KindCloseCursor, "CLOSE CURSOR", typed.ClosePortalStmt.Portalname
 		if p.Name == "" {
@@ -55,8 +59,6 @@ func (p *Plan) classifyUtility(statement *pg.Node) *Error {
 
 func refuseUtility(statement *pg.Node, sql string) *Error {
 	switch statement.GetNode().(type) {
-	case *pg.Node_ListenStmt, *pg.Node_NotifyStmt:
-		return newRefusal("Use a queue table.", "LISTEN and NOTIFY are not supported: a notification reaches only one shard")
 	case *pg.Node_PrepareStmt, *pg.Node_ExecuteStmt:
 		return newRefusal("Use the driver's prepared statements.", "PREPARE and EXECUTE are not supported in SQL")
 	case *pg.Node_MergeStmt:
