@@ -213,9 +213,9 @@ linters:
           deny:
             - { pkg: go.etcd.io, desc: only etcdstore imports etcd }
         parser:
-          files: ["$all", "!**/internal/sql/sqlroute/**"]
+          files: ["$all", "!**/internal/sql/{sqlroute,storedcode,syntax}/**"]
           deny:
-            - { pkg: github.com/pganalyze/pg_query_go, desc: only sqlroute imports the SQL parser }
+            - { pkg: github.com/pganalyze/pg_query_go, desc: "only sqlroute, storedcode and syntax import the SQL parser" }
         metrics:
           files: ["$all", "!**/internal/base/monitoring/**", "!$test"]
           deny:

@@ -147,4 +147,17 @@ type Function struct {
 	ScalarArguments []string `json:"scalar_arguments"`
 	// ResultColumns has the names of the output arguments, or the fields of a composite result.
 	ResultColumns []string `json:"result_columns"`
+	// Arguments includes the output arguments.
+	Arguments []Argument `json:"arguments"`
+	// DefaultSQL is the start of Body that has the defaults of the arguments.
+	DefaultSQL string `json:"default_sql"`
+}
+
+// Argument describes one argument of a function.
+type Argument struct {
+	// Name can be empty.
+	Name     string `json:"name"`
+	TypeName string `json:"type_name"`
+	// Mode is an element of pg_proc.proargmodes, or empty if all arguments are inputs.
+	Mode string `json:"mode"`
 }

@@ -79,6 +79,10 @@ SELECT json_build_object(
                 SELECT array_to_string(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn], '() ') || '()'
                 FROM pg_aggregate WHERE aggfnoid = pg_proc.oid)),
             'argument_count', pronargs,
+            'arguments', (
+                SELECT json_agg(json_build_object('name', name, 'type_name', format_type(type_oid, NULL), 'mode', mode) ORDER BY ordinality)
+                FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames, proargmodes) WITH ORDINALITY AS argument (type_oid, name, mode)),
+            'default_sql', pg_get_expr(proargdefaults, 0),
             'is_aggregate', prokind IN ('a', 'w'),
             'returns_set', proretset,
             'is_definer', prosecdef,

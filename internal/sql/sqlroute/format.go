@@ -6,6 +6,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/pgrekey/pgrekey/internal/sql/syntax"
 )
 
 // The deparser of pg_query_go omits parentheses that operator precedence needs:
@@ -130,5 +132,5 @@ func normalizeMessage(message protoreflect.Message) {
 			message.Clear(field)
 		}
 	}
-	visitChildren(message, normalizeMessage)
+	syntax.VisitChildren(message, normalizeMessage)
 }

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/sql/storedcode"
 )
 
 // The SQL inside a function or a policy gets neither routing nor the filter of
@@ -19,10 +20,6 @@ import (
 // effectKeywords occur in every statement that writes, locks, changes the session or runs computed SQL.
 var effectKeywords = strings.Fields(`alter analyze call cluster copy create deallocate delete discard do drop execute grant insert
 	listen load lock merge pgrekey prepare reassign refresh reindex reset revoke set share truncate update`)
-
-// selfContainedExtensions have no compiled function that runs SQL.
-var selfContainedExtensions = strings.Fields(`btree_gin btree_gist citext cube earthdistance fuzzystrmatch hstore intarray isn ltree
-	pg_trgm pgcrypto seg unaccent uuid-ossp vector`)
 
 // compiledFunctionCause ends the hiddenSQL.refusalCause of a function whose code the router cannot read.
 const compiledFunctionCause = " and not IMMUTABLE"
@@ -80,7 +77,7 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 		combined.hasOwnSearchPath = combined.hasOwnSearchPath || function.HasOwnSearchPath
 		combined.resultColumns = append(combined.resultColumns, function.ResultColumns...)
 		combined.canOverrideAggregate = combined.canOverrideAggregate || !function.IsAggregate ||
-			function.ArgumentCount <= 1 && !slices.Contains(selfContainedExtensions, function.Extension)
+			function.ArgumentCount <= 1 && !slices.Contains(storedcode.SelfContainedExtensions, function.Extension)
 		s.functions[function.Name] = combined
 	}
 	for _, function := range functions {
@@ -92,7 +89,7 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 			s.scanHiddenSQL(&combined.hiddenSQL, function.Body, function.ScalarArguments)
 		case function.ArgumentCount > 0 && slices.Contains(settingFunctions, function.Name):
 			combined.refusalCause = "changes a setting of one pooled connection"
-		case !function.IsImmutable && !slices.Contains(selfContainedExtensions, function.Extension):
+		case !function.IsImmutable && !slices.Contains(storedcode.SelfContainedExtensions, function.Extension):
 			combined.refusalCause = "is in language " + function.Language + compiledFunctionCause
 		}
 	}

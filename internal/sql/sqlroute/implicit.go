@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/sql/storedcode"
 )
 
 // Triggers, rules, defaults and the like run on the shard of their statement, without routing and without the
@@ -44,8 +45,6 @@ type TableUse struct {
 var (
 	// queryKeywords precede, in its statement, every name that stands for a relation.
 	queryKeywords = strings.Fields("from into join lock table truncate update using")
-	// rowOnlyExtensions have compiled trigger functions that only change the row that fires them.
-	rowOnlyExtensions = strings.Fields("autoinc insert_username moddatetime")
 	// unsafeBuiltinPattern matches the functions that run a computed query, or exclude only the sessions of one shard.
 	unsafeBuiltinPattern = regexp.MustCompile(`^((query|table|cursor|schema|database)_to_xml|ts_stat$|ts_rewrite$|pg_(try_)?advisory_)`)
 )
@@ -183,7 +182,7 @@ func (s *codeScanner) followCalls(name string, isCall bool) {
 			s.enqueueSQL(reachedSQL{name, function.Body, function.ScalarArguments, function.ResolvesNamesLate})
 			s.effects.hasOwnSearchPath = s.effects.hasOwnSearchPath || function.HasOwnSearchPath
 		case isCompiled && function.IsImmutable,
-			slices.Contains(selfContainedExtensions, function.Extension), slices.Contains(rowOnlyExtensions, function.Extension):
+			slices.Contains(storedcode.SelfContainedExtensions, function.Extension), slices.Contains(storedcode.RowOnlyExtensions, function.Extension):
 		default:
 			s.addUnsafeCause(name, "is in language "+function.Language)
 		}

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/sql/syntax"
 )
 
 // IsPointRead reports whether the statement only looks up one value of a unique index of one table.
@@ -19,7 +20,7 @@ func isPointRead(selection *pg.SelectStmt, relations []*relation) bool {
 		return false
 	}
 	isUnbounded := false
-	walkFields(func(node *pg.Node) bool {
+	syntax.WalkFields(func(node *pg.Node) bool {
 		isUnbounded = isUnbounded || node.GetFuncCall() != nil || node.GetSubLink() != nil || node.GetCommonTableExpr() != nil
 		return !isUnbounded
 	}, selection.ProtoReflect())

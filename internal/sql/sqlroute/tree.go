@@ -2,55 +2,11 @@ package sqlroute
 
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/pgrekey/pgrekey/internal/sql/syntax"
 )
 
-// walkNodes calls visit for each of nodes and, where it returns true, for that node's descendants.
-func walkNodes(visit func(*pg.Node) bool, nodes ...*pg.Node) {
-	for _, node := range nodes {
-		if node == nil || !visit(node) {
-			continue
-		}
-		switch node.Node.(type) {
-		case *pg.Node_AConst, *pg.Node_ParamRef, *pg.Node_ColumnRef, *pg.Node_String_: // No expression is below these.
-		default:
-			walkFields(visit, node.ProtoReflect())
-		}
-	}
-}
-
-func walkFields(visit func(*pg.Node) bool, message protoreflect.Message) {
-	visitChildren(message, func(child protoreflect.Message) {
-		if node, isNode := child.Interface().(*pg.Node); isNode {
-			walkNodes(visit, node)
-		} else {
-			walkFields(visit, child)
-		}
-	})
-}
-
-// visitChildren calls visit for each message in a field of message.
-func visitChildren(message protoreflect.Message, visit func(protoreflect.Message)) {
-	if _, isNode := message.Interface().(*pg.Node); isNode {
-		// Range would test each of the several hundred alternatives.
-		if field := message.WhichOneof(message.Descriptor().Oneofs().Get(0)); field != nil {
-			visit(message.Get(field).Message())
-		}
-		return
-	}
-	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		switch {
-		case field.Message() == nil:
-		case field.IsList():
-			for index := range value.List().Len() {
-				visit(value.List().Get(index).Message())
-			}
-		default:
-			visit(value.Message())
-		}
-		return true
-	})
-}
+func walkNodes(visit func(*pg.Node) bool, nodes ...*pg.Node) { syntax.WalkNodes(visit, nodes...) }
 
 // containsNode reports whether isMatch accepts one of nodes or of their descendants outside of subqueries.
 func containsNode(isMatch func(*pg.Node) bool, nodes ...*pg.Node) bool {

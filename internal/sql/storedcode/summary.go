@@ -1,0 +1,80 @@
+// Package storedcode describes triggers, rules and the other SQL that a schema stores, with PostgreSQL's own parsers.
+//
+// An Analyzer reduces one catalog.ImplicitCode, with every function and view that it reaches, to a Summary. Proofs such as
+// FindUnprovedCode read only summaries. The analyzer accepts the constructs that it knows: any other sets Summary.UnknownCause
+// or yields the zero Value, and neither proves anything. See journal/stored-code.md.
+package storedcode
+
+import "github.com/pgrekey/pgrekey/internal/model/catalog"
+
+// Summary is what one catalog.ImplicitCode can do, on any path and through any chain of calls and views.
+// It omits the triggers and foreign key actions that its writes fire.
+type Summary struct {
+	Code catalog.ImplicitCode
+	// Table is nil unless the code belongs to a table.
+	Table *catalog.Table
+	// IsRowTrigger is true for a trigger FOR EACH ROW.
+	IsRowTrigger bool
+	Accesses     []*Access
+	// OtherRelations has the names of the used relations that are neither tables nor views of the application, such as system catalogs.
+	OtherRelations []string
+	Calls          []Call
+	// HasExceptionHandler is true if a block has an EXCEPTION clause.
+	HasExceptionHandler bool
+	// NewRow is the row that the code gets as NEW, and ResultRow the one that a trigger returns, with its assigned fields.
+	NewRow, ResultRow *Row
+	// UnknownCause completes the sentence "it ...". Unless it is empty, the other fields can be incomplete.
+	UnknownCause string
+}
+
+// Call is one function that the code can call.
+type Call struct {
+	Name string
+	// Function is nil for a built-in function.
+	Function *catalog.Function
+}
+
+// Access is one occurrence of a table in a statement.
+type Access struct {
+	Table *catalog.Table
+	// Event is empty for a read.
+	Event catalog.Event
+	// Location is "function NAME" or "view NAME", or empty for the code's own SQL.
+	Location string
+	// Equalities has, by column, the values that the column equals in every row that affects the statement. An insert has none.
+	Equalities map[string][]Value
+	// InsertedRow has the supplied columns of an insert.
+	InsertedRow *Row
+	// ArbiterIndexes has the indexes that the ON CONFLICT clause of an insert can search.
+	ArbiterIndexes []catalog.UniqueIndex
+	// AssignedColumns has the targets of a SET clause, also that of ON CONFLICT.
+	AssignedColumns []string
+}
+
+// Value is the origin of an expression's result: an unchanged copy of Field of Row. The zero Value stands for any other result.
+type Value struct {
+	Row   *Row
+	Field string
+	// CastTypes has the names of the types to which the copy, or the column that it is compared with, is converted.
+	CastTypes []string
+	// composite is set if the result can be a whole row.
+	composite *tuple
+}
+
+// Row is a group of fields whose values belong together. It is an input row, a row of Access, or else any one of Versions.
+type Row struct {
+	// IsInput is true for a row of Summary.Table for which the code runs: NEW, OLD, or a row of a transition table.
+	IsInput bool
+	Access  *Access
+	// Versions has each assignment to a variable, each call of a function for its arguments, or each branch of a query.
+	Versions []*Version
+	// FieldTypes has the declared types of each field.
+	FieldTypes map[string][]string
+}
+
+// Version has the fields of a Row that are assigned together. The others keep their values, unless IsOpen.
+type Version struct {
+	Fields map[string]Value
+	// IsOpen is true if the other fields can get any value.
+	IsOpen bool
+}
