@@ -11,7 +11,9 @@ The copies of a reference table repeat it as a delete and an insert, without `ON
 **Fix.** Every update of a partitioned table gets those effects of these triggers that refuse nothing: handlers, unknown code, the overrides and wrappers of the time, and the use of sharded tables.
 All effects would refuse updates that move no row, because the map lacks the partition keys. The false violation is now `0A000` with a remedy.
 
-**Not fixed:** such a trigger reads its shard's own time if neither an override nor a wrapper applies, and its `pg_notify` fails a commit on several shards. A deferred foreign key still reports `23503`, at the commit.
+Such updates later also got the triggers' notifications, and the refusal of a shard's own time on several shards (`transaction-id.md`).
+
+**Not fixed:** a deferred foreign key still reports `23503`, at the commit.
 
 **Cost.** Updates of a partitioned table with such a trigger are treated like its inserts. Not measured.
 

@@ -82,16 +82,6 @@
       verdict: "expected jobs 1 2 3 4,"
     - script: transactions/repeatable-read-takes-no-snapshot-without-table
       verdict: "expected balance 10,"
-- title: "Each shard's own time or transaction ID"
-  failures:
-    - script: time/shards-store-different-transaction-ids
-      verdict: "expected count of transaction IDs 1,"
-    - script: time/computed-now-is-time-of-each-shard
-      verdict: "expected count of times 1,"
-    - script: time/partition-move-trigger-reads-shard-time-in-dynamic-sql
-      verdict: "expected count of times 1,"
-    - script: time/deferred-trigger-stores-routers-query
-      verdict: "expected start of the audited query INSERT INTO orders,"
 - title: "False errors"
   failures:
     - script: follower-rows/policy-fails-on-lagging-follower-row

@@ -15,9 +15,12 @@ const (
 	StatementTimeSetting   = "pgrekey.statement_time"
 )
 
+// TransactionIDSetting has, for the same kind of wrapper, the ID of a transaction on several shards.
+const TransactionIDSetting = "pgrekey.transaction_id"
+
 // TimeWrapperPattern matches a wrapper, also a deparsed one, in Go and in PostgreSQL. One of its two groups is the original read.
-const TimeWrapperPattern = `[(]CASE WHEN pg_catalog[.]current_setting[(]'pgrekey[.][a-z]+_time', true[)] <> '' THEN \S+ \S+ ELSE ` +
-	timeReadPattern + ` END[)]|COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_time'[^,]*, true[)], ''[^,]*, ` + timeReadPattern + `[)]`
+const TimeWrapperPattern = `[(]CASE WHEN pg_catalog[.]current_setting[(]'pgrekey[.][a-z]+_(?:time|id)', true[)] <> '' THEN \S+ \S+ ELSE ` +
+	timeReadPattern + ` END[)]|COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_(?:time|id)'[^,]*, true[)], ''[^,]*, ` + timeReadPattern + `[)]`
 
 const timeReadPattern = `([a-zA-Z_."]+(?:\s*[(]\s*[0-9]*\s*[)])?)`
 
@@ -27,7 +30,9 @@ var timeWrapperPattern = regexp.MustCompile(TimeWrapperPattern)
 // the name of the original's. With isParsed, for SQL whose columns have aliases, PostgreSQL deparses it without line breaks.
 func FormatTimeWrapper(readSQL, setting, typeName string, isParsed bool) string {
 	value, casts := "pg_catalog.current_setting('"+setting+"', true)", "::pg_catalog.timestamptz"
-	if typeName != "timestamptz" {
+	if setting == TransactionIDSetting {
+		casts = "::pg_catalog." + typeName
+	} else if typeName != "timestamptz" {
 		casts += "::pg_catalog." + typeName
 	}
 	if isParsed {
@@ -36,13 +41,17 @@ func FormatTimeWrapper(readSQL, setting, typeName string, isParsed bool) string 
 	return fmt.Sprintf("(CASE WHEN %[1]s <> '' THEN %[1]s%s ELSE %s END)", value, casts, readSQL)
 }
 
-// ReplaceTimeWrappers replaces each wrapper in sql by the expansion of template.
-func ReplaceTimeWrappers(sql, template string) string {
+// ReplaceTimeWrappers replaces each wrapper in sql by the result of replaceRead for its original read.
+func ReplaceTimeWrappers(sql string, replaceRead func(readSQL string) string) string {
 	if !strings.Contains(sql, "'pgrekey.") {
 		return sql
 	}
-	return timeWrapperPattern.ReplaceAllString(sql, template)
+	return timeWrapperPattern.ReplaceAllStringFunc(sql, func(wrapper string) string {
+		return replaceRead(timeWrapperPattern.ReplaceAllString(wrapper, "$1$2"))
+	})
 }
 
 // RemoveTimeWrappers restores the original reads in sql.
-func RemoveTimeWrappers(sql string) string { return ReplaceTimeWrappers(sql, "$1$2") }
+func RemoveTimeWrappers(sql string) string {
+	return ReplaceTimeWrappers(sql, func(readSQL string) string { return readSQL })
+}

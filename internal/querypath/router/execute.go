@@ -58,6 +58,9 @@ func (x *executor) routeExecution(e *execution) error {
 		if st.plan.GetEffects().CanNotify() {
 			request.PreferredShard = x.shards.selectNotifyingShard(e.shardMap)
 		}
+		if owner := x.transaction.id.owner; owner != nil && st.plan.GetEffects().TransactionID.IsRead {
+			request.PreferredShard = owner.shard
+		}
 		if owner := x.transaction.identity.owner; owner != nil && readsBackendIdentity(e) {
 			request.PreferredShard = owner.shard
 		}

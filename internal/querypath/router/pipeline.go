@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
@@ -121,7 +122,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	if err := x.transaction.AdmitStatement(e.portal.statement.plan.GetEffects(), e.route.Targets); err != nil {
 		return err
 	}
-	if err := x.transaction.identity.checkTarget(e); err != nil {
+	if err := cmp.Or(x.transaction.identity.checkTarget(e), x.transaction.id.selectSource(e)); err != nil {
 		return err
 	}
 	if err := x.timeSelector.selectTimeSource(e); err != nil {
@@ -144,7 +145,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 		err = e.conflicts.reviewSuccess(x.shards, e)
 	}
 	if err == nil {
-		err = x.transaction.clock.confirmSource(e)
+		err = cmp.Or(x.transaction.clock.confirmSource(e), x.transaction.id.confirmSource(e))
 	}
 	if err == nil {
 		err = x.confirmReferenceSnapshot(e)
@@ -174,6 +175,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	b.transaction.queueIdleTimeout(e, p)
 	b.transaction.queueIsolation(p, e.portal.statement.plan)
 	b.transaction.clock.queueTime(e, p)
+	b.transaction.id.queueID(e, p)
 	e.conflicts.queuePrologue(p, e.route.ConflictRisk)
 	p.queueVisibilityPrologue(e)
 	p.beginEntryReports(e)

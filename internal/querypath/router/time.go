@@ -61,9 +61,10 @@ func (c *transactionClock) formatStatementTime(r *router, requestStartTime time.
 	return r.formatClock(requestStartTime)
 }
 
-// statementClock is the part of an execution that concerns the time.
+// statementClock is the part of an execution that concerns the time and the transaction ID.
 type statementClock struct {
 	timeSource txn.TimeSource
+	idSource   idSource
 	// shardTimeRead is txn.TimeDemand.ShardRead.
 	shardTimeRead string
 	// hasRelativeDay is true if a parameter is a text such as 'today'.
@@ -156,15 +157,23 @@ func (c *transactionClock) readValue(r *router) error {
 		c.value = r.formatClock(c.startTime)
 		return nil
 	}
-	values, err := c.owner.connection.Query(readTimeSQL)
-	switch {
-	case c.owner.wasAborted():
-		return errBlockedCut
-	case err != nil:
-		return errTransactionLost
+	value, err := c.owner.queryPinnedValue(readTimeSQL)
+	if err == nil {
+		c.value = []byte(value)
 	}
-	c.value = []byte(values[0])
-	return nil
+	return err
+}
+
+// queryPinnedValue returns the only value of sql in the open transaction of p.
+func (p *participant) queryPinnedValue(sql string) (string, error) {
+	values, err := p.connection.Query(sql)
+	switch {
+	case p.wasAborted():
+		return "", errBlockedCut
+	case err != nil:
+		return "", errTransactionLost
+	}
+	return values[0], nil
 }
 
 // formatClock returns the time of day at which readClock returned reading.

@@ -12,6 +12,7 @@ import (
 type transaction struct {
 	txn.State[*participant]
 	clock             transactionClock
+	id                transactionID
 	identity          backendIdentity
 	referenceSnapshot referenceSnapshot
 	// mirrorKeys has the transaction-level advisory locks, oldest first; see advisorymirror.go.
@@ -67,5 +68,5 @@ func (tx *transaction) queueReplay(p *participant) {
 
 // countRetainedParticipants returns the number of leading participants that must stay pinned for the clock and the identity.
 func (tx *transaction) countRetainedParticipants() int {
-	return max(slices.Index(tx.Pinned, tx.clock.owner), slices.Index(tx.Pinned, tx.identity.owner)) + 1
+	return max(slices.Index(tx.Pinned, tx.clock.owner), slices.Index(tx.Pinned, tx.identity.owner), slices.Index(tx.Pinned, tx.id.owner)) + 1
 }

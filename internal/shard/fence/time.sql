@@ -17,6 +17,11 @@ CREATE OR REPLACE FUNCTION pgrekey."localtime"(timestamptz DEFAULT pgrekey.now()
 CREATE OR REPLACE FUNCTION pgrekey."current_date"(timestamptz DEFAULT pgrekey.now())
     RETURNS date LANGUAGE sql STABLE PARALLEL SAFE RETURN $1;
 
+-- Reports whether a cast of the argument to a date or time type reads the time. The planner removes a call of the second overload.
+CREATE OR REPLACE FUNCTION pgrekey.is_now_text(text) RETURNS boolean
+    LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN pg_catalog.lower(pg_catalog.btrim($1 COLLATE "C", E' \t\r\n()"')) = 'now';
+CREATE OR REPLACE FUNCTION pgrekey.is_now_text(anyelement) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT false';
+
 CREATE OR REPLACE FUNCTION pgrekey.refuse_changed_date() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     RAISE feature_not_supported USING HINT = 'Repeat the transaction.',

@@ -180,7 +180,7 @@ FROM (
             UNION ALL SELECT 'policy', polname, polrelid, tree FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS part (tree)
         ), inspected_builtin AS MATERIALIZED (
             SELECT oid::text FROM pg_proc WHERE oid < 16384
-                AND proname ~ '_to_xml|^pg_(try_)?advisory_lock|^current_s|^(ts_stat|ts_rewrite|currval|lastval|setval|setseed|set_config)$'
+                AND proname ~ '_to_xml|^pg_(try_)?advisory_lock|^current_s|^txid_current|^pg_current_xact_id|^(ts_stat|ts_rewrite|currval|lastval|setval|setseed|set_config)$'
         ), code (kind, name, relation_oid, sql) AS (
             -- Deparsing locks the table, so it is limited to the expressions that can reach other code.
             SELECT kind, name, relation_oid, pg_get_expr(tree, relation_oid) FROM expression

@@ -54,6 +54,7 @@ type analyzer struct {
 	viewReferences  map[*pg.Node]viewReference
 	referenceLevels []referenceLevel
 	arrayQueries    []*pg.SelectStmt
+	textTimeCasts   []*pg.TypeCast
 	// viewDepth is the number of views around the current node, and viewBytes the length of all their queries.
 	viewDepth, viewBytes int
 	// viewHasRowSecurity is true if a view reads a table that has policies.
@@ -261,6 +262,7 @@ func (a *analyzer) analyzeExpressions(level *scope, nodes ...*pg.Node) {
 		a.addViewReference(level, node)
 		a.markTargetRead(level, node)
 		a.inspectNowOperands(level, node)
+		a.inspectTimeCast(level, node)
 		a.trace.addColumn(level, node)
 		if node.GetFuncCall().GetOver() == nil && a.schema.isAggregate(node) {
 			a.inspectAggregateLevel(level, node)

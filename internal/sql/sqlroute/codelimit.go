@@ -27,7 +27,11 @@ func ListCodeLimits(tables []catalog.Table, definitions *catalog.Definitions, ta
 				&code, cause + ", which prevents two-phase commit", "remove that, or notify by pg_notify()" + overrideRemedy, true,
 			})
 		}
-		if cause := explainShardTime(s.scanOverridableEffects(code.assumeWrappers())); cause != "" {
+		wrappedEffects := s.scanOverridableEffects(code.assumeWrappers())
+		if cause := wrappedEffects.TransactionID.ExplainShardRead(); cause != "" && code.Kind != defaultKind {
+			limits = append(limits, CodeLimit{&code, cause, "read the ID outside of dynamic SQL, and use neither snapshots nor xmin", false})
+		}
+		if cause := explainShardTime(wrappedEffects); cause != "" {
 			limits = append(limits, CodeLimit{
 				&code, cause + ", which would differ between shards", "call now() in a function, outside of dynamic SQL", false,
 			})

@@ -46,7 +46,8 @@ type Effects struct {
 	HasOverridableTime  bool
 	OverridableTimeRead string
 	// SetTimeSQL is the fencesql.FormatSetTime that must precede the texts of Plan.ShareTime. It is empty if the statement needs none.
-	SetTimeSQL string
+	SetTimeSQL    string
+	TransactionID IDReads
 
 	// HasOverridableNotify and HasDirectNotify are true if a notification can, or cannot, be deferred by an override.
 	HasOverridableNotify, HasDirectNotify bool
@@ -111,6 +112,9 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	addDescription(&e.TransactionTimeRead, other.TransactionTimeRead)
 	addDescription(&e.StatementTimeRead, other.StatementTimeRead)
 	addDescription(&e.OverridableTimeRead, other.OverridableTimeRead)
+	addDescription(&e.TransactionID.unwrappedRead, other.TransactionID.unwrappedRead)
+	addDescription(&e.TransactionID.serverUse, other.TransactionID.serverUse)
+	e.TransactionID.IsRead = e.TransactionID.IsRead || other.TransactionID.IsRead
 	e.HasOverridableTime = e.HasOverridableTime || other.HasOverridableTime
 	e.HasOverridableNotify = e.HasOverridableNotify || other.HasOverridableNotify
 	e.HasDirectNotify = e.HasDirectNotify || other.HasDirectNotify
@@ -143,6 +147,7 @@ func appendDistinct[Element comparable](list []Element, added ...Element) []Elem
 func (a *analyzer) inspectEffects(node *pg.Node) {
 	a.inspectTimeRead(node)
 	a.inspectNowText(node)
+	a.inspectIDRead(node.GetFuncCall())
 	a.inspectNotification(node.GetFuncCall())
 	a.effects.inspectBackendIdentity(node)
 	// An unqualified call of current_schema() or current_schemas() outside a view resolves to an override, which ignores its own schema.

@@ -7,7 +7,8 @@ import (
 )
 
 // indexPartitionMoves must follow the indexing of codes. An UPDATE that moves a row to another partition fires the row triggers
-// for DELETE and INSERT. The map lacks the partition keys, so every UPDATE gets those of their effects that refuse no statement.
+// for DELETE and INSERT. The map lacks the partition keys, so every UPDATE gets those of their effects that
+// refuse no statement on one shard.
 func (s *schema) indexPartitionMoves(tables map[string]*catalog.Table, codes []CodeEffects) {
 	for position := range codes {
 		code, table := &codes[position], tables[codes[position].Table]
@@ -20,6 +21,12 @@ func (s *schema) indexPartitionMoves(tables map[string]*catalog.Table, codes []C
 		s.effects.ofEvent[key] = append(s.effects.ofEvent[key], firedCode{effects: Effects{
 			CanCatchLockTimeout:     effects.CanCatchLockTimeout,
 			HasOverridableTime:      effects.HasOverridableTime,
+			OverridableTimeRead:     effects.OverridableTimeRead,
+			TransactionTimeRead:     effects.TransactionTimeRead,
+			StatementTimeRead:       effects.StatementTimeRead,
+			TransactionID:           effects.TransactionID,
+			HasOverridableNotify:    effects.HasOverridableNotify,
+			HasDirectNotify:         effects.HasDirectNotify,
 			ReadsTimeSetting:        effects.ReadsTimeSetting,
 			HasUnknownCode:          effects.HasUnknownCode || effects.sessionChange != "",
 			HasShardedReferenceCode: effects.HasShardedReferenceCode || code.isShardedReferenceCode(table),

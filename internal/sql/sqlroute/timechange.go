@@ -21,5 +21,6 @@ func AddsTimeRead(tables []catalog.Table, before, after *catalog.Definitions, is
 
 func (i *effectIndex) readsTimeFor(event tableEvent) bool {
 	effects, _ := i.collectFiredEffects(firedCode{writes: []tableEvent{event}})
-	return effects.HasOverridableTime || effects.ReadsTimeSetting || effects.readsShardTime() || effects.timeAssignments != nil
+	return effects.HasOverridableTime || effects.ReadsTimeSetting || effects.readsShardTime() || effects.timeAssignments != nil ||
+		effects.TransactionID.IsRead
 }

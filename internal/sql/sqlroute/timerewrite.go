@@ -137,6 +137,7 @@ func (a *analyzer) shareTime(statement *pg.Node, timeParameter int) {
 		return true
 	}, statement)
 	a.replaceTimeReads(statement, timeParameter)
+	a.shareTimeInCasts(timeParameter)
 }
 
 // shareAssignmentSources gives the columns of SET (a, b) = (...) the source of the first, which is the one that the deparser prints.

@@ -40,6 +40,7 @@ func scanTimeReads(text string) (effects Effects) {
 	effects.ReadsTimeSetting = strings.Contains(text, wrapperMarker)
 	removeMatches(messagePattern)
 	removeMatches(labelPattern)
+	effects.TransactionID = scanIDReads(text)
 	effects.readsDate = removeMatches(datePattern)
 	if transactionTimePattern.MatchString(text) {
 		effects.TransactionTimeRead = "computes a value from now()"

@@ -17,12 +17,18 @@ import (
 const wrapperMarker = "pgrekey_time_wrapper"
 
 func maskTimeWrappers(sql string) string {
-	return fencesql.ReplaceTimeWrappers(sql, " clock_timestamp("+wrapperMarker+")")
+	return fencesql.ReplaceTimeWrappers(sql, func(readSQL string) string {
+		if idCallPattern.MatchString(readSQL) {
+			return " clock_timestamp(" + idWrapperMarker + ")"
+		}
+		return " clock_timestamp(" + wrapperMarker + ")"
+	})
 }
 
 // wrappedReadPattern captures the name of a function, or a keyword and its precision.
-var wrappedReadPattern = regexp.MustCompile(`(?i)^(?:(?:pg_catalog\.)?(now|transaction_timestamp|statement_timestamp)\s*\(\s*\)|` +
-	`(current_timestamp|current_time|localtimestamp|localtime)(?:\s*\(\s*(\d)\s*\))?)`)
+var wrappedReadPattern = regexp.MustCompile(
+	`(?i)^(?:(?:pg_catalog\.)?(now|transaction_timestamp|statement_timestamp|` + idFunctionText + `)\s*\(\s*\)|` +
+		`(current_timestamp|current_time|localtimestamp|localtime)(?:\s*\(\s*(\d)\s*\))?)`)
 
 // WrapTimeReads returns the catalog.TimeReader.SQL definition with a wrapper around each read of the time. It is idempotent.
 func WrapTimeReads(definition string) string {
@@ -65,6 +71,8 @@ func wrapTimeRead(first token, sql string, isParsed bool) (original, wrapper str
 	setting, typeName := fencesql.TransactionTimeSetting, cmp.Or(keywordTypeNames[strings.ToLower(match[2])], "timestamptz")
 	if strings.EqualFold(match[1], statementTimeName) {
 		setting = fencesql.StatementTimeSetting
+	} else if idTypeName := idTypeNames[strings.ToLower(match[1])]; idTypeName != "" {
+		setting, typeName = fencesql.TransactionIDSetting, idTypeName
 	}
 	if match[3] != "" {
 		typeName += "(" + match[3] + ")"
@@ -123,7 +131,7 @@ func (t *expressionTracker) addToken(current token) (isExpression bool) {
 
 func (e *Effects) readsShardTime() bool { return explainShardTime(*e) != "" }
 
-// SelectTimeReaders returns those of readers that would read a shard's own time without WrapTimeReads.
+// SelectTimeReaders returns those of readers that would read a shard's own time or transaction ID without WrapTimeReads.
 func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions, readers []catalog.TimeReader) []catalog.TimeReader {
 	s := newSchema(tables, definitions)
 	// isSelected has the names of functions, triggers and rules, and the quoted names of the tables whose defaults are selected.
@@ -160,6 +168,9 @@ func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions,
 		readers[index].KeepsUnqualifiedCalls = s.canCallOwnTimeFunction(readers[index].SQL)
 	}
 	return slices.DeleteFunc(readers, func(reader catalog.TimeReader) bool {
+		if idCallPattern.MatchString(reader.SQL) {
+			return false
+		}
 		if reader.Kind != catalog.TimeReaderPolicy && reader.Kind != catalog.TimeReaderView {
 			return !isSelected[reader.Name]
 		}

@@ -26,7 +26,7 @@ func TestWrapTimeReads(t *testing.T) {
 	for _, marked := range markedBodies {
 		for _, expected := range []string{marked, "CREATE FUNCTION f(a date DEFAULT {now()}) AS $function$" + marked + "$function$"} {
 			wrapped := sqlroute.WrapTimeReads(removeBraces(expected))
-			require.Equal(t, expected, fencesql.ReplaceTimeWrappers(wrapped, "{$1$2}"))
+			require.Equal(t, expected, fencesql.ReplaceTimeWrappers(wrapped, func(readSQL string) string { return "{" + readSQL + "}" }))
 			require.Equal(t, wrapped, sqlroute.WrapTimeReads(wrapped))
 		}
 	}

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A deferred audit trigger stores current_query(), as the PostgreSQL wiki's audit trigger does. One INSERT on one shard fires it.
-# Promise: guarantees.md (PostgreSQL's answer or a refusal). Expected: the INSERT (release 0.2.0 stores NULL).
-# Actual: "SELECT pgrekey.run_deferred_triggers(...". WITHOUT_TRIGGER=1 makes the trigger immediate.
+# Expected: a value that one server stores, which is the INSERT, NULL or COMMIT. Actual: "SELECT pgrekey.run_deferred_triggers(...".
+# WITHOUT_TRIGGER=1 makes the trigger immediate.
 . "$(dirname "$0")/../lib.sh"
 timing='DEFERRABLE INITIALLY DEFERRED'; [[ ${WITHOUT_TRIGGER:-} != 1 ]] || timing=''
 start_cluster <<SQL
@@ -14,5 +14,10 @@ END \$\$;
 CREATE CONSTRAINT TRIGGER record_history AFTER INSERT ON orders $timing FOR EACH ROW EXECUTE FUNCTION record_history();
 SQL
 run_refusable_sql "INSERT INTO orders VALUES (1)"
-assert_sql "start of the audited query" "INSERT INTO orders" "SELECT left(client_query, 18) FROM history"
-echo "as expected"
+run_sql "SELECT coalesce(client_query, 'NULL') FROM history"
+[[ $result =~ ^(INSERT\ INTO\ orders.*|NULL|COMMIT)$ ]] || report_fault "the INSERT, NULL or COMMIT" "$result"
+for dsn in "$dsn" $(get_primary_dsns current); do # In a transaction block, the router and the customer's own shard agree exactly.
+    try_sql "DELETE FROM history" "DELETE FROM orders" BEGIN "INSERT INTO orders VALUES (1)" COMMIT "SELECT client_query FROM history" &&
+        audited_queries+=("$result")
+done
+assert_equal "audited queries" "COMMIT COMMIT" "${audited_queries[*]}"

@@ -1,0 +1,110 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
+)
+
+// Stored code gets one transaction ID on all shards. If the first statement that reads it has rows on one shard,
+// it is the real ID of that shard, and statements there run as they are. Otherwise the router issues it. See journal/transaction-id.md.
+
+const (
+	readIDSQL = "SELECT pg_catalog.pg_current_xact_id()"
+	setIDSQL  = "SELECT pg_catalog.set_config('" + fencesql.TransactionIDSetting + "', $1, true)"
+)
+
+var errNeedsSharedID = errors.New("the statement has read the transaction ID on several shards")
+
+// transactionID is undecided while owner is nil and value is empty.
+type transactionID struct {
+	// owner is the participant whose own ID is the transaction's, or nil. It stays pinned.
+	owner *participant
+	// value is the text of the ID. With an owner, it is empty until another shard needs it.
+	value string
+}
+
+// idSource says which ID the code of one attempt reads.
+type idSource int
+
+const (
+	// idUnused also stands for a statement on the owner.
+	idUnused idSource = iota
+	idShared
+	// idOfShard is each shard's own. confirmSource accepts it if only one shard had rows.
+	idOfShard
+)
+
+func newShardIDError(shardRead string) error {
+	return pgwire.NewError(codeNotSupported, "%s, and would get the ID of one shard instead of that of the transaction", shardRead).
+		AddHint("Read the ID in a default or a function, outside of dynamic SQL and without snapshots or xmin, or keep its uses on one shard.")
+}
+
+// issueValue chooses an ID that no server reaches.
+func (t *transactionID) issueValue() { t.value = strconv.FormatInt(time.Now().UnixNano(), 10) }
+
+// selectSource sets e.idSource. It follows selectMode, and can change e.mode.
+func (t *transactionID) selectSource(e *execution) error {
+	reads, targets := &e.getTimeEffects().TransactionID, e.route.Targets
+	if e.idSource = idUnused; !reads.IsRead {
+		return nil
+	}
+	if t.owner != nil && !t.owner.isPinned() { // Its attempt was undone.
+		t.owner = nil
+	}
+	shardRead, isDecided := reads.ExplainShardRead(), t.owner != nil || t.value != ""
+	switch isSingleShard := len(targets) == 1; {
+	case isSingleShard && (!isDecided && e.mode == txn.ModeAutocommit || t.owner != nil && t.owner.shard == targets[0].Shard):
+	case isSingleShard && !isDecided:
+		e.idSource, e.mode = idOfShard, txn.ModeJoin
+	case isSingleShard && shardRead != "":
+		return newShardIDError(shardRead)
+	case shardRead != "", !isDecided && e.mode == txn.ModeJoin && e.route.RowTargets == nil && e.copy == nil:
+		e.idSource = idOfShard
+	case isDecided:
+		e.idSource = idShared
+		return t.readOwnerValue()
+	default:
+		e.idSource = idShared
+		t.issueValue()
+	}
+	return nil
+}
+
+func (t *transactionID) readOwnerValue() (err error) {
+	if t.value == "" {
+		t.value, err = t.owner.queryPinnedValue(readIDSQL)
+	}
+	return err
+}
+
+// queueID precedes the statement of e on p.
+func (t *transactionID) queueID(e *execution, p *participant) {
+	if e.idSource == idShared {
+		p.queueTextStep(setIDSQL, t.value)
+	}
+}
+
+// confirmSource follows a successful attempt. It repeats or refuses one whose rows have several IDs, and else adopts the ID that they have.
+func (t *transactionID) confirmSource(e *execution) error {
+	if e.idSource != idOfShard {
+		return nil
+	}
+	sources := slices.DeleteFunc(slices.Clone(e.participants), func(p *participant) bool { return len(e.participants) > 1 && !p.hasEffect() })
+	switch shardRead := e.getTimeEffects().TransactionID.ExplainShardRead(); {
+	case len(sources) == 0, len(sources) == 1 && sources[0] == t.owner:
+	case len(sources) == 1 && t.owner == nil && t.value == "":
+		t.owner = sources[0]
+	case shardRead != "":
+		return newShardIDError(shardRead)
+	default:
+		t.issueValue()
+		return &transientError{cause: errNeedsSharedID}
+	}
+	return nil
+}
