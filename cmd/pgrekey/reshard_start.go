@@ -54,6 +54,7 @@ func newPlanningCommand(newCommand reshardFactory, name, description string,
 		"a unique constraint without the new key that the application enforces, or all")
 	flags.StringArrayVar(&request.AssumeColocated, "assume-colocated", nil,
 		"a foreign key, trigger or other code whose rows always have equal values of the new key, or all")
+	flags.StringArrayVar(&request.OmittedLibraries, "omit-library", nil, "a library that the current shards preload and the new ones need not")
 	addHostsFlag(command, &request.Hosts)
 	addLookupFlags(command, &request.Lookups)
 	flags.BoolVar(&request.AllowsBrokenTraffic, "allow-broken-traffic", false,
@@ -62,7 +63,9 @@ func newPlanningCommand(newCommand reshardFactory, name, description string,
 	flags.StringVar(&planPath, "plan", "", "a file from 'plan --out', which replaces the flags that describe the move")
 	command.MarkFlagsOneRequired("shards", "targets", "target", "plan")
 	command.MarkFlagsOneRequired("key", "plan")
-	for _, name := range []string{"shards", "key", "hosts", "table-key", "assume-unique", "assume-colocated", "lookup", "no-default-lookups"} {
+	for _, name := range []string{
+		"shards", "key", "hosts", "table-key", "assume-unique", "assume-colocated", "lookup", "no-default-lookups", "omit-library",
+	} {
 		command.MarkFlagsMutuallyExclusive(name, "plan")
 	}
 	return command

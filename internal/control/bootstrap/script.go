@@ -53,6 +53,8 @@ func ParseScript(content []byte) (*Script, error) {
 	script := &Script{SQL: normalized}
 	if bytes.Count(content, []byte("\r\n")) < bytes.Count(content, []byte("\n")) { // The line ends are LF, so a CR can be part of a value.
 		script.SQL = string(content)
+	} else if err := checkLineBreaks(normalized); err != nil {
+		return nil, err
 	}
 	if strings.Trim(commentPattern.ReplaceAllString(normalized, ""), " \t\r\n;") == "" {
 		return nil, errors.New("it has no statement; pass a SQL script that creates the tables")

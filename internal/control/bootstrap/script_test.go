@@ -54,3 +54,28 @@ func FuzzParseScript(f *testing.F) {
 		}
 	})
 }
+
+func TestParseScript_RefusesOnlyValuesWithAnAmbiguousLineBreak(t *testing.T) {
+	t.Parallel()
+	const function = "CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql AS "
+	for sql, expectedError := range map[string]string{
+		"-- it's\n/* a\n' */ COMMENT ON TABLE t IS 'a\nb';\n":                      "",
+		"COPY \"T\" FROM stdin;\nit's\n\"\n\\.\nSELECT 'a',\nE'\\'',\n'b';\n":      "",
+		function + "$_$\nBEGIN -- it's\nRAISE 'a\nb';\nEXECUTE 'a\nb'; END $_$;\n": "",
+		function + "'BEGIN\nq := ''SELECT 1\nFROM t'';\nRETURN ''a''; END';\n":     "",
+		"DO $$\nBEGIN END\n$$;\n":                         "",
+		"SELECT 1;\nINSERT INTO t VALUES ('a\nb');\n":     "on line 2",
+		"CREATE TABLE t (a text DEFAULT $x$a\nb$x$);\n":   "on line 1",
+		function + "$$\nBEGIN\nRETURN 'a\nb'; END $$;\n":  "on line 3",
+		"COPY t FROM stdin CSV;\n1\n\"a\nb\"\n\\.\n":      "on line 3",
+		"COPY t FROM stdin;\nit's\n\\.\nSELECT 'a\nb';\n": "on line 4",
+	} {
+		script, err := bootstrap.ParseScript([]byte(strings.ReplaceAll(sql, "\n", "\r\n")))
+		if expectedError != "" {
+			require.ErrorContains(t, err, expectedError, sql)
+			script, err = bootstrap.ParseScript([]byte(sql))
+		}
+		require.NoError(t, err, sql)
+		require.Equal(t, sql, script.SQL)
+	}
+}

@@ -29,8 +29,9 @@ func (o *Operator) ReplaceHost(ctx context.Context, host, successorHost string) 
 		return group.FindReplicaIndex(host) >= 0 || group.Replacement != nil && slices.Contains(group.Replacement.ObsoleteHosts, host)
 	})
 	state := o.View.GetState()
+	software, compatibleHosts := o.fetchSoftware(ctx, state), map[string][]string{}
 	for _, shard := range shards { // A refusal changes nothing.
-		if err := checkReplaceable(state, shard, host, candidateHosts); err != nil {
+		if compatibleHosts[shard], err = listSuccessorHosts(state, software, shard, host, candidateHosts); err != nil {
 			return fmt.Errorf("shard %s: %w", shard, err)
 		}
 	}
@@ -40,7 +41,7 @@ func (o *Operator) ReplaceHost(ctx context.Context, host, successorHost string) 
 	}
 	standbys := o.planStandbys(func(primary shardmap.Replica) bool { return primary.Host == host })
 	if err := runOnShards(shards, func(shard string) error {
-		return o.replaceReplica(ctx, shard, host, candidateHosts, standbys)
+		return o.replaceReplica(ctx, shard, host, compatibleHosts[shard], standbys)
 	}); err != nil {
 		return err
 	}
@@ -52,16 +53,23 @@ func (o *Operator) ReplaceHost(ctx context.Context, host, successorHost string) 
 	return nil
 }
 
-func checkReplaceable(state *shardmap.State, shard, host string, candidateHosts []string) error {
+// listSuccessorHosts returns those of candidateHosts that can run shard, or why none can replace its replica on host.
+func listSuccessorHosts(state *shardmap.State, software hostSoftware, shard, host string, candidateHosts []string) ([]string, error) {
 	group, err := state.FindGroup(shard)
 	if err != nil || group.FindReplicaIndex(host) < 0 {
-		return err
+		return candidateHosts, err
 	}
 	if len(group.Replicas) == 1 && group.HasPrimary() {
-		return errSingleReplica
+		return nil, errSingleReplica
 	}
-	_, err = state.PlanSuccessor(group, group.FindReplicaIndex(host), candidateHosts)
-	return err
+	compatibleHosts, exclusions := software.selectCompatibleHosts(group, candidateHosts)
+	if len(compatibleHosts) == 0 && exclusions != nil {
+		return nil, exclusions
+	}
+	if _, err = state.PlanSuccessor(group, group.FindReplicaIndex(host), compatibleHosts); err != nil {
+		return nil, errors.Join(exclusions, err)
+	}
+	return compatibleHosts, nil
 }
 
 // listCandidateHosts returns the hosts whose agents answer.

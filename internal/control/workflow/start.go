@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/refusal"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 )
 
@@ -59,11 +60,18 @@ func (w *Workflow) planInTerms(ctx context.Context, state *shardmap.State, reque
 
 func (w *Workflow) runPlanChecks(ctx context.Context, state *shardmap.State, request preflight.Request) (*preflight.Plan, error) {
 	plan, err := preflight.CreatePlan(ctx, w.Connector, state, request)
+	var required postgres.Software
+	if err == nil {
+		required, err = w.checkSourceSoftware(ctx, state, request)
+	}
 	if err == nil {
 		err = w.checkServers(ctx, state, request, plan)
 	}
 	if err == nil {
 		err = w.checkCapacity(ctx, state, request, plan)
+	}
+	if err == nil {
+		err = w.checkTargetSoftware(ctx, state, plan, required)
 	}
 	if err == nil {
 		err = w.checkTraffic(ctx, request, plan)

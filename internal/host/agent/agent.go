@@ -91,6 +91,7 @@ func (a *agent) startReplicaManager(ctx context.Context, group *errgroup.Group, 
 	group.Go(func() error { return manager.Run(ctx) })
 	a.registerMonitoring(manager.BuildReports)
 	clusterstatus.RegisterInventory(server, manager.BuildInventory)
+	clusterstatus.RegisterSoftware(server, func() postgres.Software { return a.installation.DescribeSoftware(ctx, a.node.Postgres.Settings) })
 	clusterstatus.RegisterAgent(server, func() clusterstatus.NodeReport {
 		return clusterstatus.NodeReport{
 			Name: a.node.Name, PID: os.Getpid(), Topology: clusterstatus.ExtractTopology(a.view.GetState()), Replicas: manager.BuildReports(),

@@ -54,6 +54,11 @@ func (c *configurator) buildSettings(group *shardmap.Group, limits postgres.Limi
 	for name, value := range c.manager.Node.Postgres.Settings {
 		settings[strings.ToLower(name)] = value
 	}
+	for _, library := range group.Libraries {
+		if list := settings["shared_preload_libraries"]; !slices.Contains(postgres.ParseLibraries(list), library) {
+			settings["shared_preload_libraries"] = strings.TrimLeft(list+","+library, " ,")
+		}
+	}
 	delete(settings, "wal_log_hints") // See postgres.StartMarkerArgument.
 	if strings.EqualFold(strings.TrimSpace(settings["log_destination"]), "syslog") {
 		settings["log_destination"] = "syslog, stderr" // hasRecentlyLogged needs a file.

@@ -58,6 +58,7 @@ func (s *State) PlanLimitedGroups(layout *Layout, replicaLimits map[string]float
 		}
 		groups = append(groups, &Group{
 			Name: shard, LayoutID: layout.ID, Replicas: replicas, OriginStoreID: s.Settings.StoreID, Term: 1, LastTimeline: 1,
+			Libraries: layout.Libraries,
 		})
 		addLinks(loads, groups[len(groups)-1])
 	}

@@ -32,6 +32,8 @@ type Layout struct {
 	Lookups []LookupIndex `json:"lookups,omitempty"`
 	// Hosts has the hosts that the operator chose for the replicas of a managed layout. If it is empty, every host is used.
 	Hosts []string `json:"hosts,omitempty"`
+	// Libraries is the Group.Libraries of a managed layout's shards.
+	Libraries []string `json:"libraries,omitempty"`
 }
 
 // FormatShardName returns the name of the shard at shardIndex of a layout.

@@ -67,6 +67,8 @@ type Group struct {
 	IsRestored bool `json:"is_restored,omitempty"`
 	// MaxConnectionCount is the default max_connections of all replicas, whatever their machines. It is 0 in a group of release 0.1.
 	MaxConnectionCount int64 `json:"max_connection_count,omitempty"`
+	// Libraries has those that every replica preloads besides the ones in its host's settings.
+	Libraries []string `json:"libraries,omitempty"`
 	// DiskIDs identifies, by index in Replicas, the disk that last had every commit that the replica acknowledged.
 	DiskIDs map[int]string `json:"disk_ids,omitempty"`
 	// RewindingIndexes are the replicas that began a rewind of a proven disk and have not caught up since.

@@ -37,6 +37,8 @@ type Request struct {
 	Targets *shardmap.ServerSet `json:"targets,omitempty"`
 	// Hosts is as in shardmap.Layout. It must be empty if Targets is set.
 	Hosts []string `json:"hosts,omitempty"`
+	// OmittedLibraries has the preloaded libraries of the current shards that the new ones may lack.
+	OmittedLibraries []string `json:"omitted_libraries,omitempty"`
 	// Saved, unless nil, has the ranges to use instead of new ones. Every check still runs.
 	Saved *SavedLayout `json:"saved,omitempty"`
 }

@@ -33,6 +33,7 @@ type planFile struct {
 	IgnoresDiskSpace    bool               `yaml:"ignore_disk_space,omitempty"`
 	HasAttachedTargets  bool               `yaml:"has_attached_targets,omitempty"`
 	Hosts               []string           `yaml:"hosts,omitempty,flow"`
+	OmittedLibraries    []string           `yaml:"omit_library,omitempty,flow"`
 	SavedLayout         `yaml:",inline"`
 }
 
@@ -51,8 +52,8 @@ func SavePlan(path string, request Request, plan *Plan) error {
 	file := planFile{
 		FormatVersion: PlanFileVersion, ShardCount: request.ShardCount, KeyColumns: request.KeyColumns, TableKeys: request.TableKeys,
 		AssumeUnique: request.AssumeUnique, AssumeColocated: request.AssumeColocated, IgnoresDiskSpace: request.IgnoresDiskSpace,
-		HasAttachedTargets: request.Targets != nil,
-		LookupColumns:      request.Lookups.Columns, OmitsDefaultLookups: request.Lookups.OmitsDefaults, Hosts: request.Hosts,
+		HasAttachedTargets: request.Targets != nil, OmittedLibraries: request.OmittedLibraries,
+		LookupColumns: request.Lookups.Columns, OmitsDefaultLookups: request.Lookups.OmitsDefaults, Hosts: request.Hosts,
 		SavedLayout: SavedLayout{
 			SourceKeyColumns: plan.CurrentKeyColumns, SchemaSum: plan.SchemaSum, LowerBounds: plan.Target.LowerBounds,
 			RangeShards: plan.Target.RangeShards,
@@ -79,7 +80,7 @@ func LoadPlan(path string, targets *shardmap.ServerSet) (Request, error) {
 	}
 	return Request{
 		ShardCount: file.ShardCount, KeyColumns: file.KeyColumns, TableKeys: file.TableKeys, AssumeUnique: file.AssumeUnique,
-		AssumeColocated:  file.AssumeColocated,
+		AssumeColocated: file.AssumeColocated, OmittedLibraries: file.OmittedLibraries,
 		Lookups:          lookupindex.Request{Columns: file.LookupColumns, OmitsDefaults: file.OmitsDefaultLookups},
 		IgnoresDiskSpace: file.IgnoresDiskSpace, Targets: targets, Hosts: file.Hosts, Saved: &file.SavedLayout,
 	}, err
