@@ -54,7 +54,7 @@ type analyzer struct {
 	viewReferences  map[*pg.Node]viewReference
 	referenceLevels []referenceLevel
 	arrayQueries    []*pg.SelectStmt
-	textTimeCasts   []*pg.TypeCast
+	hasTextTimeCast bool
 	// viewDepth is the number of views around the current node, and viewBytes the length of all their queries.
 	viewDepth, viewBytes int
 	// viewHasRowSecurity is true if a view reads a table that has policies.

@@ -136,8 +136,9 @@ func (a *analyzer) shareTime(statement *pg.Node, timeParameter int) {
 		}
 		return true
 	}, statement)
+	casts := a.listTextTimeCasts(statement)
 	a.replaceTimeReads(statement, timeParameter)
-	a.shareTimeInCasts(timeParameter)
+	a.shareTimeInCasts(casts, timeParameter)
 }
 
 // shareAssignmentSources gives the columns of SET (a, b) = (...) the source of the first, which is the one that the deparser prints.
