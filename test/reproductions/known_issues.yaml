@@ -44,10 +44,6 @@
   failures:
     - script: restores/promoted-backup-hides-rows-of-intact-shard
       verdict: "expected 20 rows of the intact shard by customer_id,"
-- title: "A join that compares `citext` as `text`"
-  failures:
-    - script: schema-copy/move-changes-join-using-beside-citext-operator
-      verdict: "expected the row count after the move 2, got 4"
 - title: "A fan-out beside two commits"
   failures:
     - script: transactions/fan-out-sees-deleted-row-and-its-replacement
@@ -95,8 +91,6 @@
       verdict: "expected sum of the rates 80, got ERROR"
     - script: reference-triggers/reference-trigger-fails-on-generated-domain
       verdict: "expected rates 20 20, got ERROR 23502"
-    - script: schema-copy/overload-beside-citext-check-is-refused
-      verdict: "expected a created function, got ERROR 0A000"
     - script: reference-tables/update-of-two-reference-trees-is-refused
       verdict: "expected the balances 20 20, got ERROR 0A000"
 - title: "Column grants without the new key"

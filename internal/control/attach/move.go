@@ -193,7 +193,8 @@ func (i *Inspector) checkTarget(ctx context.Context, conn *pgx.Conn, shard strin
 	})
 	if postgres.GetSQLState(err) != "" {
 		i.addProblem(shard, "the schema cannot be created: "+err.Error(),
-			"create the roles and extensions of the current shards, and grant the administrator the roles that own the database and its objects")
+			"create the roles and extensions of the current shards, and grant the administrator the roles that own the database and its objects; "+
+				"if a superuser owns that object, give it to such a role on the current shards with ALTER ... OWNER TO")
 		return nil
 	}
 	return err

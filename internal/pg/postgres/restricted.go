@@ -63,11 +63,12 @@ func formatRestrictedBlock(template string, replacements ...string) string {
 // FormatOwnerDDL returns a statement for the administrator that runs sql, which creates or changes an object
 // of the role called owner in the schema called schema, as RestrictedRole. If owner is a superuser, sql runs as it is.
 func FormatOwnerDDL(owner, schema, sql string) string {
-	return FormatOwnerDDLWithBuiltInOperators(owner, schema, addOperatorSchemas(sql))
+	return FormatOwnerDDLWithOperators(owner, schema, sql, nil)
 }
 
-// FormatOwnerDDLWithBuiltInOperators is FormatOwnerDDL for sql whose implicit operators are those of pg_catalog.
-func FormatOwnerDDLWithBuiltInOperators(owner, schema, sql string) string {
+// FormatOwnerDDLWithOperators is FormatOwnerDDL for sql whose implicit operators are in pg_catalog or operatorSchemas, unless that is nil.
+func FormatOwnerDDLWithOperators(owner, schema, sql string, operatorSchemas []string) string {
+	sql = addOperatorSchemas(sql, operatorSchemas)
 	return formatRestrictedBlock(ownerDDLTemplate, ":owner", "(SELECT oid FROM pg_roles WHERE rolname = "+sqltext.QuoteLiteral(owner)+")",
 		":schema", sqltext.QuoteLiteral(schema), ":sql", sqltext.QuoteLiteral(sql))
 }

@@ -30,7 +30,8 @@ func ListMissingPrivileges(ctx context.Context, conn *pgx.Conn) ([]refusal.Probl
 //go:embed implicitoperator.sql
 var implicitOperatorTemplate string
 
-var implicitOperatorQuery = strings.NewReplacer(":operator_schemas", postgres.OperatorSchemasQuery,
+var implicitOperatorQuery = strings.NewReplacer(":overloads", postgres.OverloadsQuery,
+	":implicit_operator_views", introspect.ImplicitOperatorViews,
 	":superuser_roles", postgres.SuperuserRolesQuery).Replace(implicitOperatorTemplate)
 
 // ListUnsupported returns a problem for each object or setting of the server of conn that a move cannot handle.

@@ -120,7 +120,9 @@ func describeWithStandbys(ctx context.Context, conn *pgx.Conn, options Options, 
 	}}
 	catalogCtx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	for _, add := range []func(context.Context) error{d.addCatalogs, d.addSettings, d.addPasswords, d.addLogins, d.addCollations} {
+	for _, add := range []func(context.Context) error{
+		d.addCatalogs, d.addImplicitOperators, d.addSettings, d.addPasswords, d.addLogins, d.addCollations,
+	} {
 		if err := add(catalogCtx); err != nil {
 			return nil, fmt.Errorf("describe the roles, settings and objects: %w", err)
 		}

@@ -27,7 +27,8 @@ var (
 	// the grants to a role that it lacks, and the settings, which copySettings handles.
 	serverObjectPattern = regexp.MustCompile(`^(ALTER (ROLE ` + namePattern + ` IN )?DATABASE ` + namePattern + ` (SET|OWNER TO) |` +
 		`COMMENT ON DATABASE |(GRANT|REVOKE) [A-Z, ]+ ON (FUNCTION|TABLE) pg_catalog\.|GRANT .* TO ` + postgres.RestrictedRole + `;$)`)
-	databaseGrantPattern = regexp.MustCompile(`^(GRANT|REVOKE) [A-Z, ]+ ON DATABASE `)
+	// optionalStatementPattern matches those about a database or an extension, which the operator can have created as another role.
+	optionalStatementPattern = regexp.MustCompile(`^((GRANT|REVOKE) [A-Z, ]+ ON DATABASE|COMMENT ON EXTENSION) `)
 )
 
 // CreateTables creates the roles and every object but those of schema.PostData in
@@ -62,7 +63,7 @@ func TryCreation(ctx context.Context, conn *pgx.Conn, schema *Schema, inspect fu
 	}
 	for _, statement := range schema.PostData {
 		if err := conn.PgConn().Exec(ctx, statement.SQL).Close(); err != nil {
-			return err
+			return fmt.Errorf("%s: %w", statement.object, err)
 		}
 	}
 	return inspect()
@@ -85,15 +86,27 @@ func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema, isAttach
 		}
 		script = formatAdministratorScript(schema.preData...)
 	}
-	if err := conn.PgConn().Exec(ctx, script).Close(); err != nil {
+	if err := executeScript(ctx, conn, script); err != nil {
 		return err
 	}
 	return copySettings(ctx, conn, schema.settings)
 }
 
+// executeScript prefixes an error with the last value that script has selected, which formatAttachedScript makes the failed object.
+func executeScript(ctx context.Context, conn *pgx.Conn, script string) error {
+	results, err := conn.PgConn().Exec(ctx, script).ReadAll()
+	for _, result := range slices.Backward(results) {
+		if err != nil && len(result.Rows) > 0 {
+			return fmt.Errorf("%s: %w", result.Rows[0][0], err)
+		}
+	}
+	return err
+}
+
 func formatAttachedScript(entries []Entry) string {
 	var lines []string
 	for _, entry := range entries {
+		lines = append(lines, "SELECT "+sqltext.QuoteLiteral(entry.describeObject())+";")
 		if restrictedTypePattern.MatchString(entry.Header) && postgres.HasImplicitOperator(entry.FormatSQL()) {
 			lines = append(lines, formatAdministratorScript(entry))
 		} else {
@@ -102,7 +115,7 @@ func formatAttachedScript(entries []Entry) string {
 	}
 	lines = slices.DeleteFunc(lines, serverObjectPattern.MatchString)
 	for index, line := range lines {
-		if databaseGrantPattern.MatchString(line) { // drift.CompareShards reports a skipped grant if the application uses its role.
+		if optionalStatementPattern.MatchString(line) { // drift.CompareShards reports a skipped grant if the application uses its role.
 			lines[index] = "DO " + sqltext.QuoteLiteral("BEGIN "+line+" EXCEPTION WHEN insufficient_privilege OR undefined_object THEN END") + ";"
 		}
 	}

@@ -36,6 +36,8 @@ const (
 type Statement struct {
 	Kind Kind   `json:"kind"`
 	SQL  string `json:"sql"`
+	// object describes the first object of SQL.
+	object string
 }
 
 // Schema is the dump of one source shard.
@@ -213,13 +215,13 @@ func (s *Schema) setPostData(entries []Entry) {
 		case rowSecurityPattern.MatchString(sql):
 			s.preData = append(s.preData, entry)
 		case entry.Type == "INDEX" && (index == nil || !postponedViews[index[1]]), entry.Type == "CONSTRAINT":
-			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: formatAdministratorScript(entry)})
+			s.PostData = append(s.PostData, Statement{Kind: KindIndex, SQL: formatAdministratorScript(entry), object: entry.describeObject()})
 		default:
 			others = appendToGroups(others, entry)
 		}
 	}
 	for _, group := range others {
-		s.PostData = append(s.PostData, Statement{Kind: KindOther, SQL: formatAdministratorScript(group...)})
+		s.PostData = append(s.PostData, Statement{Kind: KindOther, SQL: formatAdministratorScript(group...), object: group[0].describeObject()})
 	}
 }
 

@@ -1,6 +1,7 @@
 package schemacopy
 
 import (
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,8 +28,8 @@ var (
 type ownerBatch struct {
 	schema, owner string
 	definitions   []string
-	// hasBuiltInOperators is that of each Entry.
-	hasBuiltInOperators bool
+	// resolution is that of each Entry.
+	resolution nameResolution
 	// trailers are the administrator's statements that follow, such as the changes of ownership.
 	trailers []string
 }
@@ -40,9 +41,9 @@ func formatAdministratorScript(entries ...Entry) string {
 	for _, entry := range entries {
 		switch {
 		case restrictedTypePattern.MatchString(entry.Header) && !entry.isSuperuserFunction():
-			if entry.schema != batch.schema || entry.owner != batch.owner || entry.hasBuiltInOperators != batch.hasBuiltInOperators {
+			if entry.schema != batch.schema || entry.owner != batch.owner || !reflect.DeepEqual(entry.resolution, batch.resolution) {
 				statements = batch.appendStatements(statements)
-				batch = ownerBatch{schema: entry.schema, owner: entry.owner, hasBuiltInOperators: entry.hasBuiltInOperators}
+				batch = ownerBatch{schema: entry.schema, owner: entry.owner, resolution: entry.resolution}
 			}
 			batch.addDefinition(entry.Lines)
 		case entry.Type == "COMMENT", entry.Type == "SEQUENCE OWNED BY": // No definition depends on these.
@@ -77,12 +78,9 @@ func (b *ownerBatch) addTrailers(lines []string) {
 }
 
 func (b *ownerBatch) appendStatements(statements []string) []string {
-	formatDDL := postgres.FormatOwnerDDL
-	if b.hasBuiltInOperators {
-		formatDDL = postgres.FormatOwnerDDLWithBuiltInOperators
-	}
 	if len(b.definitions) > 0 {
-		statements = append(statements, formatDDL(b.owner, b.schema, strings.Join(b.definitions, "\n"))+";")
+		sql := strings.Join(b.definitions, "\n")
+		statements = append(statements, postgres.FormatOwnerDDLWithOperators(b.owner, b.schema, sql, b.resolution.operatorSchemas)+";")
 	}
 	return append(statements, b.trailers...)
 }

@@ -16,14 +16,19 @@ type Entry struct {
 	// Lines has no comment, psql meta-command or session setting. A line contains
 	// a newline only inside a quoted string or identifier.
 	Lines []string
-	// schema and owner are set by catalogNames.resolveHeader, if the object's definition can have an expression.
+	// The remaining fields are set by catalogNames.resolveHeader, if the object's definition can have an expression.
 	schema, owner string
-	// hasBuiltInOperators is true for a view or a policy that builtInJoinsQuery returns. The text of USING does not show its operator.
-	hasBuiltInOperators bool
+	resolution    nameResolution
 }
 
 // FormatSQL returns the statements of the entry.
 func (e Entry) FormatSQL() string { return strings.Join(e.Lines, "\n") }
+
+// describeObject returns the type and the name in the entry's header, for an error.
+func (e Entry) describeObject() string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(e.Header, "-- Name: "), "; Type: ")
+	return fmt.Sprintf("%s %q", strings.ToLower(e.Type), name)
+}
 
 const accessMethodPrefix = "SET default_table_access_method = "
 

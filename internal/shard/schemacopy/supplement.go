@@ -28,7 +28,7 @@ func (s *Schema) addOmittedState(ctx context.Context, conn *pgx.Conn) (err error
 		return err
 	}
 	for _, statement := range statements {
-		s.PostData = append(s.PostData, Statement{Kind: KindOther, SQL: statement})
+		s.PostData = append(s.PostData, Statement{Kind: KindOther, SQL: statement, object: "the rows of a materialized view"})
 	}
 	if err := s.addDroppedColumns(ctx, conn); err != nil {
 		return err
