@@ -16,8 +16,17 @@
 
 **A third tester** added row comparisons, which deparse only their first operator (`move-makes-row-comparison-case-sensitive`, `move-makes-row-in-subquery-case-sensitive`). They now get the schemas too.
 
-**Still open.** A `USING` that compared `text` compares `citext` after a move if its view also has a qualified operator, or is dumped as a rule: `move-changes-join-using-beside-citext-operator`. 0.3.0 kept that case, and changed the more common opposite one.
-An extension whose creator is no longer a superuser causes a refusal. Any overload in the operator's schema causes a refusal, also of DDL: `overload-beside-citext-check-is-refused`. Not tried: counting only those that the object names, which needs one statement and about eight locks for each object.
+**The stored trees now decide.** A `USING` that compared `text` still changed if its view also had a qualified operator, or was dumped as a rule. Any overload in the operator's schema caused a refusal.
+
+| Option | Verdict |
+|---|---|
+| Create each definition under both paths on the source, and keep the match | Not built. It runs DDL on a serving primary, and a policy or rule takes an exclusive lock. |
+| Count an operator in the tree and in the text | It was the refusal's test. Version 15 prints a grouped expression twice, which hides an implicit use. |
+| **Read the operators at the implicit positions of the tree** | Built (`introspect.ImplicitOperatorViews`). Such a view, rule, policy or function gets exactly their schemas. |
+
+The same list is a property that the shards must share, so a wrong choice fails the verification instead of changing an answer.
+Deparsed SQL casts each argument to its declared type, so an overload can only displace a built-in function with a pseudo-type. Only those count now, and only for an object that calls them.
+An extension whose creator is no longer a superuser still causes a refusal. `move-keeps-resolved-operators-of-all-definitions` has the cases.
 
 **Cost.** `plan` refuses those forms in a generated column, a unique or exclusion index, a superuser's object, or with an operator of any other schema.
 
