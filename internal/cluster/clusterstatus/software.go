@@ -5,21 +5,21 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/base/pgsoftware"
 )
 
 const softwareServiceName = "pgrekey.Software"
 
 // RegisterSoftware serves the result of describeSoftware.
-func RegisterSoftware(server *grpc.Server, describeSoftware func() postgres.Software) {
+func RegisterSoftware(server *grpc.Server, describeSoftware func() pgsoftware.Software) {
 	registerReport(server, softwareServiceName, describeSoftware)
 }
 
 // FetchSoftware returns what the instances of the agent at the other end of connection run.
-func FetchSoftware(ctx context.Context, connection *grpc.ClientConn) (postgres.Software, error) {
-	software, err := fetchReport[postgres.Software](ctx, connection, softwareServiceName)
+func FetchSoftware(ctx context.Context, connection *grpc.ClientConn) (pgsoftware.Software, error) {
+	software, err := fetchReport[pgsoftware.Software](ctx, connection, softwareServiceName)
 	if err != nil {
-		return postgres.Software{}, err
+		return pgsoftware.Software{}, err
 	}
 	return *software, nil
 }

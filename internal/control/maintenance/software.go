@@ -9,21 +9,21 @@ import (
 	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
+	"github.com/pgrekey/pgrekey/internal/base/pgsoftware"
 	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
-	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // hostSoftware has the software of each host whose agent answers.
-type hostSoftware map[string]postgres.Software
+type hostSoftware map[string]pgsoftware.Software
 
 func (o *Operator) fetchSoftware(ctx context.Context, state *shardmap.State) hostSoftware {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	return fanout.CollectResults(slices.Collect(maps.Keys(state.Hosts)), func(host string) (postgres.Software, error) {
+	return fanout.CollectResults(slices.Collect(maps.Keys(state.Hosts)), func(host string) (pgsoftware.Software, error) {
 		connection, err := o.Dialer.GetConnection(state.Hosts[host].FormatAgentAddress())
 		if err != nil {
-			return postgres.Software{}, err
+			return pgsoftware.Software{}, err
 		}
 		return clusterstatus.FetchSoftware(ctx, connection)
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
+	"github.com/pgrekey/pgrekey/internal/base/pgsoftware"
 	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -16,9 +17,9 @@ import (
 )
 
 // readSoftware returns the software of the primaries of shards, by shard.
-func (w *Workflow) readSoftware(ctx context.Context, state *shardmap.State, shards []string) (map[string]postgres.Software, error) {
+func (w *Workflow) readSoftware(ctx context.Context, state *shardmap.State, shards []string) (map[string]pgsoftware.Software, error) {
 	var mutex sync.Mutex
-	softwareOfShard := map[string]postgres.Software{}
+	softwareOfShard := map[string]pgsoftware.Software{}
 	return softwareOfShard, shardconn.NewFixedPrimaries(w.Connector, state, state.Settings.Database).RunOnAllShards(ctx, shards,
 		func(ctx context.Context, conn *pgx.Conn, shard string) error {
 			software, err := postgres.ReadSoftware(ctx, conn)
@@ -30,16 +31,16 @@ func (w *Workflow) readSoftware(ctx context.Context, state *shardmap.State, shar
 }
 
 // checkSourceSoftware returns what the new shards need. It must precede any dump of the schema.
-func (w *Workflow) checkSourceSoftware(ctx context.Context, state *shardmap.State, request preflight.Request) (postgres.Software, error) {
+func (w *Workflow) checkSourceSoftware(ctx context.Context, state *shardmap.State, request preflight.Request) (pgsoftware.Software, error) {
 	sources, err := w.readSoftware(ctx, state, state.Map.Current.Shards)
 	if err != nil {
-		return postgres.Software{}, err
+		return pgsoftware.Software{}, err
 	}
 	return preflight.DeriveRequiredSoftware(sources, request.OmittedLibraries, w.Installation.MajorVersion)
 }
 
 // checkTargetSoftware follows the choice of the new shards' servers or hosts.
-func (w *Workflow) checkTargetSoftware(ctx context.Context, state *shardmap.State, plan *preflight.Plan, required postgres.Software) error {
+func (w *Workflow) checkTargetSoftware(ctx context.Context, state *shardmap.State, plan *preflight.Plan, required pgsoftware.Software) error {
 	if plan.AttachedGroups != nil {
 		targetState := &shardmap.State{Groups: map[string]*shardmap.Group{}, Settings: state.Settings}
 		for _, group := range plan.AttachedGroups {
@@ -64,10 +65,10 @@ func (w *Workflow) checkTargetSoftware(ctx context.Context, state *shardmap.Stat
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	slices.Sort(hosts)
-	return plan.CheckHostSoftware(required, fanout.CollectResults(slices.Compact(hosts), func(host string) (postgres.Software, error) {
+	return plan.CheckHostSoftware(required, fanout.CollectResults(slices.Compact(hosts), func(host string) (pgsoftware.Software, error) {
 		connection, err := w.Shuffle.Dialer.GetConnection(state.Hosts[host].FormatAgentAddress())
 		if err != nil {
-			return postgres.Software{}, err
+			return pgsoftware.Software{}, err
 		}
 		return clusterstatus.FetchSoftware(ctx, connection)
 	}))

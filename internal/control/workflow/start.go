@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/pgsoftware"
 	"github.com/pgrekey/pgrekey/internal/base/refusal"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
-	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 )
 
@@ -60,7 +60,7 @@ func (w *Workflow) planInTerms(ctx context.Context, state *shardmap.State, reque
 
 func (w *Workflow) runPlanChecks(ctx context.Context, state *shardmap.State, request preflight.Request) (*preflight.Plan, error) {
 	plan, err := preflight.CreatePlan(ctx, w.Connector, state, request)
-	var required postgres.Software
+	var required pgsoftware.Software
 	if err == nil {
 		required, err = w.checkSourceSoftware(ctx, state, request)
 	}

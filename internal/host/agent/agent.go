@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/pgrekey/pgrekey/internal/base/monitoring"
+	"github.com/pgrekey/pgrekey/internal/base/pgsoftware"
 	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/cluster/config"
 	"github.com/pgrekey/pgrekey/internal/cluster/etcdstore"
@@ -91,7 +92,7 @@ func (a *agent) startReplicaManager(ctx context.Context, group *errgroup.Group, 
 	group.Go(func() error { return manager.Run(ctx) })
 	a.registerMonitoring(manager.BuildReports)
 	clusterstatus.RegisterInventory(server, manager.BuildInventory)
-	clusterstatus.RegisterSoftware(server, func() postgres.Software { return a.installation.DescribeSoftware(ctx, a.node.Postgres.Settings) })
+	clusterstatus.RegisterSoftware(server, func() pgsoftware.Software { return a.installation.DescribeSoftware(ctx, a.node.Postgres.Settings) })
 	clusterstatus.RegisterAgent(server, func() clusterstatus.NodeReport {
 		return clusterstatus.NodeReport{
 			Name: a.node.Name, PID: os.Getpid(), Topology: clusterstatus.ExtractTopology(a.view.GetState()), Replicas: manager.BuildReports(),

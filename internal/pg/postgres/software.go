@@ -8,10 +8,9 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-)
 
-// StatisticsLibrary is the one library that new managed shards preload because the old ones do.
-const StatisticsLibrary = "pg_stat_statements"
+	"github.com/pgrekey/pgrekey/internal/base/pgsoftware"
+)
 
 // preloadSettingNames are the settings that load a library into every session.
 var preloadSettingNames = []string{"shared_preload_libraries", "session_preload_libraries"}
@@ -22,32 +21,23 @@ const softwareQuery = `SELECT ARRAY(SELECT extname::text FROM pg_catalog.pg_exte
 	FROM pg_catalog.pg_settings WHERE name = ANY ($1::text[])
 		OR strpos(name, '.') > 0 AND NOT pg_catalog.pg_has_role('pg_read_all_settings', 'USAGE')`
 
-// Software describes what a server runs, or what a host's instances would run.
-type Software struct {
-	MajorVersion int `json:"major_version"`
-	// Libraries has the sorted names of the preloaded libraries.
-	Libraries []string `json:"libraries,omitempty"`
-	// Extensions has a server's created extensions, or a host's available ones. It is nil for a host without pg_config.
-	Extensions []string `json:"extensions,omitempty"`
-}
-
 // ReadSoftware needs a new session, in which no statement has loaded a further library.
-func ReadSoftware(ctx context.Context, conn *pgx.Conn) (Software, error) {
-	software, libraryList := Software{MajorVersion: GetMajorVersion(conn.PgConn())}, ""
+func ReadSoftware(ctx context.Context, conn *pgx.Conn) (pgsoftware.Software, error) {
+	software, libraryList := pgsoftware.Software{MajorVersion: GetMajorVersion(conn.PgConn())}, ""
 	err := conn.QueryRow(ctx, softwareQuery, preloadSettingNames).Scan(&software.Extensions, &libraryList)
 	software.Libraries = ParseLibraries(libraryList)
 	return software, err
 }
 
 // DescribeSoftware returns the Software of instances with the operator's settings.
-func (i *Installation) DescribeSoftware(ctx context.Context, settings map[string]string) Software {
+func (i *Installation) DescribeSoftware(ctx context.Context, settings map[string]string) pgsoftware.Software {
 	var libraryLists []string
 	for name, value := range settings {
 		if slices.Contains(preloadSettingNames, strings.ToLower(name)) {
 			libraryLists = append(libraryLists, value)
 		}
 	}
-	software := Software{MajorVersion: i.MajorVersion, Libraries: ParseLibraries(strings.Join(libraryLists, ","))}
+	software := pgsoftware.Software{MajorVersion: i.MajorVersion, Libraries: ParseLibraries(strings.Join(libraryLists, ","))}
 	if shareDirectory, err := exec.CommandContext(ctx, i.GetProgramPath("pg_config"), "--sharedir").Output(); err == nil {
 		paths, _ := filepath.Glob(filepath.Join(strings.TrimSpace(string(shareDirectory)), "extension", "*.control")) // An error leaves nil.
 		for _, path := range paths {
@@ -66,11 +56,4 @@ func ParseLibraries(list string) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
-}
-
-// ListMissingLibraries returns those of required that s does not preload, except StatisticsLibrary, whose absence changes no behavior.
-func (s Software) ListMissingLibraries(required []string) []string {
-	return slices.DeleteFunc(slices.Clone(required), func(name string) bool {
-		return name == StatisticsLibrary || slices.Contains(s.Libraries, name)
-	})
 }

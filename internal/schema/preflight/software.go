@@ -6,13 +6,13 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/base/pgsoftware"
 )
 
 // DeriveRequiredSoftware returns what the new shards need to replace all of sources. It
 // returns a *refusal.Error if the controller's pg_dump, whose major version is dumpVersion, cannot read them.
-func DeriveRequiredSoftware(sources map[string]postgres.Software, omittedLibraries []string, dumpVersion int) (postgres.Software, error) {
-	var required postgres.Software
+func DeriveRequiredSoftware(sources map[string]pgsoftware.Software, omittedLibraries []string, dumpVersion int) (pgsoftware.Software, error) {
+	var required pgsoftware.Software
 	for _, source := range sources {
 		required.MajorVersion, required.Extensions = max(required.MajorVersion, source.MajorVersion), source.Extensions
 		required.Libraries = append(required.Libraries, source.Libraries...)
@@ -31,28 +31,28 @@ func DeriveRequiredSoftware(sources map[string]postgres.Software, omittedLibrari
 }
 
 // CheckAttachedSoftware returns a *refusal.Error if one of targets, which are by shard, lacks a library of required.
-func (p *Plan) CheckAttachedSoftware(required postgres.Software, targets map[string]postgres.Software) error {
+func (p *Plan) CheckAttachedSoftware(required pgsoftware.Software, targets map[string]pgsoftware.Software) error {
 	var findings report
 	findings.checkLibraries(required, targets, "shared_preload_libraries of those servers, and restart them")
-	p.warnOfMissingStatistics(required, listNames(targets, func(target postgres.Software) bool {
-		return !slices.Contains(target.Libraries, postgres.StatisticsLibrary)
+	p.warnOfMissingStatistics(required, listNames(targets, func(target pgsoftware.Software) bool {
+		return !slices.Contains(target.Libraries, pgsoftware.StatisticsLibrary)
 	}))
 	return findings.getRefusal()
 }
 
 // CheckHostSoftware returns a *refusal.Error unless hosts, which are by name, can run the new shards. It sets Target.Libraries.
-func (p *Plan) CheckHostSoftware(required postgres.Software, hosts map[string]postgres.Software) error {
+func (p *Plan) CheckHostSoftware(required pgsoftware.Software, hosts map[string]pgsoftware.Software) error {
 	var findings report
 	newestVersion := required.MajorVersion
 	for _, host := range hosts {
 		newestVersion = max(newestVersion, host.MajorVersion)
 	}
-	if names := listNames(hosts, func(host postgres.Software) bool { return host.MajorVersion < newestVersion }); names != "" {
+	if names := listNames(hosts, func(host pgsoftware.Software) bool { return host.MajorVersion < newestVersion }); names != "" {
 		findings.addProblem(fmt.Sprintf("the new shards need PostgreSQL %d, as on the current shards or on their other hosts, "+
 			"but there is an older major version on %s", newestVersion, names), "choose hosts of that version with --hosts")
 	}
 	for _, extension := range required.Extensions {
-		isMissing := func(host postgres.Software) bool {
+		isMissing := func(host pgsoftware.Software) bool {
 			return host.Extensions != nil && !slices.Contains(host.Extensions, extension)
 		}
 		if names := listNames(hosts, isMissing); names != "" {
@@ -60,18 +60,18 @@ func (p *Plan) CheckHostSoftware(required postgres.Software, hosts map[string]po
 		}
 	}
 	findings.checkLibraries(required, hosts, "shared_preload_libraries in postgres.settings, and restart those agents")
-	names := listNames(hosts, func(host postgres.Software) bool {
-		return !slices.Contains(slices.Concat(host.Extensions, host.Libraries), postgres.StatisticsLibrary)
+	names := listNames(hosts, func(host pgsoftware.Software) bool {
+		return !slices.Contains(slices.Concat(host.Extensions, host.Libraries), pgsoftware.StatisticsLibrary)
 	})
-	if p.warnOfMissingStatistics(required, names); names == "" && slices.Contains(required.Libraries, postgres.StatisticsLibrary) {
-		p.Target.Libraries = []string{postgres.StatisticsLibrary}
+	if p.warnOfMissingStatistics(required, names); names == "" && slices.Contains(required.Libraries, pgsoftware.StatisticsLibrary) {
+		p.Target.Libraries = []string{pgsoftware.StatisticsLibrary}
 	}
 	return findings.getRefusal()
 }
 
-func (r *report) checkLibraries(required postgres.Software, targets map[string]postgres.Software, remedyEnd string) {
+func (r *report) checkLibraries(required pgsoftware.Software, targets map[string]pgsoftware.Software, remedyEnd string) {
 	for _, library := range required.Libraries {
-		isMissing := func(target postgres.Software) bool { return len(target.ListMissingLibraries([]string{library})) > 0 }
+		isMissing := func(target pgsoftware.Software) bool { return len(target.ListMissingLibraries([]string{library})) > 0 }
 		if names := listNames(targets, isMissing); names != "" {
 			r.addProblem(fmt.Sprintf("the current shards preload the library %s, but it is not preloaded on %s", library, names),
 				fmt.Sprintf("add it to %s; or pass --omit-library %s if the new shards do not need it", remedyEnd, library))
@@ -79,13 +79,13 @@ func (r *report) checkLibraries(required postgres.Software, targets map[string]p
 	}
 }
 
-func (p *Plan) warnOfMissingStatistics(required postgres.Software, names string) {
-	if names != "" && slices.Contains(required.Libraries, postgres.StatisticsLibrary) {
-		p.Warnings = append(p.Warnings, postgres.StatisticsLibrary+" will not be preloaded on "+names+", so its view cannot be read there")
+func (p *Plan) warnOfMissingStatistics(required pgsoftware.Software, names string) {
+	if names != "" && slices.Contains(required.Libraries, pgsoftware.StatisticsLibrary) {
+		p.Warnings = append(p.Warnings, pgsoftware.StatisticsLibrary+" will not be preloaded on "+names+", so its view cannot be read there")
 	}
 }
 
 // listNames returns the sorted keys of targets for which isListed is true, separated by commas.
-func listNames(targets map[string]postgres.Software, isListed func(postgres.Software) bool) string {
+func listNames(targets map[string]pgsoftware.Software, isListed func(pgsoftware.Software) bool) string {
 	return strings.Join(slices.DeleteFunc(slices.Sorted(maps.Keys(targets)), func(name string) bool { return !isListed(targets[name]) }), ", ")
 }
