@@ -74,12 +74,16 @@ func (r *reshardInvocation) reportRefusal(refused *refusal.Error) error {
 	return errors.Join(summary, r.printJSON(map[string][]refusal.Cause{"refusals": refused.GroupByCause()}))
 }
 
-// confirmAction returns an error unless the operator answers question with yes.
 func (r *reshardInvocation) confirmAction(ctx context.Context, question string) error {
-	fmt.Fprintf(r.stderr, "%s [y/N] ", question)
+	return askConfirmation(ctx, r.stdin, r.stderr, question)
+}
+
+// askConfirmation returns an error unless the operator answers question with yes.
+func askConfirmation(ctx context.Context, stdin io.Reader, stderr io.Writer, question string) error {
+	fmt.Fprintf(stderr, "%s [y/N] ", question)
 	answers := make(chan string, 1)
 	go func() {
-		answer, _ := bufio.NewReader(r.stdin).ReadString('\n') // The end of the input is no consent.
+		answer, _ := bufio.NewReader(stdin).ReadString('\n') // The end of the input is no consent.
 		answers <- strings.ToLower(strings.TrimSpace(answer))
 	}()
 	select {

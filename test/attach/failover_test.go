@@ -81,7 +81,7 @@ func TestMove_BetweenAttachedShardsThatFailOver(t *testing.T) {
 	require.Equal(t, classOptions.ReplaceAllString(attachedSchema, ""), classOptions.ReplaceAllString(sources[0].dumpSchema(), ""))
 	requireDisjointClasses(t, sources[0], sources[1], "invoices_id_seq", 2)
 	requireDisjointClasses(t, sources[0], sources[1], "invoice_lines_id_seq", 1)
-	c.runCommands("cluster detach")
+	c.runCommands("cluster detach --yes")
 	require.Equal(t, originalSchema, sources[0].dumpSchema())
 	require.Empty(t, sources[1].listServerObjects())
 	c.requireNoPasswordInLogs()

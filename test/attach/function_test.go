@@ -47,7 +47,7 @@ func TestAttach_RoutesAndMovesByEachKeyFunction(t *testing.T) {
 			c.runCommands("reshard abort")
 			require.Equal(t, []int{rowCount}, queryColumn[int](t, router, "SELECT count(*) FROM items"))
 		}
-		c.runCommands("cluster detach")
+		c.runCommands("cluster detach --yes")
 		for _, source := range sources {
 			require.NotEmpty(t, queryColumn[int](t, source.connectDirectly(), "DELETE FROM items RETURNING tenant_id"), test.rule)
 		}

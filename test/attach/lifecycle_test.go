@@ -136,7 +136,7 @@ func TestMove_DownstreamConsumerSeesEachWriteOnce(t *testing.T) {
 	executeSQL(t, router, insertEvent, 1, 1, "after the detachment")
 	require.Equal(t, []int{301 + len(writes)/2}, queryColumn[int](t, c.connectRouter(), "SELECT count(*) FROM events"))
 	require.NotContains(t, sources[0].dumpSchema(), "pgrekey")
-	c.runCommands("cluster detach --all")
+	c.runCommands("cluster detach --all --yes")
 	require.NotContains(t, targets[0].dumpSchema(), "pgrekey")
 }
 
@@ -166,7 +166,8 @@ func TestMove_DirectClientsAndSequences(t *testing.T) {
 	})
 	require.NoError(t, <-cutover)
 	_, err = direct.Exec(t.Context(), insertEvent, 3, 3, "after the cut")
-	require.Equal(t, fence.CodeRefusedStatement, postgres.GetSQLState(err))
+	require.Error(t, err)
+	require.True(t, direct.IsClosed())
 	require.Equal(t, []string{"before the move", "during the move"},
 		queryColumn[string](t, router, "SELECT note FROM events WHERE customer_id = 3 AND note <> 'seed' ORDER BY tenant_id"))
 
@@ -175,8 +176,8 @@ func TestMove_DirectClientsAndSequences(t *testing.T) {
 	}
 	highestID := queryColumn[int](t, router, "SELECT max(id) FROM events")[0]
 	c.runCommands("reshard abort")
-	executeSQL(t, direct, insertEvent, 3, 4, "after the abort")
-	c.runCommands("cluster detach", "cluster detach")
+	executeSQL(t, sources[0].connectDirectly(), insertEvent, 3, 4, "after the abort")
+	c.runCommands("cluster detach --yes", "cluster detach")
 	for index, source := range sources {
 		id := queryColumn[int](t, source.connectDirectly(), "SELECT nextval('events_id_seq')")[0]
 		require.Greater(t, id, highestID)
@@ -236,7 +237,7 @@ func TestAttach_RefusesWithTheRemedy(t *testing.T) {
 	c.requireRefusal("reshard status", "contains no cluster", "pgrekey cluster attach")
 
 	// A detached cluster keeps running, which spares the other cases its start.
-	c.runCommands(formatAttach(sources, eventRule+waiver), "cluster detach")
+	c.runCommands(formatAttach(sources, eventRule+waiver), "cluster detach --yes")
 	c.requireRefusal("reshard plan --shards 2 --key tenant_id", "detached")
 	c.requireRefusal(formatAttach([]*shard{sources[1], sources[0]}, eventRule+waiver),
 		`100 rows of table "public"."events" belong on other shards`, "check the key column")

@@ -43,6 +43,6 @@ func TestMove_EveryKindOfObjectAcrossVersions(t *testing.T) {
 		require.Equal(t, slices.Sorted(slices.Values(queryColumn[string](t, source.connectAsSuperuser(), query))),
 			slices.Sorted(slices.Values(moved)), table)
 	}
-	c.runCommands("reshard abort", "cluster detach")
+	c.runCommands("reshard abort", "cluster detach --yes")
 	require.Equal(t, originalSchema, source.dumpSchema())
 }

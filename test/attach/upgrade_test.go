@@ -37,6 +37,6 @@ func testAttachedUpgrade(t *testing.T, release string) {
 	insertEvents("after the abort")
 	require.Equal(t, []int{380}, queryColumn[int](t, c.connectRouter(), "SELECT count(*) FROM events"))
 	require.Len(t, queryColumn[int](t, c.connectRouter(), "SELECT DISTINCT id FROM events"), 380)
-	c.runCommands("cluster detach")
+	c.runCommands("cluster detach --yes")
 	require.Equal(t, originalSchema, sources[0].dumpSchema())
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/change"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/schema/storedtime"
+	"github.com/pgrekey/pgrekey/internal/shard/directclient"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
@@ -24,7 +25,8 @@ import (
 //
 // Only the routers can locate a row in a layout that a move created, and Attach cannot adopt it again.
 // If the current layout is such a layout, its shards therefore stay attached unless includesAll is true.
-func (s *Session) DetachServers(ctx context.Context, includesAll bool) ([]string, error) {
+// Nothing is changed if serving shards would be detached, and confirmOutage returns an error for them.
+func (s *Session) DetachServers(ctx context.Context, includesAll bool, confirmOutage func(shards []string) error) ([]string, error) {
 	state, err := s.store.LoadState(ctx)
 	if err != nil || state.Map == nil {
 		return nil, cmp.Or(err, errors.New("the cluster is not initialized"))
@@ -37,13 +39,19 @@ func (s *Session) DetachServers(ctx context.Context, includesAll bool) ([]string
 	if !includesCurrent {
 		names = slices.DeleteFunc(names, state.Map.Current.HasShard)
 	}
-	if includesCurrent && !state.Map.IsDetached && state.IsAttached(state.Map.Current) {
+	endsService := includesCurrent && !state.Map.IsDetached && state.IsAttached(state.Map.Current)
+	if endsService {
 		if err := s.checkSavedDuplicates(ctx, state); err != nil {
 			return nil, err
 		}
 	}
 	if err := s.checkMapIsCurrent(ctx, state); err != nil {
 		return nil, err
+	}
+	if endsService && state.Map.Move == nil {
+		if err := confirmOutage(state.Map.Current.Shards); err != nil {
+			return nil, err
+		}
 	}
 	shardMap, err := s.store.UpdateMap(ctx, func(shardMap *shardmap.Map) error {
 		if shardMap.Move != nil || shardMap.LastLayoutID != state.Map.LastLayoutID || shardMap.Current.ID != state.Map.Current.ID {
@@ -143,6 +151,15 @@ func detachShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, sh
 		if err := removeStreams(ctx, conn, *shardMap, shard); err != nil {
 			return err
 		}
+		// Without the fence, only the denial keeps a client from writing rows that no router serves.
+		if _, err := directclient.DenyLogins(ctx, conn, shardMap); err != nil {
+			return err
+		}
+		if _, err := directclient.EndSessions(ctx, conn, shardMap); err != nil {
+			return err
+		}
+	} else if _, err := directclient.AdmitLogins(ctx, conn, shardMap); err != nil {
+		return err
 	}
 	if err := storedtime.RemoveWrappers(ctx, conn); err != nil {
 		return err

@@ -118,7 +118,11 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 			if err := closeUnpreparedTarget(ctx, conn, shardMap, shard); err != nil {
 				return err
 			}
-			return removeStreams(ctx, conn, shardMap, shard)
+			if err := removeStreams(ctx, conn, shardMap, shard); err != nil {
+				return err
+			}
+			_, err := d.excludeDirectClients(ctx, conn, shardMap, shard)
+			return err
 		})
 		if err != nil {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
@@ -141,7 +145,10 @@ func (d *driver) removeMoveFromShards(ctx context.Context, shardMap *shardmap.Ma
 		if err := removeStreams(ctx, conn, shardMap, shard); err != nil {
 			return err
 		}
-		return fence.InstallSchema(ctx, conn, shardMap, shard)
+		if err := fence.InstallSchema(ctx, conn, shardMap, shard); err != nil {
+			return err
+		}
+		return d.admitDirectClients(ctx, conn, shardMap, shard)
 	})
 }
 

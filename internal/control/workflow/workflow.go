@@ -103,6 +103,7 @@ func (w *Workflow) Run(ctx context.Context) {
 	d.upgradeFormats(ctx)
 	tasks.Go(func() { w.detectStaleMap(ctx) })
 	tasks.Go(func() { w.repairLostCuts(ctx) })
+	tasks.Go(func() { w.maintainExclusion(ctx) })
 	tasks.Go(func() { w.recordOutcomes(ctx) })
 	tasks.Go(func() { w.paceHosts(ctx) })
 	tasks.Go(func() { w.advanceCopyVerifications(ctx) })

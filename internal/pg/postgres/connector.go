@@ -34,6 +34,7 @@ const connectTimeout = 10 * time.Second
 // sessionSettings make administrator sessions independent of the server's, the role's and the database's settings.
 var sessionSettings = map[string]string{
 	RoutedSetting:                         "on",
+	DenialSetting:                         "",
 	"statement_timeout":                   "0",
 	"lock_timeout":                        "0",
 	"idle_in_transaction_session_timeout": "0",

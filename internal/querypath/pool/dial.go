@@ -58,6 +58,7 @@ func (c *Connection) startSession() error {
 		"user":                        c.owner.user,
 		"database":                    c.owner.server.database,
 		postgres.RoutedSetting:        "on",
+		postgres.DenialSetting:        "",
 		"client_encoding":             "UTF8",
 		"standard_conforming_strings": "on",
 		// The defaults of the role must neither weaken commits nor hide the warning of postgres.ErrCommitNotReplicated.

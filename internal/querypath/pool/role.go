@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // A server looks up a role and its defaults only when a connection logs in. So after a client's login each pool of
@@ -18,8 +19,9 @@ const (
 	// roleDefinitionLifetime bounds the age at a client's login of a change that its connections can lack.
 	roleDefinitionLifetime = time.Second
 	roleDefinitionSQL      = `SELECT (SELECT ROW(r.oid, r.rolcanlogin, r.rolconnlimit = 0, d.datallowconn, ARRAY(
-			SELECT s.setconfig::pg_catalog.text FROM pg_catalog.pg_db_role_setting AS s
-			WHERE s.setrole IN (0, r.oid) AND s.setdatabase IN (0, d.oid) ORDER BY s.setrole, s.setdatabase))::pg_catalog.text
+			SELECT entry FROM pg_catalog.pg_db_role_setting AS s, pg_catalog.unnest(s.setconfig) AS entry
+			WHERE s.setrole IN (0, r.oid) AND s.setdatabase IN (0, d.oid) AND entry <> '` + postgres.DenialEntry + `'
+			ORDER BY s.setrole, s.setdatabase, entry))::pg_catalog.text
 		FROM pg_catalog.pg_roles AS r, pg_catalog.pg_database AS d WHERE r.rolname = %s AND d.datname = pg_catalog.current_database())`
 	codeInvalidPassword = "28P01"
 	codeQueryCanceled   = "57014"

@@ -133,7 +133,7 @@ func (r *rolePool) openConnection() (*Connection, error) {
 		r.server.pool.rereadIdentity(r.user, r.definition.user)
 	}
 	roleVersion := r.definition.version.Load()
-	connection, err := r.dialServer()
+	connection, err := r.dialRegistered()
 	if err != nil {
 		return nil, err
 	}

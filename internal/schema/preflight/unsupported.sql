@@ -75,6 +75,10 @@ SELECT reason, remedy FROM (VALUES
      'the database has large objects, which are not in the replication stream', 'store their data in bytea columns and remove them with lo_unlink'),
     (current_setting('server_version_num')::integer / 10000 NOT BETWEEN 15 AND 18,
      format('the server is PostgreSQL %s', current_setting('server_version')), 'use PostgreSQL 15 to 18'),
+    (EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) AS entry
+             WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+                 AND entry ~ '^local_preload_libraries=.*\w' AND entry !~ 'pgrekey_router$'),
+     'a role or the database sets local_preload_libraries, which routers override', 'use session_preload_libraries instead'),
     (pg_is_in_recovery(), 'the server that the shard map names as the primary is a standby', 'wait until the failover has finished'),
     (current_setting('wal_level') <> 'logical',
      format('wal_level is %s, so changes cannot be decoded', current_setting('wal_level')), 'set wal_level = logical and restart the server'),

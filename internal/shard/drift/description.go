@@ -16,6 +16,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/directclient"
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
@@ -143,7 +144,11 @@ func (d *describer) addCatalogs(ctx context.Context) error {
 	for _, role := range d.options.LoginRoles {
 		loginNames = append(loginNames, role.Name)
 	}
-	replacer := strings.NewReplacer(":administrators", sqltext.FormatTextArray(d.options.Administrators),
+	isRevoked, err := directclient.FormatRevokedCondition(ctx, d.conn, "role.oid")
+	if err != nil {
+		return err
+	}
+	replacer := strings.NewReplacer(":has_revoked_connect", isRevoked, ":administrators", sqltext.FormatTextArray(d.options.Administrators),
 		":login_roles", sqltext.FormatTextArray(loginNames))
 	return d.addQuery(ctx, replacer.Replace(propertiesQuery))
 }

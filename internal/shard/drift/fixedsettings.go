@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // DescribeFixedSettings returns a description of shard that has only the defaults of catalog.FixedSettingNames for loginRoles.
@@ -47,7 +48,7 @@ func (d *describer) addHiddenDefaults(ctx context.Context, loginRoles []auth.Rol
 		}
 		config := d.conn.Config()
 		config.User, config.Password, config.AfterConnect = loginRoles[index].Name, loginRoles[index].Password, nil
-		config.RuntimeParams = map[string]string{"application_name": "pgrekey", "client_encoding": "UTF8"}
+		config.RuntimeParams = map[string]string{"application_name": "pgrekey", "client_encoding": "UTF8", postgres.DenialSetting: ""}
 		conn, err := pgx.ConnectConfig(ctx, config)
 		if err != nil {
 			return err

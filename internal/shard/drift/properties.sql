@@ -281,7 +281,8 @@ FROM pg_database AS database, LATERAL (
     SELECT 'privileges for ' || rolname, string_agg(name, ', ' ORDER BY name), rolname
         FROM role, unnest('{CONNECT,CREATE,OWNER,TEMPORARY}'::text[]) AS name
     WHERE NOT rolsuper AND NOT is_administrator AND rolname !~ '^pg_'
-        AND CASE name WHEN 'OWNER' THEN role.oid = datdba ELSE has_database_privilege(role.oid, database.oid, name) END GROUP BY rolname
+        AND CASE name WHEN 'OWNER' THEN role.oid = datdba ELSE has_database_privilege(role.oid, database.oid, name)
+            OR name = 'CONNECT' AND :has_revoked_connect END GROUP BY rolname
     UNION ALL
     SELECT 'security label of ' || provider, label, '' FROM pg_shseclabel WHERE classoid = 'pg_database'::regclass
         AND objoid = database.oid

@@ -12,6 +12,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/directclient"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
@@ -76,6 +77,7 @@ var definitions = []string{
 	postmasterSQL,
 	keyspace.FunctionsSQL,
 	sequence.SchemaSQL,
+	directclient.SchemaSQL,
 	postgres.ProtectionSQL,
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 //go:embed settings.sql
@@ -64,6 +66,7 @@ func ReadSettings(ctx context.Context, conn *pgx.Conn, customNames ...string) (*
 		return nil, fmt.Errorf("read the stored settings: %w", err)
 	}
 	stored := &rows[0]
+	stored.Stored = slices.DeleteFunc(stored.Stored, func(setting StoredSetting) bool { return setting.Value == postgres.DenialValue })
 	stored.CustomNames = append(stored.CustomNames, customNames...)
 	for _, setting := range stored.Stored {
 		stored.CustomNames = append(stored.CustomNames, setting.Name)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -28,4 +29,20 @@ func FindStandbys(connector *postgres.Connector, state *shardmap.State, shard st
 		return Standbys{}
 	}
 	return ListStandbys(connector, state, group)
+}
+
+// RunOnAll calls run, in parallel, with an administrator's connection to each standby. An error cancels nothing.
+func (s Standbys) RunOnAll(ctx context.Context, run func(context.Context, *pgx.Conn) error) error {
+	var calls errgroup.Group
+	for _, config := range s.configs {
+		calls.Go(func() error {
+			conn, err := pgx.ConnectConfig(ctx, config)
+			if err != nil {
+				return err
+			}
+			defer conn.Close(ctx)
+			return run(ctx, conn)
+		})
+	}
+	return calls.Wait()
 }

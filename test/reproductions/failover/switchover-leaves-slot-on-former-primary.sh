@@ -16,7 +16,7 @@ start_move
 assert_pgrekey reshard verify
 assert_pgrekey reshard abort
 assert_sql total 150 "SELECT sum(total) FROM invoices"
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 for index in 0 1; do
     dsn=${admin_dsns[index]} wait_until 10 is_sql_true "SELECT count(*) = 0 FROM pg_replication_slots" && continue
     dsn=${admin_dsns[index]} run_sql "SELECT slot_name || ' (wal_status ' || wal_status || ')' FROM pg_replication_slots"

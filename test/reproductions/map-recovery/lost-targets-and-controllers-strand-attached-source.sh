@@ -17,6 +17,6 @@ if try_attach || try_attach --key customer_id --function modulo; then
     assert_sql "row count" 100 "SELECT count(*) FROM orders"
 else
     attach_error=$result
-    try_pgrekey cluster detach || report_fault "success of cluster attach or cluster detach" "$attach_error; and $result"
+    try_pgrekey cluster detach --yes || report_fault "success of cluster attach or cluster detach" "$attach_error; and $result"
     dsn=${admin_dsns[0]} assert_sql "the count of schemas named pgrekey to be" 0 "SELECT count(*) FROM pg_namespace WHERE nspname = 'pgrekey'"
 fi

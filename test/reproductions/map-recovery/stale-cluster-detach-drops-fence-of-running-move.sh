@@ -17,7 +17,7 @@ run_pgrekey reshard cutover --percent 50
 PGREKEY_DATA_DIR=$first_directory timeout_seconds=15 try_pgrekey cluster up || true
 is_stale() { ! PGREKEY_DATA_DIR=$first_directory try_pgrekey reshard cleanup --yes && [[ $result == *"out of date"* ]]; }
 wait_until 15 is_stale || fail_setup "cluster A does not report its stale map: $result"
-[[ ${WITHOUT_TRIGGER:-} ]] || PGREKEY_DATA_DIR=$first_directory try_pgrekey cluster detach || true
+[[ ${WITHOUT_TRIGGER:-} ]] || PGREKEY_DATA_DIR=$first_directory try_pgrekey cluster detach --yes || true
 timeout_seconds=20 try_sql "SELECT count(*) FROM invoices" || true
 row_count=$result
 timeout_seconds=20 try_pgrekey reshard abort --skip-verification && result=finished

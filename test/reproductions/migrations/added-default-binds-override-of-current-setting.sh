@@ -13,7 +13,7 @@ run_sql "INSERT INTO orders VALUES (1), (2)"
 separator=','
 [[ ${WITHOUT_TRIGGER:-} != 1 ]] || separator='; ALTER TABLE orders'
 run_refusable_sql "ALTER TABLE orders ADD created_at timestamptz DEFAULT get_time()$separator ADD created_by text DEFAULT current_setting('app.user', true)"
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 dsn=${admin_dsns[0]} assert_sql "created_by after detach" alice "SET app.\"user\" = 'alice'" \
     "INSERT INTO orders (customer_id) VALUES (4) RETURNING coalesce(created_by, 'NULL')"
 echo "as expected"

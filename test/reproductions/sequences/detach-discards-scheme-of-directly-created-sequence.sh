@@ -21,6 +21,6 @@ dsn=${admin_dsns[0]} wait_until 12 is_sql_true "SELECT increment_by > 1 FROM pg_
 sleep 1
 for index in 0 1; do [[ ${WITHOUT_TRIGGER:-} ]] || dsn=${admin_dsns[index]} run_sql "SET ROLE web" "$(format_scheme $index)"; done
 draw_values
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 draw_values
 assert_equal "count of repeated values" 0 "$(tr ' ' '\n' <<<"$values" | sort | uniq -d | wc -l)"

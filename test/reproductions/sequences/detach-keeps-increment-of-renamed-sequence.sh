@@ -10,7 +10,7 @@ attach_servers 0 1 <<<"CREATE TABLE jobs (id bigint DEFAULT nextval('numbers'), 
 run_move --shards 2
 assert_pgrekey reshard abort
 for index in 0 1; do [[ ${WITHOUT_TRIGGER:-} ]] || dsn=${admin_dsns[index]} run_sql "ALTER SEQUENCE numbers RENAME TO job_numbers"; done
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 for index in 0 1; do
     dsn=${admin_dsns[index]} assert_sql "increment of shard $index:" 50 "SELECT increment_by FROM pg_sequences WHERE schemaname = 'public'"
 done

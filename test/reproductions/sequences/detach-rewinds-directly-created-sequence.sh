@@ -16,7 +16,7 @@ done
 dsn=${admin_dsns[0]} wait_until 12 is_sql_true "SELECT increment_by > 1 FROM pg_sequences WHERE sequencename = 'jobs_id_seq'" || true
 sleep 1
 for index in 0 1; do dsn=${admin_dsns[index]} run_sql "SET ROLE web" "$(format_insert $index 100)"; done
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 for index in 0 1; do
     dsn=${admin_dsns[index]} try_sql "SET ROLE web" "$(format_insert $index 100)" || report_fault "unused values on server $index after detach" "$result"
 done

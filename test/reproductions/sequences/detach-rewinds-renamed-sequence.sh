@@ -22,6 +22,6 @@ insert_rows() { # TENANT_ID
 }
 sleep 3
 insert_rows 1
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 insert_rows 2
 assert_equal "count of repeated values" 0 "$(sort "$work_directory/values" | uniq -d | wc -l)"

@@ -19,7 +19,7 @@ attach_servers 0 1 <<<"CREATE TABLE invoices (customer_id bigint PRIMARY KEY)"
 create_tables
 [[ ${WITHOUT_TRIGGER:-} ]] || create_tables
 for index in 0 1; do dsn=${admin_dsns[index]} run_sql "SET ROLE web" "$(format_insert $index 100)"; done
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 for index in 0 1; do
     dsn=${admin_dsns[index]} try_sql "SET ROLE web" "$(format_insert $index 100)" || report_fault "unused values on server $index after detach" "$result"
 done

@@ -18,7 +18,7 @@ esac
 dsn=${admin_dsns[0]} wait_until 12 is_sql_true "SELECT increment_by > 1 FROM pg_sequences WHERE schemaname = 'public'" || true
 sleep 1
 run_sql "$(format_insert 0)" "$(format_insert 1)"
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 for index in 0 1; do
     dsn=${admin_dsns[index]} try_sql "SET ROLE web" "$(format_insert $index)" || report_fault "unused values on server $index after detach" "$result"
 done

@@ -10,5 +10,5 @@ start_server 0
 attach_servers 0 <<<"CREATE TABLE invoices (id serial PRIMARY KEY, customer_id bigint NOT NULL)"
 upgrade_cluster
 run_refusable_sql "ALTER TABLE invoices ALTER id TYPE bigint; ALTER SEQUENCE invoices_id_seq AS bigint"
-assert_pgrekey cluster detach
+assert_pgrekey cluster detach --yes
 dsn=${admin_dsns[0]} assert_sql MAXVALUE 9223372036854775807 "SELECT max_value FROM pg_sequences WHERE sequencename = 'invoices_id_seq'"

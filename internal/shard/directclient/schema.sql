@@ -1,0 +1,18 @@
+-- The backends that have served a router. A row belongs to the present backend with its process_id if that started earlier.
+CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.routed_session (process_id integer PRIMARY KEY, registration_time timestamptz NOT NULL);
+
+CREATE OR REPLACE FUNCTION pgrekey.register_routed_session() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO pgrekey.routed_session VALUES (pg_backend_pid(), clock_timestamp())
+    ON CONFLICT (process_id) DO UPDATE SET registration_time = excluded.registration_time;
+    -- Listing the backends costs more than the insert, so few calls delete the rows of ended ones.
+    IF random() < 0.01 THEN
+        DELETE FROM pgrekey.routed_session WHERE process_id IN (
+            SELECT process_id FROM pgrekey.routed_session
+            WHERE registration_time < now() AND process_id NOT IN (SELECT pid FROM pg_stat_get_activity(NULL)) FOR UPDATE SKIP LOCKED);
+    END IF;
+END $$;
+
+-- The changes of the database's CONNECT privileges that AdmitLogins undoes. A null role_name is PUBLIC.
+CREATE TABLE IF NOT EXISTS pgrekey.connect_change (role_name text, is_revoked boolean NOT NULL, is_grantable boolean NOT NULL);
