@@ -21,6 +21,7 @@ func addMaintenanceFlags(command *cobra.Command, run func(context.Context, *main
 	flags.BoolVar(&operator.IsForced, "force", false, "roll back the transactions that block a switchover three times")
 	flags.BoolVar(&operator.AllowsRecopy, "allow-recopy", false,
 		"during a move, switch even if the new primary lacks the slot, so that the shard is copied again")
+	addIgnoredSlotsFlag(command, &operator.IgnoredSlots)
 	flags.DurationVar(&operator.ReadyTimeout, "timeout", 2*time.Minute, "longest wait for the replicas and slots of a shard to be ready")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if operator.ReadyTimeout <= 0 {

@@ -146,3 +146,7 @@ func parseKeyFlag(text string) ([]string, error) {
 	}
 	return columns, nil
 }
+
+func addIgnoredSlotsFlag(command *cobra.Command, names *[]string) {
+	command.Flags().StringSliceVar(names, "ignore-slot", nil, "`names` of logical consumers' slots whose feed the command may end or duplicate")
+}

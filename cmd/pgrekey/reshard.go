@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ import (
 type reshardInvocation struct {
 	client                  *api.Client
 	isJSON, showsAllStreams bool
+	ignoredSlots            []string
 	stdin                   io.Reader
 	// stdout has the result, and stderr the progress and the prompts.
 	stdout, stderr io.Writer
@@ -31,13 +33,14 @@ func newReshardCommand() *cobra.Command {
 	cluster := addClientFlags(group)
 	isJSON := group.PersistentFlags().Bool("json", false, "print the result as JSON")
 	newCommand := func(name, description string, run func(context.Context, *reshardInvocation) error) *cobra.Command {
-		return &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		var ignoredSlots []string
+		created := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 			client, err := cluster.createAPIClient()
 			if err != nil {
 				return err
 			}
 			invocation := &reshardInvocation{
-				client: client, isJSON: *isJSON,
+				client: client, isJSON: *isJSON, ignoredSlots: ignoredSlots,
 				stdin: command.InOrStdin(), stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(),
 			}
 			err = run(command.Context(), invocation)
@@ -49,6 +52,10 @@ func newReshardCommand() *cobra.Command {
 			}
 			return err
 		}}
+		if slices.Contains([]string{"run", "cutover", "rollback", "abort", "retire", "cleanup"}, name) {
+			addIgnoredSlotsFlag(created, &ignoredSlots)
+		}
+		return created
 	}
 	for _, create := range []func(reshardFactory) *cobra.Command{
 		newPlanCommand, newStartCommand, newRunCommand, newReshardStatusCommand, newPauseCommand, newResumeCommand, newThrottleCommand,

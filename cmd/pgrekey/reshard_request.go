@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -59,6 +60,7 @@ func newRetireCommand(newCommand reshardFactory) *cobra.Command {
 }
 
 func (r *reshardInvocation) runRequest(ctx context.Context, request shardmap.Request) error {
+	request.IgnoredSlots = strings.Join(r.ignoredSlots, ",")
 	accepted, err := r.client.SubmitRequest(ctx, request)
 	if err != nil {
 		return err

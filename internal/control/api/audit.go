@@ -78,7 +78,7 @@ func describeStart(request preflight.Request) string {
 }
 
 func describeRequest(request shardmap.Request) string {
-	text := "reshard " + string(request.Command)
+	text := "reshard " + string(request.Command) + describeIgnoredSlots(request.IgnoredSlots)
 	switch {
 	case request.Span.Count > 0:
 		return fmt.Sprintf("%s (ranges %d to %d)", text, request.Span.First, request.Span.First+request.Span.Count-1)
@@ -127,9 +127,16 @@ func describeResync(request workflow.ResyncRequest) string {
 
 func describeResolve(rowID string) string { return "reshard conflicts resolve --delete-row " + rowID }
 
-func describeCleanup(confirmedShards []string) string {
-	if len(confirmedShards) == 0 {
+func describeCleanup(request workflow.CleanupRequest) string {
+	if len(request.ConfirmedShards) == 0 {
 		return ""
 	}
-	return "reshard cleanup"
+	return "reshard cleanup" + describeIgnoredSlots(strings.Join(request.IgnoredSlots, ","))
+}
+
+func describeIgnoredSlots(names string) string {
+	if names == "" {
+		return ""
+	}
+	return " --ignore-slot " + names
 }

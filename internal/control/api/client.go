@@ -112,8 +112,8 @@ func (c *Client) ResolveConflict(ctx context.Context, rowID string) (*conflict.R
 }
 
 // DeleteRetiredShards is workflow.Workflow.DeleteRetiredShards.
-func (c *Client) DeleteRetiredShards(ctx context.Context, confirmedShards []string) ([]string, error) {
-	return sendCommand[[]string](ctx, c, cleanupPath, planTimeout, confirmedShards)
+func (c *Client) DeleteRetiredShards(ctx context.Context, request workflow.CleanupRequest) ([]string, error) {
+	return sendCommand[[]string](ctx, c, cleanupPath, planTimeout, request)
 }
 
 // sendCommand reads the status first, which finds a live controller and the epoch that the command refers to.

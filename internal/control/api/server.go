@@ -71,9 +71,10 @@ func RegisterHandlers(mux *http.ServeMux, w *workflow.Workflow, history *latency
 	handleCommand(mux, resolvePath, auditCommand(w, describeResolve, func(ctx context.Context, _ int64, rowID string) (*conflict.Row, error) {
 		return w.ResolveConflict(ctx, rowID)
 	}))
-	handleCommand(mux, cleanupPath, auditCommand(w, describeCleanup, func(ctx context.Context, _ int64, shards []string) ([]string, error) {
-		return w.DeleteRetiredShards(ctx, shards)
-	}))
+	handleCommand(mux, cleanupPath, auditCommand(w, describeCleanup,
+		func(ctx context.Context, _ int64, request workflow.CleanupRequest) ([]string, error) {
+			return w.DeleteRetiredShards(ctx, request)
+		}))
 	handleCommand(mux, auditPath, func(ctx context.Context, _ int64, maxCount int) ([]eventlog.Action, error) {
 		return eventlog.ListActions(ctx, w.Store, maxCount)
 	})

@@ -48,6 +48,8 @@ type Operator struct {
 	IsForced bool
 	// AllowsRecopy permits a switchover that loses the slot of a move.
 	AllowsRecopy bool
+	// IgnoredSlots names the slots of logical consumers that an operation may lose.
+	IgnoredSlots []string
 
 	// switchoverMutex holds one shard at a time, so that a transaction on two of them can finish.
 	switchoverMutex sync.Mutex

@@ -35,6 +35,9 @@ func (o *Operator) ReplaceHost(ctx context.Context, host, successorHost string) 
 			return fmt.Errorf("shard %s: %w", shard, err)
 		}
 	}
+	if err := runOnShards(shards, func(shard string) error { return o.checkReplacedConsumers(ctx, state.Groups[shard], host) }); err != nil {
+		return err
+	}
 	// The disk level of a host that is down would pause the move forever.
 	if err := o.clearDiskLevel(ctx, host); err != nil {
 		return err

@@ -112,12 +112,15 @@ func (o *Operator) switchPrimary(ctx context.Context, shard, targetHost string) 
 
 // prepareSwitchover does the slow work before any request is held.
 func (o *Operator) prepareSwitchover(ctx context.Context, shard, targetHost string) (*shardmap.Group, error) {
-	hasCheckpoint := false
+	hasCheckpoint, slotPositions := false, map[string]int64{}
 	return o.waitForGroup(ctx, shard, o.ReadyTimeout, func(ctx context.Context, group *shardmap.Group) error {
 		if err := o.checkReady(ctx, group); err != nil {
 			return err
 		}
 		if err := o.checkSlots(ctx, group, targetHost); err != nil {
+			return err
+		}
+		if err := o.checkSlotCopies(ctx, group, targetHost, slotPositions); err != nil {
 			return err
 		}
 		if !hasCheckpoint {
@@ -139,7 +142,7 @@ func (o *Operator) checkSwitchable(ctx context.Context, shard string) error {
 	if len(group.Replicas) == 1 {
 		return errSingleReplica
 	}
-	return nil
+	return o.checkFailoverSlots(ctx, group)
 }
 
 func (o *Operator) attemptSwitchover(ctx context.Context, group *shardmap.Group, targetHost string, isForced bool) error {

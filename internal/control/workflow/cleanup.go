@@ -13,10 +13,17 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
 
+// CleanupRequest has the arguments of DeleteRetiredShards.
+type CleanupRequest struct {
+	ConfirmedShards []string `json:"confirmed_shards,omitempty"`
+	// IgnoredSlots names the slots of logical consumers that may be deleted.
+	IgnoredSlots []string `json:"ignored_slots,omitempty"`
+}
+
 // DeleteRetiredShards deletes the servers and data of every shard that no layout
 // in use has, and returns their names. The servers of an attached shard stay as they are.
-// It deletes only those in confirmedShards. If that is empty, it only returns the names of all.
-func (w *Workflow) DeleteRetiredShards(ctx context.Context, confirmedShards []string) ([]string, error) {
+// It deletes only those in request.ConfirmedShards. If that is empty, it only returns the names of all.
+func (w *Workflow) DeleteRetiredShards(ctx context.Context, request CleanupRequest) ([]string, error) {
 	state, err := w.loadState(ctx)
 	if err != nil {
 		return nil, err
@@ -25,10 +32,13 @@ func (w *Workflow) DeleteRetiredShards(ctx context.Context, confirmedShards []st
 		return nil, shardmap.ErrUnconfirmed
 	}
 	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Groups)), func(shard string) bool { return state.Map.FindLayout(shard) != nil })
-	if err := checkNotStale(state.Map); err != nil || len(confirmedShards) == 0 {
+	if err := checkNotStale(state.Map); err != nil || len(request.ConfirmedShards) == 0 {
 		return retired, err
 	}
-	retired = slices.DeleteFunc(retired, func(shard string) bool { return !slices.Contains(confirmedShards, shard) })
+	retired = slices.DeleteFunc(retired, func(shard string) bool { return !slices.Contains(request.ConfirmedShards, shard) })
+	if err := w.checkDeletedConsumers(ctx, state, retired, request.IgnoredSlots); err != nil {
+		return nil, err
+	}
 	for _, shard := range retired {
 		if err := w.waitForAttachedTransactions(ctx, state, shard); err != nil {
 			return nil, fmt.Errorf("shard %s: %w", shard, err)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -64,7 +66,7 @@ func isEnding(move *shardmap.Move) bool {
 func (w *Workflow) SubmitRequest(ctx context.Context, seenEpoch int64, request shardmap.Request) (accepted *shardmap.Request, err error) {
 	request = shardmap.Request{
 		Command: request.Command, Percent: request.Percent, Span: request.Span, SkipVerification: request.SkipVerification,
-		DiscardsFollowerRows: request.DiscardsFollowerRows,
+		DiscardsFollowerRows: request.DiscardsFollowerRows, IgnoredSlots: request.IgnoredSlots,
 	}
 	if commandSteps[request.Command] == nil && request.Command != shardmap.CommandAbort {
 		return nil, newRefusalError("unknown command %q", request.Command)
@@ -72,7 +74,12 @@ func (w *Workflow) SubmitRequest(ctx context.Context, seenEpoch int64, request s
 	if request.Percent < 0 || request.Percent > 100 {
 		return nil, newRefusalError("percent must be from 0 to 100, not %d", request.Percent)
 	}
+	var consumerCheck errgroup.Group // Both checks wait for a lost shard, and the sum of their timeouts would exceed the client's.
+	consumerCheck.Go(func() error { return w.checkRequestConsumers(ctx, &request) })
 	hasLostOldShard := w.hasLostOldShard(ctx, w.Shuffle.View.GetState().Map, &request)
+	if err := consumerCheck.Wait(); err != nil {
+		return nil, err
+	}
 	err = w.recordCommand(ctx, seenEpoch, func(shardMap *shardmap.Map) error {
 		accepted, err = acceptRequest(shardMap, request, hasLostOldShard)
 		return err

@@ -43,10 +43,10 @@ func TestWorkflow_CleanupWaitsForPreparedTransactions(t *testing.T) {
 	f.store.view.SetState(&state)
 	name := "'pgrekey:" + strings.Repeat("0", 32) + ":" + f.layouts[0][0] + ":" + shard + ":'"
 	f.executeSQL(f.conns[shard], "BEGIN; PREPARE TRANSACTION "+name)
-	_, err := f.workflow.DeleteRetiredShards(t.Context(), f.layouts[1])
+	_, err := f.workflow.DeleteRetiredShards(t.Context(), workflow.CleanupRequest{ConfirmedShards: f.layouts[1]})
 	require.ErrorContains(t, err, "is in doubt")
 	f.executeSQL(f.conns[shard], "ROLLBACK PREPARED "+name)
-	deletedShards, err := f.workflow.DeleteRetiredShards(t.Context(), f.layouts[1])
+	deletedShards, err := f.workflow.DeleteRetiredShards(t.Context(), workflow.CleanupRequest{ConfirmedShards: f.layouts[1]})
 	require.NoError(t, err)
 	require.Equal(t, f.layouts[1], deletedShards)
 }

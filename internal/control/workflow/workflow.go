@@ -70,6 +70,8 @@ type driver struct {
 	firstOwners []string
 	parity      parityState
 	mapCopies   copyBarrier
+	// consumerRequestID is the cutover that has passed requireConsumers.
+	consumerRequestID int64
 	// checkedShards has the shards that compareEpochs has read.
 	checkedShards map[string]bool
 }
@@ -158,7 +160,7 @@ func chooseStep(move *shardmap.Move) step {
 
 var commandSteps = map[shardmap.Command]step{
 	shardmap.CommandVerify:   requireAssumptions((*driver).verifyMove),
-	shardmap.CommandCutover:  requireAssumptions((*driver).cutOver),
+	shardmap.CommandCutover:  requireConsumers(requireAssumptions((*driver).cutOver)),
 	shardmap.CommandRollback: (*driver).rollBack,
 	shardmap.CommandRetire:   (*driver).retireMove,
 }

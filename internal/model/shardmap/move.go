@@ -139,6 +139,8 @@ type Request struct {
 	Span RangeSpan `json:"span,omitzero"`
 	// SkipVerification makes CommandAbort finish without comparing the layouts.
 	SkipVerification bool `json:"skip_verification,omitempty"`
+	// IgnoredSlots names, separated by commas, the slots of logical consumers whose feed the command may end or duplicate.
+	IgnoredSlots string `json:"ignored_slots,omitempty"`
 	// DiscardsFollowerRows lets CommandRetire with SkipVerification close old shards that can have the last copy of a row.
 	DiscardsFollowerRows bool `json:"discards_follower_rows,omitempty"`
 	IsDone               bool `json:"is_done,omitempty"`
