@@ -78,6 +78,10 @@
       verdict: "expected jobs 1 2 3 4,"
     - script: transactions/repeatable-read-takes-no-snapshot-without-table
       verdict: "expected balance 10,"
+- title: "The text `now` without a cast"
+  failures:
+    - script: time/converted-now-is-time-of-each-shard
+      verdict: "expected count of times 1,"
 - title: "False errors"
   failures:
     - script: follower-rows/policy-fails-on-lagging-follower-row

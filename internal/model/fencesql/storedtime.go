@@ -19,10 +19,17 @@ const (
 const TransactionIDSetting = "pgrekey.transaction_id"
 
 // TimeWrapperPattern matches a wrapper, also a deparsed one, in Go and in PostgreSQL. One of its two groups is the original read.
-const TimeWrapperPattern = `[(]CASE WHEN pg_catalog[.]current_setting[(]'pgrekey[.][a-z]+_(?:time|id)', true[)] <> '' THEN \S+ \S+ ELSE ` +
-	timeReadPattern + ` END[)]|COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_(?:time|id)'[^,]*, true[)], ''[^,]*, ` + timeReadPattern + `[)]`
+const TimeWrapperPattern = `[(]CASE WHEN pg_catalog[.]current_setting[(]'pgrekey[.][a-z]+_(?:time|id)', true[)] <> '' ` +
+	`(?:AND pg_catalog[.]btrim[(]` + CastOperandPattern + `::text[)] COLLATE "C" ILIKE 'now' )?THEN \S+ \S+ ELSE ` +
+	`(` + timeReadPattern + `|` + timeCastPattern + `) END[)]|` +
+	`COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_(?:time|id)'[^,]*, true[)], ''[^,]*, (` + timeReadPattern + `)[)]`
 
-const timeReadPattern = `([a-zA-Z_."]+(?:\s*[(]\s*[0-9]*\s*[)])?)`
+const (
+	// CastOperandPattern matches the operands that FormatCastWrapper may evaluate twice, because they call no function.
+	CastOperandPattern = `(?:[\w."$]+|[(][^()]*[)])`
+	timeCastPattern    = CastOperandPattern + `\s*::[\w\s]+|\w+\s*[(][^()]*[)]`
+	timeReadPattern    = `[a-zA-Z_."]+(?:\s*[(]\s*[0-9]*\s*[)])?`
+)
 
 var timeWrapperPattern = regexp.MustCompile(TimeWrapperPattern)
 
@@ -39,6 +46,12 @@ func FormatTimeWrapper(readSQL, setting, typeName string, isParsed bool) string 
 		return fmt.Sprintf("COALESCE(NULLIF(%s, '')%s, %s)", value, casts, readSQL)
 	}
 	return fmt.Sprintf("(CASE WHEN %[1]s <> '' THEN %[1]s%s ELSE %s END)", value, casts, readSQL)
+}
+
+// FormatCastWrapper returns the wrapper of castSQL, which casts operandSQL to typeName in the quoted body of a function.
+func FormatCastWrapper(castSQL, operandSQL, typeName string) string {
+	test := ` AND pg_catalog.btrim(` + operandSQL + `::text) COLLATE "C" ILIKE 'now' THEN `
+	return strings.Replace(FormatTimeWrapper(castSQL, TransactionTimeSetting, typeName, false), " THEN ", test, 1)
 }
 
 // ReplaceTimeWrappers replaces each wrapper in sql by the result of replaceRead for its original read.

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 )
 
 // A cast of a text that is 'now' only at run time reads the shard's own time. With a shared time, the statement tests that text first.
@@ -76,4 +79,68 @@ func (a *analyzer) shareTimeInCasts(casts []*pg.TypeCast, timeParameter int) {
 		branch.Expr.GetFuncCall().Args[0], branch.Result = cast.Arg, castNode(branch.Result)
 		test.GetCaseExpr().Defresult, cast.Arg = castNode(cast.Arg), test
 	}
+}
+
+const timestampTypeText = `(timestamptz|timestamp(?:\s+with(?:out)?\s+time\s+zone)?)\b`
+
+var (
+	// storedCastPattern captures the operand and the type in either syntax of a cast.
+	storedCastPattern = regexp.MustCompile(`(?i)^(?:(` + fencesql.CastOperandPattern + `)\s*::\s*` + timestampTypeText + `|` +
+		`cast\s*\(([^()]*)\sas\s+` + timestampTypeText + `\s*\))`)
+	// variableCastPattern matches the start of a cast whose operand is no column.
+	variableCastPattern = regexp.MustCompile(`(?i)^(cast\s*)?[(\s]*(new\.|old\.|\$\d)`)
+	zonedTypePattern    = regexp.MustCompile(`(?i)tz|with\s`)
+	// unwrappedOperandPattern matches a constant, and an operand that has its own wrapper or override, a comment or a dollar quote.
+	unwrappedOperandPattern = regexp.MustCompile(`(?i)^\(?\s*('[^']*'|null)\s*\)?$|\b(current_|local)time|--|/\*|\$\D`)
+)
+
+// wrapTimeCast is wrapTimeRead for a cast at the start of sql, which follows previous in the quoted body of a function.
+func wrapTimeCast(previous token, sql string) (original, wrapper string) {
+	if !previous.isWord(expressionKeywords...) && (previous.kind != tokenSymbol || previous.isSymbol(")].:")) {
+		return "", ""
+	}
+	match := storedCastPattern.FindStringSubmatch(sql)
+	if match == nil {
+		return "", ""
+	}
+	operand, typeName := cmp.Or(match[1], "("+match[3]+")"), "timestamp"
+	if zonedTypePattern.MatchString(match[2] + match[4]) {
+		typeName = "timestamptz"
+	}
+	wrapper = fencesql.FormatCastWrapper(match[0], operand, typeName)
+	following := lexer{sql: sql[len(match[0]):]}
+	if next := following.readToken(); next.isSymbol("([") || next.isWord("array", "with", "without") || strings.Count(operand, "'")%2 == 1 ||
+		unwrappedOperandPattern.MatchString(operand) || fencesql.RemoveTimeWrappers(wrapper) != match[0] {
+		return "", ""
+	}
+	return match[0], wrapper
+}
+
+// wrapTimeCasts takes the body of a function. It skips what can be a column, whose wrapper would keep a query from using an index.
+func wrapTimeCasts(body string) string {
+	var wrapped strings.Builder
+	var position expressionTracker
+	tokens, copiedLength := lexer{sql: body}, 0
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		previous, isInQuery := position.previous, position.level.isInQuery ||
+			slices.ContainsFunc(position.outerLevels, func(level clauseState) bool { return level.isInQuery })
+		if position.addToken(current) && current.start >= copiedLength && (!isInQuery || variableCastPattern.MatchString(body[current.start:])) {
+			if original, wrapper := wrapTimeCast(previous, body[current.start:]); original != "" {
+				wrapped.WriteString(body[copiedLength:current.start] + wrapper)
+				copiedLength = current.start + len(original)
+			}
+		}
+	}
+	return wrapped.String() + body[copiedLength:]
+}
+
+// functionBodyPattern captures the parts of pg_get_functiondef before and after the start of a quoted body.
+var functionBodyPattern = regexp.MustCompile(`(?s)^(CREATE OR REPLACE FUNCTION .*?\nAS \$\w+\$)(.*)$`)
+
+// wrapFunctionCasts returns definition with wrapTimeCasts, if it is that of a function that may read the time.
+func wrapFunctionCasts(definition string) string {
+	if parts := functionBodyPattern.FindStringSubmatch(definition); parts != nil && !strings.Contains(parts[1], "\n IMMUTABLE") {
+		return parts[1] + wrapTimeCasts(parts[2])
+	}
+	return definition
 }

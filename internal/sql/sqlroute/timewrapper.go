@@ -20,6 +20,8 @@ func maskTimeWrappers(sql string) string {
 	return fencesql.ReplaceTimeWrappers(sql, func(readSQL string) string {
 		if idCallPattern.MatchString(readSQL) {
 			return " clock_timestamp(" + idWrapperMarker + ")"
+		} else if storedCastPattern.MatchString(readSQL) {
+			return " coalesce(" + readSQL + ", " + wrapperMarker + ")"
 		}
 		return " clock_timestamp(" + wrapperMarker + ")"
 	})
@@ -37,7 +39,7 @@ func WrapTimeReads(definition string) string {
 
 // WrapTimeReader is WrapTimeReads for a result of SelectTimeReaders.
 func WrapTimeReader(reader catalog.TimeReader) string {
-	return wrapTimeReads(fencesql.RemoveTimeWrappers(reader.SQL), true, reader.KeepsUnqualifiedCalls)
+	return wrapFunctionCasts(wrapTimeReads(fencesql.RemoveTimeWrappers(reader.SQL), true, reader.KeepsUnqualifiedCalls))
 }
 
 // wrapTimeReads takes SQL that PostgreSQL has deparsed if isParsed, and else the quoted body of a function.
@@ -168,7 +170,7 @@ func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions,
 		readers[index].KeepsUnqualifiedCalls = s.canCallOwnTimeFunction(readers[index].SQL)
 	}
 	return slices.DeleteFunc(readers, func(reader catalog.TimeReader) bool {
-		if idCallPattern.MatchString(reader.SQL) {
+		if idCallPattern.MatchString(reader.SQL) || wrapFunctionCasts(reader.SQL) != reader.SQL {
 			return false
 		}
 		if reader.Kind != catalog.TimeReaderPolicy && reader.Kind != catalog.TimeReaderView {

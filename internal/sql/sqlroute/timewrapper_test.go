@@ -50,3 +50,17 @@ func FuzzWrapTimeReads(f *testing.F) {
 		}
 	})
 }
+
+func TestWrapTimeReads_WrapsCastsOfVariables(t *testing.T) {
+	t.Parallel()
+	for _, expected := range []string{
+		"a := {b::timestamptz} + {(c ->> 'd') :: TIMESTAMP WITH TIME ZONE}; RETURN {CAST(e AS timestamp)}",
+		"INSERT INTO t VALUES ({a::timestamp}); UPDATE t SET b = {NEW.c::timestamp} WHERE (d::timestamp > {$1::timestamp})",
+		"a := f(b)::timestamp || c::text::timestamp || d::timestamp[] || e::timestamp(0) || NULL::timestamp || (g || ')::timestamp')",
+	} {
+		expected = "CREATE OR REPLACE FUNCTION f()\nAS $function$" + expected + "$function$"
+		wrapped := sqlroute.WrapTimeReads(strings.NewReplacer("{", "", "}", "").Replace(expected))
+		require.Equal(t, expected, fencesql.ReplaceTimeWrappers(wrapped, func(readSQL string) string { return "{" + readSQL + "}" }))
+		require.Equal(t, wrapped, sqlroute.WrapTimeReads(wrapped))
+	}
+}
