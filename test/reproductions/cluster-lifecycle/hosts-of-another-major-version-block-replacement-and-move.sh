@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/deployment.bash"
 old_bin=${POSTGRES_BIN_15:-/usr/lib/postgresql/15/bin}
-[[ $old_bin != "$POSTGRES_BIN" ]] || fail_setup "POSTGRES_BIN must be of a later version than 15"
+[[ $old_bin != "$POSTGRES_BIN" ]] || POSTGRES_BIN=${POSTGRES_BIN_18:-/opt/pgrekey/postgresql-18/bin}
 assert_refusal() { # MESSAGE_PART ARGUMENTS...
     timeout_seconds=20 try_pgrekey "${@:2}" && result=success
     [[ $result == *"$1"* ]] || report_fault "a refusal of $2 $3 with \"$1\"" "$result"
