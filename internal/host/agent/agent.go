@@ -80,7 +80,8 @@ func (a *agent) startServices(ctx context.Context, group *errgroup.Group, server
 	a.startReplicaManager(ctx, group, server)
 	a.startMover(ctx, group, server)
 	group.Go(func() error {
-		(&twophase.Resolver{Host: a.node.Name, View: a.view, Connector: a.connector, Logger: a.logger}).Run(ctx)
+		shards := twophase.PostgresShards{View: a.view, Connector: a.connector}
+		(&twophase.Resolver{Host: a.node.Name, View: a.view, Shards: shards, Logger: a.logger}).Run(ctx)
 		return nil
 	})
 }

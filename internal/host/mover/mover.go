@@ -19,6 +19,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
 	"github.com/pgrekey/pgrekey/internal/datapath/verify"
+	"github.com/pgrekey/pgrekey/internal/model/cutover"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/model/throttle"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -78,7 +79,7 @@ func New(options Options, server grpc.ServiceRegistrar) *Mover {
 // Run returns when ctx has ended and every worker has stopped.
 func (m *Mover) Run(ctx context.Context) {
 	var watchers sync.WaitGroup
-	watchers.Go(func() { m.abortOverdueCuts(ctx) })
+	watchers.Go(func() { cutover.AbortOverdueCuts(ctx, m.Shuffle.View, m.Store, m.Logger) })
 	watchers.Go(func() { m.dropEndedSlots(ctx) })
 	watchers.Go(func() { m.keepSpareSlots(ctx) })
 	watchers.Go(func() { m.watchDisk(ctx) })

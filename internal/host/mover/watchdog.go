@@ -3,7 +3,6 @@ package mover
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,71 +17,38 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/lockprobe"
 )
 
-// The watchdogs keep a dead or paused process from holding a range. None of these
-// durations affects safety.
 const (
-	watchdogInterval = 200 * time.Millisecond
-	// decisionGracePeriod leaves a decided cut to a live controller first.
-	decisionGracePeriod = 100 * time.Millisecond
-	// abortTimeout bounds one attempt to abort a cut, which an etcd election can delay.
-	abortTimeout = 300 * time.Millisecond
-	// thawDelay is how long a shard stays frozen when no decision reaches it.
-	thawDelay = cutover.Deadline + watchdogInterval
 	// maxBlockerIdleDuration is how long a silent client's transaction may block the move.
 	maxBlockerIdleDuration = postgres.MaxBlockerIdleDuration
 	// housekeepingInterval spaces the searches for idle blockers and the advances of restart points.
 	housekeepingInterval = time.Second
 )
 
-func getCut(state *shardmap.State) *shardmap.Cut {
-	if state.Map == nil {
-		return nil
-	}
-	return state.Map.Move.GetCut()
+// connectedFence implements cutover.Fence.
+type connectedFence struct{ conn *pgx.Conn }
+
+func (f connectedFence) ApplyDecision(ctx context.Context, cut *shardmap.Cut) error {
+	return fence.ApplyDecision(ctx, f.conn, cut)
 }
 
-// abortOverdueCuts aborts each cut that is still pending at its deadline.
-func (m *Mover) abortOverdueCuts(ctx context.Context) {
-	view := m.Shuffle.View
-	for {
-		state, err := view.WaitUntil(ctx, func(state *shardmap.State) bool {
-			return getCut(state) != nil && getCut(state).Decision == shardmap.DecisionPending
-		})
-		if err != nil || ctx.Err() != nil { // The view stops with ctx, so its cut can stay pending.
-			return
-		}
-		cutID := getCut(state).ID
-		isDecided := func(state *shardmap.State) bool {
-			cut := getCut(state)
-			return cut == nil || cut.ID != cutID || cut.Decision != shardmap.DecisionPending
-		}
-		for timeout := cutover.Deadline; !view.WaitWithTimeout(ctx, timeout, isDecided) && ctx.Err() == nil; timeout = minRestartInterval {
-			abortCtx, cancel := context.WithTimeout(ctx, abortTimeout)
-			if _, err := cutover.DecideCut(abortCtx, m.Store, cutID, shardmap.DecisionAborted); err != nil && !errors.Is(err, cutover.ErrNoSuchCut) {
-				m.Logger.Warn("cannot abort an overdue cut", "cut_id", cutID, "error", err)
-			}
-			cancel()
-		}
-	}
+func (f connectedFence) FindFrozenCut(ctx context.Context) (*shardmap.Cut, error) {
+	return fence.FindFrozenCut(ctx, f.conn)
+}
+
+func (f connectedFence) ThawRanges(ctx context.Context, cut *shardmap.Cut) error {
+	return fence.ThawRanges(ctx, f.conn, cut)
 }
 
 // watchdog is the state of one connection's watch over a primary.
 type watchdog struct {
 	*shardWorkers
-	conn         *pgx.Conn
-	appliedCutID int64
-	// hasSeenThawed is true once this connection has found no frozen range. A server
-	// that restarted or was promoted with a frozen range waits for the map's decision.
-	hasSeenThawed           bool
-	frozenCutID             int64
-	frozenTime              time.Time
+	conn                    *pgx.Conn
 	canAdvanceRestartPoints bool
 	housekeepingTime        time.Time
 	copies                  copyActivity
 }
 
 func (w *shardWorkers) runWatchdog(ctx context.Context) error {
-	view := w.mover.Shuffle.View
 	conn, err := w.connectWhen(ctx, func(state *shardmap.State) bool {
 		return state.Map.Move == nil || state.Map.Move.Phase != shardmap.PhaseProvisioning
 	})
@@ -97,61 +63,13 @@ func (w *shardWorkers) runWatchdog(ctx context.Context) error {
 	if d.canAdvanceRestartPoints, err = reader.CanAdvanceRestartPoints(ctx, conn); err != nil {
 		return err
 	}
+	cuts := &cutover.Watchdog{Shard: w.shard, View: w.mover.Shuffle.View, Fence: connectedFence{conn}, Logger: w.logger}
 	for ctx.Err() == nil {
-		if view.WaitWithTimeout(ctx, watchdogInterval, d.hasDecisionToApply) {
-			if err := d.applyDecision(ctx); err != nil {
-				return err
-			}
-			continue
-		}
-		if err := errors.Join(d.thawOverdueRanges(ctx), d.runHousekeeping(ctx), d.dropSlotsOnCriticalDisk(ctx, d.conn)); err != nil {
+		if err := errors.Join(cuts.CheckFence(ctx), d.runHousekeeping(ctx), d.dropSlotsOnCriticalDisk(ctx, d.conn)); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
-}
-
-func (d *watchdog) hasDecisionToApply(state *shardmap.State) bool {
-	cut := getCut(state)
-	return cut != nil && cut.Decision != shardmap.DecisionPending && cut.ID != d.appliedCutID &&
-		slices.Contains(cutover.ListServingShards(state.Map), d.shard)
-}
-
-func (d *watchdog) applyDecision(ctx context.Context) error {
-	view := d.mover.Shuffle.View
-	state := view.GetState()
-	if !d.hasDecisionToApply(state) {
-		return nil
-	}
-	cut := getCut(state)
-	isFinished := func(state *shardmap.State) bool { return getCut(state) == nil || getCut(state).ID != cut.ID }
-	if !view.WaitWithTimeout(ctx, decisionGracePeriod, isFinished) {
-		if err := fence.ApplyDecision(ctx, d.conn, cut); err != nil {
-			return err
-		}
-	}
-	d.appliedCutID = cut.ID
-	return nil
-}
-
-// thawOverdueRanges ends a freeze even if the map is unreachable.
-func (d *watchdog) thawOverdueRanges(ctx context.Context) error {
-	if !d.mover.Shuffle.View.GetState().Map.Move.IsFencedByRange() {
-		return nil
-	}
-	cut, err := fence.FindFrozenCut(ctx, d.conn)
-	switch {
-	case err != nil:
-		return err
-	case cut == nil:
-		d.hasSeenThawed = true
-	case cut.ID != d.frozenCutID:
-		d.frozenCutID, d.frozenTime = cut.ID, time.Now()
-	case d.hasSeenThawed && time.Since(d.frozenTime) >= thawDelay:
-		d.logger.Warn("thawing the ranges of an undecided cut", "cut_id", cut.ID)
-		return fence.ThawRanges(ctx, d.conn, cut)
-	}
-	return nil
 }
 
 func (d *watchdog) runHousekeeping(ctx context.Context) error {

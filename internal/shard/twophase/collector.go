@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
-	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // A router deletes the decisions of its finished transactions in its next one on the same
@@ -19,20 +18,16 @@ import (
 
 const (
 	defaultDecisionRetention = 30 * time.Second
-	maxCollectedCount        = 10000
 	waitInterval             = 50 * time.Millisecond
 )
-
-// ConfirmationSQL commits only through the quorum. Afterwards every commit that was visible before it is durable.
-const ConfirmationSQL = "SELECT pg_catalog.pg_logical_emit_message(true, 'pgrekey_decision', '')"
 
 func (s *shardResolver) collectDecisions(ctx context.Context) {
 	retention := cmp.Or(s.DecisionRetention, defaultDecisionRetention)
 	var notifierIDs []string
 	for timeutil.Sleep(ctx, retention) == nil {
-		err := s.runOnPrimary(ctx, s.shard, "", func(ctx context.Context, conn *pgx.Conn) (err error) {
-			notifierIDs, err = sendAbandonedNotifications(ctx, conn, notifierIDs)
-			return errors.Join(err, s.deleteFinished(ctx, conn, retention))
+		err := s.Shards.RunOnPrimary(ctx, s.shard, func(ctx context.Context, session Session) (err error) {
+			notifierIDs, err = session.SendAbandonedNotifications(ctx, notifierIDs)
+			return errors.Join(err, s.deleteFinished(ctx, session, retention))
 		})
 		if err != nil {
 			s.Logger.Debug("cannot delete the decisions of finished transactions", "shard", s.shard, "error", err)
@@ -42,13 +37,8 @@ func (s *shardResolver) collectDecisions(ctx context.Context) {
 
 // deleteFinished reads the decisions first.
 // Their participants had prepared before, so one that no longer lists a transaction has committed it.
-func (s *shardResolver) deleteFinished(ctx context.Context, conn *pgx.Conn, minAge time.Duration) error {
-	rows, _ := conn.Query(ctx, `SELECT replace(transaction_id::text, '-', ''), participants FROM pgrekey.commit_decision
-		WHERE record_time NOT BETWEEN now() - $1::interval AND now() + $1::interval LIMIT $2`, minAge, maxCollectedCount)
-	decisions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
-		ID           string
-		Participants []string
-	}])
+func (s *shardResolver) deleteFinished(ctx context.Context, session Session, minAge time.Duration) error {
+	decisions, err := session.ListDecisions(ctx, minAge)
 	if err != nil || len(decisions) == 0 {
 		return err
 	}
@@ -65,8 +55,7 @@ func (s *shardResolver) deleteFinished(ctx context.Context, conn *pgx.Conn, minA
 			finishedIDs = append(finishedIDs, decision.ID)
 		}
 	}
-	_, err = conn.Exec(ctx, "DELETE FROM pgrekey.commit_decision WHERE transaction_id = ANY ($1::text[]::uuid[])", finishedIDs)
-	return err
+	return session.DeleteDecisions(ctx, finishedIDs)
 }
 
 // listPreparedIDs returns the transactions that shard may not have durably finished, or nil after a failure.
@@ -77,10 +66,10 @@ func (s *shardResolver) listPreparedIDs(ctx context.Context, shard string) map[s
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	err := s.runOnPrimary(ctx, shard, "", func(ctx context.Context, conn *pgx.Conn) error {
-		transactions, err := listConfirmed(ctx, conn)
+	err := s.Shards.RunOnPrimary(ctx, shard, func(ctx context.Context, session Session) error {
+		transactions, err := listConfirmed(ctx, session)
 		for _, prepared := range transactions {
-			ids[prepared.id] = true
+			ids[prepared.ID] = true
 		}
 		return err
 	})
@@ -90,16 +79,13 @@ func (s *shardResolver) listPreparedIDs(ctx context.Context, shard string) map[s
 	return ids
 }
 
-// listConfirmed is listPrepared, but no failover can bring back a transaction that it omits.
-func listConfirmed(ctx context.Context, conn *pgx.Conn) ([]preparedTransaction, error) {
-	transactions, err := listPrepared(ctx, conn)
+// listConfirmed is Session.ListPrepared, but no failover can bring back a transaction that it omits.
+func listConfirmed(ctx context.Context, session Session) ([]PreparedTransaction, error) {
+	transactions, err := session.ListPrepared(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return transactions, postgres.ExecuteDurably(conn.PgConn(), func() error {
-		_, err := conn.Exec(ctx, ConfirmationSQL)
-		return err
-	})
+	return transactions, session.ConfirmCommits(ctx)
 }
 
 // ResolutionTimeout exceeds the time that a Resolver needs while the coordinator is available.
@@ -107,18 +93,19 @@ const ResolutionTimeout = undecidedTimeout + 2*time.Second
 
 // WaitUntilFinished returns when the transactions that are prepared on conn at the call have ended. It fails after timeout.
 func WaitUntilFinished(ctx context.Context, conn *pgx.Conn, timeout time.Duration) error {
-	awaited, err := listPrepared(ctx, conn)
+	session := postgresSession{conn}
+	awaited, err := session.ListPrepared(ctx)
 	for deadline := time.Now().Add(timeout); err == nil && len(awaited) > 0; {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("prepared transaction %s is in doubt; it resolves when its coordinator, shard %s, and the agents are running",
-				awaited[0].name, awaited[0].coordinator)
+				awaited[0].Name, awaited[0].Coordinator)
 		}
 		if err := timeutil.Sleep(ctx, waitInterval); err != nil {
 			return err
 		}
-		var current []preparedTransaction
-		current, err = listConfirmed(ctx, conn)
-		awaited = slices.DeleteFunc(awaited, func(prepared preparedTransaction) bool { return !slices.Contains(current, prepared) })
+		var current []PreparedTransaction
+		current, err = listConfirmed(ctx, session)
+		awaited = slices.DeleteFunc(awaited, func(prepared PreparedTransaction) bool { return !slices.Contains(current, prepared) })
 	}
 	return err
 }

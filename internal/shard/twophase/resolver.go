@@ -6,21 +6,13 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
-
 	"github.com/pgrekey/pgrekey/internal/base/failpoint"
-	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
-	"github.com/pgrekey/pgrekey/internal/shard/lockprobe"
-	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
 // None of these durations affects safety.
@@ -35,27 +27,14 @@ const (
 	decisionRetryDelay = 10 * time.Millisecond
 )
 
-const codeInsufficientPrivilege = "42501"
-
-// coordinatorLockSQL is true for the row of pg_locks by which a coordinator holds the lock of decision $1. A resolver's is exclusive.
-const coordinatorLockSQL = `locktype = 'advisory' AND mode = 'ShareLock' AND granted
-	AND (classid, objid, objsubid) = (1380339279, pgrekey.derive_decision_lock($1)::oid, 2)`
-
-// terminateCoordinatorSQL ends the session that holds the lock of decision $1, unless it has begun to
-// commit: a signal would then end its wait for the standbys, and expose a write that a failover can lose.
-// Unless $2 is true, it also requires that the session's router is silent.
-const terminateCoordinatorSQL = `SELECT CASE WHEN pg_try_advisory_xact_lock(` + postgres.CommitLockClass + `, pid)
-		THEN pg_terminate_backend(pid, 1000) END
-	FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE ` + coordinatorLockSQL + " AND ($2 OR " + lockprobe.IsAbandonedSQL + ")"
-
 // Resolver finishes the prepared transactions on the primaries of one host, and deletes their obsolete decisions.
 // It reads the view only for addresses, so it works while all controllers are down. Several may run on one shard.
 type Resolver struct {
 	// Host is the shardmap.Host.Name of the agent.
-	Host      string
-	View      *shardmap.View
-	Connector *postgres.Connector
-	Logger    *slog.Logger
+	Host   string
+	View   *shardmap.View
+	Shards Shards
+	Logger *slog.Logger
 	// DecisionRetention is the age from which a decision that no router has deleted is checked. Zero means 30 s.
 	DecisionRetention time.Duration
 	// ScanInterval is the longest time between two scans of a primary. Zero means scanInterval.
@@ -89,12 +68,6 @@ func (r *Resolver) Run(ctx context.Context) {
 	}
 }
 
-// runOnPrimary calls run with a new connection to the primary of shard, as the administrator unless role is set.
-func (r *Resolver) runOnPrimary(ctx context.Context, shard, role string, run func(context.Context, *pgx.Conn) error) error {
-	primaries := &shardconn.Primaries{View: r.View, Connector: r.Connector, Role: role}
-	return primaries.RunOnShard(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error { return run(ctx, conn) })
-}
-
 // shardResolver is the work on one primary in one term.
 type shardResolver struct {
 	*Resolver
@@ -114,30 +87,13 @@ type coordinatorTerm struct {
 	term  int64
 }
 
-// preparedTransaction is a row of pg_prepared_xacts.
-type preparedTransaction struct {
-	name, id, coordinator, owner string
-}
-
-func listPrepared(ctx context.Context, conn *pgx.Conn) ([]preparedTransaction, error) {
-	rows, _ := conn.Query(ctx, "SELECT gid, coalesce(owner, '') FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ $1",
-		"^"+namePrefix+"[0-9a-f]{32}:[^:]+:")
-	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (prepared preparedTransaction, err error) {
-		if err = row.Scan(&prepared.name, &prepared.owner); err == nil {
-			parts := strings.Split(prepared.name, ":")
-			prepared.id, prepared.coordinator = parts[1], parts[2]
-		}
-		return prepared, err
-	})
-}
-
 func (s *shardResolver) run(ctx context.Context) {
 	defer s.tasks.Wait()
 	s.tasks.Go(func() { s.collectDecisions(ctx) })
 	for ctx.Err() == nil {
-		err := s.runOnPrimary(ctx, s.shard, "", func(ctx context.Context, conn *pgx.Conn) (err error) {
+		err := s.Shards.RunOnPrimary(ctx, s.shard, func(ctx context.Context, session Session) (err error) {
 			for err == nil {
-				if err = s.scanPrepared(ctx, conn); err == nil {
+				if err = s.scanPrepared(ctx, session); err == nil {
 					err = s.waitForNextScan(ctx)
 				}
 			}
@@ -169,20 +125,20 @@ func (s *shardResolver) hasNewPrimary(state *shardmap.State, shard string) bool 
 
 // scanPrepared starts to resolve the transactions that the previous scan found too. After a failover of the
 // participant or of the coordinator it does not wait for a second scan, because the router has lost that connection.
-func (s *shardResolver) scanPrepared(ctx context.Context, conn *pgx.Conn) error {
+func (s *shardResolver) scanPrepared(ctx context.Context, session Session) error {
 	state := s.View.GetState()
 	listCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	transactions, err := listPrepared(listCtx, conn)
+	transactions, err := session.ListPrepared(listCtx)
 	if err != nil {
 		return err
 	}
-	firstSeenTimes, byCoordinator := map[string]time.Time{}, map[string][]preparedTransaction{}
+	firstSeenTimes, byCoordinator := map[string]time.Time{}, map[string][]PreparedTransaction{}
 	for _, prepared := range transactions {
-		firstSeenTime, wasSeen := s.firstSeenTimes[prepared.name]
-		firstSeenTimes[prepared.name] = cmp.Or(firstSeenTime, time.Now())
-		if wasSeen || s.scannedState == nil || s.hasNewPrimary(state, prepared.coordinator) {
-			byCoordinator[prepared.coordinator] = append(byCoordinator[prepared.coordinator], prepared)
+		firstSeenTime, wasSeen := s.firstSeenTimes[prepared.Name]
+		firstSeenTimes[prepared.Name] = cmp.Or(firstSeenTime, time.Now())
+		if wasSeen || s.scannedState == nil || s.hasNewPrimary(state, prepared.Coordinator) {
+			byCoordinator[prepared.Coordinator] = append(byCoordinator[prepared.Coordinator], prepared)
 		}
 	}
 	s.firstSeenTimes, s.scannedState = firstSeenTimes, state
@@ -204,14 +160,14 @@ func (s *shardResolver) scanPrepared(ctx context.Context, conn *pgx.Conn) error 
 	return nil
 }
 
-func (s *shardResolver) resolveTransactions(ctx context.Context, coordinator string, inDoubt []preparedTransaction,
+func (s *shardResolver) resolveTransactions(ctx context.Context, coordinator string, inDoubt []PreparedTransaction,
 	firstSeenTimes map[string]time.Time,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return s.runOnPrimary(ctx, coordinator, "", func(ctx context.Context, conn *pgx.Conn) (errs error) {
+	return s.Shards.RunOnPrimary(ctx, coordinator, func(ctx context.Context, session Session) (errs error) {
 		for _, prepared := range inDoubt {
-			isCommitted, err := obtainDecision(ctx, conn, prepared.id, time.Since(firstSeenTimes[prepared.name]) >= undecidedTimeout)
+			isCommitted, err := obtainDecision(ctx, session, prepared.ID, time.Since(firstSeenTimes[prepared.Name]) >= undecidedTimeout)
 			if err == nil && isCommitted != nil {
 				failpoint.Reach("twophase-resolving")
 				err = s.finishPrepared(ctx, prepared, *isCommitted)
@@ -223,14 +179,12 @@ func (s *shardResolver) resolveTransactions(ctx context.Context, coordinator str
 }
 
 // obtainDecision returns nil while the coordinator's transaction stays open. It ends one that isOverdue or whose router is silent.
-func obtainDecision(ctx context.Context, conn *pgx.Conn, id string, isOverdue bool) (isCommitted *bool, err error) {
-	readDecision := func() error { return conn.QueryRow(ctx, "SELECT pgrekey.read_decision($1)", id).Scan(&isCommitted) }
+func obtainDecision(ctx context.Context, session Session, id string, isOverdue bool) (isCommitted *bool, err error) {
 	for {
-		if err := postgres.ExecuteDurably(conn.PgConn(), readDecision); err != nil || isCommitted != nil {
+		if isCommitted, err := session.ReadDecision(ctx, id); err != nil || isCommitted != nil {
 			return isCommitted, err
 		}
-		var isOpen bool
-		if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE "+coordinatorLockSQL+")", id).Scan(&isOpen); err != nil {
+		if isOpen, err := session.IsCoordinatorOpen(ctx, id); err != nil {
 			return nil, err
 		} else if isOpen {
 			break
@@ -239,62 +193,18 @@ func obtainDecision(ctx context.Context, conn *pgx.Conn, id string, isOverdue bo
 			return nil, err
 		}
 	}
-	tag, err := conn.Exec(ctx, terminateCoordinatorSQL, id, isOverdue)
-	if err == nil && tag.RowsAffected() > 0 {
-		err = postgres.ExecuteDurably(conn.PgConn(), readDecision)
+	if wasFound, err := session.TerminateCoordinator(ctx, id, isOverdue); err != nil || !wasFound {
+		return nil, err
 	}
-	return isCommitted, err
+	return session.ReadDecision(ctx, id)
 }
 
-// IsFinishedError reports whether an error of COMMIT PREPARED or ROLLBACK PREPARED with code means that another session has run it.
-func IsFinishedError(code string) bool { return code == "42704" }
-
-// finishPrepared needs a superuser or the transaction's owner. On an attached shard it logs in as a role that can become the owner.
-func (s *shardResolver) finishPrepared(ctx context.Context, prepared preparedTransaction, isCommitted bool) error {
-	command := "ROLLBACK PREPARED "
-	if isCommitted {
-		command = "COMMIT PREPARED "
-	}
-	finish := func(ctx context.Context, conn *pgx.Conn) error {
-		if conn.PgConn().ParameterStatus("is_superuser") != "on" {
-			if _, err := conn.Exec(ctx, "SET ROLE "+sqltext.QuoteIdentifier(prepared.owner)); err != nil {
-				return err
-			}
-		}
-		return executeWithoutCancelRequest(ctx, conn, command+sqltext.QuoteLiteral(prepared.name))
-	}
-	err := s.runOnPrimary(ctx, s.shard, "", finish)
-	for _, role := range s.View.GetState().Map.Roles {
-		if postgres.GetSQLState(err) == codeInsufficientPrivilege {
-			err = s.runOnPrimary(ctx, s.shard, role.Name, finish)
-		}
-	}
+func (s *shardResolver) finishPrepared(ctx context.Context, prepared PreparedTransaction, isCommitted bool) error {
+	err := s.Shards.FinishPrepared(ctx, s.shard, prepared, isCommitted)
 	if IsFinishedError(postgres.GetSQLState(err)) {
 		return nil
 	} else if err == nil {
-		s.Logger.Info("resolved a prepared transaction", "shard", s.shard, "name", prepared.name, "is_committed", isCommitted)
-	}
-	return err
-}
-
-// executeWithoutCancelRequest only closes the socket when ctx ends. The cancel request that pgx would
-// send ends a wait for the standbys, which exposes a commit that they lack.
-func executeWithoutCancelRequest(ctx context.Context, conn *pgx.Conn, sql string) error {
-	hijacked, err := conn.PgConn().Hijack()
-	if err != nil {
-		return err
-	}
-	defer hijacked.Conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = hijacked.Conn.Close() })()
-	hijacked.Frontend.Send(&pgproto3.Query{String: sql})
-	for err = hijacked.Frontend.Flush(); err == nil; {
-		var message pgproto3.BackendMessage
-		switch message, err = hijacked.Frontend.Receive(); typed := message.(type) {
-		case *pgproto3.ErrorResponse:
-			return pgconn.ErrorResponseToPgError(typed)
-		case *pgproto3.ReadyForQuery:
-			return nil
-		}
+		s.Logger.Info("resolved a prepared transaction", "shard", s.shard, "name", prepared.Name, "is_committed", isCommitted)
 	}
 	return err
 }

@@ -78,7 +78,7 @@ func (c *cluster) startResolver(state *shardmap.State) {
 
 func (c *cluster) startResolverOnView(view *shardmap.View, scanInterval time.Duration) {
 	resolver := &twophase.Resolver{
-		Host: "host", View: view, Connector: c.servers[0].Connector, ScanInterval: scanInterval,
+		Host: "host", View: view, Shards: twophase.PostgresShards{View: view, Connector: c.servers[0].Connector}, ScanInterval: scanInterval,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)), DecisionRetention: 100 * time.Millisecond,
 	}
 	ctx, isStopped := c.t.Context(), make(chan struct{})
