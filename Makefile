@@ -1,15 +1,12 @@
-# Packages and tests that start PostgreSQL use several cores each.
 CORE_COUNT := $(shell nproc)
-PACKAGE_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
-TEST_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 2 )))
-TEST_FLAGS ?=
+export TEST_FLAGS ?=
 FUZZ_DURATION ?= 10m
 AUDIT_DURATION ?= 10m
 AUDIT_SEED ?= $(shell date +%s)
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
 SHELL_SCRIPTS := .ci/run model/check $(wildcard scripts/*)
 
-.PHONY: build test test-short test-race test-ad-analytics test-packages fuzz faults audit demo lint model generate postgres release reference
+.PHONY: build test test-all test-short test-ad-analytics test-packages fuzz faults audit demo lint model generate postgres release reference
 
 build:
 	go build -o bin/pgrekey ./cmd/pgrekey
@@ -31,25 +28,20 @@ test-packages: postgres
 test-short:
 	go test -short -race $(TEST_FLAGS) ./...
 
-# The router's tests and one move. The routers, the movers and the workflow run in the test process, where the race detector sees them.
-test-race: export TMPDIR := $(shell scripts/find-test-directory)
-test-race: postgres
-	scripts/run-with-priority go test -race -parallel $(TEST_PARALLELISM) -timeout 15m ./internal/querypath/...
-	scripts/run-with-priority go test -race -timeout 15m -run '^TestWorkflow_SurvivesRestartsOfEveryAgent$$' ./internal/control/workflow
-
 # SCHEMA is the path of db/structure.sql from citusdata/citus-example-ad-analytics, which this repository does not contain.
 test-ad-analytics: postgres
 	PGREKEY_TEST_AD_ANALYTICS_SCHEMA='$(abspath $(or $(SCHEMA),$(error set SCHEMA to the path of db/structure.sql)))' \
 		go test -count 1 -v -run TestSchemas_AdAnalytics ./test/e2e
 
-# The end-to-end and fault tests run last and alone, because they check the 2 s bound on a write's wait.
-test: export TMPDIR := $(shell scripts/find-test-directory)
-test: test-packages
-	scripts/run-with-priority go test -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/e2e -e /test/faults -e /test/audit -e /test/reproductions)
-	scripts/run-with-priority go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/e2e
-	go test -count 1 -timeout 60m $(TEST_FLAGS) ./test/faults
-	go test -count 1 -timeout 30m $(TEST_FLAGS) ./test/audit
-	go test -count 1 -timeout 90m $(TEST_FLAGS) ./test/reproductions
+bin/gotestsum:
+	GOBIN=$(CURDIR)/bin go install gotest.tools/gotestsum@v1.13.0
+
+# The tests that need no server, and one move under load.
+test: postgres bin/gotestsum
+	scripts/run-tests quick
+
+test-all: test-packages bin/gotestsum
+	scripts/run-tests all
 
 fuzz: export TMPDIR := $(shell scripts/find-test-directory)
 fuzz: postgres

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/shorttest"
 	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
+	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 const commandTimeout = 3 * time.Minute
@@ -35,7 +36,7 @@ func createCluster(t *testing.T) *cluster {
 	c := &cluster{Testbed: &tempcluster.Testbed{Cluster: local}, t: t}
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Log(c.FormatLogTails())
+			harness.SaveLogs(t, c.Cluster)
 		}
 		require.NoError(t, c.Destroy())
 	})

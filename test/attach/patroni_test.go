@@ -150,7 +150,7 @@ func (s patroniShard) runPatronictl(action string, arguments ...string) {
 
 func TestMove_OnPatroniSurvivesARestartAndSwitchovers(t *testing.T) {
 	if _, err := exec.LookPath("patroni"); err != nil {
-		t.Skip("`make test` installs Patroni: ", err)
+		t.Skip("`make test-all` installs Patroni: ", err)
 	}
 	c, installation := createCluster(t), findOldInstallation(t)
 	if os.Getenv(postgres.BinDirectoryVariable) != "" {

@@ -209,9 +209,7 @@ func saveEvidence(t *testing.T, cluster *faults.Cluster, record *audit.Record) {
 	if !t.Failed() {
 		return
 	}
-	directory, err := os.MkdirTemp("", "pgrekey-audit-")
-	require.NoError(t, err)
-	t.Logf("the record and the logs are in %s", directory)
+	directory := harness.CreateEvidenceDirectory(t)
 	encoded, err := json.Marshal(record)
 	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, "record.json"), encoded, 0o600), cluster.SaveLogs(directory)))
 }

@@ -123,7 +123,8 @@ func startComparison(t *testing.T, binary string, g *generator, clusterArguments
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Log(c.generator.sql, c.cluster.FormatLogTails())
+			t.Log(c.generator.sql)
+			harness.SaveLogs(t, c.cluster)
 		}
 		require.NoError(t, c.cluster.Destroy())
 	})

@@ -132,7 +132,7 @@ func startTempCluster(ctx context.Context, t *testing.T, options tempcluster.Clu
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Log(cluster.FormatLogTails())
+			harness.SaveLogs(t, cluster)
 		}
 		require.NoError(t, cluster.Destroy())
 	})

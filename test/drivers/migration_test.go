@@ -88,12 +88,7 @@ func TestMigrationTools_AddAColumnDuringAMove(t *testing.T) {
 	testbed, err := tempcluster.CreateTestbed(tempcluster.ClusterOptions{Binary: binary, ShardCount: oldShardCount, ReplicaCount: 1},
 		workload.ShapeText, 5e6)
 	require.NoError(t, err)
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Log(testbed.FormatLogTails())
-		}
-		require.NoError(t, testbed.Destroy())
-	})
+	t.Cleanup(func() { harness.DestroyTestbed(t, testbed) })
 	require.NoError(t, testbed.Start(ctx))
 	require.NoError(t, testbed.SeedDataset(ctx))
 	status, err := testbed.GetClusterStatus(ctx)

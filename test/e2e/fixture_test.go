@@ -18,6 +18,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/demo/experiment"
 	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/internal/demo/workload"
+	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 const (
@@ -70,14 +71,11 @@ func createFixture(t *testing.T, shardCount int, shape workload.Shape, extraSche
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		cancel()
-		if t.Failed() {
-			t.Log(testbed.FormatLogTails())
-			if os.Getenv("PGREKEY_TEST_KEEP") != "" {
-				t.Logf("stop the cluster with `pgrekey cluster down --data-dir %s`", testbed.DataDirectory)
-				return
-			}
+		if t.Failed() && os.Getenv("PGREKEY_TEST_KEEP") != "" {
+			t.Logf("stop the cluster with `pgrekey cluster down --data-dir %s`", testbed.DataDirectory)
+			return
 		}
-		require.NoError(t, testbed.Destroy())
+		harness.DestroyTestbed(t, testbed)
 	})
 	require.NoError(t, testbed.Start(ctx))
 	require.NoError(t, testbed.SeedDataset(ctx))

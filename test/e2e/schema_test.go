@@ -20,6 +20,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/shorttest"
 	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
+	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 // adAnalyticsVariable names the file db/structure.sql of github.com/citusdata/citus-example-ad-analytics.
@@ -37,7 +38,7 @@ func startSchemaFixture(t *testing.T, schema, arguments string) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Log(cluster.FormatLogTails())
+			harness.SaveLogs(t, cluster)
 		}
 		require.NoError(t, cluster.Destroy())
 	})

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -209,14 +207,7 @@ func (c *Cluster) SaveLogs(outputDirectory string) error {
 	signalProcesses(nodes, syscall.SIGCONT)
 	signalProcesses(nodes, syscall.SIGQUIT)
 	time.Sleep(200 * time.Millisecond)
-	return errors.Join(err, os.MkdirAll(outputDirectory, 0o700),
-		filepath.WalkDir(c.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-			if filepath.Ext(path) != ".log" {
-				return nil
-			}
-			name := strings.ReplaceAll(strings.TrimPrefix(path, c.DataDirectory+"/"), "/", "_")
-			return runProgram("", "cp", path, filepath.Join(outputDirectory, name))
-		}))
+	return errors.Join(err, os.MkdirAll(outputDirectory, 0o700), c.CopyLogs(outputDirectory))
 }
 
 // Close kills every other process of the sandbox, so that their cgroups can be removed.

@@ -16,6 +16,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/demo/history"
 	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/test/faults"
+	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 // TestMove_SeededFaults is the short set. bench/faults runs the same moves for any seed.
@@ -25,7 +26,7 @@ func TestMove_SeededFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runInSandbox(t, func() {
 				result := faults.RunMove(interruptContext, faults.MoveOptions{
-					Binary: os.Getenv(binaryVariable), Seed: seed, Kinds: faults.Kinds, OutputDirectory: createOutputDirectory(t),
+					Binary: os.Getenv(binaryVariable), Seed: seed, Kinds: faults.Kinds, OutputDirectory: harness.CreateEvidenceDirectory(t),
 				})
 				t.Log(result.FormatDetails())
 				require.True(t, result.HasPassed())

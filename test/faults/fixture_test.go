@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/demo/tempcluster"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/test/faults"
+	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 const (
@@ -72,7 +74,7 @@ func runScenario(t *testing.T, options faults.ClusterOptions, scenario func(*fix
 		defer cancel()
 		options.Binary, options.ExtraSchema, options.DatasetBytes =
 			os.Getenv(binaryVariable), recordSchema+options.ExtraSchema, cmp.Or(options.DatasetBytes, 20e6)
-		outputDirectory := createOutputDirectory(t)
+		outputDirectory := harness.CreateEvidenceDirectory(t)
 		cluster, err := faults.StartCluster(ctx, options)
 		if cluster != nil {
 			defer cluster.Close()
@@ -80,6 +82,8 @@ func runScenario(t *testing.T, options faults.ClusterOptions, scenario func(*fix
 				if t.Failed() {
 					t.Log(cluster.FormatLogTails())
 					require.NoError(t, cluster.SaveLogs(outputDirectory))
+					cluster.StopLoad()
+					require.NoError(t, cluster.History.Save(filepath.Join(outputDirectory, "history")))
 				}
 			}()
 		}

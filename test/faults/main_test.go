@@ -75,18 +75,3 @@ func runInSandbox(t *testing.T, test func()) {
 	}
 	require.True(t, strings.Contains(output.String(), "--- PASS: "+t.Name()+" "), "the sandbox did not run the test")
 }
-
-// createOutputDirectory returns a directory for the logs of t. It is removed unless t fails.
-func createOutputDirectory(t *testing.T) string {
-	t.Helper()
-	directory, err := os.MkdirTemp("", "pgrekey-fault-logs-")
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("the logs are in %s", directory)
-		} else {
-			require.NoError(t, os.RemoveAll(directory))
-		}
-	})
-	return directory
-}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -20,8 +21,11 @@ const (
 
 const pauseTimeout = 30 * time.Second
 
-// CountConcurrentClusters returns how many small clusters this machine can run at once.
+// CountConcurrentClusters returns how many small clusters this machine can run at once, unless $PGREKEY_TEST_CLUSTERS has that number.
 func CountConcurrentClusters() int {
+	if count, err := strconv.Atoi(os.Getenv("PGREKEY_TEST_CLUSTERS")); err == nil {
+		return max(count, 1)
+	}
 	count := runtime.GOMAXPROCS(0) / coresPerCluster
 	var system syscall.Sysinfo_t
 	if syscall.Sysinfo(&system) == nil {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ const (
 	scriptTimeout = 5 * time.Minute
 	// faultExitStatus means that an assertion failed. A failed set-up has status 2.
 	faultExitStatus = 1
-	// timeLimitMarker in a script makes it run after the others, with harness.CountConcurrentClusters at a time.
+	// timeLimitMarker in a script makes it a part of TestTimedReproductions.
 	timeLimitMarker = "\n# Checks a time limit.\n"
 	// launcherScript gives the script its own names of network namespaces, and a TMPDIR that ends with the sandbox.
 	launcherScript = `export TMPDIR=$PGREKEY_FAULT_SANDBOX && mount -t tmpfs -o mode=755 tmpfs "$TMPDIR" &&
@@ -69,7 +70,8 @@ func runScript(t *testing.T, name string, environment []string) (exitStatus int,
 	path, err := filepath.Abs(name + ".sh")
 	require.NoError(t, err)
 	var output, errorOutput bytes.Buffer
-	commandLine := append(append([]string{"sh", "-c", launcherScript, "launcher"}, environment...), path)
+	commandLine := append(append([]string{"sh", "-c", launcherScript, "launcher"}, environment...),
+		"EVIDENCE_DIRECTORY="+harness.CreateEvidenceDirectory(t), path)
 	err = faults.RunSandbox(ctx, &output, &errorOutput, commandLine...)
 	t.Log(errorOutput.String() + output.String())
 	require.NoError(t, ctx.Err())
@@ -102,6 +104,16 @@ func runScripts(t *testing.T, names []string, jobCount int, environment []string
 }
 
 func TestReproductions(t *testing.T) {
+	runSelectedScripts(t, false, runtime.GOMAXPROCS(0))
+}
+
+// TestTimedReproductions needs cores that no other test uses.
+func TestTimedReproductions(t *testing.T) {
+	runSelectedScripts(t, true, harness.CountConcurrentClusters())
+}
+
+func runSelectedScripts(t *testing.T, areTimed bool, jobCount int) {
+	t.Helper()
 	shorttest.SkipServerTest(t)
 	if err := faults.CheckSandboxSupport(interruptContext); err != nil {
 		require.Empty(t, os.Getenv("CI"), err)
@@ -111,16 +123,10 @@ func TestReproductions(t *testing.T) {
 		"PGREKEY=" + binaryPath, "PGREKEY_RELEASED=" + harness.BuildFirstRelease(t),
 		"POSTGRES_BIN=" + postgrestest.FindInstallation(t).BinDirectory, "PYTHONDONTWRITEBYTECODE=1",
 	}
-	var untimedNames, timedNames []string
-	for _, name := range listScripts(t) {
+	names := slices.DeleteFunc(listScripts(t), func(name string) bool {
 		source, err := os.ReadFile(name + ".sh")
 		require.NoError(t, err)
-		if bytes.Contains(source, []byte(timeLimitMarker)) {
-			timedNames = append(timedNames, name)
-		} else {
-			untimedNames = append(untimedNames, name)
-		}
-	}
-	runScripts(t, untimedNames, max(runtime.GOMAXPROCS(0)*3/4, 1), environment)
-	runScripts(t, timedNames, harness.CountConcurrentClusters(), environment)
+		return bytes.Contains(source, []byte(timeLimitMarker)) != areTimed
+	})
+	runScripts(t, names, jobCount, environment)
 }

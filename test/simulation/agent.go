@@ -24,9 +24,10 @@ type agent struct {
 
 // serverKnowledge is lost with the server and with the agent.
 type serverKnowledge struct {
-	server     *server
-	isCaughtUp bool
-	attachment *replicastep.Attachment
+	server       *server
+	isCaughtUp   bool
+	promotedTerm int64
+	attachment   *replicastep.Attachment
 }
 
 func (c *cluster) startAgent(h *host) {
@@ -111,7 +112,9 @@ func (a *agent) reconcileReplica(group *shardmap.Group) (isReady bool) {
 	case replicastep.VoteEmpty:
 		a.castVote(group, shardmap.Vote{IsRewinding: h.disk.isRewinding, HasRecordedDisk: h.disk.isRewinding && a.isRewindProven})
 	case replicastep.Promote:
-		a.promoteServer(group)
+		if a.known.promotedTerm != group.Term {
+			a.promoteServer(group)
+		}
 	default:
 		a.reportViolation("%s got the action %s, which no simulated command requests", h.name, action)
 	}
@@ -163,6 +166,6 @@ func (a *agent) promoteServer(group *shardmap.Group) {
 	h.disk.wal = &walRecord{
 		WALPosition: shardmap.WALPosition{Timeline: group.LastTimeline, LSN: previous.LSN + 1}, previous: previous, database: previous.database,
 	}
-	h.server.isPrimary, h.server.confirmed = true, previous
+	h.server.isPrimary, h.server.confirmed, a.known.promotedTerm = true, previous, group.Term
 	a.applyStep(failover.PublishWinner(group.Term))
 }

@@ -57,12 +57,7 @@ func startFixture(t *testing.T, release string, replicaCount int) *fixture {
 	t.Cleanup(func() { <-clusterSlots })
 	testbed, err := tempcluster.CreateTestbed(options, workload.ShapeText, datasetBytes)
 	require.NoError(t, err)
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Log(testbed.FormatLogTails())
-		}
-		require.NoError(t, testbed.Destroy())
-	})
+	t.Cleanup(func() { harness.DestroyTestbed(t, testbed) })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	require.NoError(t, testbed.Start(ctx))

@@ -7,6 +7,6 @@ import "testing"
 func SkipServerTest(t testing.TB) {
 	t.Helper()
 	if testing.Short() {
-		t.Skip("-short omits the tests that start a server or run pgrekey; `make test` runs them")
+		t.Skip("-short omits the tests that start a server or run pgrekey; `make test-all` runs them")
 	}
 }

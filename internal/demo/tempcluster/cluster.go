@@ -133,21 +133,37 @@ func (c *Cluster) Destroy() error {
 	return os.RemoveAll(c.directory)
 }
 
-// FormatLogTails returns the last warnings and errors of each log file of the cluster.
-func (c *Cluster) FormatLogTails() string {
-	var tails strings.Builder
-	// An unreadable entry is skipped, because the result only illustrates another failure.
+// CopyLogs copies every log file of the cluster to outputDirectory, which must exist.
+func (c *Cluster) CopyLogs(outputDirectory string) (errs error) {
+	for path, content := range c.readLogs {
+		name := strings.ReplaceAll(strings.TrimPrefix(path, c.DataDirectory+"/"), "/", "_")
+		errs = errors.Join(errs, os.WriteFile(filepath.Join(outputDirectory, name), content, 0o600)) //nolint:gosec // name has no separator.
+	}
+	return errs
+}
+
+// readLogs iterates over the log files. It skips an unreadable entry, because the logs only illustrate another failure.
+func (c *Cluster) readLogs(yield func(path string, content []byte) bool) {
 	_ = filepath.WalkDir(c.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
 		if filepath.Ext(path) != ".log" {
 			return nil
 		}
-		content, _ := os.ReadFile(path) //nolint:gosec // The harness created the directory.
+		if content, err := os.ReadFile(path); err == nil && !yield(path, content) { //nolint:gosec // The harness created the directory.
+			return filepath.SkipAll
+		}
+		return nil
+	})
+}
+
+// FormatLogTails returns the last warnings and errors of each log file of the cluster.
+func (c *Cluster) FormatLogTails() string {
+	var tails strings.Builder
+	for path, content := range c.readLogs {
 		lines := slices.DeleteFunc(strings.Split(string(content), "\n"), isRoutineLogLine)
 		if len(lines) > 0 {
 			fmt.Fprintf(&tails, "==> %s <==\n%s\n", path, strings.Join(lines[max(len(lines)-logTailLineCount, 0):], "\n"))
 		}
-		return nil
-	})
+	}
 	return tails.String()
 }
 

@@ -47,7 +47,7 @@ func RunOnEachVersion(t *testing.T, test func(t *testing.T)) {
 func SkipOldestVersion(t *testing.T, cause error) {
 	t.Helper()
 	t.Run(fmt.Sprint("PostgreSQL", postgres.MinMajorVersion), func(t *testing.T) {
-		t.Skipf("%s, which `make test` installs, is not used: %v", oldestBinDirectory, cause)
+		t.Skipf("%s, which `make test-all` installs, is not used: %v", oldestBinDirectory, cause)
 	})
 }
 
