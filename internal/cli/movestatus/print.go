@@ -73,6 +73,9 @@ func PrintStatus(output io.Writer, status *workflow.Status, options Options) err
 	addRow("assumptions", describeAssumptions(status.AssumptionCheck))
 	addRow("verified", fmt.Sprint(status.IsVerified))
 	addRow("moved ranges", fmt.Sprintf("%d of %d", status.MovedRangeCount, status.RangeCount))
+	for _, reason := range status.SingleCutReasons {
+		addRow("single cut", reason)
+	}
 	addRow("longest write pause", fmt.Sprintf("%.1f ms (median %d ms)", status.MaxWritePauseMS, status.MedianWritePauseMS))
 	for _, direction := range []string{workflow.DirectionForward, workflow.DirectionReverse} {
 		addRow(direction+" streams", summarizeStreams(status.Sources, direction))

@@ -26,7 +26,7 @@ func completeColumns(storedTables, presentTables []catalog.Table) []catalog.Tabl
 		presentTable := presentByName[table.FormatName()]
 		table.Columns, table.HasTimeWriter = slices.Clone(table.Columns), presentTable.HasTimeWriter
 		table.HasUnloggedRows = presentTable.HasUnloggedRows
-		table.HasInsertCode, table.HasRestrictedWriter = presentTable.HasInsertCode, presentTable.HasRestrictedWriter
+		table.HasInsertCode = presentTable.HasInsertCode
 		table.ForeignKeys = slices.Clone(table.ForeignKeys)
 		for index := range table.ForeignKeys {
 			foreignKey := &table.ForeignKeys[index]

@@ -14,6 +14,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/datapath/applier"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 	"github.com/pgrekey/pgrekey/internal/schema/storedtime"
 	"github.com/pgrekey/pgrekey/internal/shard/drift"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
@@ -44,10 +45,8 @@ func CompleteTables(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map)
 }
 
 // ConvertShard upgrades shard on the administrator's conn. shardMap is the result of CompleteTables.
-// sourceLimits and triggers are from the first shard of ListShards. After a crash all steps run again, so each must be idempotent.
-func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, sourceLimits sequence.Limits,
-	triggers []fence.ApplicationTrigger,
-) error {
+// sourceLimits is from the first shard of ListShards. After a crash all steps run again, so each must be idempotent.
+func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, sourceLimits sequence.Limits) error {
 	if version, err := fence.ReadFormatVersion(ctx, conn); err != nil || version == 0 {
 		return err // The move installs the present format on a new shard that has none.
 	}
@@ -57,7 +56,6 @@ func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, s
 	}
 	for _, runStep := range []func() error{
 		func() error { return fence.UpgradeSchema(ctx, conn, shardMap, shard) },
-		func() error { return fence.InstallReadTriggers(ctx, conn, shardMap, shard, triggers) },
 		func() error { return storedtime.InstallWrappers(ctx, conn, shardMap.Tables) },
 		func() error { return lookup.UpgradeSchema(ctx, conn, layout, shardMap.Tables) },
 		func() error { return applier.UpgradeSchema(ctx, conn) },
@@ -78,6 +76,8 @@ type Catalogs struct {
 	tables    []catalog.Table
 	// checkedCode has all present code, because earlier formats do not say which was checked.
 	checkedCode []string
+	// singleCutReasons is as in shardmap.Move.
+	singleCutReasons []string
 }
 
 // ReadCatalogs reads the Catalogs of shardMap on the administrator's conn.
@@ -91,6 +91,9 @@ func ReadCatalogs(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (
 		return catalogs, err
 	}
 	catalogs.checkedCode = sqlroute.ListShardDependentCode(shardMap.Tables, definitions)
+	if shardMap.Move != nil {
+		catalogs.singleCutReasons = preflight.ListSingleCutReasons(shardMap.Tables, definitions, shardMap.Move.Target.TableKeys)
+	}
 	if shardMap.Move != nil && hasFirstFormat(shardMap) {
 		catalogs.schemaSum, err = drift.UpgradeSum(ctx, conn, shardMap.Move.SchemaSum)
 	}
@@ -103,6 +106,10 @@ func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs, sequences []shardmap.
 		convertFirstFormat(shardMap, catalogs)
 	}
 	shardMap.CheckedCode = catalogs.checkedCode
+	if shardMap.Move != nil {
+		shardMap.Move.SingleCutReasons = catalogs.singleCutReasons
+		shardMap.RollBackExposedMove()
+	}
 	shardMap.FormatVersion, shardMap.Sequences = shardmap.FormatVersion, sequences
 }
 

@@ -105,6 +105,9 @@ func acceptRequest(shardMap *shardmap.Map, request shardmap.Request, hasLostOldS
 	if span, rangeCount := request.Span, move.Target.CountRanges(); span.First < 0 || span.Count < 0 || span.Count > rangeCount-span.First {
 		return nil, newRefusalError("%d ranges from %d are not within the %d ranges of the move", span.Count, span.First, rangeCount)
 	}
+	if err := checkCutoverExtent(move, &request); err != nil {
+		return nil, err
+	}
 	if running := move.Request; running != nil && !running.IsDone {
 		request.ID = running.ID
 		isRemoving := move.Phase == shardmap.PhaseAborting || move.Phase == shardmap.PhaseRetiring

@@ -24,7 +24,7 @@ const (
 	probeTimeout = cutover.Deadline / 2
 	// verificationProbeTimeout is longer, because a verification holds no writes.
 	verificationProbeTimeout = 10 * time.Second
-	// freezeTimeout is how long a freeze waits for open transactions.
+	// freezeTimeout is how long a cut waits for open transactions.
 	freezeTimeout = cutover.Deadline * 6 / 10
 	// replyMargin lets an agent's reason for a timeout arrive before the caller's own timeout.
 	replyMargin = 50 * time.Millisecond
@@ -38,9 +38,14 @@ const (
 
 func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 	move := shardMap.Move
-	switch _, pendingCount := cutover.ListPendingRanges(move, move.Request, false); {
+	_, pendingCount := cutover.ListPendingRanges(move, move.Request, false)
+	switch refusal := checkCutoverExtent(move, move.Request); {
 	case pendingCount == 0:
 		return d.completeRequest(ctx, shardMap)
+	case refusal != nil: // A migration or an upgrade has followed the request.
+		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
+			newest.Move.Request.IsDone, newest.Move.Request.Error = true, refusal.Error()
+		})
 	case move.IsPaused:
 		return errPaused
 	case !move.IsVerified:
@@ -246,10 +251,11 @@ func (d *driver) callWaitForBarrier(ctx context.Context, shard string, barrier w
 	})
 }
 
-// Freeze implements cutover.Cluster.
+// Freeze implements cutover.Cluster. ctx has the deadline of the cut.
 func (d *driver) Freeze(ctx context.Context, shard string, cut *shardmap.Cut) (barrier walpos.LSN, err error) {
+	deadline, _ := ctx.Deadline()
 	err = d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-		barrier, err = fence.FreezeRanges(ctx, conn, cut, freezeTimeout)
+		barrier, err = fence.FreezeRanges(ctx, conn, cut, time.Until(deadline)-(cutover.Deadline-freezeTimeout))
 		return err
 	})
 	return barrier, err

@@ -133,6 +133,8 @@ func (s *Status) describeNextStep(state *shardmap.State, progress clusterProgres
 		return fmt.Sprintf("`pgrekey reshard %s` is running", request.Command)
 	case s.Phase != shardmap.PhaseStreaming:
 		return "wait for the phase streaming, or run `pgrekey reshard cutover`, which waits for it"
+	case len(s.SingleCutReasons) > 0 && 0 < s.MovedRangeCount && s.MovedRangeCount < s.RangeCount:
+		return "`pgrekey reshard rollback` or `cutover`; routers admit no write until one layout owns all ranges"
 	case s.MovedRangeCount < s.RangeCount:
 		return "`pgrekey reshard cutover`, or `abort`"
 	}

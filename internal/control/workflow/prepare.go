@@ -55,14 +55,6 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 	if err != nil {
 		return err
 	}
-	var triggers []fence.ApplicationTrigger
-	err = d.runExclusively(ctx, shardMap, shardMap.Current.Shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
-		triggers, err = fence.ListApplicationTriggers(ctx, conn)
-		return err
-	})
-	if err != nil {
-		return err
-	}
 	// The fence's transactions block writes, so they must not wait for CPU time behind every new shard.
 	targets := shardMap.Move.Target.Shards
 	overlapCount := min(len(targets), runtime.NumCPU()/2)
@@ -72,7 +64,7 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 		if err := recordOldSchema(ctx, conn, shardMap); err != nil {
 			return err
 		}
-		return installMove(ctx, conn, shardMap, shard, nil, triggers)
+		return installMove(ctx, conn, shardMap, shard, nil)
 	})
 	err = cmp.Or(err, creating.Wait())
 	if err != nil {
@@ -82,7 +74,7 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 		return err
 	}
 	err = d.runOnUnpreparedTargets(ctx, shardMap, targets, func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		return d.prepareTarget(ctx, conn, shardMap, shard, schema.PostData, triggers)
+		return d.prepareTarget(ctx, conn, shardMap, shard, schema.PostData)
 	})
 	if err != nil {
 		return err
@@ -123,9 +115,7 @@ func (d *driver) runOnUnpreparedTargets(ctx context.Context, shardMap *shardmap.
 	return nil
 }
 
-func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, postData []schemacopy.Statement,
-	triggers []fence.ApplicationTrigger,
-) error {
+func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, postData []schemacopy.Statement) error {
 	if hasReferenceTable(shardMap) {
 		if err := d.copyReferenceRows(ctx, shardMap, shard); err != nil {
 			return err
@@ -143,21 +133,16 @@ func (d *driver) prepareTarget(ctx context.Context, conn *pgx.Conn, shardMap *sh
 			ddl.Others = append(ddl.Others, statement.SQL)
 		}
 	}
-	return installMove(ctx, conn, shardMap, shard, ddl, triggers)
+	return installMove(ctx, conn, shardMap, shard, ddl)
 }
 
 // installMove ends with a commit that waits for the standbys, which makes the shard's earlier preparation durable too.
-func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, ddl *applier.DeferredDDL,
-	triggers []fence.ApplicationTrigger,
-) error {
+func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, ddl *applier.DeferredDDL) error {
 	schema, err := change.NewSchema(shardMap, shard)
 	if err != nil {
 		return err
 	}
 	if err := fence.InstallSchema(ctx, conn, shardMap, shard); err != nil {
-		return err
-	}
-	if err := fence.InstallReadTriggers(ctx, conn, shardMap, shard, triggers); err != nil {
 		return err
 	}
 	if shardMap.Move.Target.HasShard(shard) {

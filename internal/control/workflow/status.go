@@ -38,6 +38,8 @@ type Status struct {
 	Mismatch        string                   `json:"mismatch"`
 	AssumptionCheck shardmap.AssumptionCheck `json:"assumption_check,omitzero"`
 
+	// SingleCutReasons is as in shardmap.Move.
+	SingleCutReasons []string `json:"single_cut_reasons,omitempty"`
 	// DuplicateRowCount is as in shardmap.Move.
 	DuplicateRowCount int64 `json:"duplicate_row_count"`
 	// NextStep tells the operator what to do or to run.
@@ -160,6 +162,7 @@ func buildStatus(state *shardmap.State, progress clusterProgress, downShards []s
 
 func (s *Status) addMove(move *shardmap.Move) {
 	s.Phase, s.LayoutID, s.ShardCount, s.KeyColumns = move.Phase, move.Target.ID, len(move.Target.Shards), move.Target.KeyColumns
+	s.SingleCutReasons = move.SingleCutReasons
 	s.RangeCount, s.MovedRangeCount = move.Target.CountRanges(), move.CountMovedRanges()
 	s.CopiedBytes, s.EstimatedBytes, s.Mismatch = move.CopiedBytes, move.EstimatedBytes, move.Mismatch
 	s.MaxWritePauseMS = float64(move.MaxWritePause.Microseconds()) / 1000

@@ -10,7 +10,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/control/upgrade"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
-	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 )
 
@@ -44,13 +43,9 @@ func (d *driver) attemptUpgrade(ctx context.Context) error {
 	required, optional := upgrade.ListShards(shardMap)
 	var completedMap *shardmap.Map
 	var sourceLimits sequence.Limits
-	var triggers []fence.ApplicationTrigger
 	err = d.runOnPrimaries(ctx, required[:min(len(required), 1)], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
 		if completedMap, err = upgrade.CompleteTables(ctx, conn, shardMap); err == nil {
 			sourceLimits, err = sequence.ReadLimits(ctx, conn, shardMap.Sequences)
-		}
-		if err == nil {
-			triggers, err = fence.ListApplicationTriggers(ctx, conn)
 		}
 		return err
 	})
@@ -59,7 +54,7 @@ func (d *driver) attemptUpgrade(ctx context.Context) error {
 	}
 	var catalogs upgrade.Catalogs
 	convertShard := func(ctx context.Context, conn *pgx.Conn, shard string) (err error) {
-		if err = upgrade.ConvertShard(ctx, conn, completedMap, shard, sourceLimits, triggers); err == nil && shard == required[0] {
+		if err = upgrade.ConvertShard(ctx, conn, completedMap, shard, sourceLimits); err == nil && shard == required[0] {
 			catalogs, err = upgrade.ReadCatalogs(ctx, conn, shardMap)
 		}
 		return err

@@ -145,6 +145,8 @@ func chooseStep(move *shardmap.Move) step {
 		return (*driver).removeMove
 	case command == shardmap.CommandAbort:
 		return (*driver).abortMove
+	case needsRollbackRequest(move):
+		return (*driver).requestRollback
 	}
 	switch move.Phase {
 	case shardmap.PhaseProvisioning:

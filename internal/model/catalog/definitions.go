@@ -96,6 +96,8 @@ type Relation struct {
 	HasWriteOnlyRows bool `json:"has_write_only_rows"`
 	// PolicySQL has the expressions of the policies, if HasRowSecurity.
 	PolicySQL string `json:"policy_sql"`
+	// PolicyConditions has the USING expression of each policy by its name, if HasRowSecurity.
+	PolicyConditions map[string]string `json:"policy_conditions"`
 	// Defaults has, by column, the SQL of each default, which is empty for an identity column.
 	Defaults map[string]string `json:"defaults"`
 	// TimeDefaults has, by column, the SQL of each default that reads the transaction's or the statement's time.

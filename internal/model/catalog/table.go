@@ -25,8 +25,6 @@ type Table struct {
 	HasUnloggedRows bool `json:"has_unlogged_rows,omitempty"`
 	// HasInsertCode is true if the table has a trigger or a rule for INSERT.
 	HasInsertCode bool `json:"has_insert_code,omitempty"`
-	// HasRestrictedWriter is true if a role may update or delete rows of its partition tree without SELECT on the whole table.
-	HasRestrictedWriter bool `json:"has_restricted_writer,omitempty"`
 	// HasTimeWriter is true if the table has a trigger that calls moddatetime, or a check that reads the time.
 	HasTimeWriter bool `json:"has_time_writer,omitempty"`
 	// Columns is in attribute order and omits dropped columns.

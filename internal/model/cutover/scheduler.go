@@ -56,6 +56,7 @@ type Scheduler struct {
 }
 
 // ChooseBatch returns the next ranges for move.Request. It is empty if none is pending but blockedRanges.
+// For a move that needs a single cut, it has all pending ranges, or none if one is blocked.
 //
 // Ranges are in the order of their new shards, so that a cut depends on few of them. The shards
 // that have failed come last, the least recent failure first, and share no batch with the others.
@@ -63,6 +64,12 @@ func (s *Scheduler) ChooseBatch(move *shardmap.Move, isRollback bool, blockedRan
 	target := move.Target
 	ranges, count := ListPendingRanges(move, move.Request, isRollback)
 	ranges = slices.DeleteFunc(ranges, shardmap.NewRangeSet(target.CountRanges(), blockedRanges...).Contains)
+	if move.NeedsSingleCut() {
+		if move.IsPartialCut(ranges, isRollback) {
+			ranges = nil
+		}
+		return Batch{LayoutID: target.ID, Ranges: ranges, IsRollback: isRollback}
+	}
 	getFailureNumber := func(rangeIndex int) int { return s.failureNumbers[target.Shards[target.RangeShards[rangeIndex]]] }
 	slices.SortStableFunc(ranges, func(a, b int) int {
 		return cmp.Or(cmp.Compare(getFailureNumber(a), getFailureNumber(b)), cmp.Compare(target.RangeShards[a], target.RangeShards[b]))

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	stepFreeze = iota
+	stepQuiesce = iota
+	stepFreeze
 	stepDrain
 	stepAdvance
 	stepPrepare
@@ -18,11 +19,11 @@ const (
 	stepCount
 )
 
-var stepNames = [stepCount]string{"freeze", "drain", "advance", "prepare", "close", "decide", "open"}
+var stepNames = [stepCount]string{"quiesce", "freeze", "drain", "advance", "prepare", "close", "decide", "open"}
 
 // Timing says where the time of one cut went.
 type Timing struct {
-	// WritePause is the time from the first freeze to the last open or thaw, or 0 if the cut did not get that far.
+	// WritePause is the time from the record of the cut to the last open or thaw, or 0 if the cut did not get that far.
 	WritePause time.Duration
 
 	startTime time.Time

@@ -52,6 +52,8 @@ func beginCut(shardMap *shardmap.Map, batch Batch) error {
 		return fmt.Errorf("cut %d is not finished", move.Cut.ID)
 	case slices.ContainsFunc(batch.Ranges, func(rangeIndex int) bool { return move.IsMoved(rangeIndex) != batch.IsRollback }):
 		return errors.New("a range of the batch has another owner")
+	case shardMap.ForbidsPartialCuts() && move.IsPartialCut(batch.Ranges, batch.IsRollback):
+		return fmt.Errorf("the move must cut all ranges at once, but the batch has %d", len(batch.Ranges))
 	case !batch.IsRollback && (move.IsPaused || !move.IsVerified || move.Request == nil || move.Request.Command != shardmap.CommandCutover):
 		return errors.New("a forward cut needs a cutover request and a verified move that is not paused")
 	case batch.IsRollback && slices.ContainsFunc(batch.Ranges, move.ListUnverifiedRanges().Contains):

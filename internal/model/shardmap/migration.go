@@ -34,6 +34,8 @@ type Schema struct {
 	Tables      []catalog.Table `json:"tables"`
 	Sequences   []Sequence      `json:"sequences"`
 	CheckedCode []string        `json:"checked_code,omitzero"`
+	// SingleCutReasons is as in Move.
+	SingleCutReasons []string `json:"single_cut_reasons,omitempty"`
 	// Layouts is in the order of Map.ListLayouts.
 	Layouts []LayoutKeys `json:"layouts"`
 }
@@ -69,6 +71,9 @@ func (m *Map) GetSchema() *Schema {
 	for _, layout := range m.ListLayouts() {
 		schema.Layouts = append(schema.Layouts, LayoutKeys{TableKeys: layout.TableKeys, Lookups: layout.Lookups})
 	}
+	if m.Move != nil {
+		schema.SingleCutReasons = m.Move.SingleCutReasons
+	}
 	return schema
 }
 
@@ -79,7 +84,7 @@ func (m *Map) WithSchema(schema *Schema) *Map {
 	result.CheckedCode = schema.CheckedCode
 	if m.Move != nil {
 		result.Move = new(*m.Move)
-		result.Move.Target = new(*m.Move.Target)
+		result.Move.Target, result.Move.SingleCutReasons = new(*m.Move.Target), schema.SingleCutReasons
 	}
 	for index, layout := range result.ListLayouts() {
 		layout.TableKeys, layout.Lookups = schema.Layouts[index].TableKeys, schema.Layouts[index].Lookups

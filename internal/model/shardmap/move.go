@@ -46,6 +46,8 @@ type Move struct {
 	EverMoved RangeSet `json:"ever_moved"`
 	// Cut is set from the start of a cut until its decision is applied on every shard.
 	Cut *Cut `json:"cut,omitempty"`
+	// SingleCutReasons names each part of the schema that must not meet follower rows, with its remedy. See NeedsSingleCut.
+	SingleCutReasons []string `json:"single_cut_reasons,omitempty"`
 	// IsPaused stops the backfill and the forward cuts.
 	IsPaused bool `json:"is_paused,omitempty"`
 	// DiskLevels has the hosts that are above DiskNormal, by name. Each agent maintains its own entry.

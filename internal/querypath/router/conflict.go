@@ -52,7 +52,7 @@ type conflictCheck struct {
 
 // isMixed reports whether a shard can have both owned and follower rows.
 func isMixed(move *shardmap.Move) bool {
-	return move.IsFencedByRange() && (move.Cut != nil || move.HasMovedRanges() && !move.IsFullyMoved())
+	return move.IsFencedByRange() && (move.Cut != nil || move.IsPartlyMoved())
 }
 
 // selectLevel follows the routing of an attempt.

@@ -119,6 +119,9 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	if err := e.selectMode(x.transaction); err != nil {
 		return err
 	}
+	if err := x.router.writerAdmission.admitStatement(e, x.transaction); err != nil {
+		return err
+	}
 	if err := x.transaction.AdmitStatement(e.portal.statement.plan.GetEffects(), e.route.Targets); err != nil {
 		return err
 	}

@@ -41,7 +41,6 @@ import (
 const (
 	defaultMaxClientCount          = 10000
 	DefaultMaxShardConnectionCount = 48
-	defaultMaxHeldRequestCount     = 5000
 	DefaultMemoryBudgetBytes       = 2 << 30
 	defaultHoldTimeout             = 10 * time.Second
 )
@@ -82,7 +81,7 @@ type Options struct {
 	MaxClientCount int
 	// MaxShardConnectionCount limits the pooled connections of one role to one shard. It is at least 2.
 	MaxShardConnectionCount int
-	// MaxHeldRequestCount limits the requests that wait for a cut or a failover.
+	// MaxHeldRequestCount limits the requests that wait for a cut or a failover. The default is MaxClientCount.
 	MaxHeldRequestCount int
 	// HoldTimeout limits the wait of one request for a cut, a failover or a free connection.
 	HoldTimeout time.Duration
@@ -101,14 +100,15 @@ type Options struct {
 // router has the state that all sessions share.
 type router struct {
 	Options
-	pool         *pool.Pool
-	planner      *sqlroute.Planner
-	plans        planLedger
-	recorder     *shadow.Recorder
-	verifiers    *verifierCache
-	environments *lru.Cache[environmentKey, *txn.Environment]
-	tlsConfig    *tls.Config
-	renumberings renumberings
+	writerAdmission writerAdmission
+	pool            *pool.Pool
+	planner         *sqlroute.Planner
+	plans           planLedger
+	recorder        *shadow.Recorder
+	verifiers       *verifierCache
+	environments    *lru.Cache[environmentKey, *txn.Environment]
+	tlsConfig       *tls.Config
+	renumberings    renumberings
 	// hasDefinitions is closed once the planner knows the views and functions.
 	hasDefinitions chan struct{}
 	// definitionsVersion is the shardmap.Map.SchemaVersion that they have at least.
@@ -208,7 +208,7 @@ func newRouter(ctx context.Context, options Options) *router {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxClientCount = cmp.Or(options.MaxClientCount, defaultMaxClientCount)
 	options.MaxShardConnectionCount = max(2, cmp.Or(options.MaxShardConnectionCount, DefaultMaxShardConnectionCount))
-	options.MaxHeldRequestCount = cmp.Or(options.MaxHeldRequestCount, defaultMaxHeldRequestCount)
+	options.MaxHeldRequestCount = cmp.Or(options.MaxHeldRequestCount, options.MaxClientCount)
 	options.HoldTimeout = cmp.Or(options.HoldTimeout, defaultHoldTimeout)
 	options.MemoryBudgetBytes = cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes)
 	options.lockSessions = &lockprobe.Sessions{}

@@ -41,6 +41,9 @@ func (d *difference) checkChanges() error {
 	if len(d.problems) > 0 { // The remaining checks rely on equal shards.
 		return newRefusal(d.problems)
 	}
+	if err := checkSingleCut(d.shardMap.Move, d.next.schema); err != nil {
+		return err
+	}
 	d.checkSequences()
 	if isCopying(d.shardMap) {
 		d.checkIncompleteShards()

@@ -196,7 +196,7 @@ func (m *Migration) updateRecord(ctx context.Context, update func(*shardmap.Migr
 		}
 		update(shardMap.Migration)
 		updated = shardMap
-		return nil
+		return checkSingleCut(shardMap.Move, shardMap.Migration.Proposal) // A rollback can cut ranges during a migration.
 	})
 	if err != nil || updated.Migration.Proposal == nil && updated.Migration.IndexBuild == nil {
 		return err

@@ -50,6 +50,7 @@ func (d *difference) deriveSchema() ([]string, error) {
 		d.checkReusedNames(d.shardMap.GetSchema().Layouts[layoutIndex], keys)
 		d.next.schema.Layouts = append(d.next.schema.Layouts, keys)
 	}
+	d.next.schema.SingleCutReasons = d.deriveSingleCutReasons()
 	for _, recorded := range d.previous.schema.Sequences {
 		if present := d.findPresent(recorded.Name); present != nil {
 			recorded.Name = present.Name

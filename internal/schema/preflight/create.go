@@ -62,6 +62,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		plan.Target = placement.BalanceRanges(*uniform, samples, canSplitTenants)
 	}
 	plan.CheckedCode = sqlroute.ListShardDependentCode(plan.Tables, sources[0].definitions)
+	plan.SingleCutReasons = ListSingleCutReasons(plan.Tables, sources[0].definitions, plan.Target.TableKeys)
 	plan.addPrediction(&findings, sources, samples)
 	plan.Warnings = findings.warnings
 	return plan, nil

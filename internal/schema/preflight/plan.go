@@ -56,6 +56,8 @@ type Plan struct {
 	Sequences []shardmap.Sequence `json:"sequences,omitempty"`
 	// CheckedCode becomes shardmap.Map.CheckedCode.
 	CheckedCode []string `json:"checked_code,omitzero"`
+	// SingleCutReasons is as in shardmap.Move.
+	SingleCutReasons []string `json:"single_cut_reasons,omitempty"`
 	// EstimatedBytes and EstimatedRows are the binary COPY data of the sharded tables.
 	EstimatedBytes int64 `json:"estimated_bytes"`
 	EstimatedRows  int64 `json:"estimated_rows"`

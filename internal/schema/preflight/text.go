@@ -63,6 +63,10 @@ func (p *Plan) WriteText(writer io.Writer) error {
 	if p.SampledWriteCount == 0 {
 		fmt.Fprintln(&text, "The write rate was too low to sample, so writes are shown as none and only sizes are balanced.")
 	}
+	if len(p.SingleCutReasons) > 0 {
+		fmt.Fprintf(&text, "\nThis move cuts all ranges at once, in both directions, so all writes pause together. "+
+			"These changes restore gradual cuts:\n  %s\n", strings.Join(p.SingleCutReasons, "\n  "))
+	}
 	if len(p.Warnings) > 0 {
 		fmt.Fprintf(&text, "\nWarning: %s.\n", strings.Join(p.Warnings, ".\nWarning: "))
 	}

@@ -1,9 +1,11 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +19,7 @@ import (
 )
 
 // The version of a range is stepCount * epoch + step, as in model/cutover.pml.
-// Each function in this file is one autocommit statement, so a paused caller
+// Each function in this file uses autocommit statements, so a paused caller
 // holds no lock, and it succeeds only if the standbys have its commit.
 const (
 	stepFreeze  = 0
@@ -28,6 +30,9 @@ const (
 )
 
 const codeQueryCanceled = "57014"
+
+// maxFreezeLockCount limits the ranges that one transaction freezes, because each takes an entry in the server's lock table.
+const maxFreezeLockCount = 1024
 
 var (
 	// ErrRefused means that a range has a later version: the cut was aborted or the shard thawed itself.
@@ -40,13 +45,33 @@ func computeVersion(epoch int64, step int64) int64 { return stepCount*epoch + st
 
 // FreezeRanges waits up to timeout for the in-flight writers of the cut's ranges, then
 // refuses further writes. All writes to those ranges committed before the returned barrier.
-func FreezeRanges(ctx context.Context, conn *pgx.Conn, cut *shardmap.Cut, timeout time.Duration) (walpos.LSN, error) {
-	barrier, err := executeStep(ctx, conn, fmt.Sprintf("SET LOCAL statement_timeout = %d; SELECT * FROM pgrekey.freeze_ranges(%s, %d)",
-		timeout.Milliseconds(), formatRangeArray(cut.Ranges), computeVersion(cut.ID, stepFreeze)))
-	if postgres.GetSQLState(err) == codeQueryCanceled {
-		return 0, ErrBlocked
+func FreezeRanges(ctx context.Context, conn *pgx.Conn, cut *shardmap.Cut, timeout time.Duration) (barrier walpos.LSN, err error) {
+	deadline, ranges := time.Now().Add(timeout), cut.Ranges
+	if len(ranges) > maxFreezeLockCount { // The shard refuses a statement that has none of its ranges.
+		err = conn.QueryRow(ctx, "SELECT array_agg(range_index) FROM pgrekey.range_state JOIN unnest($1::integer[]) AS cut (range_index) "+
+			"USING (range_index)", cut.Ranges).Scan(&ranges)
+		if err != nil || len(ranges) == 0 {
+			return 0, cmp.Or(err, ErrRefused)
+		}
 	}
-	return barrier, err
+	for chunk := range slices.Chunk(ranges, maxFreezeLockCount) {
+		barrier, err = executeStep(ctx, conn, fmt.Sprintf("SET LOCAL statement_timeout = %d; SELECT * FROM pgrekey.freeze_ranges(%s, %d)",
+			max(time.Until(deadline).Milliseconds(), 1), formatRangeArray(chunk), computeVersion(cut.ID, stepFreeze)))
+		if postgres.GetSQLState(err) == codeQueryCanceled {
+			return 0, ErrBlocked
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return barrier, nil
+}
+
+// HasWriters reports whether a transaction, which can be prepared, holds the lock of a range or of the whole shard.
+func HasWriters(ctx context.Context, conn *pgx.Conn) (hasWriters bool, err error) {
+	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_locks JOIN pg_database ON pg_database.oid = database
+		WHERE locktype = 'advisory' AND datname = current_database() AND classid = 1380339267 AND objsubid = 2 AND objid::integer >= -1)`).
+		Scan(&hasWriters)
+	return hasWriters, err
 }
 
 // CloseRanges refuses reads of the cut's ranges, which the same cut must have frozen.

@@ -12,7 +12,8 @@
 --   pgrekey.live_row_hashes     the results of find_owned_conflicts in earlier attempts
 --   pgrekey.max_referrer_count  the limit of park_referring_rows
 
-DROP FUNCTION IF EXISTS pgrekey.wait_for_streams, pgrekey.refresh_follower_rows, pgrekey.exclude_verification, pgrekey.evict_follower_rows;
+DROP FUNCTION IF EXISTS pgrekey.wait_for_streams, pgrekey.refresh_follower_rows, pgrekey.exclude_verification, pgrekey.evict_follower_rows,
+    pgrekey.enable_trigger_filter, pgrekey.is_row_skipped;
 DROP SEQUENCE IF EXISTS pgrekey.issued_ticket, pgrekey.confirmed_ticket, pgrekey.eviction_hold_deadline;
 
 -- Makes the router repeat the statement with reports. WHEN OTHERS in an application's trigger does not catch this SQLSTATE.
@@ -25,20 +26,6 @@ BEGIN
         RAISE assert_failure USING MESSAGE = message, CONSTRAINT = 'pgrekey_follower_row';
     END IF;
 END $$;
-
--- Locks ranges, and makes is_row_skipped true for all others until the end of the running statement, which its start time identifies.
-CREATE OR REPLACE FUNCTION pgrekey.enable_trigger_filter(router_epoch bigint, ranges varbit) RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM pgrekey.lock_range(range_index, router_epoch)
-    FROM pg_catalog.generate_series(0, pg_catalog.length(ranges) - 1) AS range_index WHERE pg_catalog.get_bit(ranges, range_index) = 1;
-    PERFORM pg_catalog.set_config('pgrekey.filtered_ranges', ranges::text, true),
-        pg_catalog.set_config('pgrekey.filtered_statement', extract(epoch FROM pg_catalog.statement_timestamp())::text, true);
-    RETURN true;
-END $$;
-
-CREATE OR REPLACE FUNCTION pgrekey.is_row_skipped(row_range integer) RETURNS boolean LANGUAGE sql STABLE
-RETURN pg_catalog.current_setting('pgrekey.filtered_statement') = extract(epoch FROM pg_catalog.statement_timestamp())::text
-    AND pg_catalog.get_bit(pg_catalog.current_setting('pgrekey.filtered_ranges')::varbit, row_range) = 0;
 
 -- The result is equal on every shard and in every session.
 CREATE OR REPLACE FUNCTION pgrekey.hash_identity(identity record) RETURNS bigint LANGUAGE plpgsql STABLE
@@ -122,8 +109,7 @@ BEGIN
     FOREACH report IN ARRAY coalesce(owners, '{}') LOOP
         RAISE INFO '%', report || jsonb_build_object(
             'is_exposed', is_exposed, 'is_truncated', cardinality(tuples) = max_count,
-            'function', pgrekey.find_table_function(
-                CASE WHEN starts_with(operation, 'READ ') THEN 'find_read_rows_' ELSE 'find_conflicts_' END, written_relation),
+            'function', pgrekey.find_table_function('find_conflicts_', written_relation),
             'operation', operation, 'row', pgrekey.format_value(written_row))
             USING ERRCODE = 'PR050';
     END LOOP;

@@ -47,13 +47,12 @@ func (i *installer) formatFollowerCode(table *catalog.Table) string {
 		parkingFunction:     "pgrekey.park_conflicts_" + digest + "(pgrekey_operation text, pgrekey_row_texts text[])",
 		descriptionFunction: "pgrekey.describe_rows_" + digest + "(OUT ownership_sql text, OUT parking_sql text)",
 	}
-	// Format version 1 had the last function.
-	statements := []string{fmt.Sprintf("DROP FUNCTION IF EXISTS %s, %s, %s, %s, %s, pgrekey.evict_row_%s CASCADE",
+	// Only format versions 1 to 4 have the last four functions.
+	statements := []string{fmt.Sprintf(`DROP FUNCTION IF EXISTS %s, %s, %s, %s, %s, pgrekey.evict_row_%s,
+		pgrekey.park_read_rows_%[6]s, pgrekey.find_read_rows_%[6]s, pgrekey.skip_follower_row_%[6]s CASCADE`,
 		c.triggerFunction, c.newKeyFunction, c.conflictFunction, c.parkingFunction, c.descriptionFunction, digest)}
 	switch {
-	case i.rangeLayout == nil:
-		statements = append(statements, formatReadFunctionDrop(table))
-	case table.IsPartitioned:
+	case i.rangeLayout == nil, table.IsPartitioned:
 	case table.IsReference:
 		statements = append(statements, c.listReferenceStatements()...)
 	default:

@@ -74,7 +74,6 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	statements = append(statements, formatMovedRowTrigger(table, rowTriggerName, "AFTER", function))
 
 	statements = append(statements, i.formatFollowerCode(table), i.formatTextTrigger(table), i.formatKeySearchFunction(table))
-	statements = append(statements, i.formatSkipTrigger(table))
 
 	identity := table.ListIdentityColumns(i.listKeys(name)...)
 	hasToastableColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsToastable })

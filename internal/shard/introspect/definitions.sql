@@ -62,6 +62,9 @@ SELECT json_build_object(
                 SELECT FROM aclexplode(relacl), pg_rewrite JOIN pg_depend ON (classid, objid) = ('pg_rewrite'::regclass, pg_rewrite.oid)
                 WHERE ev_class = relation.oid AND privilege_type = 'SELECT' AND refclassid = 'pg_class'::regclass
                     AND NOT has_table_privilege(grantee, refobjid, 'SELECT')),
+            'policy_conditions', CASE WHEN relrowsecurity THEN (
+                SELECT json_object_agg(polname, pg_get_expr(polqual, polrelid) ORDER BY polname)
+                FROM pg_policy WHERE polrelid = relation.oid AND polqual IS NOT NULL) END,
             'policy_sql', (
                 SELECT string_agg(concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), ' ' ORDER BY polname)
                 FROM pg_policy WHERE polrelid = relation.oid AND relrowsecurity)

@@ -26,11 +26,6 @@ SELECT json_build_object(
         FROM pg_class WHERE relkind = 'f' OR relkind = 'r' AND relpersistence = 'u')),
     'has_insert_code', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation.oid AND ev_type = '3') OR EXISTS (
         SELECT FROM pg_trigger WHERE tgrelid = relation.oid AND tgtype & 4 <> 0 AND NOT tgisinternal AND tgname !~ '^[!~]?pgrekey_'),
-    'has_restricted_writer', coalesce(pg_partition_root(relation.oid), relation.oid) = ANY (ARRAY(
-        SELECT coalesce(pg_partition_root(oid), oid)
-        FROM (SELECT oid, relacl FROM pg_class UNION ALL SELECT attrelid, attacl FROM pg_attribute WHERE attacl IS NOT NULL) AS object,
-            aclexplode(relacl)
-        WHERE oid >= 16384 AND privilege_type IN ('UPDATE', 'DELETE') AND NOT has_table_privilege(grantee, oid, 'SELECT'))),
     'has_time_writer', EXISTS (
         -- Type 3 is BEFORE and FOR EACH ROW.
         SELECT FROM pg_trigger WHERE tgrelid = relation.oid AND tgtype & 3 = 3 AND tgfoid IN (SELECT oid FROM pg_proc WHERE proname = 'moddatetime')

@@ -59,9 +59,6 @@ func (s *simulation) simulateStatement(simulated *Statement) error {
 	if sqlroute.AllowsGather(err) {
 		return s.simulateGather(simulated, plan, err)
 	}
-	if err == nil {
-		err = plan.CheckFilterPrivileges(s.shardMap, &route, simulated.Role)
-	}
 	if err != nil {
 		return err
 	}

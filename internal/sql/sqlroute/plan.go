@@ -238,8 +238,6 @@ type Route struct {
 	// limit is negative if there is none.
 	limit, offset int64
 	destinations  []shardmap.Destination
-	// filtersByTrigger is the result of Plan.needsTriggerFilter.
-	filtersByTrigger bool
 	// hasTargetTenant is true if Tenant is a value of the new key.
 	hasTargetTenant bool
 }

@@ -19,8 +19,6 @@ type variant struct {
 	// hasFilter hides the rows outside the asserted set of ranges of layout filterLayoutID.
 	hasFilter      bool
 	filterLayoutID int
-	// filtersByTrigger uses fencesql.FormatTriggerFilter for the target of a write.
-	filtersByTrigger bool
 	// isMerged makes the statement return the partial result that a Merger needs.
 	isMerged bool
 	// hasLocalSettings makes the set_config calls local.
@@ -61,7 +59,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 	}
 	selected.omitsReferenceRows = p.query.hasReferenceFragment && destination.Shard != route.destinations[0].Shard
 	if selected.hasFilter {
-		selected.filterLayoutID, selected.filtersByTrigger = shardMap.Move.Target.ID, route.filtersByTrigger
+		selected.filterLayoutID = shardMap.Move.Target.ID
 	}
 	return selected
 }
@@ -123,9 +121,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		expandsViews = viewOutputs == nil
 	}
 	for index, filtered := range a.relations {
-		if selected.filtersByTrigger && filtered.whereClause != nil && a.writeCount == 1 && index == 0 {
-			addConjunct(filtered.whereClause, a.parseExpression(fencesql.FormatTriggerFilter(firstFenceParameter)))
-		} else if selected.hasFilter && viewOutputs[filtered] == nil {
+		if selected.hasFilter && viewOutputs[filtered] == nil {
 			a.addFilter(filtered, index, shardMap.Move.Target, firstFenceParameter)
 		}
 	}
