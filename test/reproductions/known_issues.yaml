@@ -1,8 +1,4 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
-- title: "Triggers that read follower rows"
-  failures:
-    - script: triggers/function-of-trigger-sums-follower-rows
-      verdict: "expected sum of the totals 2000,"
 - title: "Errors that a reference table's trigger catches"
   failures:
     - script: reference-triggers/reference-trigger-misses-error-of-one-firing
@@ -84,9 +80,6 @@
       verdict: "expected count of times 1,"
 - title: "False errors"
   failures:
-    - script: follower-rows/policy-fails-on-lagging-follower-row
-      verdict: "expected row count 40,"
-      is_intermittent: true
     - script: gathered-statements/gathered-read-computes-unjoined-row
       verdict: "expected ratio 5,"
     - script: transactions/two-phase-commit-runs-deferred-check-early
@@ -97,10 +90,6 @@
       verdict: "expected rates 20 20, got ERROR 23502"
     - script: reference-tables/update-of-two-reference-trees-is-refused
       verdict: "expected the balances 20 20, got ERROR 0A000"
-- title: "Column grants without the new key"
-  failures:
-    - script: privileges/column-grant-fails-between-cuts
-      verdict: "expected sum 400,"
 - title: "A stored value that is not valid input"
   failures:
     - script: column-values/unsampled-invalid-value-stops-copy
@@ -126,10 +115,6 @@
     - script: follower-rows/repeated-parking-starves-cut
       verdict: "expected the cutover to finish under load,"
       is_intermittent: true
-- title: "Slow triggers between cuts"
-  failures:
-    - script: triggers/enclosing-trigger-omits-range-condition
-      verdict: "expected fewer than 100 read rows for each inserted row,"
 - title: "Sessions that end early"
   failures:
     - script: privileges/password-change-breaks-open-sessions

@@ -4,6 +4,7 @@
 # WITHOUT_TRIGGER=1 omits the cut of the unrelated tenant.
 # shellcheck source-path=SCRIPTDIR source=../lib.sh
 source "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 
 start_cluster --assume-colocated all <<'SQL'
 CREATE TYPE task_status AS ENUM ('open', 'done');
@@ -21,7 +22,7 @@ SQL
 seq 100 10000 | sed 's/.*/1,2,&,done/' >"$work_directory/tasks.csv"
 run_sql "\\copy tasks (customer_id, tenant_id, list_id, status) FROM '$work_directory/tasks.csv' CSV" "INSERT INTO tasks VALUES (1, 11, 8)"
 start_move --shards=2 --assume-colocated all
-[[ ${WITHOUT_TRIGGER:-} ]] || run_pgrekey reshard cutover --tenant 11
+[[ ${WITHOUT_TRIGGER:-} ]] || cut_over_at_once --tenant 11
 run_on_layout current ANALYZE
 run_sql "INSERT INTO tasks VALUES (1, 2, 7, 1, DEFAULT, 1000001), (1, 2, 7, 1, DEFAULT, 1000002)"
 run_sql "SELECT max(read_count) - min(read_count) FROM tasks WHERE id > 1000000"

@@ -3,6 +3,7 @@
 # Expected: the total omits a row that the transaction has deleted in the other layout. WITHOUT_TRIGGER=1 compares with =.
 # shellcheck source-path=SCRIPTDIR source=../lib.sh
 source "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 
 comparison='IS NOT DISTINCT FROM'; [[ ! ${WITHOUT_TRIGGER:-} ]] || comparison='='
 start_cluster --shards 1 --assume-colocated all <<SQL
@@ -14,5 +15,5 @@ CREATE FUNCTION store_total() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
 CREATE TRIGGER store_total BEFORE INSERT ON credits FOR EACH ROW WHEN (NEW.kind $comparison 'paid') EXECUTE FUNCTION store_total();
 SQL
 start_move --shards 1 --assume-colocated all
-assert_pgrekey reshard cutover --tenant 11
+cut_over_at_once --tenant 11
 assert_sql "the total" 10 BEGIN "DELETE FROM credits WHERE tenant_id = 11" "INSERT INTO credits VALUES (1, 2, 1, 10, 'Paid') RETURNING total" COMMIT

@@ -4,6 +4,7 @@
 # Expected: each total is 100. Actual: 200 if the two tenants are in different layouts, because the trigger also sums the line's follower row.
 # WITHOUT_TRIGGER=1 makes the trigger also compare tenant_id.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 condition=true; [[ ! ${WITHOUT_TRIGGER:-} ]] || condition='tenant_id = line.tenant_id'
 start_cluster --shards 1 --assume-colocated store_total <<SQL
 CREATE TABLE invoices (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, total int);
@@ -18,7 +19,7 @@ INSERT INTO invoices (customer_id, tenant_id) SELECT n, n FROM generate_series(1
 INSERT INTO lines (customer_id, tenant_id, invoice_id, amount) SELECT n, n, n, 100 FROM generate_series(1, 20) n;
 SQL
 start_move --shards 1 --assume-colocated store_total
-assert_pgrekey reshard cutover --percent 50
+if [[ ${WITHOUT_TRIGGER:-} ]]; then assert_pgrekey reshard cutover --percent 50; else cut_over_at_once --percent 50; fi
 for id in {1..20}; do
     run_sql BEGIN "DELETE FROM lines WHERE customer_id = $id AND tenant_id = $id" "DELETE FROM invoices WHERE customer_id = $id AND tenant_id = $id" \
         "INSERT INTO invoices (id, customer_id, tenant_id) VALUES ($id, $id, $((id + 100)))" \

@@ -3,6 +3,7 @@
 # Expected: no result depends on a deleted row of tenant 11, also behind an owned row, and an unknown label in an unused branch fails no write.
 # Actual without the enclosing triggers: the results include the follower rows.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 start_cluster --shards 1 --assume-colocated all <<'SQL'
 CREATE TYPE credit_status AS ENUM ('open', 'done');
 CREATE TABLE credits (customer_id int NOT NULL, tenant_id int NOT NULL, device_id int, amount int, status credit_status DEFAULT 'open', id bigserial PRIMARY KEY);
@@ -20,7 +21,7 @@ CREATE FUNCTION store_result() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 CREATE TRIGGER store_result BEFORE INSERT ON reports FOR EACH ROW EXECUTE FUNCTION store_result();
 SQL
 start_move --shards 1 --assume-colocated all
-assert_pgrekey reshard cutover --tenant 11
+cut_over_at_once --tenant 11
 assert_report() { # COLUMN DEVICE_ID NEW_AMOUNT EXPECTED
     assert_sql "the result for $1" "$4" BEGIN "DELETE FROM credits WHERE tenant_id = 11 AND device_id = $2" \
         ${3:+"INSERT INTO credits VALUES (1, 2, $2, $3)"} "INSERT INTO reports (customer_id, tenant_id, $1) VALUES (1, 2, $2) RETURNING result" COMMIT

@@ -3,6 +3,7 @@
 # Expected: 0. Actual: the amount of a row that the transaction has deleted. WITHOUT_TRIGGER=1 omits LIMIT.
 # shellcheck source-path=SCRIPTDIR source=../lib.sh
 source "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 
 limit_clause="LIMIT 1"; [[ ! ${WITHOUT_TRIGGER:-} ]] || limit_clause=""
 start_cluster --shards 1 --assume-colocated all <<SQL
@@ -17,6 +18,6 @@ CREATE FUNCTION store_result() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
 CREATE TRIGGER store_result BEFORE INSERT ON reports FOR EACH ROW EXECUTE FUNCTION store_result();
 SQL
 start_move --shards 1 --assume-colocated all
-assert_pgrekey reshard cutover --tenant 11
+cut_over_at_once --tenant 11
 assert_sql "the result" 0 BEGIN "DELETE FROM credits WHERE tenant_id = 11" "INSERT INTO credits VALUES (1, 2, 1, 0)" \
     "INSERT INTO reports VALUES (1, 2, 1) RETURNING result" COMMIT

@@ -5,6 +5,7 @@
 # Expected: each total is 100. Actual: 200 is stored if the two tenants are in different layouts, because the trigger also sums the deleted line's follower row.
 # WITHOUT_TRIGGER=1 runs the transactions after the last cut.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 assumptions=(--assume-colocated store_total --assume-colocated lines_invoice_id_fkey)
 start_cluster --shards 1 "${assumptions[@]}" <<'SQL'
 CREATE TABLE invoices (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, total int);
@@ -17,7 +18,7 @@ INSERT INTO invoices (customer_id, tenant_id) SELECT n, n FROM generate_series(1
 INSERT INTO lines (customer_id, tenant_id, invoice_id, amount) SELECT n, n, n, 100 FROM generate_series(1, 20) n;
 SQL
 start_move --shards 1 "${assumptions[@]}"
-if [[ ${WITHOUT_TRIGGER:-} ]]; then assert_pgrekey reshard cutover; else assert_pgrekey reshard cutover --percent 50; fi
+if [[ ${WITHOUT_TRIGGER:-} ]]; then assert_pgrekey reshard cutover; else cut_over_at_once --percent 50; fi
 for id in {1..20}; do
     try_sql BEGIN "DELETE FROM invoices WHERE id = $id AND customer_id = $id AND tenant_id = $id" \
         "INSERT INTO invoices (id, customer_id, tenant_id) VALUES ($id, $id, $((id + 100)))" \

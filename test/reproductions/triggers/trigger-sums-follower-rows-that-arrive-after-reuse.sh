@@ -2,6 +2,7 @@
 # A directed form (it fails in 3 of 4 runs) of trigger-sums-late-follower-rows-of-reused-key.sh. Two row locks on the old shard delay the reverse stream, so that the item of a deleted order
 # arrives after its key has been reused. Expected: total 1. Actual: 101 is stored. WITHOUT_TRIGGER=1 lets the stream finish before the second item.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 start_cluster --shards 1 --assume-colocated all <<'SQL'
 CREATE TABLE blockers (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, version int DEFAULT 0);
 CREATE TABLE orders (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, total int DEFAULT 0);
@@ -15,7 +16,7 @@ INSERT INTO blockers (customer_id, tenant_id) VALUES (1, 10), (1, 10);
 SELECT setval('orders_id_seq', 100);
 SQL
 start_move --shards 1 --assume-colocated all
-run_pgrekey reshard cutover --tenant 10
+cut_over_at_once --tenant 10
 old_dsn=$(get_primary_dsns current)
 open_client first "$old_dsn"; open_client second "$old_dsn"; open_client writer "$dsn"
 query_client first "BEGIN; SELECT FROM blockers WHERE id = 1 FOR UPDATE"

@@ -4,6 +4,7 @@
 # Actual: some totals include items of a deleted order, which the stream delivered after the INSERT.
 # WITHOUT_TRIGGER=1 keeps each order's customer and tenant.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 start_cluster --assume-colocated all <<'SQL'
 CREATE TABLE orders (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, total int DEFAULT 0);
 CREATE TABLE items (id bigserial PRIMARY KEY, customer_id bigint NOT NULL, tenant_id bigint NOT NULL, order_id bigint REFERENCES orders ON DELETE CASCADE, amount int);
@@ -16,7 +17,7 @@ CREATE TRIGGER store_total AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION s
 INSERT INTO orders (customer_id, tenant_id) SELECT n, n FROM generate_series(1, 40) n;
 SQL
 start_move --shards 2 --assume-colocated all
-run_pgrekey reshard cutover --percent 50
+cut_over_at_once --percent 50
 key_expression='random(1, 40)'; [[ ${WITHOUT_TRIGGER:-} != 1 ]] || key_expression=':order'
 cat >"$work_directory/load.sql" <<SQL
 \\set order :client_id + 1

@@ -3,6 +3,7 @@
 # WITHOUT_TRIGGER=1 gives the photo an ID that no post has.
 # shellcheck source-path=SCRIPTDIR source=../lib.sh
 source "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 
 start_cluster --assume-colocated count_comments <<'SQL'
 CREATE TABLE comments (customer_id int NOT NULL, tenant_id int NOT NULL, id bigserial PRIMARY KEY, kind text, target_id int, position bigint);
@@ -27,7 +28,7 @@ photo_id=7
 [[ -z ${WITHOUT_TRIGGER:-} ]] || photo_id=8
 run_sql "INSERT INTO comments (customer_id, tenant_id, kind, target_id) VALUES (1, 11, 'photo', $photo_id)"
 start_move --shards=2 --assume-colocated count_comments
-run_pgrekey reshard cutover --tenant 11
+cut_over_at_once --tenant 11
 insert_review="INSERT INTO reviews (customer_id, tenant_id, post_id) VALUES (1, 2, 7)"
 wait_until 5 try_sql "$insert_review" || report_fault "a successful retry within 5 s" "$result"
 assert_sql "the positions" "1 2 3 4" BEGIN "$insert_review" COMMIT BEGIN "$insert_review" "set constraints all immediate" COMMIT \

@@ -5,6 +5,7 @@
 # Checks a time limit.
 # shellcheck source-path=SCRIPTDIR source=../lib.sh
 source "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 
 start_cluster --assume-colocated count_comments <<'SQL'
 CREATE TABLE comments (customer_id int NOT NULL, tenant_id int NOT NULL, id bigserial PRIMARY KEY, kind text, target_id int, position bigint);
@@ -23,7 +24,7 @@ photo_id=7
 [[ -z ${WITHOUT_TRIGGER:-} ]] || photo_id=8
 run_sql "INSERT INTO comments (customer_id, tenant_id, kind, target_id, position) SELECT 1, 11, 'photo', $photo_id, generate_series(1, 20000)"
 start_move --shards=2 --assume-colocated count_comments
-run_pgrekey reshard cutover --tenant 11
+cut_over_at_once --tenant 11
 timeout_seconds=15 assert_sql "within 15 s the position" 1 \
     "INSERT INTO comments (customer_id, tenant_id, kind, target_id) VALUES (1, 2, 'post', 7) RETURNING position"
 timeout_seconds=15 assert_sql "with one snapshot the position" 2 "BEGIN ISOLATION LEVEL REPEATABLE READ" \

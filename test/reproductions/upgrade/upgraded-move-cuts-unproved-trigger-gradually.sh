@@ -4,6 +4,7 @@
 # Promise: 0.4.0 fixes a trigger that "found deleted follower rows ... that its own query compared with NEW or OLD", and upgrades in a move.
 # Expected: each total is 10. Actual: 110 if the two tenants are in different layouts, because only the start of a move installs that fix.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/singlecut.bash"
 . "$(dirname "$0")/../support/upgrade.bash"
 use_first_release
 start_cluster --shards 1 <<'SQL'
@@ -18,7 +19,7 @@ SQL
 [[ ! ${WITHOUT_TRIGGER:-} ]] || upgrade_cluster
 start_move --shards 1 --assume-colocated set_total
 [[ ${WITHOUT_TRIGGER:-} ]] || upgrade_cluster
-assert_pgrekey reshard cutover --percent 50
+cut_over_at_once --percent 50
 for id in {1..20}; do
     run_sql BEGIN "DELETE FROM lines WHERE tenant_id = $id" "DELETE FROM invoices WHERE tenant_id = $id" \
         "INSERT INTO lines VALUES ($id, $((id + 100)), $id, 10)" "INSERT INTO invoices VALUES ($id, $id, $((id + 100)))" COMMIT
