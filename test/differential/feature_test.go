@@ -1,5 +1,7 @@
 package differential_test
 
+import "strings"
+
 // feature is one alternative for one aspect of a table group. tableGroup.expandTemplate replaces the placeholders of its fields.
 type feature struct {
 	name string
@@ -162,6 +164,11 @@ var featureAspects = [][]feature{
 			CREATE POLICY limited ON {parent} AS RESTRICTIVE TO clerk, guest USING (total < 80)`},
 	},
 }
+
+// gradualCutEdits changes the features that make a move cut all ranges at once, as its plan advises.
+var gradualCutEdits = strings.NewReplacer(
+	"WHERE id = OLD.id", "WHERE id = OLD.id AND tenant_id = OLD.tenant_id AND account_id = OLD.account_id",
+	"GRANT SELECT (id, total),", "GRANT SELECT (id, total, tenant_id, account_id),")
 
 // refusableFeatures each get one additional table group.
 var refusableFeatures = []feature{

@@ -58,19 +58,26 @@ func TestRouter_MatchesPostgreSQLOnGeneratedSchemas(t *testing.T) {
 	binary, err := harness.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	for seed := *firstSeed; seed < *firstSeed+*schemaCount; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c := startGroupComparison(t, binary, seed)
-			c.insertInitialRows()
-			c.runGroupStep(step{"sleep 0s", tempcluster.PhaseNone, tempcluster.LayoutCurrent})
-			c.dropRefusedGroups()
-			start := "start --wait --allow-broken-traffic " + strings.Join(listAssumptions(c.groups), " ")
-			c.runGroupStep(step{start + "; cutover --percent 50", tempcluster.PhaseStreaming, ""})
-			c.runGroupStep(step{"cutover", tempcluster.PhaseStreaming, tempcluster.LayoutTarget})
-			c.runGroupStep(step{"verify; rollback", tempcluster.PhaseStreaming, tempcluster.LayoutCurrent})
-			if seed%2 == 0 {
-				c.runGroupStep(step{"cutover; retire --yes", tempcluster.PhaseRetired, tempcluster.LayoutCurrent})
-			}
+		t.Run(fmt.Sprint("gradual cuts, seed ", seed), func(t *testing.T) {
+			startGroupComparison(t, binary, seed, gradualCutEdits).runMove(seed, "; cutover --percent 50", "")
 		})
+		t.Run(fmt.Sprint("single cut, seed ", seed), func(t *testing.T) {
+			startGroupComparison(t, binary, seed, strings.NewReplacer()).runMove(seed, "", tempcluster.LayoutCurrent)
+		})
+	}
+}
+
+// runMove runs firstCut after the start of the move. ownerLayout is that of the resulting step.
+func (c *groupComparison) runMove(seed uint64, firstCut, ownerLayout string) {
+	c.insertInitialRows()
+	c.runGroupStep(step{"sleep 0s", tempcluster.PhaseNone, tempcluster.LayoutCurrent})
+	c.dropRefusedGroups()
+	start := "start --wait --allow-broken-traffic " + strings.Join(listAssumptions(c.groups), " ")
+	c.runGroupStep(step{start + firstCut, tempcluster.PhaseStreaming, ownerLayout})
+	c.runGroupStep(step{"cutover", tempcluster.PhaseStreaming, tempcluster.LayoutTarget})
+	c.runGroupStep(step{"verify; rollback", tempcluster.PhaseStreaming, tempcluster.LayoutCurrent})
+	if seed%2 == 0 {
+		c.runGroupStep(step{"cutover; retire --yes", tempcluster.PhaseRetired, tempcluster.LayoutCurrent})
 	}
 }
 
@@ -86,12 +93,13 @@ func listAssumptions(groups []*tableGroup) []string {
 	return arguments
 }
 
-func startGroupComparison(t *testing.T, binary string, seed uint64) *groupComparison {
+func startGroupComparison(t *testing.T, binary string, seed uint64, schemaEdits *strings.Replacer) *groupComparison {
 	g := newGenerator(seed)
 	groups := g.generateGroups(*groupCount)
 	g.sql = g.generateRolesSQL()
 	t.Logf("key types %v", g.keyTypes)
 	for _, group := range groups {
+		group.sql = schemaEdits.Replace(group.sql)
 		g.sql += group.sql
 	}
 	c := &groupComparison{
@@ -263,14 +271,9 @@ func (c *groupComparison) findFilterLimitation(group *tableGroup, role string, s
 	if err == nil || !canBeFiltered {
 		return ""
 	}
-	isDenied := isDeniedToGuest(role, err)
-	readsView := strings.Contains(s.sql, group.expandTemplate("{view}"))
-	switch {
-	case readsView && group.hasFeature(keylessViewFeature) &&
-		(isDenied || strings.Contains(err.Error(), "a view over a table with row-level security")):
+	if strings.Contains(s.sql, group.expandTemplate("{view}")) && group.hasFeature(keylessViewFeature) &&
+		(isDeniedToGuest(role, err) || strings.Contains(err.Error(), "a view over a table with row-level security")) {
 		return keylessViewFeature
-	case !readsView && isDenied && group.hasFeature(keylessGrantFeature):
-		return keylessGrantFeature
 	}
 	return ""
 }

@@ -23,6 +23,8 @@ const faultScript = "start --wait; cutover --percent 50; rollback; cutover; reti
 	"start --wait --shards 4 --key " + workload.OldKey + "; cutover --percent 50; abort; cleanup --yes;" +
 	"run --shards 4 --key " + workload.OldKey + "; retire --yes; cleanup --yes"
 
+const singleCutScript = "start --wait; verify; cutover; sleep 3s; rollback; sleep 3s; cutover; sleep 3s; rollback; sleep 3s; cutover"
+
 // preset is the defaults that one subcommand selects.
 type preset struct {
 	name                           string
@@ -35,8 +37,9 @@ type preset struct {
 }
 
 const (
-	presetSeparate = "separate"
-	presetOutages  = "outages"
+	presetSeparate  = "separate"
+	presetOutages   = "outages"
+	presetSingleCut = "single-cut"
 )
 
 var presets = []preset{
@@ -44,6 +47,7 @@ var presets = []preset{
 	{"hot", 4, 16, 2, 11_000 + 3*2750, 10_000, workload.ShapeText, []string{"move"}, false},
 	{"local", 16, 64, 5, 900, 4500, workload.ShapeText, []string{"move"}, false},
 	{"wide", 64, 256, 1, 900, 4500, workload.ShapeText, []string{"move"}, false},
+	{presetSingleCut, 16, 64, 0.5, 900, 4500, workload.ShapeText, []string{singleCutScript}, false},
 	{presetSeparate, 4, 16, 20, 1000, 5000, workload.ShapeRandomText, []string{"run", peer.Name}, true},
 	{"full", 16, 64, 200, 900, 4500, workload.ShapeText, []string{"retire"}, true},
 	{presetOutages, 4, 8, 0.2, 200, 600, workload.ShapeText, []string{faultScript}, true},
@@ -72,7 +76,12 @@ func NewCommands() []*cobra.Command {
 		command := &cobra.Command{Use: defaults.name, Short: defaults.formatDescription(), Args: cobra.NoArgs, RunE: o.runBenchmark}
 		o.addDataFlags(command, defaults)
 		o.addPassFlags(command, defaults)
-		o.addDeploymentFlags(command, defaults)
+		if defaults.name == presetSingleCut {
+			o.local.Cluster.ExtraSchema, o.local.SeedsAccounts = workload.AccountSchema+workload.SingleCutSchema, true
+			command.Flags().Float64Var(&o.load.TransferRate, "transfer-rate", 200, "transactions per second that write on two new shards")
+		} else {
+			o.addDeploymentFlags(command, defaults)
+		}
 		commands = append(commands, command)
 	}
 	return commands
@@ -86,6 +95,9 @@ func (p preset) formatDescription() string {
 	}
 	if slices.Contains(p.scripts, peer.Name) {
 		description += ", alternating with logical replication"
+	}
+	if p.name == presetSingleCut {
+		description += " and multi-shard transactions, by cuts of all ranges"
 	}
 	if p.name == presetOutages {
 		description += " into which you inject faults"

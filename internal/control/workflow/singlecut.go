@@ -16,7 +16,7 @@ func checkCutoverExtent(move *shardmap.Move, request *shardmap.Request) error {
 		return nil
 	}
 	return newRefusalError("a cutover with --tenant, or with --percent below 100, is refused, because this move cuts all ranges at once; "+
-		"run `pgrekey reshard cutover` without that flag, or first make these changes through a router:\n  %s",
+		"run `pgrekey reshard cutover` without that flag. These changes restore gradual cuts, and all but a GRANT need a new move:\n  %s",
 		strings.Join(move.SingleCutReasons, "\n  "))
 }
 

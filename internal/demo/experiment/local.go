@@ -72,6 +72,8 @@ type LocalOptions struct {
 	// Cluster needs no ShardCount.
 	Cluster tempcluster.ClusterOptions
 	Dataset workload.DatasetOptions
+	// SeedsAccounts allows loads with transfers. Cluster must then have workload.AccountSchema.
+	SeedsAccounts bool
 	// HistoryPath, unless empty, receives the history.
 	HistoryPath string
 	// KeepsCluster leaves the cluster running.
@@ -112,7 +114,7 @@ func runOnTestbed(ctx context.Context, testbed *tempcluster.Testbed, options Loc
 	}
 	size := humanize.SI(float64(options.Dataset.ByteCount), "B")
 	ReportProgress(config.Progress, "seeding %d invoices (%s)", testbed.Dataset.CountRows(), size)
-	initialRows, err := cluster.seedShards(ctx)
+	initialRows, err := cluster.seedShards(ctx, options.SeedsAccounts)
 	if err != nil {
 		return &Result{}, err
 	}
@@ -131,7 +133,16 @@ func runOnTestbed(ctx context.Context, testbed *tempcluster.Testbed, options Loc
 	return result, nil
 }
 
-func (c *LocalCluster) seedShards(ctx context.Context) (Distribution, error) {
+func (c *LocalCluster) seedShards(ctx context.Context, seedsAccounts bool) (Distribution, error) {
+	if seedsAccounts {
+		status, err := c.Testbed.GetClusterStatus(ctx)
+		if err == nil {
+			err = workload.SeedAccounts(ctx, status.Routers[0].DSN)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	if err := c.Testbed.SeedDataset(ctx); err != nil {
 		return nil, err
 	}

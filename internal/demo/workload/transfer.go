@@ -33,6 +33,11 @@ CREATE TABLE account_entries (
     FOREIGN KEY (customer_id, tenant_id, account_id) REFERENCES accounts
 );`
 
+// SingleCutSchema follows AccountSchema. Its policy makes a move cut all ranges at once.
+const SingleCutSchema = `
+ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
+CREATE POLICY any_account ON accounts USING (position + 1 > 0);`
+
 const (
 	transferCustomerCount   = 200
 	accountCountPerCustomer = 4

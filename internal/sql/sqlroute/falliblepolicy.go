@@ -3,10 +3,22 @@ package sqlroute
 import pg "github.com/pganalyze/pg_query_go/v6"
 
 // CanConditionFail reports whether the SQL expression condition can raise an error for some rows. It is true for invalid SQL.
-func CanConditionFail(condition string) bool {
+func CanConditionFail(condition string) (canFail bool) {
 	statement, err := parseStatement("SELECT WHERE " + condition)
-	return err != nil || containsNode(func(node *pg.Node) bool {
+	if err != nil {
+		return true
+	}
+	walkNodes(func(node *pg.Node) bool {
 		isTextCast := getBuiltinName(node.GetTypeCast().GetTypeName().GetNames()) == "text"
-		return isFallible(node) && !isTextCast && containsNode(func(operand *pg.Node) bool { return operand.GetColumnRef() != nil }, node)
+		isScalarSubquery := node.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK // It fails for several rows.
+		if !isScalarSubquery && (isTextCast || !isFallible(node)) {
+			return true
+		}
+		walkNodes(func(operand *pg.Node) bool {
+			canFail = canFail || operand.GetColumnRef() != nil
+			return true
+		}, node)
+		return false
 	}, statement)
+	return canFail
 }
