@@ -15,7 +15,8 @@ import (
 func (b *batchSender) queueRangeSetLock(e *execution, p *participant, target *sqlroute.Target) {
 	switch {
 	case !e.takesLock || target.Ranges == nil && target.Range == shardmap.NoRange:
-	case e.shardMap.Move.IsFencedByRange() && e.portal.statement.plan.CanLockRowOfAnyRange(e.shardMap.Move):
+	case e.shardMap.Move.IsFencedByRange() && e.portal.statement.plan.CanLockRowOfAnyRange(e.shardMap.Move),
+		target.Ranges != nil && e.route.LocksWholeShard:
 		p.recordLockRequest(shardmap.NoRange)
 		p.queueTextStep(fence.LockOwnedRanges, strconv.FormatInt(e.shardMap.Epoch, 10))
 	case target.Ranges != nil && e.portal.statement.plan.InsertsRows():

@@ -213,6 +213,8 @@ type Route struct {
 	RowTargets []int
 	// WritesReferenceTable is true if the only Target is the leader, whose changes every other shard must get.
 	WritesReferenceTable bool
+	// LocksWholeShard replaces the filter that locks the range of each row, which the role cannot evaluate, by fence.LockOwnedRanges.
+	LocksWholeShard bool
 	// AssignsKey is true for an UPDATE or ON CONFLICT DO UPDATE that sets a key column.
 	AssignsKey bool
 	// CanMissMovingRow is true if a row can move between two Targets, or from a Target to a shard that

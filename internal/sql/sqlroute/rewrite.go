@@ -51,7 +51,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 	readsRows := p.Kind != KindAnyShard && !p.query.references[0].isInserted
 	selected := variant{
 		hasAssertion:     p.Kind == KindRead || p.Kind == KindAnyShard && p.query.needsOwner() || isSet && readsRows,
-		hasFilter:        readsRows && (destination.NeedsFilter || isSet && (p.query.hasLockingClause || p.Kind == KindWrite)),
+		hasFilter:        readsRows && (destination.NeedsFilter || isSet && !route.LocksWholeShard && (p.query.hasLockingClause || p.Kind == KindWrite)),
 		isMerged:         route.merge != nil,
 		hasLocalSettings: p.ChangesSettings(),
 		hintColumns:      p.hint.columns,

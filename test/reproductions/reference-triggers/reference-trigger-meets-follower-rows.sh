@@ -10,5 +10,5 @@ CREATE FUNCTION copy_rate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE cu
 CREATE TRIGGER copy_rate AFTER UPDATE ON rates FOR EACH ROW EXECUTE FUNCTION copy_rate();
 SQL
 run_sql "INSERT INTO customers VALUES (1, 1, 1), (2, 2, 1), (3, 3, 1), (4, 4, 1)"
-if [[ ! ${WITHOUT_TRIGGER:-} ]]; then start_move --shards 2 --assume-colocated all; run_pgrekey reshard cutover --percent 50; fi
+if [[ ! ${WITHOUT_TRIGGER:-} ]]; then start_move --shards 2 --assume-colocated all; run_pgrekey reshard cutover; fi
 assert_sql "sum of the rates" 80 "UPDATE rates SET rate = 20" "SELECT sum(rate) FROM customers"

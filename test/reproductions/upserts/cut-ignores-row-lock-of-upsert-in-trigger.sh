@@ -15,14 +15,14 @@ CREATE FUNCTION lock_account() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 END $$;
 CREATE TRIGGER lock_account AFTER UPDATE ON requests FOR EACH ROW EXECUTE FUNCTION lock_account();
 SQL
-start_move --shards 1 --assume-colocated all --assume-unique all # Tenants 7, 8 and 10 are in three different ranges.
-run_pgrekey reshard cutover --tenant 10
+start_move --shards 1 --assume-colocated all --assume-unique all # Tenants 7 and 8 are in different ranges.
+run_pgrekey reshard verify
 proposed_tenant=8; [[ ! ${WITHOUT_TRIGGER:-} ]] || proposed_tenant=7
 account="id = 7 AND customer_id = 7 AND tenant_id = 7"
 open_client holder "$dsn"; open_client other "$dsn"
 query_client holder "BEGIN; UPDATE requests SET account_id = 7 WHERE customer_id = 7 AND tenant_id = $proposed_tenant"
 query_client holder "SELECT balance FROM accounts WHERE $account"; balance=$result
-timeout_seconds=10 try_pgrekey reshard cutover --tenant 7 || true
+timeout_seconds=10 try_pgrekey reshard cutover || true
 send_query other "UPDATE accounts SET balance = balance + 100 WHERE $account"; sleep 1
 send_query holder "UPDATE accounts SET balance = $((balance + 1)) WHERE $account; COMMIT"; read_result holder; holder_result=$result
 read_result other

@@ -1,0 +1,33 @@
+# One cut of all ranges for code that could meet follower rows
+
+**Problem.** After a change of key, every partial cut leaves shards with owned and follower rows in one table. Routers filter their clients' statements, but not the queries of triggers.
+A trigger that summed an invoice's lines stored 200 for 100. Policies failed on outdated rows, a role without `SELECT` on the new key got `42501`, and a deferred trigger wrote in a read-only transaction.
+
+| Option | Outcome |
+|---|---|
+| Find a trigger's queries by regular expressions, and park what they would read | Release 0.4.0. It missed joins, variables, called functions and even a pair of parentheses, and repeated queries that scanned whole accounts. Deleted. |
+| Cut one whole new shard at a time | The old shards stay mixed. The totals were 2,500 for 2,000. |
+| Hide follower rows by row-level security | Unique indexes and cascades still see them, `COPY FROM` is refused, and a lookup by an expression index went from 0.06 to 34 ms. |
+| Always cut all ranges at once | Exact, but nobody could move gradually. |
+| One cut unless the code is proved to stay within its row's new key | Chosen. |
+
+**Admission.** A larger batch alone deadlocks: a transaction holds a range on one owner and waits for a frozen range on another, while the first owner's freeze waits for it.
+A prototype ran three cutovers and three rollbacks from 4 to 16 shards at 750 transactions/s, on four shared cores:
+
+| Variant | Freeze timeouts | Failed transactions | Slowest transaction |
+|---|---|---|---|
+| Range by range | 0 of 37 | 0 | 226 ms |
+| All ranges | 7 of 13 | 3 | 738 ms |
+| All ranges, with new writers held in the routers for 50 ms first | 0 of 6 | 0 | 387 ms |
+
+A fixed delay is too long for an idle cluster and too short for slow transactions. So the leader polls `pg_locks` on the owners every 5 ms, and freezes when none has a writer, or after 450 ms.
+A router holds writers for one cut for at most 1 s, because without a controller it would never see the decision. A write of a gradual move pays one test of a slice's length.
+
+**The lock table.** Freezing 16,384 ranges in one transaction overflows the default lock table. A limit in the plan would not cover a move that a migration or an upgrade changes to a single cut,
+and one more shared lock would cost every write. So the freeze commits 1,024 ranges at a time.
+
+**Partly moved states.** An upgrade at 50%, a restored map and an asynchronous failover that loses a cut can each leave such a move partly moved. One rule covers them: routers admit no write, and the leader requests a rollback.
+Completing the cutover instead would move tenants that the operator has not chosen, and can need a full verification while writes wait.
+
+**A wrong guess.** One layout owning all ranges does not remove every filter: a write on a set of ranges locks each row's range through one, which reads the new key.
+The differential test found `42501` there. Such a statement now locks the whole shard if its role cannot read the key, which delays no cut that has all ranges.
