@@ -228,9 +228,7 @@ func TestWorkflow_TriggerCannotWriteAFollowerRow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, formatInvoiceSchema(300)+`
 		CREATE FUNCTION charge_tenant() RETURNS trigger LANGUAGE plpgsql AS
-			'BEGIN UPDATE invoices SET total = total + 1 WHERE tenant_id = NEW.number AND customer_id = NEW.customer_id; RETURN NULL; END';
-		CREATE TRIGGER charge AFTER INSERT ON invoices FOR EACH ROW WHEN (NEW.id < 0) EXECUTE FUNCTION charge_tenant()`)
-	f.assumeColocated = []string{"charge"}
+			'BEGIN UPDATE invoices SET total = total + 1 WHERE tenant_id = NEW.number AND customer_id = NEW.customer_id; RETURN NULL; END'`)
 	f.startMove()
 	f.runRequest(shardmap.CommandCutover, 50)
 	customerID := f.findCustomer(0)
@@ -239,8 +237,10 @@ func TestWorkflow_TriggerCannotWriteAFollowerRow(t *testing.T) {
 	}), f.findTenant(func(isMoved bool, _ int) bool { return !isMoved })
 	f.write(customerID, moved, fmt.Sprintf("INSERT INTO invoices VALUES (1000, %d, %d)", customerID, moved))
 	f.runRequest(shardmap.CommandVerify, 0)
-	_, err := f.conns[f.layouts[0][0]].Exec(t.Context(), fmt.Sprintf("INSERT INTO invoices VALUES (-1, %d, %d, %d)",
-		customerID, unmoved, moved))
+	// Only direct DDL can create such a trigger between cuts.
+	_, err := f.conns[f.layouts[0][0]].Exec(t.Context(), fmt.Sprintf(`
+		CREATE TRIGGER charge AFTER INSERT ON invoices FOR EACH ROW WHEN (NEW.id < 0) EXECUTE FUNCTION charge_tenant();
+		INSERT INTO invoices VALUES (-1, %d, %d, %d)`, customerID, unmoved, moved))
 	var refusal *pgconn.PgError
 	require.ErrorAs(t, err, &refusal)
 	sqlState, _ := fence.DecodeRefusal(refusal.ConstraintName)

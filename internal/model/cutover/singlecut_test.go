@@ -15,7 +15,7 @@ func (c *cluster) HasWriters(context.Context, string) (bool, error) { return fal
 func TestRun_RefusesAPartialBatchOfASingleCut(t *testing.T) {
 	c := newCluster()
 	move := c.shardMap.Move
-	move.Target.LowerBounds, move.Target.RangeShards = make([]keyspace.ID, 2), make([]int, 2)
+	move.Target.LowerBounds, move.Target.RangeShards = []keyspace.ID{keyspace.FullInterval.First, 0}, make([]int, 2)
 	move.SingleCutReasons = []string{"a trigger"}
 	for _, isRollback := range []bool{false, true} {
 		_, err := cutover.Run(t.Context(), c, cutover.Batch{LayoutID: 2, Ranges: []int{0}, IsRollback: isRollback})
