@@ -27,6 +27,9 @@ A feed reads both from the fence every second, after its `LISTEN` has taken effe
 So the failover of a new shard during the copy, which can last days, ends no session. A switchover of a serving shard does, as on one server:
 other routers can write to the new primary before this one listens there.
 
+**Triggers with `NOTIFY`, or with their own `search_path`,** were refused because no override reaches them. In PL/pgSQL such a statement now gets a wrapper, as reads of the time do.
+Rules and deferred triggers that notify still need one shard.
+
 **The queue table is now logged.** A prepared transaction survives a failover. Its queued notifications did not, so a listener that had reconnected before `COMMIT PREPARED` got nothing.
 
 **Memory.** The hub stores each notification once, in a linked list. A session refers to it only from its first pending notification, so a

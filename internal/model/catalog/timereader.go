@@ -18,4 +18,6 @@ type TimeReader struct {
 	SQL string
 	// KeepsUnqualifiedCalls is true if such a call of now(), or the like, can be of the application's own function.
 	KeepsUnqualifiedCalls bool `db:"-"`
+	// WrapsNotifications is true for a function whose notifications need wrappers too.
+	WrapsNotifications bool `db:"-"`
 }

@@ -22,7 +22,8 @@ const TransactionIDSetting = "pgrekey.transaction_id"
 const TimeWrapperPattern = `[(]CASE WHEN pg_catalog[.]current_setting[(]'pgrekey[.][a-z]+_(?:time|id)', true[)] <> '' ` +
 	`(?:AND pg_catalog[.]btrim[(]` + CastOperandPattern + `::text[)] COLLATE "C" ILIKE 'now' )?THEN \S+ \S+ ELSE ` +
 	`(` + timeReadPattern + `|` + timeCastPattern + `) END[)]|` +
-	`COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_(?:time|id)'[^,]*, true[)], ''[^,]*, (` + timeReadPattern + `)[)]`
+	`COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_(?:time|id)'[^,]*, true[)], ''[^,]*, (` + timeReadPattern + `)[)]|` +
+	notifyWrapperPartPattern
 
 const (
 	// CastOperandPattern matches the operands that FormatCastWrapper may evaluate twice, because they call no function.

@@ -4,7 +4,7 @@ WITH time_node (pattern) AS (VALUES (':funcid (1299|2647|2648|2943|3348|5059|506
 SELECT 'function', nspname, proname::text, pg_get_userbyid(proowner), pg_get_functiondef(pg_proc.oid)
 FROM pg_proc JOIN application_schema ON application_schema.oid = pronamespace JOIN pg_language ON pg_language.oid = prolang
 WHERE lanname IN ('sql', 'plpgsql') AND prokind <> 'a'
-    AND (prosrc ~* '\mnow\M|timestamp|current_time|localtime|txid_current|current_xact_id' OR concat(prosqlbody, proargdefaults) ~ (TABLE time_node))
+    AND (prosrc ~* '\mnow\M|timestamp|current_time|localtime|txid_current|current_xact_id|notify' OR concat(prosqlbody, proargdefaults) ~ (TABLE time_node))
     AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (pg_proc.tableoid, pg_proc.oid, 'e'))
 UNION ALL
 SELECT 'policy', nspname, polname::text, pg_get_userbyid(relowner), concat(format('ALTER POLICY %I ON %s', polname, formatted_name),

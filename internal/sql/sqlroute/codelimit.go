@@ -7,7 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 )
 
-const overrideRemedy = " without a schema, in a function whose search_path is not set or starts with pgrekey_override, pg_catalog"
+const notifyRemedy = "remove that, or notify by PERFORM pg_notify() in a trigger that is not deferrable"
 
 // CodeLimit is a reason for which routers refuse a statement or a commit that runs Code on several shards.
 type CodeLimit struct {
@@ -22,9 +22,9 @@ type CodeLimit struct {
 func ListCodeLimits(tables []catalog.Table, definitions *catalog.Definitions, tableKeys map[string]keyspace.Key) (limits []CodeLimit) {
 	s := newSchema(tables, assumeDefaultWrappers(definitions))
 	for _, code := range AnalyzeImplicitCode(tables, definitions) {
-		if cause := code.maskCode().explainUnpreparable(); cause != "" {
+		if cause := code.assumeWrappers().maskCode().explainUnpreparable(); cause != "" {
 			limits = append(limits, CodeLimit{
-				&code, cause + ", which prevents two-phase commit", "remove that, or notify by pg_notify()" + overrideRemedy, true,
+				&code, cause + ", which prevents two-phase commit", notifyRemedy, true,
 			})
 		}
 		wrappedEffects := s.scanOverridableEffects(code.assumeWrappers())

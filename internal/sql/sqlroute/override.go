@@ -113,7 +113,8 @@ func (s *schema) scanOverridableEffects(code *CodeEffects) Effects {
 		effects = selectTimeEffects(effects, s.scanImplicitTimeReads(masked))
 	}
 	effects.HasDirectNotify = masked.explainUnpreparable() != ""
-	effects.HasOverridableNotify = masked != code && strings.Contains(code.Text, "pg_notify")
+	effects.HasOverridableNotify = masked != code && strings.Contains(code.Text, "pg_notify") ||
+		strings.Contains(code.Text, notifyWrapperMarker)
 	return effects
 }
 

@@ -18,6 +18,8 @@ func (c *CodeEffects) explainUnpreparable() string {
 		switch name := strings.Trim(current.text, `"`); {
 		case next.isSymbol("(") && (name == "pg_notify" || name == "pg_export_snapshot" || name == "triggered_change_notification"):
 			return "calls " + name
+		case name == notifyWrapperMarker && c.IsDeferrable:
+			return "calls " + notifyFunctionName
 		case current.isWord("notify", "listen", "unlisten") && !isDeclaration && isChannelCommand(previous, next, following.readToken()):
 			return "contains " + strings.ToUpper(name)
 		case current.isWord("temp", "temporary") && next.isWord("table", "view", "sequence"), name == "pg_temp" && next.isSymbol("."):

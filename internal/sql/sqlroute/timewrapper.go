@@ -17,7 +17,7 @@ import (
 const wrapperMarker = "pgrekey_time_wrapper"
 
 func maskTimeWrappers(sql string) string {
-	return fencesql.ReplaceTimeWrappers(sql, func(readSQL string) string {
+	return fencesql.ReplaceTimeWrappers(fencesql.ReplaceNotifyWrappers(sql, notifyWrapperMarker), func(readSQL string) string {
 		if idCallPattern.MatchString(readSQL) {
 			return " clock_timestamp(" + idWrapperMarker + ")"
 		} else if storedCastPattern.MatchString(readSQL) {
@@ -39,7 +39,11 @@ func WrapTimeReads(definition string) string {
 
 // WrapTimeReader is WrapTimeReads for a result of SelectTimeReaders.
 func WrapTimeReader(reader catalog.TimeReader) string {
-	return wrapFunctionCasts(wrapTimeReads(fencesql.RemoveTimeWrappers(reader.SQL), true, reader.KeepsUnqualifiedCalls))
+	definition := wrapFunctionCasts(wrapTimeReads(fencesql.RemoveTimeWrappers(reader.SQL), true, reader.KeepsUnqualifiedCalls))
+	if parts := functionBodyPattern.FindStringSubmatch(definition); parts != nil && reader.WrapsNotifications {
+		return parts[1] + wrapNotifications(parts[2])
+	}
+	return definition
 }
 
 // wrapTimeReads takes SQL that PostgreSQL has deparsed if isParsed, and else the quoted body of a function.
@@ -145,7 +149,13 @@ func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions,
 	selectsViews := slices.ContainsFunc(definitions.Relations, func(relation catalog.Relation) bool {
 		return relation.GrantsAccess || relation.HasRowSecurity
 	})
+	isNotifier := map[string]bool{}
 	for _, code := range AnalyzeImplicitCode(tables, definitions) {
+		if code.canWrapNotifications() {
+			for _, reached := range code.sources[1:] {
+				isSelected[reached.functionName], isNotifier[reached.functionName] = true, true
+			}
+		}
 		if effects := s.scanOverridableEffects(&code); effects.readsShardTime() {
 			isSelected[code.Name] = true
 			for _, reached := range code.sources[1:] {
@@ -167,6 +177,7 @@ func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions,
 	}
 	readers = slices.Clone(readers)
 	for index := range readers {
+		readers[index].WrapsNotifications = isNotifier[readers[index].Name]
 		readers[index].KeepsUnqualifiedCalls = s.canCallOwnTimeFunction(readers[index].SQL)
 	}
 	return slices.DeleteFunc(readers, func(reader catalog.TimeReader) bool {
@@ -211,7 +222,11 @@ func (f *userFunction) markReached(isReached map[string]bool, isVisited map[*use
 func (c *CodeEffects) assumeWrappers() *CodeEffects {
 	wrapped := *c
 	wrapped.sources = slices.Clone(c.sources)
+	wrapsNotifications := c.canWrapNotifications()
 	for index, reached := range c.sources {
+		if wrapsNotifications && reached.resolvesNamesLate {
+			reached.sql = wrapNotifications(reached.sql)
+		}
 		if index > 0 || slices.Contains([]string{catalog.TimeReaderPolicy, catalog.TimeReaderRule, catalog.TimeReaderTrigger}, c.Kind) {
 			wrapped.sources[index].sql = maskTimeWrappers(wrapTimeReads(reached.sql, false, false))
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 )
 
 // The library's PL/pgSQL parser has no catalog. It takes every type but record for a scalar, and so rejects an assignment to a
@@ -33,6 +34,7 @@ type declaration struct {
 
 // parseProcedureBody parses the source of function.
 func parseProcedureBody(function *catalog.Function, source string) (*procedureBody, error) {
+	source = fencesql.RemoveTimeWrappers(source)
 	tokens := scanTokens(source)
 	isQualifier := map[string]bool{}
 	for index := 1; index < len(tokens); index++ {
