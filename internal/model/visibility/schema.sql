@@ -61,6 +61,17 @@ BEGIN
     RETURN pg_catalog.format('%s %s %s %s', shared_tags, digest, outside_epoch, relocation_digest);
 END $$;
 
+-- turn.go describes the two locks. The wait is for the statement's own work on other shards, so no lock_timeout applies.
+CREATE OR REPLACE FUNCTION pgrekey.wait_for_turn(turn_key integer) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+BEGIN
+    PERFORM pg_catalog.pg_advisory_xact_lock_shared(1380339291, turn_key);
+    IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1380339291, -turn_key) THEN
+        RAISE EXCEPTION 'the router has withdrawn the statement' USING ERRCODE = 'PR002';
+    END IF;
+    RAISE no_data_found; -- Releases the locks.
+EXCEPTION WHEN no_data_found THEN
+END $$;
+
 -- Returns true, and sends the report of the caller's snapshot if the transaction has asked for it. INFO always reaches the client.
 CREATE OR REPLACE FUNCTION pgrekey.report_commits() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 DECLARE
@@ -69,6 +80,9 @@ BEGIN
     IF shards <> '' THEN
         RAISE INFO '%', pgrekey.format_commit_report(shards::int4multirange, pg_catalog.current_setting('pgrekey.router_epoch')::bigint)
             USING ERRCODE = 'PR031';
+        IF pg_catalog.current_setting('pgrekey.turn_key', true) <> '' THEN
+            PERFORM pgrekey.wait_for_turn(pg_catalog.current_setting('pgrekey.turn_key')::integer);
+        END IF;
     END IF;
     RETURN true;
 END $$;

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -25,14 +26,19 @@ const (
 
 // slot is the right to hold one connection. Its fields are those of Request.
 type slot struct {
-	tenant                                               uint64
-	mayHoldLocks, isInTransaction, isDedicated, isShared bool
+	tenant                                                            uint64
+	mayHoldLocks, isInTransaction, isDedicated, isShared, isSingleton bool
+	// reserveClaim is nil unless the slot is in the reserve of reserve.go. It then has no mayHoldLocks.
+	reserveClaim *ReserveClaim
 }
+
+// hasPriority reports whether other requests wait for the holder.
+func (s slot) hasPriority() bool { return s.isShared || s.isInTransaction }
 
 func newSlot(request Request) slot {
 	return slot{
 		tenant: request.Tenant, mayHoldLocks: request.MayHoldLocks, isInTransaction: request.IsInTransaction, isDedicated: request.IsDedicated,
-		isShared: request.IsShared,
+		isShared: request.IsShared, isSingleton: request.IsSingleton,
 	}
 }
 
@@ -47,7 +53,7 @@ type slotWaiter struct {
 type waitQueue struct {
 	slot    slot
 	waiters []slotWaiter
-	// turn orders the queues. It is renewed after each grant, and always 0 if slot.isShared.
+	// turn orders the queues. It is renewed after each grant, and always 0 if slot.hasPriority.
 	turn int64
 }
 
@@ -137,7 +143,7 @@ func (a *admission) hasWaiterSince(startTime time.Duration) bool {
 // The remaining methods require mutex.
 
 func (a *admission) setLimit(limit int) {
-	a.limit, a.lockingLimit = limit, limit-max(1, limit/8)
+	a.limit, a.lockingLimit = limit, limit-countReserveSlots(limit)
 	a.grantSlots()
 }
 
@@ -150,6 +156,9 @@ func (a *admission) countFreeSlots(mayHoldLocks bool) int {
 
 func (a *admission) isAdmissible(requested slot) bool {
 	freeCount := a.countFreeSlots(requested.mayHoldLocks)
+	if requested.reserveClaim != nil { // The reserve of a burst limit can have fewer slots than there are tokens.
+		freeCount = a.maxLimit - a.usedCount
+	}
 	if freeCount <= 0 || requested.tenant == 0 {
 		return freeCount > 0
 	}
@@ -207,8 +216,9 @@ func (a *admission) getTurns(mayHoldLocks bool) *[]*waitQueue {
 func (a *admission) insertQueue(queue *waitQueue) {
 	turns := a.getTurns(queue.slot.mayHoldLocks)
 	a.queues[queue.slot] = queue
-	if queue.slot.isShared {
-		*turns = slices.Insert(*turns, 0, queue)
+	if queue.slot.hasPriority() {
+		index, _ := slices.BinarySearchFunc(*turns, 1, func(other *waitQueue, turn int64) int { return cmp.Compare(other.turn, turn) })
+		*turns = slices.Insert(*turns, index, queue)
 		return
 	}
 	a.lastTurn++

@@ -59,6 +59,8 @@ type Request struct {
 	// Such holders never get the last connections, so that a transaction that they
 	// wait for can always read another shard and finish.
 	MayHoldLocks bool
+	// ReserveClaim is nil, or lets a request with MayHoldLocks, whose session already has locks, use the reserve of reserve.go.
+	ReserveClaim *ReserveClaim
 	// Tenant groups the requests that share a limit, which admission.go describes.
 	// Zero is exempt: use it for short internal queries, and for a holder of locks that others may wait for.
 	Tenant uint64
@@ -69,16 +71,20 @@ type Request struct {
 	IsDedicated bool
 	// IsShared is true if the holder serves several clients in one round trip. It is served first, within the limit of its Tenant.
 	IsShared bool
+	// IsSingleton is true for the connection of which the caller holds one for each shard and role. It waits for no other request.
+	IsSingleton bool
 }
 
 // Key identifies the connections of one role to one shard.
 type Key struct{ shard, user string }
 
 // Pool is safe for concurrent use. A caller that needs several connections at
-// once must acquire them in ascending order of shard name.
+// once must acquire them in ascending order of shard name, or pass a ReserveClaim.
 type Pool struct {
 	ctx     context.Context
 	options Options
+	// reserveTokens has one element for each ReserveClaim that holds a token.
+	reserveTokens chan struct{}
 
 	mutex      sync.RWMutex
 	keys       map[string]*userKeys
@@ -94,6 +100,7 @@ func New(ctx context.Context, options Options) *Pool {
 	p := &Pool{
 		ctx: ctx, options: options, loginTimes: map[string]*atomic.Int64{},
 		keys: map[string]*userKeys{}, servers: map[string]*server{}, rolePools: map[Key]*rolePool{}, holds: map[string]switchoverHold{},
+		reserveTokens: make(chan struct{}, countReserveTokens(options.MaxConnectionCount)),
 	}
 	go p.watchState(p.closeDeposedServers)
 	go p.watchState((&resizer{pool: p, meanUsedCounts: map[string]float64{}}).resizeRolePools)

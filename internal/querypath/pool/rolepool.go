@@ -25,10 +25,10 @@ type rolePool struct {
 	user       string
 	definition roleDefinition
 	admission  *admission
-	// dedicatedAdmission admits the requests with Request.IsDedicated.
-	dedicatedAdmission *admission
-	isOpening          atomic.Bool
-	openedCount        atomic.Int64
+	// These admit the requests with Request.IsDedicated and Request.IsSingleton.
+	dedicatedAdmission, singletonAdmission *admission
+	isOpening                              atomic.Bool
+	openedCount                            atomic.Int64
 	// warmCount is the number of connections that are kept for a cut.
 	warmCount atomic.Int64
 	// predefinedSettings has, as keys, the names for which isPredefined is true.
@@ -53,43 +53,67 @@ type delivery struct {
 
 func newRolePool(server *server, user string) *rolePool {
 	limit := server.pool.options.MaxConnectionCount
-	return &rolePool{server: server, user: user, admission: newAdmission(limit), dedicatedAdmission: newAdmission(limit)}
+	return &rolePool{
+		server: server, user: user, admission: newAdmission(limit), dedicatedAdmission: newAdmission(limit), singletonAdmission: newAdmission(1),
+	}
 }
 
 func (r *rolePool) selectAdmission(requested slot) *admission {
-	if requested.isDedicated {
+	switch {
+	case requested.isDedicated:
 		return r.dedicatedAdmission
+	case requested.isSingleton:
+		return r.singletonAdmission
 	}
 	return r.admission
 }
 
+func (r *rolePool) releaseSlot(released slot) {
+	r.selectAdmission(released).releaseSlot(released)
+	released.reserveClaim.removeSlot(r.server.pool.reserveTokens)
+}
+
 func (r *rolePool) acquireConnection(ctx context.Context, request Request) (*Connection, error) {
-	taken := newSlot(request)
-	if err := r.takeSlot(ctx, taken); err != nil {
+	taken, err := r.takeSlot(ctx, newSlot(request), request.ReserveClaim)
+	if err != nil {
 		return nil, err
 	}
 	if err := r.server.checkAdmission(request); err != nil {
-		r.selectAdmission(taken).releaseSlot(taken)
+		r.releaseSlot(taken)
 		return nil, err
 	}
 	connection, err := r.getConnection(ctx, &request)
 	if err != nil {
-		r.selectAdmission(taken).releaseSlot(taken)
+		r.releaseSlot(taken)
 		return nil, err
 	}
 	connection.slot = taken
 	return connection, nil
 }
 
-func (r *rolePool) takeSlot(ctx context.Context, requested slot) (err error) {
+// takeSlot returns requested or, if claim is not nil and gets a token first, a slot of the reserve.
+func (r *rolePool) takeSlot(ctx context.Context, requested slot, claim *ReserveClaim) (taken slot, err error) {
 	granted := r.selectAdmission(requested).requestSlot(requested)
 	if granted == nil {
-		return nil
+		return requested, nil
+	}
+	takeReserveSlot := func() (slot, error) {
+		r.admission.cancelRequest(requested, granted)
+		return r.takeSlot(ctx, slot{isInTransaction: true, reserveClaim: claim}, nil)
+	}
+	var tokens chan<- struct{}
+	if claim != nil {
+		if tokens = r.server.pool.reserveTokens; claim.addSlot(false) {
+			return takeReserveSlot()
+		}
 	}
 	waitTimeout := r.server.pool.options.WaitTimeout
 	select {
 	case <-granted:
-		return nil
+		return requested, nil
+	case tokens <- struct{}{}:
+		claim.addSlot(true)
+		return takeReserveSlot()
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-r.server.ctx.Done():
@@ -101,7 +125,8 @@ func (r *rolePool) takeSlot(ctx context.Context, requested slot) (err error) {
 			ErrExhausted, r.user, r.server.shard, waitTimeout, usedCount, r.admission.maxLimit, tenantCount)
 	}
 	r.selectAdmission(requested).cancelRequest(requested, granted)
-	return err
+	requested.reserveClaim.removeSlot(r.server.pool.reserveTokens)
+	return slot{}, err
 }
 
 // getConnection returns an idle or new connection with the settings of request.
@@ -293,7 +318,7 @@ func (c *Connection) restoreSession() {
 func (c *Connection) returnToPool() {
 	owner, released := c.owner, c.slot
 	owner.pushIdle(c)
-	owner.selectAdmission(released).releaseSlot(released)
+	owner.releaseSlot(released)
 }
 
 // closeExpired closes the connections that exceeded the idle timeout, but keeps retainedCount.

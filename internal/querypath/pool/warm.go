@@ -137,7 +137,7 @@ func (r *rolePool) openIdleConnections(minCount int) {
 	}
 	defer r.isOpening.Store(false)
 	for r.countConnections() < min(minCount, r.admission.maxLimit) && r.server.checkAdmission(Request{}) == nil &&
-		r.takeSlot(r.server.ctx, slot{}) == nil {
+		r.takeWarmUpSlot() {
 		r.server.recordUse(readClock())
 		connection, err := r.openConnection()
 		if err == nil {
@@ -155,7 +155,7 @@ func (r *rolePool) openIdleConnections(minCount int) {
 // It skips the statements that a connection has prepared. A failure only leaves caches cold.
 func (p *Pool) WarmUp(request Request, steps []WarmUpStep) {
 	r, err := p.findRolePool(Key{shard: request.Shard, user: request.User})
-	for err == nil && r.server.checkAdmission(request) == nil && r.takeSlot(r.server.ctx, slot{}) == nil {
+	for err == nil && r.server.checkAdmission(request) == nil && r.takeWarmUpSlot() {
 		connection, pendingSteps := r.takeColdConnection(steps)
 		if connection != nil {
 			if err = connection.applySettings(request.SettingsSQL); err == nil {
@@ -235,4 +235,9 @@ func (c *Connection) sendAndDiscardReplies() error {
 		_, err = c.ReadMessage()
 	}
 	return err
+}
+
+func (r *rolePool) takeWarmUpSlot() (isTaken bool) {
+	_, err := r.takeSlot(r.server.ctx, slot{}, nil)
+	return err == nil
 }

@@ -16,6 +16,8 @@ type transactionFacts struct {
 	isAutocommit, hasPinnedShards bool
 	// isAborted and isDeadlockVictim are true if the router has interrupted the transaction, for a cut or for a deadlock.
 	isAborted, isDeadlockVictim bool
+	// isCanceled is true if a CancelRequest or one of the session's timeouts has interrupted the request.
+	isCanceled bool
 }
 
 // followUp is what a participant must do before it returns the error of a batch.
@@ -85,6 +87,9 @@ func (b *batch) classifyServerError(transaction transactionFacts) (followUp, err
 		return followUpNone, errBlockedCut
 	case code == codeQueryCanceled && transaction.isDeadlockVictim:
 		return followUpNone, errDeadlock
+	case code == codeQueryCanceled && b.probesLocks && b.hasOwnLockTimeout && !transaction.isCanceled:
+		// PostgreSQL reports a lock timeout as a cancellation if the lock is granted as it expires, and the next wait restarts the timer.
+		return followUpNone, errLockContention
 	case code == fence.CodeMisplacedRow:
 		return followUpNone, pgwire.NewError(codeNotSupported, "the write would leave a row on the wrong shard: %s", err.Message).
 			AddHint("Change a shard key by a plain UPDATE at READ COMMITTED. Give an INSERT key values that its columns and " +

@@ -34,7 +34,7 @@ type batch struct {
 	hasOwnLockTimeout bool
 	// hasWatchedLockTimeout replaces it for code that could catch its error. The router then cancels the batch, which WHEN OTHERS cannot catch.
 	hasWatchedLockTimeout bool
-	// probesLocks is true if the router's lock timeout is probeLockTimeoutSQL.
+	// probesLocks is true if the router's lock timeout is probeLockTimeout.
 	probesLocks bool
 	isReading   bool
 	// defersExecute is true if the client's statement is only bound, and statementStep is an empty query.

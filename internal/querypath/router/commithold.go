@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,22 +15,16 @@ const releasePortalName = "pgrekey_release"
 // commitHold delays new cross-shard commits on the shards of one attempt, on the connections that will run its statement.
 type commitHold struct {
 	*visibilityCheck
-	// unused has, by shard, the participants that the statement has not been sent to.
-	unused map[string]*participant
 	// reports has the last probe of each shard.
 	reports map[string]*visibility.Report
 }
 
 // waitForCommits returns when no transaction has committed on only some of shards.
-// It acquires every connection first, in the order of sendToAllTargets, so that no hold waits for the pool.
+// It acquires every connection first, so that no hold waits for the pool.
 func (h *commitHold) waitForCommits(shards []string) error {
-	h.unused, h.reports = map[string]*participant{}, map[string]*visibility.Report{}
-	for _, shard := range slices.Sorted(slices.Values(shards)) {
-		p, err := h.shards.acquireTarget(h.execution, shard)
-		if err != nil {
-			return err
-		}
-		h.unused[shard] = p
+	h.reports = map[string]*visibility.Report{}
+	if err := h.shards.acquireAllTargets(h.execution, shards); err != nil {
+		return err
 	}
 	var prober visibility.Prober
 	for startTime := time.Now(); ; time.Sleep(time.Since(startTime) / 8) {
@@ -53,13 +46,13 @@ func (h *commitHold) waitForCommits(shards []string) error {
 }
 
 func (h *commitHold) probeShards() (reports []*visibility.Report, err error) {
-	for _, p := range h.unused {
+	for _, p := range h.execution.unusedParticipants {
 		p.beginBatch()
 		p.holdsCommits = true
 		p.queueTextStep(visibility.HoldSQL, h.shardSet)
 		p.sendBatch()
 	}
-	for shard, p := range h.unused {
+	for shard, p := range h.execution.unusedParticipants {
 		p.drainBatch()
 		err = cmp.Or(err, p.getResult())
 		reports, h.reports[shard] = append(reports, p.commitReport), p.commitReport
@@ -69,7 +62,7 @@ func (h *commitHold) probeShards() (reports []*visibility.Report, err error) {
 
 // acceptLostCommit first rules out a deposed primary, which also lacks commits.
 func (h *commitHold) acceptLostCommit(residue int64, shards []string) error {
-	for _, p := range h.unused {
+	for _, p := range h.execution.unusedParticipants {
 		if err := p.confirmResult(); err != nil {
 			return err
 		}
@@ -87,26 +80,20 @@ func (h *commitHold) getReport(shard string) *visibility.Report {
 	return h.reports[shard]
 }
 
-// takeHeldParticipant returns the connection that holds the commits of shard, or nil. c may be nil.
-func (c *visibilityCheck) takeHeldParticipant(shard string) *participant {
-	if c == nil || c.hold == nil {
-		return nil
+// releaseUnused releases the participants that did not get the statement, and ends their commitHold.
+func (e *execution) releaseUnused() {
+	for _, p := range e.unusedParticipants {
+		if p.holdsCommits {
+			p.beginBatch()
+			p.queueHoldRelease()
+			p.sendBatch()
+		}
 	}
-	defer delete(c.hold.unused, shard)
-	return c.hold.unused[shard]
-}
-
-// releaseUnused ends the hold on the shards that did not get the statement.
-func (h *commitHold) releaseUnused() {
-	for _, p := range h.unused {
-		p.beginBatch()
-		p.queueHoldRelease()
-		p.sendBatch()
-	}
-	for _, p := range h.unused {
+	for _, p := range e.unusedParticipants {
 		p.drainBatch()
 		p.releaseUnlessPinned()
 	}
+	clear(e.unusedParticipants)
 }
 
 // queueHoldRelease goes between the Bind of the client's statement, which plans it, and its Execute. A SELECT has its snapshot

@@ -21,6 +21,7 @@ type shardConnector struct {
 	user           string
 	login          pool.Login
 	customSettings customSettings
+	reserveClaim   pool.ReserveClaim
 	// preferredShard answers the statements that any shard can answer, or is empty.
 	preferredShard string
 	// isRetrying is true while runWithRetry repeats an attempt.
@@ -43,11 +44,12 @@ func (c *shardConnector) getParticipant(shard string, st *statement, mode txn.Mo
 	if mode == txn.ModeJoin {
 		settings = c.transaction.Initial
 	}
-	// A pinned session must be able to finish while others wait for its locks, so it may use the reserve.
-	request := pool.Request{Shard: shard, SettingsSQL: settings.SettingsSQL}
+	request := pool.Request{Shard: shard, SettingsSQL: settings.SettingsSQL, MayHoldLocks: mayHoldLocks}
 	request.CustomSettings = c.customSettings.buildRequest(st.plan, mode == txn.ModeJoin)
 	if tx.Pinned == nil {
-		request.MayHoldLocks, request.Tenant = mayHoldLocks, st.tenant
+		request.Tenant = st.tenant
+	} else if mayHoldLocks { // The session must be able to finish while others wait for its locks and connections.
+		request.ReserveClaim = &c.reserveClaim
 	}
 	connection, err := c.acquireConnection(request)
 	if err != nil {
@@ -62,9 +64,25 @@ func (c *shardConnector) getParticipant(shard string, st *statement, mode txn.Mo
 	return p, nil
 }
 
+// acquireAllTargets fills e.unusedParticipants, in the order of shard names, so that two statements cannot wait for each other's connections.
+func (c *shardConnector) acquireAllTargets(e *execution, shards []string) error {
+	if e.unusedParticipants == nil {
+		e.unusedParticipants = make(map[string]*participant, len(shards))
+	}
+	for _, shard := range slices.Sorted(slices.Values(shards)) {
+		p, err := c.acquireTarget(e, shard)
+		if err != nil {
+			return err
+		}
+		e.unusedParticipants[shard] = p
+	}
+	return nil
+}
+
 func (c *shardConnector) acquireTarget(e *execution, shard string) (*participant, error) {
-	if held := e.visibility.takeHeldParticipant(shard); held != nil {
-		return held, nil
+	if p := e.unusedParticipants[shard]; p != nil {
+		delete(e.unusedParticipants, shard)
+		return p, nil
 	}
 	return c.getParticipant(shard, e.portal.statement, e.mode, e.takesLock || e.mode == txn.ModeJoin || e.mode == txn.ModeCursor)
 }

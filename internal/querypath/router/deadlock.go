@@ -9,7 +9,9 @@ import (
 // connections have locks for a transaction, a cursor or an advisory call, and no server knows that they belong to p.
 func (p *participant) watchOtherConnections(e *execution, startTime time.Duration) {
 	request := p.shards.request
-	if !slices.ContainsFunc(request.participants, func(other *participant) bool { return other != p && !slices.Contains(e.participants, other) }) {
+	if !slices.ContainsFunc(request.participants, func(other *participant) bool {
+		return other != p && e.unusedParticipants[other.shard] != other && !slices.Contains(e.participants, other)
+	}) {
 		return
 	}
 	request.mutex.Lock()

@@ -38,7 +38,8 @@ type execution struct {
 	wasHeld    bool
 	conflicts  conflictCheck
 	rowReturns rowReturnCounts
-	contention contentionState
+	// isOrdered is true if a statement on several shards waits for locks; see lockorder.go.
+	isOrdered bool
 	// needsCommitHold is true if the last attempt saw a part of a transaction.
 	needsCommitHold bool
 	// usesSequence lifts the read-only restriction of txn.ModeRead.
@@ -57,6 +58,10 @@ type execution struct {
 	lookups lookupReader
 	// visibility is nil unless the attempt compares snapshots.
 	visibility *visibilityCheck
+	// order is nil unless an ordered attempt is running.
+	order *orderedRun
+	// unusedParticipants has, by shard, those that were acquired ahead and have not got the statement yet.
+	unusedParticipants map[string]*participant
 	// takesLock is true if fencesql.WriteAssertion precedes the statement.
 	takesLock bool
 	// isBuffered is true if the reply must not be streamed.

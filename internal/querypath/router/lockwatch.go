@@ -40,13 +40,16 @@ func (p *participant) watchLocks(e *execution) {
 	}
 	if p.hasWatchedLockTimeout {
 		watched.holdsOtherShard, watched.lockTimeout = true, p.shards.transaction.chooseLockTimeout()
+		if p.probesLocks {
+			watched.lockTimeout = probeLockTimeout
+		}
 	}
 	if !watched.holdsOtherShard && !watched.takesReferenceLock {
 		return
 	}
 	watched.startTime = time.Now()
 	watched.waitTime = watched.startTime
-	if e.contention == contentionUnknown {
+	if !e.wasHeld {
 		watched.referenceDelay = lockwatch.PublicationDelay
 	}
 	request.mutex.Lock()

@@ -16,13 +16,25 @@ import (
 
 const selectCommandTag = "SELECT"
 
-// runOnMultipleShards sends the statement to every target before it reads any reply.
+// runOnMultipleShards sends the statement to every target before it reads any reply, unless e.isOrdered.
 func (x *executor) runOnMultipleShards(e *execution) error {
+	defer e.releaseUnused()
+	if e.isOrdered {
+		e.order = &orderedRun{shards: x.shards, execution: e}
+		defer func() {
+			e.order.cancelTurns()
+			e.order.replyMemory.Release()
+			e.order = nil
+		}()
+	}
 	var sources []sqlroute.RowSource
 	err := x.sendAndCheck(e, func() (err error) {
 		sources, err = x.sendToAllTargets(e)
 		return err
 	})
+	if err == nil && e.isOrdered && e.order.turns != nil {
+		err = e.order.runTurns()
+	}
 	if err != nil {
 		return err
 	}
@@ -53,7 +65,7 @@ func (x *executor) runOnMultipleShards(e *execution) error {
 
 // sendToAllTargets returns one source for each target, in the route's order.
 // It acquires connections in the order of shard names, so that two statements cannot wait for each other's.
-func (x *executor) sendToAllTargets(e *execution) ([]sqlroute.RowSource, error) {
+func (x *executor) sendToAllTargets(e *execution) (sources []sqlroute.RowSource, err error) {
 	targets := e.route.Targets
 	shards, targetIndexes := make([]string, len(targets)), make([]int, len(targets))
 	for index, target := range targets {
@@ -61,12 +73,26 @@ func (x *executor) sendToAllTargets(e *execution) ([]sqlroute.RowSource, error) 
 	}
 	x.router.pool.Preconnect(x.shards.user, shards)
 	slices.SortFunc(targetIndexes, func(left, right int) int { return strings.Compare(shards[left], shards[right]) })
-	sources := make([]sqlroute.RowSource, len(targets))
+	if e.takesLock { // The holders of the connections could wait for its row locks.
+		err = x.shards.acquireAllTargets(e, shards)
+	}
+	if err == nil && e.isOrdered && e.visibility != nil {
+		e.order.turns, err = x.shards.closeTurns(shards)
+	}
+	if err != nil {
+		return nil, err
+	}
+	sources = make([]sqlroute.RowSource, len(targets))
 	for _, index := range targetIndexes {
 		if err := x.sender.sendToTarget(e, &targets[index]); err != nil {
 			return nil, err
 		}
 		sources[index] = &rowSource{client: x.client, execution: e, participant: e.participants[len(e.participants)-1]}
+		if e.isOrdered && e.order.turns == nil {
+			if err := e.order.finishShard(len(e.participants) - 1); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return sources, nil
 }

@@ -142,7 +142,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	case len(e.route.Targets) == 1:
 		err = x.runOnSingleShard(e)
 	default:
-		err = x.runWithContentionLock(e)
+		err = x.runInLockOrder(e)
 	}
 	if err == nil {
 		err = e.conflicts.reviewSuccess(x.shards, e)

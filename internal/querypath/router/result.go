@@ -35,7 +35,7 @@ func (p *participant) getResult() error {
 	}
 	action, err := p.classifyFailure(transactionFacts{
 		isAutocommit: p.mode == txn.ModeAutocommit, hasPinnedShards: p.shards.transaction.Pinned != nil,
-		isAborted: p.wasAborted(), isDeadlockVictim: p.isDeadlockVictim(),
+		isAborted: p.wasAborted(), isDeadlockVictim: p.isDeadlockVictim(), isCanceled: p.shards.request.ctx.Err() != nil,
 	})
 	switch action {
 	case followUpRecordRowReturn:

@@ -128,15 +128,15 @@ type router struct {
 	settingRegistry settingRegistry
 	sentinelKeys    sentinelKeys
 	// shardSecrets has the result of fence.ReadRouterSecret, by shard.
-	shardSecrets    sync.Map
-	finishedCommits finishedCommits
-	commitDigests   commitDigests
-	lostCommits     lostCommits
-	staleMapTimer   staleMapTimer
-	lockMonitor     *lockwatch.Monitor
-	listenService   *listen.Service
-	// contentionLock has capacity 1; see contention.go.
-	contentionLock chan struct{}
+	shardSecrets      sync.Map
+	finishedCommits   finishedCommits
+	commitDigests     commitDigests
+	lostCommits       lostCommits
+	staleMapTimer     staleMapTimer
+	lockMonitor       *lockwatch.Monitor
+	listenService     *listen.Service
+	contentionHistory contentionHistory
+	turnGates         turnGates
 
 	clientCount, heldRequestCount atomic.Int64
 	// cursorBytes is cursorFile.usedBytes.
@@ -214,8 +214,7 @@ func newRouter(ctx context.Context, options Options) *router {
 	options.lockSessions = &lockprobe.Sessions{}
 	halfBudgetBytes, memoryTimeout := options.MemoryBudgetBytes/2, memoryWaitFactor*options.HoldTimeout
 	r := &router{
-		contentionLock: make(chan struct{}, 1),
-		lockMonitor:    &lockwatch.Monitor{RunQuery: options.queryAsAdministrator, Logger: options.Logger},
+		lockMonitor: &lockwatch.Monitor{RunQuery: options.queryAsAdministrator, Logger: options.Logger},
 
 		Options:             options,
 		startTime:           time.Now(),

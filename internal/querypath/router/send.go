@@ -106,17 +106,7 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	}
 	p.hasDeferredCommitSetting = p.hasDeferredCommitSetting || e.portal.statement.plan.CanDeferCommitSetting()
 	p.canCatchSignal = p.canCatchSignal || canCatchSignal(e.portal.statement.plan)
-	locksOtherShard := isMultiShardLock || len(tx.Pinned) > 1 || len(tx.Pinned) == 1 && tx.Pinned[0] != p
-	needsLockTimeout := locksOtherShard && !tx.Effective.HasLockTimeout
-	p.hasWatchedLockTimeout = p.canCatchLockTimeout(e) && needsLockTimeout
-	p.hasOwnLockTimeout = needsLockTimeout && !p.hasWatchedLockTimeout
-	p.watchLocks(e)
-	p.probesLocks = p.hasOwnLockTimeout && e.probesLocks(tx)
-	if p.probesLocks {
-		p.queueCommand(probeLockTimeoutSQL)
-	} else if p.hasOwnLockTimeout {
-		p.queueSingleUseCommand(tx.formatLockTimeout())
-	}
+	p.queueLockTimeout(e)
 	if e.route.CanMissMovingRow {
 		p.recordLockRequest(target.Range)
 		p.queueStep(pool.Statement{SQL: fence.WriteAssertionWithDepartures}, &b.fenceArguments.Arguments)
@@ -173,7 +163,7 @@ func queueEpilogue(p *participant) {
 	switch {
 	case p.commitsWrite:
 	case p.hasOwnLockTimeout:
-		p.queueCommand("SET LOCAL lock_timeout = 0")
+		p.queueLockTimeoutEnd()
 	case p.mode == txn.ModeRead:
 		p.queueCommand("COMMIT")
 	}

@@ -55,7 +55,6 @@ func (x *executor) sendAndCheck(e *execution, send func() error) error {
 	e.visibility, c.startTime = c, time.Now()
 	if e.needsCommitHold && len(shards) > 1 {
 		c.hold = &commitHold{visibilityCheck: c}
-		defer c.hold.releaseUnused()
 		if err := c.hold.waitForCommits(shards); err != nil {
 			return err
 		}
@@ -65,6 +64,7 @@ func (x *executor) sendAndCheck(e *execution, send func() error) error {
 	}
 	err := c.checkSnapshots()
 	if err != nil {
+		e.order.cancelTurns()
 		c.discardReplies()
 	}
 	return err
@@ -152,12 +152,14 @@ func (p *participant) queueVisibilityPrologue(e *execution) {
 	if e.visibility != nil && !p.commitsWrite {
 		p.queueTextStep(visibility.RequestReportSQL, e.visibility.shardSet,
 			strconv.FormatInt(e.shardMap.Epoch, 10), strconv.FormatInt(visibility.GetCutEpoch(e.shardMap), 10))
+		p.queueTurn(e, true)
 	}
 }
 
 // queueVisibilityEpilogue queues the steps after the client's statement.
 func (p *participant) queueVisibilityEpilogue(e *execution) {
 	p.recordWrites(e.portal.statement.plan)
+	p.queueTurn(e, false)
 	if e.takesLock && e.route.CanMissMovingRow {
 		p.queueCommand(fence.AssertNoDeparture)
 	}
