@@ -40,11 +40,6 @@
   failures:
     - script: restores/promoted-backup-hides-rows-of-intact-shard
       verdict: "expected 20 rows of the intact shard by customer_id,"
-- title: "A fan-out beside two commits"
-  failures:
-    - script: transactions/fan-out-sees-deleted-row-and-its-replacement
-      verdict: "expected at most one row,"
-      is_intermittent: true
 - title: "Code that runs with every owner's rights"
   failures:
     - script: privileges/dynamic-owner-code-reads-other-owners-table
@@ -68,20 +63,12 @@
   failures:
     - script: reference-tables/granting-sharded-view-chooses-tied-reference-rows
       verdict: "expected count of chosen plans 1,"
-- title: "Late snapshots"
-  failures:
-    - script: cursors/locking-fan-out-portal-sees-later-own-insert
-      verdict: "expected jobs 1 2 3 4,"
-    - script: transactions/repeatable-read-takes-no-snapshot-without-table
-      verdict: "expected balance 10,"
 - title: "The text `now` without a cast"
   failures:
     - script: time/converted-now-is-time-of-each-shard
       verdict: "expected count of times 1,"
 - title: "False errors"
   failures:
-    - script: gathered-statements/gathered-read-computes-unjoined-row
-      verdict: "expected ratio 5,"
     - script: transactions/two-phase-commit-runs-deferred-check-early
       verdict: "expected count of lines 4, got ERROR P0001"
     - script: reference-triggers/reference-trigger-meets-follower-rows

@@ -53,11 +53,15 @@ func (i *UniqueIndex) FormatConflictScope() string {
 
 // ListKeyInputs returns the columns that can change a row's entry in index, a generated key. The generated column is first.
 func (t *Table) ListKeyInputs(index *UniqueIndex) []string {
-	names, sql := []string{t.FindGeneratedColumn(index).Name}, index.FormatExpressionList()+" "+index.Predicate
-	identifiers := deparsedIdentifierPattern.FindAllString(sql, -1)
+	generated := t.FindGeneratedColumn(index).Name
+	return append([]string{generated}, slices.DeleteFunc(t.ListIndexInputs(index), func(name string) bool { return name == generated })...)
+}
+
+// ListIndexInputs returns the columns that the expressions and the predicate of index use.
+func (t *Table) ListIndexInputs(index *UniqueIndex) (names []string) {
+	identifiers := deparsedIdentifierPattern.FindAllString(index.FormatExpressionList()+" "+index.Predicate, -1)
 	for _, column := range t.Columns {
-		isUsed := slices.Contains(identifiers, column.Name) || slices.Contains(identifiers, sqltext.Identifier{column.Name}.Sanitize())
-		if isUsed && column.Name != names[0] {
+		if slices.Contains(identifiers, column.Name) || slices.Contains(identifiers, sqltext.Identifier{column.Name}.Sanitize()) {
 			names = append(names, column.Name)
 		}
 	}

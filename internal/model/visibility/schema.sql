@@ -99,6 +99,14 @@ BEGIN
     RETURN true;
 END $$;
 
+-- The text of a snapshot changes only when a transaction ends, because its upper bound follows the latest one that has ended.
+CREATE OR REPLACE FUNCTION pgrekey.assert_snapshot(expected_snapshot text) RETURNS void LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF pg_catalog.pg_current_snapshot()::text <> expected_snapshot THEN
+        RAISE EXCEPTION 'a transaction has ended while the statement took its snapshots' USING ERRCODE = 'PR002', TABLE = 'pgrekey_snapshot';
+    END IF;
+END $$;
+
 -- Follows a write that commits before the router can read a report.
 CREATE OR REPLACE FUNCTION pgrekey.assert_commit_digest(expected_digest bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -39,7 +39,14 @@ const CodeReport = "PR031"
 // PreparedErrorTable is the table name in the error that RequestReportSQL raises for a prepared transaction.
 const PreparedErrorTable = "commit_tag"
 
+// SnapshotErrorTable is the table name in the error of AssertSnapshotSQL.
+const SnapshotErrorTable = "pgrekey_snapshot"
+
 const (
+	// ReadSnapshotSQL returns a text that changes whenever a transaction commits on the server.
+	ReadSnapshotSQL = "SELECT pg_catalog.pg_current_snapshot()"
+	// AssertSnapshotSQL raises unless ReadSnapshotSQL would return its parameter.
+	AssertSnapshotSQL = "SELECT pgrekey.assert_snapshot($1)"
 	// RequestReportSQL precedes a statement in its transaction. Its parameters are the result of
 	// FormatShardSet, the map epoch, and the result of GetCutEpoch.
 	RequestReportSQL = `SELECT pg_catalog.set_config('pgrekey.statement_shards', $1, true),

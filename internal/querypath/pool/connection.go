@@ -74,6 +74,10 @@ type Connection struct {
 	status byte
 	// isBusy is true from Send until ReadyForQuery.
 	isBusy bool
+	// needsSync is true from SendWithoutSync until the next write.
+	needsSync bool
+	// hasUnreadSync is true if the next ReadyForQuery belongs to an earlier holder.
+	hasUnreadSync bool
 	// isCommitNotReplicated is true if the current or last batch received that warning.
 	isCommitNotReplicated bool
 	// settingsSQL is the Request.SettingsSQL that the session has.
@@ -200,7 +204,7 @@ func (c *Connection) Send() error {
 }
 
 func (c *Connection) writeBatch() error {
-	c.isBusy, c.isCommitNotReplicated = true, false
+	c.isBusy, c.isCommitNotReplicated, c.needsSync = true, false, false
 	_, err := c.stream.Write(c.batch)
 	if c.batch = c.batch[:0]; cap(c.batch) > maxRetainedBufferBytes {
 		c.batch = nil
@@ -247,7 +251,16 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 			if err := c.relayNotification(message); err != nil {
 				return nil, err
 			}
+		case pgwire.TypeErrorResponse:
+			if c.needsSync {
+				_ = c.Send() // The next read reports a failure.
+			}
+			return message, nil
 		case pgwire.TypeReadyForQuery:
+			if c.hasUnreadSync {
+				c.hasUnreadSync = false
+				continue
+			}
 			c.finishBatch(message.GetBody()[0])
 			return message, nil
 		default:

@@ -46,6 +46,9 @@ func (s *resumedStream) Close() error {
 // RunWithPgx calls run with the session of c, between two batches. run must prepare no named statement, and must not keep conn.
 // onNotice may be nil. If the session is lost, the error wraps ErrUnavailable.
 func (c *Connection) RunWithPgx(ctx context.Context, onNotice func(*pgconn.Notice), run func(conn *pgx.Conn) error) error {
+	if !c.readLateSync() {
+		return c.markLost(net.ErrClosed)
+	}
 	reply := pgwire.AppendEncoded(nil, &pgproto3.AuthenticationOk{})
 	for name, value := range c.Parameters {
 		reply = pgwire.AppendEncoded(reply, &pgproto3.ParameterStatus{Name: name, Value: value})

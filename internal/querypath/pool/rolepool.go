@@ -148,7 +148,8 @@ func (r *rolePool) getConnection(ctx context.Context, request *Request) (*Connec
 func (c *Connection) isReady() bool { return !c.isClosed.Load() && !c.isBusy && c.status == StatusIdle }
 
 func (c *Connection) isReusable(now time.Duration) bool {
-	return !c.isClosed.Load() && c.lease == c.owner.server.lease.Load() && (now-c.releaseTime < livenessCheckIdleDuration || c.IsAlive())
+	return !c.isClosed.Load() && c.lease == c.owner.server.lease.Load() &&
+		(now-c.releaseTime < livenessCheckIdleDuration || c.readLateSync() && c.IsAlive())
 }
 
 // openConnection dials and sends the first heartbeat.
@@ -293,6 +294,9 @@ func (r *rolePool) pushIdle(connection *Connection) {
 func (c *Connection) Release() {
 	if len(c.batch) > 0 {
 		c.Interrupt() // The statement cache includes the unsent batch.
+	}
+	if c.needsSync && c.isReady() {
+		c.sendLateSync()
 	}
 	if c.status == StatusIdle && !c.needsReset || c.isBusy || c.isClosed.Load() {
 		c.returnToPool()

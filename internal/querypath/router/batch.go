@@ -49,7 +49,12 @@ func (p *participant) queueSingleUseCommand(sql string) {
 
 // sendBatch leaves a failure for getResult to report.
 func (p *participant) sendBatch() {
-	if p.connectionError = p.connection.Send(); p.connectionError == nil {
+	if p.omitsSync {
+		p.connectionError = p.connection.SendWithoutSync()
+	} else {
+		p.connectionError = p.connection.Send()
+	}
+	if p.connectionError == nil {
 		p.isReading = true
 		p.connection.SetAdmitter(p)
 	} else {
@@ -91,6 +96,7 @@ func (p *participant) receiveMessage() pgwire.Message {
 			if p.recordCompletion(message) {
 				p.holdsCommits = false
 			}
+			p.endReplyWithoutSync()
 		default:
 			if p.storeSignal(message) || p.storeOriginReport(message) || p.collectEntry(message) || p.keyCheck.collectReport(p, message) ||
 				p.conflictReports.storeReport(message) {

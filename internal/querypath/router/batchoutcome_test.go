@@ -22,7 +22,7 @@ func runBatchScript(t *testing.T, flags, script string) (*batch, transactionFact
 	b.stepCount, b.statementStep = 3, 1
 	fields := map[string]*bool{
 		"autocommit": &transaction.isAutocommit, "pinned": &transaction.hasPinnedShards,
-		"aborted": &transaction.isAborted, "victim": &transaction.isDeadlockVictim,
+		"aborted": &transaction.isAborted, "victim": &transaction.isDeadlockVictim, "canceled": &transaction.isCanceled,
 		"commits": &b.commitsWrite, "locks": &b.seesLaterCommits, "logged": &b.isLoggedWrite, "sequence": &b.readsSequence,
 		"lock_timeout": &b.hasOwnLockTimeout, "probe": &b.probesLocks,
 	}
@@ -74,6 +74,8 @@ func TestBatch_ClassifyFailure(t *testing.T) {
 		{"autocommit lock_timeout", "SELECT 1; ERROR 55P03 heap_lock_tuple", "55P03", followUpNone},
 		{"autocommit lock_timeout", "SELECT 1; ERROR 55P03 ProcessInterrupts", "transient", followUpNone},
 		{"pinned lock_timeout", "SELECT 1; ERROR 55P03 ProcessInterrupts", "suspected deadlock", followUpNone},
+		{"lock_timeout probe", "SELECT 1; ERROR 57014 ProcessInterrupts", "contention", followUpNone},
+		{"lock_timeout probe canceled", "SELECT 1; ERROR 57014 ProcessInterrupts", "57014", followUpNone},
 		{"pinned lock_timeout probe", "SELECT 1; ERROR 55P03 ProcessInterrupts", "contention", followUpNone},
 	} {
 		b, transaction := runBatchScript(t, test.flags, test.script)

@@ -37,6 +37,8 @@ type batch struct {
 	// probesLocks is true if the router's lock timeout is probeLockTimeout.
 	probesLocks bool
 	isReading   bool
+	// omitsSync is true if the transaction of the batch lasts until the connection is released; see keyreuse.go.
+	omitsSync bool
 	// defersExecute is true if the client's statement is only bound, and statementStep is an empty query.
 	defersExecute bool
 	// reportsEntries is true if the client's statement can report lookup entries.

@@ -74,6 +74,9 @@ func (c *commitCoordinator) commitPinned() error {
 	if err := c.lookups.storeLookupEntries(); err != nil {
 		return err
 	}
+	if err := c.shards.joinFormerKeyHolders(); err != nil {
+		return err
+	}
 	tx := c.transaction
 	switch {
 	case c.request.markCommitting(tx.Pinned):

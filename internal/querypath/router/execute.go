@@ -129,6 +129,9 @@ func (p *participant) holdsLock(target *sqlroute.Target) bool {
 
 // finishRouting prepares the execution for what its route requires.
 func (x *executor) finishRouting(e *execution) error {
+	if e.getKind() == sqlroute.KindWrite {
+		x.portals.recordWrite(e.portal.statement.plan)
+	}
 	if e.route.WritesReferenceTable {
 		return admitReferenceWrite(e)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
@@ -39,7 +40,10 @@ type execution struct {
 	conflicts  conflictCheck
 	rowReturns rowReturnCounts
 	// isOrdered is true if a statement on several shards waits for locks; see lockorder.go.
-	isOrdered bool
+	isOrdered    bool
+	duplicateKey duplicateKeyHistory
+	// firstSnapshotChangeTime is zero until an attempt has failed the check of onesnapshot.go.
+	firstSnapshotChangeTime time.Time
 	// needsCommitHold is true if the last attempt saw a part of a transaction.
 	needsCommitHold bool
 	// usesSequence lifts the read-only restriction of txn.ModeRead.

@@ -92,6 +92,9 @@ func (k *keySearch) findDuplicates(allReports []*indexReports) (duplicates []dup
 		for _, search := range searches {
 			duplicates = append(duplicates, slices.DeleteFunc(search.matches, search.isFollowerRow)...)
 		}
+		if len(duplicates) == 0 && !k.omitsWait {
+			k.shards.transaction.recordFormerKeyHolders(searches)
+		}
 	}
 	return duplicates, nil
 }

@@ -96,7 +96,7 @@ func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error
 		err := x.attemptExecution(e, shardMap)
 		e.needsCommitHold = errors.Is(err, errPartialCommit) || isPreparedRelocationError(err)
 		if !e.needsCommitHold || hadHold || e.isStreamed || !x.transaction.canContinue() {
-			return err
+			return e.limitSnapshotRetries(err)
 		}
 		x.client.output = x.client.output[:e.outputStart]
 	}

@@ -27,6 +27,8 @@ type portal struct {
 	bufferedReply []byte
 	// prefetchedReply is the reply to an Execute of one row that the client has not sent yet.
 	prefetchedReply []byte
+	// ownChanges describes the writes of the transaction since the prefetch of a locking read.
+	ownChanges sqlroute.RowChanges
 }
 
 func (p *portal) buildRequest() sqlroute.Request {

@@ -58,18 +58,6 @@ func (ps *portalSet) closeFromDepth(savepointDepth int, running *portal) {
 	}
 }
 
-// resetLockingPortals precedes a write. A locking read skips the rows that its transaction has changed since the Bind,
-// and a prefetched reply can have those. Such a portal therefore runs at its first Execute, with the snapshot of that.
-func (ps *portalSet) resetLockingPortals() {
-	for _, open := range ps.byName {
-		if open.prefetchedReply != nil && isLockingPortal(open) {
-			open.closeCursor()
-			open.isStarted, open.bufferedReply, open.prefetchedReply = false, nil, nil
-			open.replyMemory.Release()
-		}
-	}
-}
-
 func isLockingPortal(bound *portal) bool {
 	return bound.statement != nil && bound.statement.plan.Kind == sqlroute.KindLockingRead
 }
@@ -77,9 +65,6 @@ func isLockingPortal(bound *portal) bool {
 // prefetchBeforeStatement precedes each statement of the client. executed is its portal, or nil in a simple query.
 func (s *session) prefetchBeforeStatement(plan *sqlroute.Plan, executed *portal) error {
 	s.portals.pending = slices.DeleteFunc(s.portals.pending, func(bound *portal) bool { return bound == executed })
-	if plan.Kind == sqlroute.KindWrite || plan.Kind == sqlroute.KindCopyIn {
-		defer s.portals.resetLockingPortals()
-	}
 	if len(s.portals.pending) == 0 || isPlainRead(plan) || plan.Kind == sqlroute.KindCommit || plan.Kind == sqlroute.KindRollback {
 		return nil
 	}
@@ -93,30 +78,37 @@ func (s *session) prefetchPendingPortals() error {
 		if bound.statement == nil || bound.isStarted || s.transaction.IsFailed || !needsPrefetch(bound.statement.plan) {
 			continue
 		}
-		start := len(s.client.output)
-		s.execution = execution{portal: bound, rowLimit: 1, stepOptions: stepOptions{isPrefetch: true}}
-		bound.isStarted = true
-		err := s.executeStatement(&s.execution)
-		bound.prefetchedReply, s.client.output = bytes.Clone(s.client.output[start:]), s.client.output[:start]
-		if err != nil {
-			s.portals.closePortal(bound)
-			return err
-		}
-		if bound.cursor != nil && s.execution.canDeferExecute() {
-			bound.prefetchedReply = nil
-		}
-		if !isLockingPortal(bound) || bound.prefetchedReply == nil { // Any other can run again after resetLockingPortals.
-			bound.releaseArguments()
-		}
-		if err := s.client.memory.reserveBytes(s.request.ctx, &bound.memory, len(bound.prefetchedReply)); err != nil {
+		if err := s.prefetchPortal(bound); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (s *session) prefetchPortal(bound *portal) error {
+	start := len(s.client.output)
+	s.execution = execution{portal: bound, rowLimit: 1, stepOptions: stepOptions{isPrefetch: true}}
+	bound.isStarted, bound.ownChanges = true, sqlroute.RowChanges{}
+	err := s.executeStatement(&s.execution)
+	bound.prefetchedReply, s.client.output = bytes.Clone(s.client.output[start:]), s.client.output[:start]
+	if err != nil {
+		s.portals.closePortal(bound)
+		return err
+	}
+	if bound.cursor != nil && s.execution.canDeferExecute() {
+		bound.prefetchedReply = nil
+	}
+	if !isLockingPortal(bound) || bound.prefetchedReply == nil { // Any other can run again in omitChangedRows.
+		bound.releaseArguments()
+	}
+	return s.client.memory.reserveBytes(s.request.ctx, &bound.memory, len(bound.prefetchedReply))
+}
+
 // sendPrefetchedReply answers the first Execute of a portal that has prefetchedReply.
 func (s *session) sendPrefetchedReply(executed *portal, rowLimit int) error {
+	if err := s.omitChangedRows(executed); err != nil {
+		return err
+	}
 	reply := executed.prefetchedReply
 	executed.prefetchedReply = nil
 	executed.releaseArguments()

@@ -74,3 +74,41 @@ func TestRun_LockingPortalSkipsRowsOfOwnWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestRun_LockingPortalIsExactOrRefusedAfterOwnWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1, router.Options{})
+	insertItemSQL := fmt.Sprintf("INSERT INTO items VALUES (3, %d, 1)", c.findCustomer(0))
+	const deleteItemSQL = "DELETE FROM items WHERE id = 1"
+	for _, testCase := range []struct {
+		ownSQL, otherSQL string
+		isRefused        bool
+	}{
+		{ownSQL: insertItemSQL},
+		{ownSQL: "UPDATE reviews SET tenant_id = 1", otherSQL: insertItemSQL},
+		{ownSQL: deleteItemSQL},
+		{ownSQL: deleteItemSQL, otherSQL: insertItemSQL, isRefused: true},
+		{ownSQL: deleteItemSQL + ";" + insertItemSQL, isRefused: true},
+		{ownSQL: "UPDATE items SET total = 0 WHERE id = 1", isRefused: true},
+	} {
+		var transcripts [2][]string
+		for index, address := range []string{c.servers[2].Address, c.address} {
+			conn, other := c.connectTo(address), c.connectTo(address)
+			c.createAccounts(conn, 2)
+			executeSQL(t, conn, "BEGIN")
+			sendMessages(t, conn,
+				&pgproto3.Parse{Query: "SELECT id FROM items ORDER BY id FOR UPDATE"}, &pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Sync{})
+			receiveUntil(t, conn, "ReadyForQuery")
+			executeSQL(t, other, testCase.otherSQL)
+			executeSQL(t, conn, testCase.ownSQL)
+			sendMessages(t, conn, &pgproto3.Execute{Portal: "p"}, &pgproto3.Sync{})
+			transcripts[index] = receiveUntil(t, conn, "ReadyForQuery")
+			executeSQL(t, conn, "ROLLBACK")
+		}
+		if testCase.isRefused {
+			require.Contains(t, fmt.Sprint(transcripts[1]), "0A000", testCase)
+		} else {
+			require.Equal(t, transcripts[0], transcripts[1], testCase)
+		}
+	}
+}

@@ -133,10 +133,6 @@ func (r *rowSelector) findMissingRow() (isMissing bool, err error) {
 }
 
 func (r *rowSelector) readFinalList(rowCount int) (identities []string, digests map[string]string, err error) {
-	if !r.HasDigests {
-		identities, err = r.readCandidates(rowCount)
-		return identities, nil, err
-	}
 	sql, values, err := r.FormatFinalList(rowCount, r.fetched)
 	if err == nil {
 		_, identities, err = r.runStep(&execution{}, sql, values, nil)

@@ -139,7 +139,7 @@ func (b *batchSender) queueStatement(e *execution, p *participant, target *sqlro
 	}
 	portalName, rowLimit := e.portal.cursorName, e.rowLimit
 	if len(e.route.Targets) > 1 {
-		portalName, rowLimit = "", 0
+		portalName, rowLimit = p.retainSnapshot(e), 0
 	}
 	p.oids.translateArguments(st, arguments)
 	shardStatement := addTimeArgument(b.buildShardStatement(st, target), arguments, e.route)
@@ -161,7 +161,7 @@ func (b *batchSender) queueStatement(e *execution, p *participant, target *sqlro
 // queueEpilogue queues the steps after the client's statement.
 func queueEpilogue(p *participant) {
 	switch {
-	case p.commitsWrite:
+	case p.commitsWrite, p.omitsSync:
 	case p.hasOwnLockTimeout:
 		p.queueLockTimeoutEnd()
 	case p.mode == txn.ModeRead:

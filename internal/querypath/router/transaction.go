@@ -27,6 +27,8 @@ type transaction struct {
 	timeoutDeadline time.Duration
 	// hasAppliedInitialTimeout is true once timeoutDeadline includes the setting at the start of the transaction.
 	hasAppliedInitialTimeout bool
+	// formerKeyHolders has the shards that can have had a generated key which the transaction has supplied; see keyreuse.go.
+	formerKeyHolders []string
 	// hasReadSequence is true if a connection that is not pinned has called nextval.
 	hasReadSequence bool
 }

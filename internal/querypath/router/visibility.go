@@ -39,6 +39,8 @@ type visibilityCheck struct {
 	startTime time.Time
 	// hold is nil unless the previous attempt has failed the check.
 	hold *commitHold
+	// snapshots is nil at READ COMMITTED. Otherwise it has the snapshot that the statement must get, by shard.
+	snapshots map[string]string
 }
 
 // sendAndCheck calls send, which sends the statement to its targets, and returns when their snapshots are known to be consistent.
@@ -56,6 +58,11 @@ func (x *executor) sendAndCheck(e *execution, send func() error) error {
 	if e.needsCommitHold && len(shards) > 1 {
 		c.hold = &commitHold{visibilityCheck: c}
 		if err := c.hold.waitForCommits(shards); err != nil {
+			return err
+		}
+	}
+	if x.transaction.KeepsSnapshot() && len(shards) > 1 {
+		if err := c.readSnapshots(shards); err != nil {
 			return err
 		}
 	}
@@ -80,13 +87,17 @@ func (c *visibilityCheck) checkSnapshots() error {
 			return errNewerMap
 		}
 	}
+	if c.hasUnsearchedShard() {
+		return errNewerMap
+	}
 	if c.hasNewRelocation() || !c.isConsistent() {
 		return errPartialCommit
 	}
 	if c.hasDifferentViewRows() {
 		return errTiedViewRows
 	}
-	if e.lookups.results != nil && c.shards.router.commitDigests.observeReports(e.participants, e.lookups.startTime) {
+	if e.lookups.results != nil &&
+		(c.shards.router.commitDigests.observeReports(e.participants, e.lookups.startTime) || c.shards.transaction.KeepsSnapshot()) {
 		return c.lookups.repeatLookups(e)
 	}
 	return nil
@@ -153,6 +164,9 @@ func (p *participant) queueVisibilityPrologue(e *execution) {
 		p.queueTextStep(visibility.RequestReportSQL, e.visibility.shardSet,
 			strconv.FormatInt(e.shardMap.Epoch, 10), strconv.FormatInt(visibility.GetCutEpoch(e.shardMap), 10))
 		p.queueTurn(e, true)
+		if snapshot := e.visibility.snapshots[p.shard]; snapshot != "" {
+			p.queueTextStep(visibility.AssertSnapshotSQL, snapshot)
+		}
 	}
 }
 

@@ -53,6 +53,9 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 	if err := sampleSources(ctx, sources, uniform); err != nil {
 		return nil, err
 	}
+	if err := findings.checkDefaultIsolation(ctx, sources[0]); err != nil {
+		return nil, err
+	}
 	plan.addDiskUsage(sources)
 	plan.addSourceCosts(sources)
 	samples := plan.addSourceEstimates(sources)

@@ -234,6 +234,7 @@ func (i *effectIndex) collectWriteEffects(statement *pg.Node, table *catalog.Tab
 		}
 	}
 	effects.addEffects(i.ofOperator[castOperator], "")
+	effects.writes = reached
 	return effects
 }
 

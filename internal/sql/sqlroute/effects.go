@@ -54,6 +54,8 @@ type Effects struct {
 	CanInsertRows, CanDeleteRows          bool
 	DeferredModes                         DeferredModes
 
+	// writes has the events that the statement and its code can cause.
+	writes []tableEvent
 	// sessionChange describes a change that outlasts the transaction, or is empty. Such a statement is refused.
 	sessionChange string
 	// rowMoveObstacle describes why no written row can move to another shard, or is empty.
@@ -127,6 +129,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	e.ReadsSequenceState = e.ReadsSequenceState || other.ReadsSequenceState
 	e.readsDate, e.ReadsTimeSetting = e.readsDate || other.readsDate, e.ReadsTimeSetting || other.ReadsTimeSetting
 	e.DeferredModes.AddModes(other.DeferredModes)
+	e.writes = appendDistinct(e.writes, other.writes...)
 	e.timeCheckedTables = appendDistinct(e.timeCheckedTables, other.timeCheckedTables...)
 	e.ReadSettings = appendDistinct(e.ReadSettings, other.ReadSettings...)
 	e.LocalSettings = appendDistinct(e.LocalSettings, other.LocalSettings...)

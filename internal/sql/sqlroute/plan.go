@@ -223,6 +223,8 @@ type Route struct {
 	// ReportsCommits is true if the answer combines several shards' snapshots, of which one can be a lookup's.
 	// It implies CanMissMovingRow. Target.SQL then contains visibility.ReportCondition.
 	ReportsCommits bool
+	// ReadsGeneratedKey is true for a SELECT on several shards of a table whose generated key the routers compare across shards.
+	ReadsGeneratedKey bool
 
 	// HintArgument is the text of one more parameter after the fence parameters, or nil.
 	HintArgument []byte
@@ -240,6 +242,8 @@ type Route struct {
 	// limit is negative if there is none.
 	limit, offset int64
 	destinations  []shardmap.Destination
+	// assumedKeyNames has the formatKeyName of each key that two Targets can have, and that no router enforces.
+	assumedKeyNames string
 	// hasTargetTenant is true if Tenant is a value of the new key.
 	hasTargetTenant bool
 }

@@ -34,6 +34,8 @@ type variant struct {
 	selection          selectionStep
 	// returnsReferenceKeys is the variant of Plan.FormatReferenceKeys.
 	returnsReferenceKeys bool
+	// assumedKeyNames is that of the Route.
+	assumedKeyNames string
 }
 
 type rewrittenText struct {
@@ -56,6 +58,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 		hasLocalSettings: p.ChangesSettings(),
 		hintColumns:      p.hint.columns,
 		reportsCommits:   route.ReportsCommits,
+		assumedKeyNames:  route.assumedKeyNames,
 	}
 	selected.omitsReferenceRows = p.query.hasReferenceFragment && destination.Shard != route.destinations[0].Shard
 	if selected.hasFilter {
@@ -107,7 +110,11 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	if err != nil {
 		return "", err
 	}
-	a, top := runAnalyzer(statement, p.schema, p.query.searchPath)
+	var trace *nameTrace
+	if selected.assumedKeyNames != "" {
+		trace = newNameTrace()
+	}
+	a, top := runTracingAnalyzer(statement, p.schema, p.query.searchPath, trace)
 	expandsViews := selected.hintColumns != "" && len(a.relations) > 0 || selected.hasAssertion && p.Kind == KindWrite ||
 		selected.sharesTime && a.canExpandTimeViews()
 	if selected.reportsCommits {
@@ -146,6 +153,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	if selected.isMerged || isSelection { // It must resolve the names that the analysis has seen.
 		merge = a.runMergePlanner(statement.GetSelectStmt(), top)
 	}
+	keyHashes := a.planKeyHashes(statement.GetSelectStmt(), selected.assumedKeyNames)
 	a.finishViews(expandsViews || isSelection && a.viewHasLockingClause)
 	for index, filtered := range a.relations {
 		if output := viewOutputs[filtered]; output != nil {
@@ -160,6 +168,9 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	}
 	if selected.isMerged {
 		a.rewriteForMerge(statement.GetSelectStmt(), merge)
+	}
+	for arm, column := range keyHashes {
+		arm.TargetList = append(arm.TargetList, column)
 	}
 	if selected.sharesTime {
 		a.shareTime(statement, selected.getTimeParameter(firstFenceParameter))

@@ -75,6 +75,9 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 			return err
 		}
 	}
+	if len(route.destinations) > 1 {
+		p.selectKeyChecks(shardMap, route)
+	}
 	route.ConflictRisk = p.query.assessConflictRisk(shardMap.Move)
 	route.LocksWholeShard = shardMap.Move.NeedsSingleCut() && p.Kind != KindRead && p.hasUnreadableKey(shardMap.Move.Target, in.request.Role)
 	var previous rewrittenText

@@ -164,9 +164,8 @@ type RowSelection struct {
 	// SkipsLocked is true for SKIP LOCKED, and IsOrdered for an ORDER BY that is not random.
 	SkipsLocked, IsOrdered bool
 	// ReadsUnlockedRows is true if a fetch can return values of rows that it does not lock, which must fit its set of rows.
+	// It then has the digests of selectiondigest.go.
 	ReadsUnlockedRows bool
-	// HasDigests is true if such a fetch also locks rows.
-	HasDigests bool
 
 	plan       *Plan
 	valueCount int
@@ -204,11 +203,10 @@ func (p *Plan) NewRowSelection(shardMap *shardmap.Map, route *Route, valueCount 
 	}
 	indexed := slices.Concat(keyColumns, otherColumns)
 	remaining := slices.DeleteFunc(slices.Clone(identity.expressions), func(sql string) bool { return slices.Contains(indexed, sql) })
-	readsOtherRows := identity.hasSeveralTables || p.ReadsReferenceCopy()
 	return &RowSelection{
 		Offset: offset, RowCount: offset + int(route.limit), SkipsLocked: p.query.skipsLocked,
-		ReadsUnlockedRows: p.Kind != KindLockingRead || readsOtherRows, HasDigests: p.Kind == KindLockingRead && readsOtherRows,
-		IsOrdered: identity.isOrdered, plan: p, valueCount: valueCount, indexedColumns: indexed,
+		ReadsUnlockedRows: p.Kind != KindLockingRead || identity.hasSeveralTables || p.ReadsReferenceCopy(),
+		IsOrdered:         identity.isOrdered, plan: p, valueCount: valueCount, indexedColumns: indexed,
 		keyColumnCount: len(keyColumns), omitsKeyColumn: omitsKeyColumn,
 		identitySQL: "pg_catalog.to_json(ROW(" + strings.Join(slices.Concat(indexed, remaining), ", ") + "))::pg_catalog.text",
 	}, nil
@@ -239,7 +237,7 @@ func (s *RowSelection) FormatFetch(identities []string) (sql string, values []st
 			values = append(values, formatTextArray(slices.Compact(elements)))
 		}
 	}
-	sql, err = s.formatStep(strings.Join(conditions, " AND "), s.HasDigests)
+	sql, err = s.formatStep(strings.Join(conditions, " AND "), s.ReadsUnlockedRows)
 	return sql, values, err
 }
 

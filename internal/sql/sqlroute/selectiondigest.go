@@ -10,8 +10,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 )
 
-// A fetch can show a transaction whose new row neither the list before it nor the list after it has. So if it locks rows and
-// reads others, both it and the later list return a digest of the values that its select list reads. If those are equal,
+// A fetch can show a transaction whose new row neither the list before it nor the list after it has. So if it reads rows that
+// it does not lock, both it and the later list return a digest of the values that its select list reads. If those are equal,
 // the fetch has the result of that list's snapshot.
 
 // digestLength is that of a result of md5.
@@ -52,7 +52,7 @@ func (a *analyzer) formatIdentityColumn(selection *pg.SelectStmt, top *scope, st
 		step.identitySQL, firstParameter+1, a.formatDigest(selection.TargetList, top))
 }
 
-// FormatFinalList is FormatCandidates for the list after the fetch of identities. It requires HasDigests.
+// FormatFinalList is FormatCandidates for the list after the fetch of identities. It requires ReadsUnlockedRows.
 func (s *RowSelection) FormatFinalList(rowCount int, identities []string) (sql string, values []string, err error) {
 	sql, err = s.formatStep("", true)
 	return sql, []string{strconv.Itoa(rowCount), formatTextArray(identities)}, err
@@ -62,7 +62,7 @@ func (s *RowSelection) FormatFinalList(rowCount int, identities []string) (sql s
 func (s *RowSelection) CutDigests(identities []string) map[string]string {
 	digests := map[string]string{}
 	for index, text := range identities {
-		if length := len(text) - digestLength; s.HasDigests && length >= 0 {
+		if length := len(text) - digestLength; s.ReadsUnlockedRows && length >= 0 {
 			identities[index], digests[text[:length]] = text[:length], text[length:]
 		}
 	}
