@@ -14,7 +14,8 @@ Repeating the selection of a locking read was rejected by reasoning: under stead
 `locking-join-misses-short-lived-row` reproduces that. Two fixes were rejected by reasoning, and not built. Comparing a further fetch with the first only needs a third transaction to fail.
 Taking the values from the second list is exact, but computes the select list for up to 16 surplus rows on each shard, with their errors and sequence values, in every such statement.
 Instead, a locking fetch and the second list now both return a digest of the columns and subqueries that the select list reads, for the fetched rows only. If those are equal, the fetch has the result of the list's snapshot.
-Otherwise it is repeated under its locks, and after 16 repetitions the statement runs undivided. Tables that only a function in the select list reads are not in the digest, and a read without locks has none.
+Otherwise it is repeated under its locks, and after 16 repetitions the statement runs undivided. Tables that only a function in the select list reads are not in the digest.
+A read without locks had none at first, and showed the same fault in `join-with-limit-shows-part-of-transaction`. It runs in steps only after an error in a surplus row. Returning that error would have been exact too, but the digest keeps the answer, and removed a flag.
 
 **Cost** (not measured). One more round trip for such statements, and the digests. After a detected change, each shard locks up to `LIMIT` rows.
 

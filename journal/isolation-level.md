@@ -45,3 +45,49 @@ B cannot tell this run from one in which T has not been decided and will abort. 
 | The committing router holds its own statements | Free for the shards, but misses every other router. |
 
 The window ends before `COMMIT` returns, and a row lock waits for the prepared transaction as for any other. docs/guarantees.md states the resulting level as a promise.
+
+## One snapshot above READ COMMITTED
+
+A statement outside a transaction block took no notice of the session's level. Two such reads could see two commits in opposite orders, which snapshot isolation forbids (`fan-out-beside-two-commits`).
+
+| Option | Verdict |
+|---|---|
+| Refuse it | An application with only the old key and such a default could read nothing after its move. Not built. |
+| A shared lock in every commit, which the reader takes exclusively | Every write pays, and stops for each such read. Not built. |
+| The validation above | Needs a second connection to each shard while the first is held. |
+| **Read each snapshot first, and have the statement assert it** | One more round trip on the same connections. Writers pay nothing. |
+
+Let t be the time at which the router has the last first snapshot. Each shard has the same snapshot before and after t, and its set of committed transactions only grows, so that is its state at t.
+The tags exclude a partly committed transaction, and a lookup is repeated afterwards.
+At `SERIALIZABLE`, every cycle under snapshot isolation has a pivot with an incoming and an outgoing anti-dependency. The pivot writes, and a transaction block stays on one shard, whose server therefore sees both edges.
+That argument does not cover a pivot that is itself a single statement on several shards: its predicate locks end on the shards where it changes nothing.
+
+The check starves as the table above shows, so the statement fails with `40001` after 2 s. That error is ordinary at these levels, and `plan` warns of such a default.
+
+## Why the remaining differences conform
+
+These arguments were written together with the change.
+
+**Only the later of two commits, at `READ COMMITTED`.** The read R misses T1 on shard A, and sees T2 on shard B, which began after T1 was acknowledged.
+
+1. The standard forbids only dirty reads at this level. Adya's PL-2 forbids aborted reads, intermediate reads, and cycles of write and read dependencies. Each shard's snapshot has only final, committed versions.
+   R writes nothing, so only anti-dependencies leave it, and no forbidden cycle contains it.
+2. Promise 2 is about one key. R reads each row at its shard's snapshot, which is between R's request and its reply. That instant is the linearization point for the row. A key that changes its shard is the subject of [key-reuse.md](key-reuse.md).
+3. Promise 6 needs R to see what was acknowledged before it began. T1 committed after R's snapshot of A, and so after R began. R sees all of T2 and none of T1.
+
+The first section shows that no router can exclude the history without delaying writers or starving readers. `fan-out-beside-two-commits` asserts the three points.
+
+**The snapshot after `SELECT 1`.** Let H be a history in which the transaction runs statements without a table, and takes its snapshot at the next. Move those statements to just before that snapshot.
+They read no row, so their results stay, and the history is then one of a PostgreSQL server. The snapshot is within the transaction's interval, so it has everything that was acknowledged before `BEGIN`, and reads repeat.
+Only a client that orders `SELECT 1` before another client's commit by a message outside the database can tell. To serve it, the router would have to open a snapshot on every shard, since the statement names none, and PostgreSQL cannot take one in the past.
+A refusal would break each driver that validates its connection in a transaction. `repeatable-read-takes-snapshot-at-first-table` asserts the promise.
+
+**The error of a row that a join omits.** The standard defines a join over the complete derived table, so the error belongs to the statement's defined evaluation, and a server that postpones the select list may omit it.
+One PostgreSQL server raises it too if it does not flatten the subquery, as after `OFFSET 0`, which changes no result. The statement fails as a whole, so no answer is wrong.
+`gathered-read-has-only-errors-of-some-plan` shows both plans, and asserts that `CASE` and the subquery's own `WHERE` prevent the error.
+
+## The locking portal
+
+A prefetched locking portal was run again after any write, with a new snapshot. It now keeps its rows unless the write can update or delete rows of its tables.
+After a delete from its only table it runs again, and is refused if it has a row that the first run lacked. That compares the returned columns, so a concurrent row that equals a deleted one in all of them passes for it.
+After an update it is refused, because PostgreSQL skips the updated rows and the router cannot identify them.

@@ -57,6 +57,7 @@ That lock for every statement would serialize those on different rows, and was n
 | **Short first wait, then the contention lock** | 1.2 s | 0.17 s |
 
 The cost: a long statement that waits 20 ms for any lock runs twice.
+The contention lock failed under 40 clients, and [an order of the shards](lock-order.md) has replaced it.
 
 ## Deadlocks across shards, and a paused router
 

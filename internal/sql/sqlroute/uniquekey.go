@@ -93,14 +93,28 @@ func (a *analyzer) listKeyHashes(statement *pg.SelectStmt, keyNames string) (has
 			if !strings.Contains(keyNames, formatKeyName(read.table, index)) {
 				continue
 			}
-			if sql := a.formatKeyHash(level.scope, read, index, isUsable); sql != "" && isAggregated {
+			switch sql := a.formatKeyHash(level.scope, read, index, isUsable); {
+			case sql != "" && isAggregated:
 				hashes = append(hashes, "pg_catalog.string_agg(DISTINCT "+sql+", ',')")
-			} else if sql != "" {
+			case sql != "":
 				hashes = append(hashes, sql)
+			case isAggregated && a.usesKeyInput(statement.WhereClause, read, index):
+				// The condition can select one value in a way that the router does not understand, or any number of them.
+				if sql = a.formatKeyHash(level.scope, read, index, func(*term) bool { return true }); sql != "" {
+					hashes = append(hashes, "pg_catalog.min("+sql+"::bigint)")
+				}
 			}
 		}
 	}
 	return hashes
+}
+
+func (a *analyzer) usesKeyInput(condition *pg.Node, read *relation, index *catalog.UniqueIndex) bool {
+	names := read.table.ListIndexInputs(index)
+	return containsNode(func(node *pg.Node) bool {
+		column, isColumn := a.trace.columns[node]
+		return isColumn && column.term != nil && column.term.relation == read && slices.Contains(names, column.term.column.Name)
+	}, condition)
 }
 
 // formatKeyHash returns the SQL of the hash of the key of read in index, or "" unless each of its inputs is visible in level and isUsable.

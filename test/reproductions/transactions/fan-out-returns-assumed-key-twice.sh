@@ -19,6 +19,7 @@ assert_read() { # EXPECTED READ_SQL [WRITE_SQL]
 assert_read 2 "SELECT customer_id AS marker FROM users WHERE id = 7"
 assert_read "1 2 7" "SELECT id AS marker FROM user_ids ORDER BY id LIMIT 10"
 assert_read 1 "SELECT count(*) AS marker FROM users WHERE id = 7"
+assert_read 1 "SELECT count(*) AS marker FROM users WHERE id BETWEEN 7 AND 7"
 assert_read "7|1" "SELECT id, count(*) AS marker FROM users WHERE id > 2 GROUP BY id"
 assert_read "7|2" "SELECT DISTINCT id AS marker, customer_id FROM users WHERE id > 2"
 assert_read "7|1" "SELECT id, row_number() OVER () FROM users AS marker WHERE id > 2"
