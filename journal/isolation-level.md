@@ -60,7 +60,7 @@ A statement outside a transaction block took no notice of the session's level. T
 Let t be the time at which the router has the last first snapshot. Each shard has the same snapshot before and after t, and its set of committed transactions only grows, so that is its state at t.
 The tags exclude a partly committed transaction, and a lookup is repeated afterwards.
 At `SERIALIZABLE`, every cycle under snapshot isolation has a pivot with an incoming and an outgoing anti-dependency. The pivot writes, and a transaction block stays on one shard, whose server therefore sees both edges.
-That argument does not cover a pivot that is itself a single statement on several shards: its predicate locks end on the shards where it changes nothing.
+A single write on several shards loses its predicate locks where it changes nothing, and two of them swapped rows (`serializable-fan-out-writes-skew`). So that level refuses it, and `plan` reports it from the traffic.
 
 The check starves as the table above shows, so the statement fails with `40001` after 2 s. That error is ordinary at these levels, and `plan` warns of such a default.
 

@@ -109,6 +109,7 @@ sessions/leaked-state-set-in-default: ["would change the session of one pooled c
 streams/throttle-ignores-decimal-comma: ["without a comma"]
 time/moddatetime-stores-time-of-each-shard: ["would get the time of one shard"]
 time/partition-move-trigger-reads-shard-time-in-dynamic-sql: ["would get the time of one shard"]
+transactions/serializable-fan-out-writes-skew: ["must stay on one shard"]
 transactions/two-phase-commit-loses-constraint-mode-of-stored-code: ["this commit cannot keep that mode"]
 triggers/assert-failure-handler-loses-row: ["would leave a row on the wrong shard"]
 triggers/statement-trigger-computes-batch-id-on-each-shard: ["computes a volatile value once for each statement"]

@@ -49,7 +49,7 @@ func (l *lookupClient) routeWithLookups(e *execution, plan *sqlroute.Plan, reque
 	tx := l.transaction
 	e.lookups = lookupReader{client: l, shardMap: e.shardMap}
 	// The shards that a lookup skips would get no predicate locks, which allows write skew. A lone read has none in a fan-out either.
-	if tx.IsolationLevel != "serializable" || tx.IsSingleStatement(e.isLast) && plan.Kind == sqlroute.KindRead {
+	if !tx.IsSerializable() || tx.IsSingleStatement(e.isLast) && plan.Kind == sqlroute.KindRead {
 		request.Lookups = &e.lookups
 	}
 	if request.PreferredShard == "" && tx.Pinned != nil {

@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -46,14 +45,14 @@ func (c *visibilityCheck) readSnapshots(shards []string) (err error) {
 	return err
 }
 
+func isSnapshotChange(err error) bool {
+	return getTransientTableName(err) == visibility.SnapshotErrorTable
+}
+
 // limitSnapshotRetries returns err, the result of an attempt, unless its snapshots have kept changing for oneSnapshotTimeout.
 func (e *execution) limitSnapshotRetries(err error) error {
-	transient, isFound := errors.AsType[*transientError](err)
-	if !isFound {
-		return err
-	}
-	switch cause, isFound := errors.AsType[*pgwire.Error](transient.cause); {
-	case !isFound || cause.TableName != visibility.SnapshotErrorTable:
+	switch {
+	case !isSnapshotChange(err):
 	case e.firstSnapshotChangeTime.IsZero():
 		e.firstSnapshotChangeTime = time.Now()
 	case time.Since(e.firstSnapshotChangeTime) > oneSnapshotTimeout:

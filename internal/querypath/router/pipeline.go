@@ -94,7 +94,7 @@ func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error
 	for {
 		hadHold := e.needsCommitHold
 		err := x.attemptExecution(e, shardMap)
-		e.needsCommitHold = errors.Is(err, errPartialCommit) || isPreparedRelocationError(err)
+		e.needsCommitHold = errors.Is(err, errPartialCommit) || isPreparedRelocationError(err) || isSnapshotChange(err)
 		if !e.needsCommitHold || hadHold || e.isStreamed || !x.transaction.canContinue() {
 			return e.limitSnapshotRetries(err)
 		}

@@ -41,10 +41,15 @@ func (c *visibilityCheck) hasNewRelocation() (isFound bool) {
 
 // isPreparedRelocationError reports whether err is that of a statement that must wait until a prepared transaction has finished.
 func isPreparedRelocationError(err error) bool {
-	transient, isFound := errors.AsType[*transientError](err)
-	if !isFound {
-		return false
+	return getTransientTableName(err) == visibility.PreparedErrorTable
+}
+
+// getTransientTableName returns the table name of the shard's error that has caused the transientError err, or "".
+func getTransientTableName(err error) string {
+	if transient, isFound := errors.AsType[*transientError](err); isFound {
+		if serverError, isFound := errors.AsType[*pgwire.Error](transient.cause); isFound {
+			return serverError.TableName
+		}
 	}
-	serverError, isFound := errors.AsType[*pgwire.Error](transient.cause)
-	return isFound && serverError.TableName == visibility.PreparedErrorTable
+	return ""
 }

@@ -46,8 +46,8 @@ func (o *trafficObserver) observeStatement(e *execution, isAlone bool) {
 		e.copy.describeBatch(&observed)
 	}
 	o.router.recorder.RecordStatement(&observed)
-	// Any other statement leaves the transaction's shards as they are.
-	if isAlone || e.mode != txn.ModeJoin {
+	// Any other statement leaves the transaction's shards as they are. A serializable write must stay on one shard even alone.
+	if (isAlone || e.mode != txn.ModeJoin) && (!e.takesLock || !tx.IsSerializable()) {
 		return
 	}
 	if o.observed == nil {

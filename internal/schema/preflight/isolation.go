@@ -29,8 +29,9 @@ func (r *report) checkDefaultIsolation(ctx context.Context, s *source) error {
 		}
 	}
 	if subjects != nil {
-		r.addWarning("%s is %s. A statement without the new key can use several shards after the move. It is then refused in a transaction block, "+
-			"and outside one it fails with SQLSTATE 40001 while those shards commit without a pause. Give it the new key, or use READ COMMITTED",
+		r.addWarning("%s is %s. A statement without the new key can use several shards after the move. "+
+			"It is then refused in a transaction block or as a serializable write, and otherwise fails with SQLSTATE 40001 "+
+			"while those shards commit without a pause. Give it the new key, or use READ COMMITTED",
 			isolationSetting, strings.Join(slices.Compact(subjects), " and "))
 	}
 	return nil

@@ -39,7 +39,9 @@ type Statement struct {
 func (tx *State[P]) SelectMode(st Statement) (mode Mode, takesLock bool, err error) {
 	isSingleShard, isAlone := len(st.Targets) == 1, tx.IsSingleStatement(st.IsLast)
 	takesLock = st.Kind.NeedsWriteAssertion()
-	needsSnapshot := !isAlone && tx.KeepsSnapshot() && !st.IsReferenceLock && (takesLock || st.Kind == sqlroute.KindRead)
+	// A write's predicate locks would end on the shards where it changes nothing, which allows write skew.
+	needsPredicateLocks := takesLock && tx.IsSerializable()
+	needsSnapshot := (!isAlone || needsPredicateLocks) && tx.KeepsSnapshot() && !st.IsReferenceLock && (takesLock || st.Kind == sqlroute.KindRead)
 	switch {
 	case isAlone && (isSingleShard || !takesLock):
 		return ModeAutocommit, takesLock, nil

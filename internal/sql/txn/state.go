@@ -81,8 +81,11 @@ func (tx *State[P]) GetStatus() byte {
 
 // KeepsSnapshot reports whether the level is REPEATABLE READ or SERIALIZABLE.
 func (tx *State[P]) KeepsSnapshot() bool {
-	return tx.IsolationLevel == "repeatable read" || tx.IsolationLevel == "serializable"
+	return tx.IsolationLevel == "repeatable read" || tx.IsSerializable()
 }
+
+// IsSerializable reports whether the level is SERIALIZABLE.
+func (tx *State[P]) IsSerializable() bool { return tx.IsolationLevel == "serializable" }
 
 // IsEmpty reports whether the transaction is implicit and has nothing to commit or replay.
 func (tx *State[P]) IsEmpty() bool {

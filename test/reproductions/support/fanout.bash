@@ -9,9 +9,13 @@ find_row_shard() { # current|target CONDITION_SQL; prints the DSN of the first p
     done
     return 1
 }
+has_reconnected_to_port() { query_client reader $'\\connect\nSELECT inet_server_port()'; [[ $result == "$1" ]]; } # PORT
 open_fan_out_clients() {
     open_client reader "$dsn"
     open_client writer "$(get_cluster_status '.routers[1].dsn')"
+    # A session describes its gathered statements on one random shard, which must not be the suspended one.
+    dsn=$early_dsn run_sql "SELECT inet_server_port()"
+    wait_until 20 has_reconnected_to_port "$result" || fail_setup "no session prefers the early shard"
     query_client reader "SET application_name = reader"
 }
 # The reader runs READ_SQL, which must contain the name "marker". The writer runs WRITE_SQL after the read has ended on the shard
@@ -31,7 +35,7 @@ read_around_writes() { # READ_SQL WRITE_SQL...; $result has the reader's reply
     send_query reader "$read_sql"
     dsn=$early_dsn wait_until 10 is_sql_true "SELECT count(*) > 0 FROM pg_stat_activity WHERE query_start > '$start_time'
         AND query ~ '$marker|^COMMIT|^SELECT pg_catalog.pg_current_snapshot' AND wait_event = 'ClientRead'" ||
-        fail_setup "the early shard did not run the read"
+        fail_setup "the early shard did not run $read_sql"
     query_client writer "$2"
     for write_sql in "${@:3}"; do
         dsn=$early_dsn run_sql "VACUUM (INDEX_CLEANUP ON)"

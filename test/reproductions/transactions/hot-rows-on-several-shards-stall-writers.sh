@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Trigger: 40 clients lock one customer's eight rows in key order and update them. After the cutover those rows are on three shards.
 # Expected: the clients queue, and together reach about the rate of one. Actual: a few transactions/s, with latencies of several seconds.
+# Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/production.bash"
 start_cluster <<'SQL'

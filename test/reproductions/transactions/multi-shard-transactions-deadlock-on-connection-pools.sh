@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Trigger: 300 clients each update six rows of their own customer in a transaction. After the cutover those rows are on three shards.
 # Expected: no error, as before the cutover, because no two clients share a row. Actual: all stop for 10 s, and many get 53300.
+# Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/production.bash"
 start_cluster <<'SQL'
@@ -9,7 +10,7 @@ INSERT INTO accounts SELECT customer_id, tenant_id, 0 FROM generate_series(0, 29
 SQL
 {
     echo "BEGIN;"
-    for statement_index in {1..6}; do
+    for _ in {1..6}; do
         echo '\set tenant_id random(1, 100)'
         echo "UPDATE accounts SET balance = balance + 1 WHERE customer_id = :client_id AND tenant_id = :tenant_id;"
     done
