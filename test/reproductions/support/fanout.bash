@@ -9,14 +9,14 @@ find_row_shard() { # current|target CONDITION_SQL; prints the DSN of the first p
     done
     return 1
 }
-has_reconnected_to_port() { query_client reader $'\\connect\nSELECT inet_server_port()'; [[ $result == "$1" ]]; } # PORT
+try_new_reader_session() { # READ_SQL START_TIME; runs the read, and succeeds if the session then prefers the server with that start time
+    query_client reader $'\\connect\n'"SET application_name = reader; SET default_transaction_isolation = '${isolation_level:-read committed}'; $1"
+    query_client reader "SELECT pg_postmaster_start_time()"
+    [[ $result == "$2" ]]
+}
 open_fan_out_clients() {
     open_client reader "$dsn"
     open_client writer "$(get_cluster_status '.routers[1].dsn')"
-    # A session describes its gathered statements on one random shard, which must not be the suspended one.
-    dsn=$early_dsn run_sql "SELECT inet_server_port()"
-    wait_until 20 has_reconnected_to_port "$result" || fail_setup "no session prefers the early shard"
-    query_client reader "SET application_name = reader"
 }
 # The reader runs READ_SQL, which must contain the name "marker". The writer runs WRITE_SQL after the read has ended on the shard
 # $early_dsn, and before it begins on $late_dsn, whose name must be higher.
@@ -24,7 +24,9 @@ open_fan_out_clients() {
 read_around_writes() { # READ_SQL WRITE_SQL...; $result has the reader's reply
     local marker=marker_$((read_count += 1))_ backend_pid start_time write_sql
     local read_sql=${1//marker/$marker}
-    query_client reader "$read_sql"
+    # A session describes its gathered statements on one random shard, which must not be the suspended one.
+    dsn=$early_dsn run_sql "SELECT pg_postmaster_start_time()"
+    wait_until 20 try_new_reader_session "$read_sql" "$result" || fail_setup "no session prefers the early shard"
     dsn=$late_dsn run_sql "SELECT pid FROM pg_stat_activity WHERE application_name = 'reader' OR query ~ '$marker' AND pid <> pg_backend_pid()"
     [[ $result ]] || fail_setup "the late shard has no backend of the reader"
     local reader_pids=$result

@@ -13,8 +13,7 @@ query_client holder "BEGIN; INSERT INTO leases VALUES (1, 'uncommitted'), (2, 'u
 writes="DELETE FROM leases WHERE customer_id = 1 AND name = 'old'; INSERT INTO leases VALUES (2, 'new')"
 assert_read() { # LEVEL WRITE_SQL PATTERN
     query_client writer "DELETE FROM leases WHERE name <> 'constant'; INSERT INTO leases VALUES (1, 'old')"
-    query_client reader "SET default_transaction_isolation = '$1'"
-    read_around_writes "SELECT name AS marker FROM leases ORDER BY name" "$2"
+    isolation_level=$1 read_around_writes "SELECT name AS marker FROM leases ORDER BY name" "$2"
     [[ $result =~ ^constant\ constant$3$ ]] || report_fault "at $1 the rows constant constant$3" "$result"
 }
 assert_read "read committed" "$writes" "( new)?( old)?"

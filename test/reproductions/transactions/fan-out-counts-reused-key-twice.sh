@@ -18,8 +18,8 @@ assert_equal "gathered count after an update" 1 "$result"
 start_move
 assert_pgrekey reshard cutover --percent 50
 find_owned_tenant() { # SHARD_DSN
-    dsn=$1 run_sql "SELECT inet_server_port()"
-    run_sql "SELECT min(tenant_id) FROM invoices WHERE id > 100 AND inet_server_port() = $result"
+    dsn=$1 run_sql "SELECT pg_postmaster_start_time()"
+    run_sql "SELECT min(tenant_id) FROM invoices WHERE id > 100 AND pg_postmaster_start_time() = '$result'"
     [[ $result ]]
 }
 find_owned_tenant "$early_dsn"; unmoved_tenant_id=$result
