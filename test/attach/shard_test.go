@@ -76,6 +76,7 @@ func startShards(t *testing.T, installation *postgres.Installation, database str
 		s := &shard{t: t, database: database}
 		for serverIndex := range serverCount {
 			instance := &postgres.Instance{
+				DirectLogins: []auth.DirectLogin{{Role: auth.AllRoles, Network: "0.0.0.0/0"}},
 				Installation: installation, Credentials: credentials, Address: postgrestest.GenerateLoopbackHost() + ":7500",
 				Directory: filepath.Join(directory, fmt.Sprintf("server%d_%d", shardIndex, serverIndex)),
 			}

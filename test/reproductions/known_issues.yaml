@@ -40,16 +40,6 @@
   failures:
     - script: restores/promoted-backup-hides-rows-of-intact-shard
       verdict: "expected 20 rows of the intact shard by customer_id,"
-- title: "Code that runs with every owner's rights"
-  failures:
-    - script: privileges/dynamic-owner-code-reads-other-owners-table
-      verdict: "expected reads of the other owner's table: none,"
-- title: "Roles that log in to a shard"
-  failures:
-    - script: privileges/data-reader-reads-router-secret
-      verdict: "expected count of readable secrets 0,"
-    - script: privileges/data-writer-changes-own-sequences
-      verdict: "expected SQLSTATE 42501 for each setval,"
 - title: "A terminated commit"
   failures:
     - script: failover/terminated-commit-is-read-through-other-router

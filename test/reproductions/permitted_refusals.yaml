@@ -50,6 +50,7 @@ move-lifecycle/append-only-table-blocks-abort: ["cannot copy and apply the rows"
 move-lifecycle/two-clusters-on-shared-servers-block-abort: ["has the replication slot of another move"]
 privileges/different-privilege-bypassrls-on-target: ["definition of role web"]
 privileges/different-setting-on-target-role: ["setting xmlbinary of role web"]
+privileges/dynamic-owner-code-reads-other-owners-table: ["would run it with every owner's rights"]
 privileges/owner-code-changes-other-owners-table: ["would run it with every owner's rights"]
 privileges/owner-code-reads-other-owners-table-in-move: ["beyond the rights of its owner"]
 privileges/replica-role-write-bypasses-fence: ["accepts writes only from a pgrekey router"]

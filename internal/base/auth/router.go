@@ -72,3 +72,8 @@ func (c *Credentials) TrustRouters() *Credentials {
 	extended.authorities.AppendCertsFromPEM([]byte(c.routerAuthority.certificatePEM))
 	return &extended
 }
+
+// FormatClientAuthorities returns, in PEM format, the authorities of the cluster's certificate and of the routers'.
+func (c *Credentials) FormatClientAuthorities() string {
+	return c.CACertificate + "\n" + c.routerAuthority.certificatePEM
+}

@@ -127,6 +127,9 @@ func (d dataDirectory) writeConfiguration(options *Options) error {
 		CredentialsFile: credentialsFileName, DataDirectory: nodesDirectoryName,
 		Postgres: config.Postgres{BinDirectory: installation.BinDirectory, Settings: options.PostgresSettings},
 	}
+	if options.Attach == nil { // Its roles come from the schema file, so no earlier server has restricted them.
+		cluster.Postgres.DirectLogins = []auth.DirectLogin{{Role: auth.AllRoles, Network: "127.0.0.0/8"}}
+	}
 	// Each cluster has its own loopback addresses, so that any number of clusters can use the default ports.
 	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
 	offset := rand.IntN(15) * 16

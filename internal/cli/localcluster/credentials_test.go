@@ -137,7 +137,11 @@ func TestListeners_RefuseInvalidCredentials(t *testing.T) {
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password = "" }), "28P01")
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password = otherCredentials.ApplicationPassword }), "28P01")
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.User = "unknown" }), "28P01")
-			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password, login.TLSConfig = "", withOtherCertificate }), "28P01")
+			err := logIn(func(login *pgconn.Config) { login.Password, login.TLSConfig = "", withOtherCertificate })
+			require.Error(t, err)
+			if name != "PostgreSQL" { // A shard ends the TLS handshake before it asks for a password.
+				require.ErrorContains(t, err, "28P01")
+			}
 		})
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/base/auth"
 )
 
 // The default ports. They are below the ephemeral range of every operating system.
@@ -32,7 +34,7 @@ var (
 
 // managedSettings are those that agents set for each instance, or that replication and failover depend on.
 var managedSettings = []string{
-	"listen_addresses", "port", "ssl", "cluster_name", "data_directory", "wal_level", "hot_standby", "restart_after_crash",
+	"listen_addresses", "port", "ssl", "ssl_ca_file", "cluster_name", "data_directory", "wal_level", "hot_standby", "restart_after_crash",
 	"synchronous_commit", "synchronous_standby_names", "primary_conninfo", "primary_slot_name", "wal_retrieve_retry_interval",
 	// Every instance starts as a standby, which must get WAL only from its primary, replay all of it, and wait for an election.
 	"restore_command", "recovery_min_apply_delay", "promote_trigger_file", "recovery_target", "recovery_target_lsn", "recovery_target_name",
@@ -91,6 +93,8 @@ type Postgres struct {
 	WALSegmentMegabytes int `yaml:"wal_segment_megabytes,omitempty"`
 	// Settings override the defaults in postgresql.conf.
 	Settings map[string]string `yaml:"settings,omitempty"`
+	// DirectLogins has the clients, besides the administrator and monitoring, that may log in to a managed shard without a router.
+	DirectLogins []auth.DirectLogin `yaml:"direct_logins,omitempty"`
 }
 
 // LoadCluster reads and validates a configuration file, and applies the defaults.
@@ -162,6 +166,9 @@ func (c *Cluster) validateConfig() error {
 	}
 	if size := c.Postgres.WALSegmentMegabytes; size < 1 || size > maxWALSegmentMegabytes || size&(size-1) != 0 {
 		errs = append(errs, fmt.Errorf("postgres.wal_segment_megabytes is %d; use a power of 2 up to %d", size, maxWALSegmentMegabytes))
+	}
+	for _, login := range c.Postgres.DirectLogins {
+		errs = append(errs, login.Validate())
 	}
 	for name := range c.Postgres.Settings {
 		if !settingNamePattern.MatchString(name) {

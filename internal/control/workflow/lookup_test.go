@@ -173,10 +173,10 @@ func (f *lookupFixture) countCalls() func() int {
 	for _, shard := range f.layouts[1] {
 		f.executeSQL(f.conns[shard], `CREATE SEQUENCE pgrekey.call_count; GRANT ALL ON pgrekey.call_count TO PUBLIC;
 			ALTER FUNCTION pgrekey.find_lookup_ranges RENAME TO uncounted_find; ALTER FUNCTION pgrekey.add_lookup_entries RENAME TO uncounted_add;
-			CREATE FUNCTION pgrekey.find_lookup_ranges(bigint, varbit, bigint[]) RETURNS SETOF integer LANGUAGE sql
-				AS $$ SELECT nextval('pgrekey.call_count'); SELECT pgrekey.uncounted_find($1, $2, $3) $$;
-			CREATE FUNCTION pgrekey.add_lookup_entries(bigint[], integer[]) RETURNS void LANGUAGE sql
-				AS $$ SELECT nextval('pgrekey.call_count'); SELECT pgrekey.uncounted_add($1, $2) $$`)
+			CREATE FUNCTION pgrekey.find_lookup_ranges(bigint, varbit, bigint[], text) RETURNS SETOF integer LANGUAGE sql
+				AS $$ SELECT nextval('pgrekey.call_count'); SELECT pgrekey.uncounted_find($1, $2, $3, $4) $$;
+			CREATE FUNCTION pgrekey.add_lookup_entries(bigint[], integer[], text) RETURNS void LANGUAGE sql
+				AS $$ SELECT nextval('pgrekey.call_count'); SELECT pgrekey.uncounted_add($1, $2, $3) $$`)
 	}
 	return func() (callCount int) {
 		for _, shard := range f.layouts[1] {
@@ -244,7 +244,7 @@ func TestLookup_RefusesARouterThatMissedARollback(t *testing.T) {
 	staleMap := staleView.GetState().Map
 	assertedRanges := lookupindex.ListAssertedRanges(staleMap, staleMap.Move.Target)
 	for _, shard := range f.layouts[1] {
-		_, err := f.conns[shard].Exec(t.Context(), fmt.Sprintf("SELECT pgrekey.find_lookup_ranges(%d, X'%x', '{}')",
+		_, err := f.conns[shard].Exec(t.Context(), fmt.Sprintf("SELECT pgrekey.find_lookup_ranges(%d, X'%x', '{}', NULL)",
 			staleMap.Epoch, []byte(assertedRanges)))
 		require.ErrorContains(t, err, "does not serve the request", shard)
 	}
@@ -313,8 +313,8 @@ func (f *lookupFixture) requireMovingRowIsFound(customerID, tenantID, otherTenan
 	target := f.getMap().Move.Target
 	for _, shard := range target.Shards {
 		f.executeSQL(f.conns[shard],
-			`CREATE OR REPLACE FUNCTION pgrekey.find_lookup_ranges(bigint, varbit, bigint[]) RETURNS SETOF integer LANGUAGE sql AS $$
-			SELECT nextval('pgrekey.call_count'); WITH found AS MATERIALIZED (SELECT array_agg(range_index) AS ranges FROM pgrekey.uncounted_find($1, $2, $3) AS range_index)
+			`CREATE OR REPLACE FUNCTION pgrekey.find_lookup_ranges(bigint, varbit, bigint[], text) RETURNS SETOF integer LANGUAGE sql AS $$
+			SELECT nextval('pgrekey.call_count'); WITH found AS MATERIALIZED (SELECT array_agg(range_index) AS ranges FROM pgrekey.uncounted_find($1, $2, $3, $4) AS range_index)
 			SELECT unnest(ranges) FROM found WHERE pg_advisory_xact_lock_shared(cardinality(ranges) * 0) IS NOT NULL $$`)
 	}
 	indexShard := f.conns[lookupindex.FindIndexShard(target, lookupindex.ComputeHash(0, computeID(customerID).First))]

@@ -126,7 +126,7 @@ func decodeWrites(t *testing.T, server *postgrestest.Server, schemaSQL, writes s
 	hasTrigger = queryColumn[bool](t, admin, triggerQuery)[0]
 	executeSQL(t, admin, "SELECT pg_create_logical_replication_slot('pgrekey_move2_1', 'pgoutput')")
 	executeSQL(t, writer, "BEGIN;"+writes+"; COMMIT")
-	secret, err := fence.ReadRouterSecret(t.Context(), admin)
+	secret, err := readMarkerSecret(t.Context(), admin.PgConn())
 	require.NoError(t, err)
 	d := newDecoder(schema, secret, func(peerIndex int, _ uint32, next *change.Change) error {
 		changes = append(changes, fmt.Sprintf("%c of table %d to shard %d: %v", next.Kind, next.TableIndex, peerIndex, next.Values))

@@ -67,11 +67,11 @@ func (t *tail) decodeLog(ctx context.Context) error {
 
 // readMarkerSecret uses the simple protocol, the only one of a replication connection.
 func readMarkerSecret(ctx context.Context, conn *pgconn.PgConn) (string, error) {
-	results, err := conn.Exec(ctx, "SELECT secret FROM pgrekey.router_secret").ReadAll()
+	results, err := conn.Exec(ctx, "SELECT secret FROM pgrekey.marker_secret").ReadAll()
 	if err != nil {
-		return "", fmt.Errorf("read pgrekey.router_secret: %w", err)
+		return "", fmt.Errorf("read pgrekey.marker_secret: %w", err)
 	} else if rowCount := len(results[0].Rows); rowCount != 1 {
-		return "", fmt.Errorf("pgrekey.router_secret has %d visible rows, expected 1", rowCount)
+		return "", fmt.Errorf("pgrekey.marker_secret has %d visible rows, expected 1", rowCount)
 	}
 	return string(results[0].Rows[0][0]), nil
 }

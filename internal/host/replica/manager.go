@@ -5,6 +5,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/cluster/config"
@@ -125,7 +127,11 @@ func (m *Manager) getShardsDirectory() string {
 }
 
 func (m *Manager) newInstance(directory, address string) *postgres.Instance {
-	return &postgres.Instance{Installation: m.Installation, Credentials: m.Node.Credentials, Directory: directory, Address: address}
+	return &postgres.Instance{
+		Installation: m.Installation, Credentials: m.Node.Credentials, Directory: directory, Address: address,
+		DirectLogins:    m.Node.Postgres.DirectLogins,
+		ListCopiedRoles: func() []auth.Role { return cmp.Or(m.View.GetState().Map, &shardmap.Map{}).Roles },
+	}
 }
 
 func (m *Manager) runCleanup(ctx context.Context) {

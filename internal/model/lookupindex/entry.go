@@ -15,14 +15,14 @@ const CodeMissingEntry = "PR010"
 // The statements of a router.
 const (
 	// BeginReportsSQL promises that the transaction commits only after the entries that are reported until EndReportsSQL are durable.
-	// The shard stores receipts for them only if the parameter is a fence.ComputeReceiptProof.
+	// The shard stores receipts for them only if the parameter is a proof for routerproof.PurposeReceipt.
 	BeginReportsSQL = "SELECT pg_catalog.set_config('pgrekey.reports_lookup_entries', 'on', true), " +
 		"pg_catalog.set_config('pgrekey.receipt_proof', $1, true)"
 	EndReportsSQL = "SET LOCAL pgrekey.reports_lookup_entries = off"
-	// FindRangesSQL has the router's epoch, a result of ListAssertedRanges and an array of hashes as parameters.
-	FindRangesSQL = "SELECT pgrekey.find_lookup_ranges($1::bigint, $2::varbit, $3::bigint[])"
-	// AddEntriesSQL has the arrays of a Batch as parameters. It needs READ COMMITTED.
-	AddEntriesSQL = "SELECT pgrekey.add_lookup_entries($1::bigint[], $2::integer[])"
+	// FindRangesSQL has the router's epoch, a result of ListAssertedRanges, an array of hashes and a proof as parameters.
+	FindRangesSQL = "SELECT pgrekey.find_lookup_ranges($1::bigint, $2::varbit, $3::bigint[], $4::text)"
+	// AddEntriesSQL has the arrays of a Batch and a proof, which the administrator omits, as parameters. It needs READ COMMITTED.
+	AddEntriesSQL = "SELECT pgrekey.add_lookup_entries($1::bigint[], $2::integer[], $3::text)"
 )
 
 // goldenRatio is 2^64 divided by the golden ratio. Multiplication by it spreads any bits over the high bits.

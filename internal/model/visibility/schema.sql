@@ -229,9 +229,8 @@ CREATE OR REPLACE FUNCTION pgrekey.record_authorized_commit(proof text, own_shar
                                                             is_relocation boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM FROM pgrekey.router_secret WHERE proof = encode(sha256(convert_to(secret || ' commit ' || pg_backend_pid(), 'UTF8')), 'hex');
-    IF NOT FOUND THEN
-        RAISE insufficient_privilege USING MESSAGE = 'only a pgrekey router can record a commit on several shards';
+    IF NOT pgrekey.is_proof_valid('commit', proof) THEN
+        PERFORM pgrekey.refuse_proof('record a commit on several shards');
     END IF;
     PERFORM pgrekey.record_commit(own_shard, shards, seed, epoch, is_relocation);
 END $$;

@@ -132,7 +132,7 @@ func GetCutEpoch(shardMap *shardmap.Map) int64 {
 }
 
 // FormatRecords returns, for each of the shards of one transaction, the statement that stores its tags.
-// proofs has the fence.ComputeCommitProof of each shard.
+// proofs has the routerproof.ComputeProof of each shard.
 func FormatRecords(shardMap *shardmap.Map, shards, proofs []string, isRelocation bool) map[string]string {
 	epoch := GetCutEpoch(shardMap) // Before the first cut, a router with an older map misses no owner.
 	numbers, seed := computeShardNumbers(shardMap, shards), rand.Int64()

@@ -31,11 +31,6 @@ const (
 // StandbySignalName is the file in a data directory that makes the server start as a standby.
 const StandbySignalName = "standby.signal"
 
-const hostBasedAuthentication = `hostssl all all all scram-sha-256
-hostssl replication all all scram-sha-256
-local all all scram-sha-256
-`
-
 // Instance is one PostgreSQL server on this machine. Its state is entirely in
 // its files and processes, so any process can control an instance that another started.
 type Instance struct {
@@ -45,6 +40,9 @@ type Instance struct {
 	Directory string
 	// Address is the host:port to listen on.
 	Address string
+	// DirectLogins and ListCopiedRoles, which may be nil, are the inputs of pg_hba.conf.
+	DirectLogins    []auth.DirectLogin
+	ListCopiedRoles func() []auth.Role
 }
 
 // GetDataPath returns the path of a file in the data directory.
@@ -170,6 +168,7 @@ func (i *Instance) WriteConfiguration(settings map[string]string) error {
 	settings = maps.Clone(settings)
 	maps.Copy(settings, map[string]string{
 		"listen_addresses": host, "port": strconv.Itoa(int(port)), "unix_socket_directories": formatSocketDirectory(host), "ssl": "on",
+		"ssl_ca_file": "client_ca.crt",
 	})
 	escapePassword := strings.NewReplacer(`\`, `\\`, `:`, `\:`).Replace
 	passwords := "*:*:*:*:" + escapePassword(i.Credentials.AdministratorPassword) + "\n"
@@ -180,9 +179,10 @@ func (i *Instance) WriteConfiguration(settings map[string]string) error {
 		i.WriteDataFile("server.crt", i.Credentials.Certificate),
 		i.WriteDataFile("server.key", i.Credentials.Key),
 		i.WriteDataFile("ca.crt", i.Credentials.CACertificate),
+		i.WriteDataFile("client_ca.crt", i.Credentials.FormatClientAuthorities()),
 		i.writeFile(passwordFileName, passwords),
 		os.RemoveAll(i.GetDataPath(passwordFileName)), // Release 0.1 wrote it there.
-		i.WriteDataFile("pg_hba.conf", hostBasedAuthentication),
+		i.WriteDataFile("pg_hba.conf", i.formatAuthenticationRules()),
 		i.WriteDataFile("postgresql.conf", formatConfiguration(settings)))
 }
 

@@ -69,6 +69,7 @@ func startServers(t testing.TB, installation *postgres.Installation, credentials
 	for index := range servers {
 		address := GenerateLoopbackHost() + ":7500"
 		instance := &postgres.Instance{
+			DirectLogins: []auth.DirectLogin{{Role: auth.AllRoles, Network: "0.0.0.0/0"}},
 			Installation: installation, Credentials: credentials, Directory: filepath.Join(directory, fmt.Sprint("server", index)), Address: address,
 		}
 		servers[index] = &Server{Address: address, Connector: connector, Installation: installation, Credentials: credentials, Instance: instance}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
@@ -15,6 +16,7 @@ func (s *Server) StartStandby(t testing.TB, name string) *Server {
 	standby := *s
 	standby.Address = GenerateLoopbackHost() + ":7500"
 	instance := &postgres.Instance{
+		DirectLogins: []auth.DirectLogin{{Role: auth.AllRoles, Network: "0.0.0.0/0"}},
 		Installation: s.Installation, Credentials: s.Credentials, Directory: filepath.Join(CreateTempDirectory(t), name),
 		Address: standby.Address,
 	}

@@ -168,7 +168,9 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	addTags(commit, c.router.View.GetState().Map, tx.Pinned, proofs)
 	prepareTime := time.Now()
 	if err := commit.Prepare(c.listCommitPrologue(), c.router.finishedCommits.takeCommits(coordinator)); err != nil {
-		c.router.forgetRefusedSecrets(tx.Pinned)
+		for _, p := range tx.Pinned {
+			p.forgetRefusedSecret()
+		}
 		return refuseRetry(err)
 	}
 	if time.Since(prepareTime) >= deferredHandlerTimeout && tx.canCatchDeferredHandlerTimeout() {

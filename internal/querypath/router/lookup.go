@@ -13,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
@@ -152,9 +153,9 @@ func (l *lookupClient) readLookupRanges(shardMap *shardmap.Map, layout *shardmap
 	err := l.runOnIndexShards(batches, func(p *participant, batch *lookupindex.Batch) {
 		p.statementStep = p.stepCount
 		p.queueStep(pool.Statement{SQL: lookupindex.FindRangesSQL},
-			buildBinaryArguments(epoch, assertedRanges, encodeArray(pgtype.Int8OID, batch.Hashes)))
+			buildBinaryArguments(epoch, assertedRanges, encodeArray(pgtype.Int8OID, batch.Hashes), []byte(p.computeProof(routerproof.PurposeLookup))))
 	}, func(row pgwire.Message) {
-		// Any role can add an entry, so its range can be out of bounds.
+		// The application's code can report an entry, so its range can be out of bounds.
 		if rangeIndex := int(binary.BigEndian.Uint32(row[len(row)-4:])); rangeIndex < layout.CountRanges() {
 			ranges.Add(rangeIndex)
 		}
@@ -170,6 +171,9 @@ func (l *lookupClient) runOnIndexShards(batches lookupindex.Batches, queue func(
 	handleRow func(pgwire.Message)) (err error) {
 	participants := make([]*participant, 0, len(batches))
 	for _, shard := range slices.Sorted(maps.Keys(batches)) {
+		if _, err = l.shards.router.loadShardSecret(l.shards.request.ctx, shard); err != nil {
+			break
+		}
 		var p *participant
 		if p, err = l.shards.acquireOutsideTransaction(shard); err != nil {
 			break
@@ -183,7 +187,9 @@ func (l *lookupClient) runOnIndexShards(batches lookupindex.Batches, queue func(
 		for message := range p.readRows {
 			handleRow(message)
 		}
-		if err == nil {
+		if err == nil && p.forgetRefusedSecret() {
+			err = &transientError{cause: p.serverError}
+		} else if err == nil {
 			err = p.confirmResult()
 		}
 		p.releaseConnection()

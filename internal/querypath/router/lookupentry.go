@@ -7,7 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
-	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
@@ -26,7 +26,7 @@ func (p *participant) beginEntryReports(e *execution) {
 		len(e.shardMap.FindLayout(p.shard).Lookups) > 0 {
 		p.reportsEntries = true
 		// It need not wait for the secret: without a receipt, the shard only reports the entry again.
-		p.queueTextStep(lookupindex.BeginReportsSQL, fence.ComputeReceiptProof(p.getCachedSecret(), p.connection.GetProcessID()))
+		p.queueTextStep(lookupindex.BeginReportsSQL, p.computeProof(routerproof.PurposeReceipt))
 	}
 }
 
@@ -86,6 +86,7 @@ func (l *lookupClient) storeLookupEntries() error {
 func queueEntries(p *participant, batch *lookupindex.Batch) {
 	p.queueCommand(beginInternalWriteSQL)
 	p.queueStep(pool.Statement{SQL: lookupindex.AddEntriesSQL},
-		buildBinaryArguments(encodeArray(pgtype.Int8OID, batch.Hashes), encodeArray(pgtype.Int4OID, batch.RangeIndexes)))
+		buildBinaryArguments(encodeArray(pgtype.Int8OID, batch.Hashes), encodeArray(pgtype.Int4OID, batch.RangeIndexes),
+			[]byte(p.computeProof(routerproof.PurposeLookup))))
 	p.queueCommand("COMMIT")
 }

@@ -33,6 +33,7 @@ func (p *participant) getResult() error {
 	if !p.hasFailed() {
 		return nil
 	}
+	p.forgetRefusedSecret()
 	action, err := p.classifyFailure(transactionFacts{
 		isAutocommit: p.mode == txn.ModeAutocommit, hasPinnedShards: p.shards.transaction.Pinned != nil,
 		isAborted: p.wasAborted(), isDeadlockVictim: p.isDeadlockVictim(), isCanceled: p.shards.request.ctx.Err() != nil,

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/base/memory"
@@ -127,8 +128,9 @@ type router struct {
 
 	settingRegistry settingRegistry
 	sentinelKeys    sentinelKeys
-	// shardSecrets has the result of fence.ReadRouterSecret, by shard.
+	// shardSecrets has the result of routerproof.RegisterSecret, by shard.
 	shardSecrets      sync.Map
+	secretLoads       singleflight.Group
 	finishedCommits   finishedCommits
 	commitDigests     commitDigests
 	lostCommits       lostCommits

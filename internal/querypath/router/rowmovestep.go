@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 )
 
 // rowMoveStep authorizes one step of a row move, which does what the client's role may not.
@@ -39,7 +40,7 @@ func (r *rowMoveStep) queueAuthorization(p *participant) {
 	if !r.includesShard(p.shard) {
 		return
 	}
-	proof := fence.ComputeRouterProof(p.getCachedSecret(), p.connection.GetProcessID())
+	proof := p.computeProof(routerproof.PurposeRowMove)
 	p.queueTextStep(fence.AuthorizeRowMove, proof, strconv.FormatBool(r.movesInsertedRows))
 	if r.beginsDepartures {
 		p.queueCommand(fence.BeginDepartures)

@@ -13,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 )
 
 // In triggerSchemaSQL each trigger and rule logs its calls, under the old and the new key.
@@ -147,7 +148,7 @@ func (c *cluster) checkRowMoveRefusals(t *testing.T, bindKeys func(string) strin
 	}
 	direct := c.connectTo(c.servers[0].Address)
 	for _, sql := range []string{
-		fence.BeginDepartures, fence.EndDepartures, "SELECT pgrekey.store_moved_rows('[]')", "TABLE pgrekey.router_secret",
+		fence.BeginDepartures, fence.EndDepartures, "SELECT pgrekey.store_moved_rows('[]')", "TABLE pgrekey.marker_secret",
 		"SELECT pgrekey.authorize_row_move('', true)",
 	} {
 		requireCode(t, "42501", tryExecute(t, direct, sql))
@@ -160,12 +161,13 @@ func TestRowMove_AuthorizesNoCallOfTheApplication(t *testing.T) {
 	postgrestest.RunOnEachVersion(t, func(t *testing.T) {
 		c := startClusterWithSchema(t, 2, 0, router.Options{}, "CREATE TABLE salaries (customer_id bigint, tenant_id bigint)")
 		executeSQL(t, c.openConnection(), fmt.Sprintf("INSERT INTO salaries VALUES (%d, 1)", c.findCustomer(0)))
-		secret, err := fence.ReadRouterSecret(t.Context(), c.admins[shardmap.FormatShardName(1, 0)])
+		secret, err := routerproof.RegisterSecret(t.Context(), c.admins[shardmap.FormatShardName(1, 0)], "cluster key", "shard")
 		require.NoError(t, err)
 		direct := c.connectTo(c.servers[0].Address)
 		beginDepartures := func() {
 			executeSQL(t, direct, "BEGIN")
-			_, err := direct.Exec(t.Context(), fence.AuthorizeRowMove, fence.ComputeRouterProof(secret, direct.PgConn().PID()), true)
+			_, err := direct.Exec(t.Context(), fence.AuthorizeRowMove,
+				routerproof.ComputeProof(secret, routerproof.PurposeRowMove, direct.PgConn().PID()), true)
 			require.NoError(t, err)
 			executeSQL(t, direct, fence.BeginDepartures)
 		}

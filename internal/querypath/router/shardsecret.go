@@ -4,14 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/shard/adminquery"
-	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 )
-
-// A router uses its client's role, which can also log in to a shard. A proof of the shard's secret authorizes what only a router may do.
 
 const (
 	// secretReadTimeout ends the wait for a silent primary, so that the next attempt can use its successor.
@@ -24,14 +21,17 @@ func (r *router) loadShardSecret(ctx context.Context, shard string) (string, err
 	if secret, isLoaded := r.shardSecrets.Load(shard); isLoaded {
 		return secret.(string), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, secretReadTimeout)
-	defer cancel()
-	result, err := r.queryAsAdministrator(ctx, adminquery.Request{Kind: adminquery.KindRouterSecret, Shard: shard})
-	if err != nil {
-		return "", &transientError{cause: fmt.Errorf("read the router secret of shard %s: %w", shard, err)}
-	}
-	r.shardSecrets.Store(shard, result.RouterSecret)
-	return result.RouterSecret, nil
+	secret, err, _ := r.secretLoads.Do(shard, func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, secretReadTimeout)
+		defer cancel()
+		result, err := r.queryAsAdministrator(ctx, adminquery.Request{Kind: adminquery.KindRouterSecret, Shard: shard})
+		if err != nil {
+			return "", &transientError{cause: fmt.Errorf("read the router secret of shard %s: %w", shard, err)}
+		}
+		r.shardSecrets.Store(shard, result.RouterSecret)
+		return result.RouterSecret, nil
+	})
+	return secret.(string), err
 }
 
 // runSecretPrefetch keeps commits independent of the controllers, through which a router can have to read the secrets.
@@ -59,27 +59,27 @@ func (r *router) runSecretPrefetch(ctx context.Context) {
 func (r *router) computeCommitProofs(ctx context.Context, participants []*participant) ([]string, error) {
 	proofs := make([]string, len(participants))
 	for index, p := range participants {
-		secret, err := r.loadShardSecret(ctx, p.shard)
-		if err != nil {
+		if _, err := r.loadShardSecret(ctx, p.shard); err != nil {
 			return nil, err
 		}
-		proofs[index] = fence.ComputeCommitProof(secret, p.connection.GetProcessID())
+		proofs[index] = p.computeProof(routerproof.PurposeCommit)
 	}
 	return proofs, nil
 }
 
-// getCachedSecret returns "" unless loadShardSecret has succeeded.
-func (p *participant) getCachedSecret() string {
+// computeProof returns an invalid proof unless loadShardSecret has succeeded.
+func (p *participant) computeProof(purpose routerproof.Purpose) string {
 	cached, _ := p.shards.router.shardSecrets.Load(p.shard)
 	secret, _ := cached.(string)
-	return secret
+	return routerproof.ComputeProof(secret, purpose, p.connection.GetProcessID())
 }
 
-// forgetRefusedSecrets follows a failed commit. A shard that was created again under its name has another secret.
-func (r *router) forgetRefusedSecrets(participants []*participant) {
-	for _, p := range participants {
-		if err := p.serverError; err != nil && err.Code == codeInsufficientPrivilege && strings.Contains(err.Where, "record_authorized_commit") {
-			r.shardSecrets.Delete(p.shard)
-		}
+// forgetRefusedSecret reports whether the shard has refused a proof, as after a restore that has lost its verifiers.
+// The next loadShardSecret then stores them again.
+func (p *participant) forgetRefusedSecret() bool {
+	isRefused := p.serverError != nil && routerproof.IsRefusal(p.serverError.Where)
+	if isRefused {
+		p.shards.router.shardSecrets.Delete(p.shard)
 	}
+	return isRefused
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
-	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 )
 
 const (
@@ -81,9 +81,9 @@ func (c *cluster) preparePartly(shards []string, movesRows bool, statements ...s
 	shardMap := c.view.GetState().Map
 	var proofs []string
 	for _, shard := range shards {
-		secret, err := fence.ReadRouterSecret(c.t.Context(), c.admins[shard])
+		secret, err := routerproof.RegisterSecret(c.t.Context(), c.admins[shard], "cluster key", "shard")
 		require.NoError(c.t, err)
-		proofs = append(proofs, fence.ComputeCommitProof(secret, c.admins[shard].PgConn().PID()))
+		proofs = append(proofs, routerproof.ComputeProof(secret, routerproof.PurposeCommit, c.admins[shard].PgConn().PID()))
 	}
 	records := visibility.FormatRecords(shardMap, shards, proofs, movesRows)
 	name := "'pgrekey:test:" + visibility.FormatLabel(shardMap, shards[0], movesRows) + "'"

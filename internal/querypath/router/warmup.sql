@@ -12,7 +12,7 @@ BEGIN
         ]) AS call
     ) || ARRAY[
         'SELECT pgrekey.find_range(range_layout_id, 0), pgrekey.assert_readable(epoch, NULL, readable) FROM pgrekey.shard_state',
-        'SELECT pgrekey.find_lookup_ranges(epoch, readable, ARRAY[0]) FROM pgrekey.shard_state',
+        'SELECT pgrekey.find_lookup_ranges(epoch, readable, ARRAY[0], NULL) FROM pgrekey.shard_state',
         'SELECT pgrekey.format_commit_report(''{}''), pgrekey.check_departures(false)'
     ] || ARRAY(
         SELECT pg_catalog.format('EXPLAIN SELECT FROM %s WHERE tableoid = 0', tgrelid::regclass)

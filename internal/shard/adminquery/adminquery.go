@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 	"github.com/pgrekey/pgrekey/internal/shard/lockprobe"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
@@ -106,7 +107,7 @@ func (r Runner) readResult(ctx context.Context, conn *pgx.Conn, request Request)
 	case KindColumnNumbers:
 		result.ColumnNumbers, err = introspect.ReadColumnNumbers(ctx, conn)
 	case KindRouterSecret:
-		result.RouterSecret, err = fence.ReadRouterSecret(ctx, conn)
+		result.RouterSecret, err = routerproof.RegisterSecret(ctx, conn, r.Connector.GetCredentials().Key, request.Shard)
 	case KindVerifier:
 		row := conn.QueryRow(ctx, verifierSQL, pgx.QueryExecModeExec, request.User, postgres.RestrictedRole, r.HiddenUser)
 		if err = row.Scan(&result.Verifier); errors.Is(err, pgx.ErrNoRows) {

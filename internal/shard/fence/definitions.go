@@ -13,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/directclient"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
@@ -58,6 +59,7 @@ var definitions = []string{
 	referenceCopySQL,
 	newPartitionSQL,
 	subscriptionSQL,
+	routerproof.SchemaSQL,
 	rowMoveSQL,
 	rowMoveOwnersSQL,
 	generatedKeySQL,

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 )
 
 const codeInsufficientPrivilege = "42501"
@@ -40,16 +41,17 @@ func TestProtection_RefusesPredefinedRoles(t *testing.T) {
 func TestProtection_RefusesTagsWithoutProof(t *testing.T) {
 	t.Parallel()
 	s := newShard(t)
-	secret, err := fence.ReadRouterSecret(t.Context(), s.conn)
+	secret, err := routerproof.RegisterSecret(t.Context(), s.conn, "cluster key", "shard")
 	require.NoError(t, err)
 	processID := s.conn.PgConn().PID()
 	const recordFormat = "SET LOCAL ROLE pg_monitor; SELECT pgrekey.record_authorized_commit(%s, 0, '{0,1}', 15, 1, false)"
 	for _, proof := range []string{
-		"NULL", "'" + fence.ComputeCommitProof(secret, processID+1) + "'", "'" + fence.ComputeRouterProof(secret, processID) + "'",
+		"NULL", "'" + routerproof.ComputeProof(secret, routerproof.PurposeCommit, processID+1) + "'",
+		"'" + routerproof.ComputeProof(secret, routerproof.PurposeRowMove, processID) + "'",
 	} {
 		s.requireCode(codeInsufficientPrivilege, s.conn, fmt.Sprintf(recordFormat, proof))
 	}
-	s.requireCode("", s.conn, fmt.Sprintf(recordFormat, "'"+fence.ComputeCommitProof(secret, processID)+"'"))
+	s.requireCode("", s.conn, fmt.Sprintf(recordFormat, "'"+routerproof.ComputeProof(secret, routerproof.PurposeCommit, processID)+"'"))
 }
 
 func TestProtection_UpgradeRevokesEarlierGrants(t *testing.T) {

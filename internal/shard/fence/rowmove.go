@@ -1,13 +1,9 @@
 package fence
 
 import (
-	"context"
-	"crypto/sha256"
 	_ "embed" // Required by go:embed.
 	"fmt"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
@@ -30,7 +26,7 @@ var rowMoveOwnersSQL = strings.Join([]string{
 // The statements of a row move.
 const (
 	// AuthorizeRowMove precedes BeginDepartures or StoreMovedRows. Its parameters are the result
-	// of ComputeRouterProof, and whether a row that the statement itself inserts may leave the shard.
+	// of routerproof.ComputeProof, and whether a row that the statement itself inserts may leave the shard.
 	AuthorizeRowMove = "SELECT pgrekey.authorize_row_move($1, $2)"
 	BeginDepartures  = "SELECT pgrekey.begin_departures()"
 	EndDepartures    = "SELECT pgrekey.end_departures()"
@@ -40,27 +36,6 @@ const (
 
 // rowMoveXID is the text of the xmin of the rows that the statement of a row move writes. It is empty or null outside one.
 const rowMoveXID = "pg_catalog.current_setting('pgrekey.row_move_xid', true)"
-
-// ReadRouterSecret returns the secret of the shard of the administrator's conn. It never changes.
-func ReadRouterSecret(ctx context.Context, conn *pgx.Conn) (secret string, err error) {
-	err = conn.QueryRow(ctx, "SELECT secret FROM pgrekey.router_secret").Scan(&secret)
-	return secret, err
-}
-
-// ComputeRouterProof returns the proof of secret for the backend with processID.
-func ComputeRouterProof(secret string, processID uint32) string {
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s%d", secret, processID)))
-}
-
-// ComputeCommitProof is ComputeRouterProof for the tags of a commit. It appears in SQL text, and authorizes no row move.
-func ComputeCommitProof(secret string, processID uint32) string {
-	return ComputeRouterProof(secret+" commit ", processID)
-}
-
-// ComputeReceiptProof is ComputeRouterProof for the receipts of lookup entries. The application's code can read it.
-func ComputeReceiptProof(secret string, processID uint32) string {
-	return ComputeRouterProof(secret+" receipt ", processID)
-}
 
 // formatDeparture returns the statement of the row trigger that replaces its other checks during the statement of a row move.
 func (i *installer) formatDeparture(tableName string) string {

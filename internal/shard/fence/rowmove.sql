@@ -7,10 +7,11 @@
 
 DROP FUNCTION IF EXISTS pgrekey.collect_moved_rows, pgrekey.normalize_value, pgrekey.check_movable, pgrekey.assign_value;
 
--- One row, which routers and stream readers read as the administrator.
-CREATE TABLE IF NOT EXISTS pgrekey.router_secret AS SELECT gen_random_uuid()::text AS secret;
+-- One row, which stream readers read as the administrator. Before format version 5 it was also the routers' secret.
+ALTER TABLE IF EXISTS pgrekey.router_secret RENAME TO marker_secret;
+CREATE TABLE IF NOT EXISTS pgrekey.marker_secret AS SELECT gen_random_uuid()::text AS secret;
 -- Hides it from the members of pg_read_all_data.
-ALTER TABLE pgrekey.router_secret ENABLE ROW LEVEL SECURITY;
+ALTER TABLE pgrekey.marker_secret ENABLE ROW LEVEL SECURITY;
 
 -- Logs a message that removes changes from the stream. The reader ignores one without change.ComputeMarkerProof.
 CREATE OR REPLACE FUNCTION pgrekey.emit_marker(prefix text, content text) RETURNS pg_lsn
@@ -18,7 +19,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN pg_logical_emit_message(true, prefix, (
         SELECT encode(sha256(convert_to(format('%s marker %s', secret, pg_current_xact_id()::xid), 'UTF8')), 'hex') || content
-        FROM pgrekey.router_secret));
+        FROM pgrekey.marker_secret));
 END $$;
 REVOKE EXECUTE ON FUNCTION pgrekey.emit_marker FROM PUBLIC;
 
@@ -29,13 +30,13 @@ ALTER TABLE pgrekey.authorized_row_move ADD COLUMN IF NOT EXISTS is_departing bo
 CREATE UNLOGGED TABLE IF NOT EXISTS pgrekey.departed_row (transaction_id xid8, relation oid, keyspace_ids json, row_text text);
 CREATE INDEX IF NOT EXISTS departed_row_index ON pgrekey.departed_row (transaction_id);
 
--- A proof is valid for one backend, so one that appears in a log authorizes no other session.
 CREATE OR REPLACE FUNCTION pgrekey.authorize_row_move(proof text, moves_inserted_rows boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    INSERT INTO pgrekey.authorized_row_move SELECT pg_current_xact_id(), $2 FROM pgrekey.router_secret
-    WHERE proof = encode(sha256(convert_to(secret || pg_backend_pid(), 'UTF8')), 'hex');
-    PERFORM pgrekey.require_authorization(FOUND);
+    IF NOT pgrekey.is_proof_valid('row_move', proof) THEN
+        PERFORM pgrekey.refuse_proof('move rows between shards');
+    END IF;
+    INSERT INTO pgrekey.authorized_row_move VALUES (pg_current_xact_id(), $2);
 END $$;
 
 CREATE OR REPLACE FUNCTION pgrekey.require_authorization(is_authorized boolean) RETURNS void LANGUAGE plpgsql AS $$

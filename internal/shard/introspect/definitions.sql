@@ -180,6 +180,8 @@ FROM (
             UNION ALL SELECT 'constraint', conname, conrelid, conbin FROM pg_constraint WHERE conislocal
             UNION ALL SELECT 'default of domain', typname, 0, typdefaultbin FROM pg_type
             UNION ALL SELECT 'index', relname, indrelid, tree FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid, LATERAL (VALUES (indexprs), (indpred)) AS part (tree)
+            UNION ALL SELECT 'partition key', relname, partrelid, partexprs FROM pg_partitioned_table JOIN pg_class ON pg_class.oid = partrelid
+            UNION ALL SELECT 'statistics object', stxname, stxrelid, stxexprs FROM pg_statistic_ext
             UNION ALL SELECT 'policy', polname, polrelid, tree FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS part (tree)
         ), inspected_builtin AS MATERIALIZED (
             SELECT oid::text FROM pg_proc WHERE oid < 16384
@@ -211,8 +213,11 @@ FROM (
         ), stored_row_code (kind, name, relation_oid, owner_oid) AS (
             SELECT kind, name, relation_oid, coalesce((SELECT relowner FROM pg_class WHERE oid = relation_oid), (
                 SELECT typowner FROM pg_constraint JOIN pg_type ON pg_type.oid = contypid WHERE conname = name ORDER BY pg_type.oid DESC LIMIT 1))
-            FROM code WHERE kind IN ('constraint', 'index') OR kind = 'default of column'
+            FROM code WHERE kind IN ('constraint', 'index', 'partition key', 'statistics object') OR kind = 'default of column'
                 AND EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attname) = (relation_oid, name) AND attgenerated <> '')
+            -- Any such expression can use these.
+            UNION ALL SELECT kind, name, relation_oid, oprowner FROM code JOIN pg_operator ON oprname = name AND oid >= 16384 WHERE kind = 'operator'
+            UNION ALL SELECT kind, name, relation_oid, proowner FROM code JOIN pg_proc ON proname = name WHERE kind = 'cast function'
         ), forbidden AS MATERIALIZED (
             SELECT pg_roles.oid AS owner_oid, rolname, ARRAY(
                 SELECT CASE relkind WHEN 'S' THEN relname::text ELSE formatted_name END

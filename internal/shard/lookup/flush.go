@@ -35,7 +35,7 @@ func newQueueReader() *queueReader {
 // AddEntries stores entries durably on the shard of conn, which must be their index shard.
 func AddEntries(ctx context.Context, conn *pgx.Conn, entries *lookupindex.Batch) error {
 	return postgres.ExecuteDurably(conn.PgConn(), func() error {
-		_, err := conn.Exec(ctx, lookupindex.AddEntriesSQL, entries.Hashes, entries.RangeIndexes)
+		_, err := conn.Exec(ctx, lookupindex.AddEntriesSQL, entries.Hashes, entries.RangeIndexes, nil)
 		return err
 	})
 }

@@ -33,9 +33,8 @@ BEGIN
         RAISE INFO '% %', entry_hash, entry_range USING ERRCODE = 'PR010';
         -- A receipt without its entry would hide later rows from lookups, so only a router can store one.
         IF uses_receipt THEN
-            INSERT INTO pgrekey.lookup_receipt SELECT entry_hash, entry_range FROM pgrekey.router_secret
-            WHERE current_setting('pgrekey.receipt_proof', true)
-                = encode(sha256(convert_to(secret || ' receipt ' || pg_backend_pid(), 'UTF8')), 'hex');
+            INSERT INTO pgrekey.lookup_receipt SELECT entry_hash, entry_range
+            WHERE pgrekey.is_proof_valid('receipt', current_setting('pgrekey.receipt_proof', true));
         END IF;
     ELSIF current_setting('session_replication_role') = 'replica' AND EXISTS (SELECT FROM pgrekey.shard_state WHERE range_layout_id IS NOT NULL) THEN
         -- An applier writes only follower rows. The cut that opens their range first flushes the queue.
@@ -49,22 +48,30 @@ BEGIN
     RETURN true;
 END $$;
 
--- Returns the ranges of the entries with hashes. The other arguments are those of assert_readable,
+-- Before format version 5, these functions took no proof.
+DROP FUNCTION IF EXISTS pgrekey.find_lookup_ranges(bigint, varbit, bigint[]), pgrekey.add_lookup_entries(bigint[], integer[]);
+
+-- Returns the ranges of the entries with hashes. The first arguments are those of assert_readable,
 -- which refuses a router that does not know the latest change of ownership. STABLE, so that both use one snapshot.
-CREATE OR REPLACE FUNCTION pgrekey.find_lookup_ranges(router_epoch bigint, asserted_ranges varbit, hashes bigint[]) RETURNS SETOF integer
+CREATE OR REPLACE FUNCTION pgrekey.find_lookup_ranges(router_epoch bigint, asserted_ranges varbit, hashes bigint[], proof text) RETURNS SETOF integer
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    IF pgrekey.assert_readable(router_epoch, NULL, asserted_ranges) THEN
+    IF pgrekey.assert_readable(router_epoch, NULL, asserted_ranges) AND pgrekey.is_proof_valid('lookup', proof) THEN
         RETURN QUERY SELECT range_index FROM pgrekey.lookup_entry WHERE value_hash = ANY (hashes);
+    ELSE
+        PERFORM pgrekey.refuse_proof('read a lookup index');
     END IF;
 END $$;
 
 -- Adds entries in a fixed order, which prevents deadlocks. The message makes the commit wait for the
 -- standbys even if every entry exists: one can be visible without being replicated.
-CREATE OR REPLACE FUNCTION pgrekey.add_lookup_entries(hashes bigint[], ranges integer[]) RETURNS void
+CREATE OR REPLACE FUNCTION pgrekey.add_lookup_entries(hashes bigint[], ranges integer[], proof text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
+    IF NOT (pg_has_role(session_user, current_user, 'USAGE') OR pgrekey.is_proof_valid('lookup', proof)) THEN
+        PERFORM pgrekey.refuse_proof('add entries to a lookup index');
+    END IF;
     INSERT INTO pgrekey.lookup_entry SELECT * FROM unnest(hashes, ranges) ORDER BY 1, 2 ON CONFLICT DO NOTHING;
     PERFORM pg_logical_emit_message(true, 'pgrekey', 'lookup');
 END $$;

@@ -1,11 +1,13 @@
 package sqlroute
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/sql/storedcode"
 )
 
 // A move, and a row move under row-level security, store rows as a role with the rights of all owners.
@@ -17,14 +19,17 @@ const definerViewMarker = "/*\x00*/"
 var (
 	// currentRolePattern matches the functions by which a view can return more rows to a role with more rights.
 	currentRolePattern = regexp.MustCompile(`\b(current_user|current_role|session_user|pg_has_role|has_\w+_privilege)\b| user `)
-	systemColumnNames  = strings.Fields("cmax cmin ctid tableoid xmax xmin")
+	// publicBuiltinNames has the system views, and the volatile and the pg_ functions, that do the same for every role.
+	publicBuiltinNames = strings.Fields(`clock_timestamp gen_random_uuid pg_column_size pg_input_is_valid pg_sleep pg_timezone_abbrevs
+		pg_timezone_names pg_trigger_depth pg_typeof random timeofday`)
+	systemColumnNames = strings.Fields("cmax cmin ctid tableoid xmax xmin")
 	// aliasExcludedKeywords can follow a relation, and cannot be its alias.
 	aliasExcludedKeywords = strings.Fields(
 		"cross except fetch for full group having inner intersect into join left limit offset on order right union using where window")
 )
 
 // ListOwnerExcesses has an element for each of definitions.ImplicitCode. It completes the sentence "it ..." if that code
-// needs a right that its owner can lack, and is "" otherwise. The analysis is lexical, and does not inspect dynamic SQL.
+// can need a right that its owner lacks, and is "" otherwise. Code that PostgreSQL's parsers do not describe completely can need any right.
 func ListOwnerExcesses(definitions *catalog.Definitions) []string {
 	excesses := make([]string, len(definitions.ImplicitCode))
 	if len(definitions.OwnerLimits) == 0 {
@@ -47,12 +52,33 @@ func ListOwnerExcesses(definitions *catalog.Definitions) []string {
 			invoked.Relations[index].ViewQuery = definerViewMarker + relation.ViewQuery
 		}
 	}
+	analyzer := storedcode.NewAnalyzer(tables, &catalog.Definitions{Relations: definitions.Relations, Functions: invoked.Functions})
 	for index, effects := range AnalyzeImplicitCode(tables, &invoked) {
 		if limits, isLimited := definitions.OwnerLimits[effects.LimitedOwner]; isLimited {
-			excesses[index] = findOwnerExcess(&effects, limits, relations)
+			excesses[index] = cmp.Or(findOwnerExcess(&effects, limits, relations), findUnprovedUse(analyzer.Summarize(effects.ImplicitCode)))
 		}
 	}
 	return excesses
+}
+
+// findUnprovedUse returns why the relations that the code of summary names may not be all that it uses, or "".
+func findUnprovedUse(summary *storedcode.Summary) string {
+	for _, access := range summary.Accesses {
+		if access.Event != "" { // A write runs the table's triggers, rules and defaults.
+			return "writes " + access.Table.FormatName()
+		}
+	}
+	names := slices.Clone(summary.OtherRelations)
+	for _, call := range summary.Calls {
+		class := getBuiltinClasses()[builtinName{name: call.Name}]
+		if call.Function == nil && (class == classVolatile || class != classUnknown && strings.HasPrefix(call.Name, "pg_")) {
+			names = append(names, call.Name)
+		}
+	}
+	if names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(publicBuiltinNames, name) }); len(names) > 0 {
+		return "uses " + names[0]
+	}
+	return summary.UnknownCause
 }
 
 // canNameRelation reports whether the code can mean table, and not a column or a permitted relation with the same name.

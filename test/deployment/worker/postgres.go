@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 	"github.com/pgrekey/pgrekey/internal/model/sizing"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -40,6 +41,7 @@ func (s *Server) openInstance(directory, address string) (*postgres.Instance, er
 	}
 	installation, err := postgres.OpenInstallation(s.node.Postgres.BinDirectory)
 	return &postgres.Instance{
+		DirectLogins: []auth.DirectLogin{{Role: auth.AllRoles, Network: "0.0.0.0/0"}},
 		Installation: installation, Credentials: s.node.Credentials, Directory: filepath.Join(s.node.DataDirectory, directory), Address: address,
 	}, err
 }
