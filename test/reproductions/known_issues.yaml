@@ -1,8 +1,4 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
-- title: "Errors that a reference table's trigger catches"
-  failures:
-    - script: reference-triggers/reference-trigger-misses-error-of-one-firing
-      verdict: "expected the balances 0 0,"
 - title: "An omitted last shard"
   failures:
     - script: attach/attach-accepts-omitted-shard-without-sequence
@@ -45,14 +41,6 @@
     - script: failover/terminated-commit-is-read-through-other-router
       verdict: "expected balance 1 after a read of 1,"
       is_intermittent: true
-- title: "Locks that two clients can hold"
-  failures:
-    - script: reference-tables/subquery-locks-reference-row-on-one-shard
-      verdict: "expected SQLSTATE 55P03 for the second lock,"
-- title: "Tied reference rows in a view"
-  failures:
-    - script: reference-tables/granting-sharded-view-chooses-tied-reference-rows
-      verdict: "expected count of chosen plans 1,"
 - title: "The text `now` without a cast"
   failures:
     - script: time/converted-now-is-time-of-each-shard
@@ -61,12 +49,6 @@
   failures:
     - script: transactions/two-phase-commit-runs-deferred-check-early
       verdict: "expected count of lines 4, got ERROR P0001"
-    - script: reference-triggers/reference-trigger-meets-follower-rows
-      verdict: "expected sum of the rates 80, got ERROR"
-    - script: reference-triggers/reference-trigger-fails-on-generated-domain
-      verdict: "expected rates 20 20, got ERROR 23502"
-    - script: reference-tables/update-of-two-reference-trees-is-refused
-      verdict: "expected the balances 20 20, got ERROR 0A000"
 - title: "A stored value that is not valid input"
   failures:
     - script: column-values/unsampled-invalid-value-stops-copy

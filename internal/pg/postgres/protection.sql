@@ -29,7 +29,6 @@ BEGIN
         ), excess (object, owner_oid, grantee, privilege) AS (
             SELECT 'TABLE ' || oid::regclass, relowner, grantee, privilege_type FROM relation, aclexplode(relacl)
             WHERE NOT (grantee = 0 AND privilege_type = 'SELECT' AND relname = ANY (public_relations))
-                AND NOT (grantee = 0 AND privilege_type = 'INSERT' AND relname = 'nested_reference_write')
             UNION ALL
             SELECT 'FUNCTION ' || oid::regprocedure, proowner, grantee, privilege_type FROM pg_proc, aclexplode(proacl)
             WHERE pronamespace = own_schema AND prosecdef AND grantee <> 0 AND (proname = ANY (private_functions) OR prorettype = 'trigger'::regtype)

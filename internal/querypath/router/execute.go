@@ -138,7 +138,10 @@ func (x *executor) finishRouting(e *execution) error {
 	if plan := e.portal.statement.plan; plan.Kind == sqlroute.KindAnyShard && plan.GetEffects().CanNotify() {
 		reuseRangeLock(x.transaction, &e.route.Targets[0])
 	}
-	if e.needsReferenceLocks(x.transaction) {
+	if e.portal.statement.plan.LocksOnlyReferenceCopy(e.shardMap) {
+		return sqlroute.ErrReferenceLock
+	}
+	if e.needsReferenceLocks() {
 		return errNeedsReferenceLocks
 	}
 	if canDisableSynchronousCommit(e.portal.statement.plan.GetEffects()) {

@@ -24,13 +24,14 @@ type referenceLocker struct {
 	skippedKeys [][]string
 }
 
-// needsReferenceLocks is false for a fan-out in a transaction that keeps one snapshot. That is refused, unless it is the whole transaction.
-func (e *execution) needsReferenceLocks(tx *transaction) bool {
-	return (!e.isStep || e.isEvaluationQuery) && (!tx.KeepsSnapshot() || len(e.route.Targets) == 1) &&
-		e.portal.statement.plan.NeedsReferenceLocks(e.shardMap)
+func (e *execution) needsReferenceLocks() bool {
+	return (!e.isStep || e.isEvaluationQuery) && e.portal.statement.plan.NeedsReferenceLocks(e.shardMap)
 }
 
 func (l *referenceLocker) runStatement() (err error) {
+	if l.transaction.KeepsSnapshot() && len(l.execution.route.Targets) > 1 { // Such a fan-out cannot have a second step.
+		return sqlroute.ErrReferenceLock
+	}
 	if l.locks, err = l.execution.portal.statement.plan.ListReferenceLocks(); err != nil {
 		return err
 	}

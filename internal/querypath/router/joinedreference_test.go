@@ -92,3 +92,24 @@ func TestRun_JoinLocksReferenceRowsAcrossCuts(t *testing.T) {
 	}
 	require.Equal(t, []int{2}, queryColumn[int](t, other, joinSQL, c.findCustomer(1), tenantIDs[1]))
 }
+
+func TestRun_ReferenceLockThatTheLeaderLacksIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, `CREATE TABLE coupons (id bigint PRIMARY KEY); CREATE TABLE keyless (id bigint);
+		CREATE VIEW offers AS SELECT customer_id FROM items JOIN coupons USING (id); GRANT ALL ON offers TO pg_checkpoint`, "coupons", "keyless")
+	conn := c.openConnection()
+	const join = "SELECT id FROM items JOIN coupons USING (id) WHERE customer_id = 1"
+	for _, format := range []string{
+		"SELECT count(*) FROM (" + join + " FOR SHARE%s) AS locked",
+		"WITH locked AS (" + join + " FOR UPDATE%s) TABLE locked",
+		"DELETE FROM items WHERE customer_id = 1 AND id IN (" + join + " FOR UPDATE%s)",
+		"SELECT FROM items JOIN keyless USING (id) FOR UPDATE%s",
+		"SELECT FROM items JOIN (TABLE coupons LIMIT 1) AS first USING (id) FOR UPDATE%s",
+		"SELECT FROM items JOIN offers USING (customer_id) WHERE customer_id = 1 FOR UPDATE%s",
+	} {
+		require.ErrorContains(t, tryExecute(t, conn, fmt.Sprintf(format, "")), "would exist on only one shard", format)
+		executeSQL(t, conn, fmt.Sprintf(format, " OF items"))
+	}
+	executeSQL(t, conn, "SET default_transaction_isolation = 'repeatable read'")
+	requireCode(t, "0A000", tryExecute(t, conn, "SELECT FROM items JOIN coupons USING (id) FOR UPDATE"))
+}

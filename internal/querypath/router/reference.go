@@ -22,10 +22,7 @@ func admitReferenceWrite(e *execution) error {
 		return errWritesReferenceTable
 	}
 	e.prologueSQL = fence.FormatReferenceWriteStart(e.shardMap.Move)
-	if e.portal.statement.plan.ReferenceWrite.NeedsIncomingRows() {
-		e.prologueSQL += fence.RequestIncomingRows
-	}
-	return nil
+	return e.portal.statement.plan.ReferenceWrite.CheckCode(e.shardMap)
 }
 
 func hasSameOwners(earlier, later *shardmap.Move) bool {
@@ -51,13 +48,10 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 	}
 	var changes []string
 	var hasNewCopies bool
-	incoming := incomingRows{}
 	for _, message := range reply {
 		switch pgwire.FindNoticeField(message, pgwire.FieldCode) {
 		case fencesql.CodeReferenceChange:
-			changes = append(changes, incoming.extendChange(pgwire.FindNoticeField(message, pgwire.FieldMessage)))
-		case fencesql.CodeIncomingReferenceRow:
-			incoming.addReport(pgwire.FindNoticeField(message, pgwire.FieldMessage))
+			changes = append(changes, pgwire.FindNoticeField(message, pgwire.FieldMessage))
 		case fencesql.CodeNewReferenceCopies:
 			hasNewCopies = true
 		default:
@@ -82,13 +76,9 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 	if err := step.participants[0].runCommands(fence.FormatReferenceWriteEnd(len(changes))); err != nil || len(changes) == 0 {
 		return err
 	}
-	options, err := plan.ReferenceWrite.PlanReplay(changes)
-	if err != nil {
-		return err
-	}
 	effects := plan.GetEffects()
 	bound := bindInternalCall(fencesql.ApplyReferenceChanges, "["+strings.Join(changes, ",")+"]", strconv.FormatBool(effects.HasShardedReferenceCode),
-		plan.ReferenceWrite.AssignedColumns, options)
+		plan.ReferenceWrite.AssignedColumns)
 	copies := &execution{portal: bound, stepOptions: stepOptions{computeRoute: computeRoute, holdsReferenceLock: true, rowMove: &rowMoveStep{}}}
 	copies.repeatsNotifications, copies.timeEffects = effects.HasOverridableNotify, &plan.ReferenceWrite.TimeEffects
 	copies.keys.earlierReports, copies.statementTime = step.keys.reports, decodeStatementTime(changes[0])
@@ -117,34 +107,6 @@ func (w *referenceWriter) writeReferenceTable(e *execution) error {
 		return explainCheckViolation(err)
 	}
 	return err
-}
-
-// incomingRows has the last reported incoming row, as a JSON string, by trigger depth. The next change at that depth is its result.
-type incomingRows map[int]json.RawMessage
-
-// decodeIncomingRow returns those fields of a report of the leader. The copies reject a report that is not valid.
-func decodeIncomingRow(report string) (triggerDepth int, incomingRow json.RawMessage) {
-	var fields struct {
-		TriggerDepth int             `json:"trigger_depth"`
-		IncomingRow  json.RawMessage `json:"incoming_row"`
-	}
-	_ = json.Unmarshal([]byte(report), &fields)
-	return fields.TriggerDepth, fields.IncomingRow
-}
-
-func (r incomingRows) addReport(report string) {
-	depth, row := decodeIncomingRow(report)
-	r[depth] = row
-}
-
-// extendChange adds the field incoming_row to the report change, if the leader has reported one.
-func (r incomingRows) extendChange(change string) string {
-	if len(r) == 0 {
-		return change
-	} else if depth, _ := decodeIncomingRow(change); r[depth] != nil {
-		return strings.TrimSuffix(change, "}") + `, "incoming_row": ` + string(r[depth]) + "}"
-	}
-	return change
 }
 
 // decodeStatementTime returns the leader's statement_timestamp() from one of its reports, or nil.

@@ -21,7 +21,7 @@ const referenceTriggerSchemaSQL = `CREATE TABLE plans (id integer PRIMARY KEY, n
 	CREATE TRIGGER revise_plan BEFORE UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION revise_plan();
 	CREATE TRIGGER count_price AFTER UPDATE OF price ON plans FOR EACH ROW EXECUTE FUNCTION count_firing();
 	CREATE TRIGGER reduce_price AFTER INSERT ON discounts FOR EACH ROW EXECUTE FUNCTION reduce_price();
-	CREATE TRIGGER count_row BEFORE INSERT ON notices FOR EACH ROW EXECUTE FUNCTION count_firing();
+	CREATE TRIGGER count_row AFTER INSERT ON notices FOR EACH ROW EXECUTE FUNCTION count_firing();
 	CREATE TRIGGER count_statement AFTER UPDATE OR DELETE ON notices EXECUTE FUNCTION count_firing()`
 
 func TestRun_ReferenceCopiesFireTheLeadersTriggers(t *testing.T) {
@@ -38,14 +38,14 @@ func TestRun_ReferenceCopiesFireTheLeadersTriggers(t *testing.T) {
 		{"UPDATE plans SET name = name || '!'", 0},
 		{"UPDATE plans SET price = price", 2},
 		{"INSERT INTO plans VALUES (1, 'c', 1) ON CONFLICT (id) DO UPDATE SET name = excluded.name", 0},
-		{"INSERT INTO discounts VALUES (1)", 1},
+		{"INSERT INTO discounts VALUES (1)", refused},
 		{"INSERT INTO discounts VALUES (2)", refused},
 		{"INSERT INTO notices VALUES (1), (2), (3)", 3},
-		{"INSERT INTO notices VALUES (1) ON CONFLICT DO NOTHING", refused},
-		{"UPDATE notices SET id = 4 WHERE id = 3", 1},
+		{"INSERT INTO notices VALUES (1) ON CONFLICT DO NOTHING", 0},
+		{"UPDATE notices SET id = 4 WHERE id = 3", refused},
 		{"UPDATE notices SET id = -id", refused},
 		{"DELETE FROM notices WHERE false", refused},
-		{"DELETE FROM notices", 1},
+		{"DELETE FROM notices", refused},
 	} {
 		executeSQL(t, conn, "UPDATE counters SET firing_count = 0, changed_at = NULL")
 		if scenario.firingCount == refused {
@@ -58,7 +58,7 @@ func TestRun_ReferenceCopiesFireTheLeadersTriggers(t *testing.T) {
 		require.Len(t, queryColumn[*string](t, conn, "SELECT DISTINCT changed_at::text FROM counters"), 1, scenario.sql)
 	}
 	for shard, admin := range c.admins {
-		require.ElementsMatch(t, []string{"(1,c,5,4,c4)", "(2,b!,3,2,b!2)"},
+		require.ElementsMatch(t, []string{"(1,c,10,3,c3)", "(2,b!,3,2,b!2)"},
 			queryColumn[string](t, admin, "SELECT plans::text FROM public.plans"), shard)
 	}
 }

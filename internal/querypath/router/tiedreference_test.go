@@ -1,9 +1,11 @@
 package router_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
@@ -32,4 +34,40 @@ func TestRun_TiedReferenceRowsWithColumnPrivileges(t *testing.T) {
 	requireOneChoice("SELECT name FROM plans")
 	requireOneChoice("SELECT name FROM offers")
 	requireOneChoice("SELECT name FROM (SELECT name, price FROM offers) AS listed")
+}
+
+func TestRun_GrantingViewNeedsTotalOrderOfReferenceRows(t *testing.T) {
+	t.Parallel()
+	scenarios := []struct {
+		subquerySQL string
+		isRefused   bool
+	}{
+		{"SELECT id FROM plans ORDER BY price LIMIT 1", true},
+		{"SELECT name FROM plans ORDER BY price, id LIMIT 1", false},
+		{"SELECT price FROM plans ORDER BY price LIMIT 1", false},
+		{"SELECT price FROM plans WHERE name = 'a' LIMIT 1", false},
+		{"SELECT DISTINCT ON (price) id FROM plans ORDER BY price", true},
+		{"SELECT string_agg(name, ',') FROM plans", true},
+		{"SELECT string_agg(name, ',' ORDER BY id) FROM plans", false},
+		{"SELECT count(*) FROM plans GROUP BY price ORDER BY price LIMIT 1", false},
+		{"SELECT min(id * n) FROM (SELECT id, row_number() OVER (ORDER BY price) AS n FROM plans) AS numbered", true},
+	}
+	schemaSQL := "CREATE TABLE plans (id integer PRIMARY KEY, name varchar(9) NOT NULL UNIQUE, price integer); INSERT INTO plans VALUES (1, 'a', 5), (2, 'b', 5);"
+	for index, scenario := range scenarios {
+		schemaSQL += fmt.Sprintf("CREATE VIEW offers%d AS SELECT customer_id, (%s) AS choice FROM items; GRANT SELECT ON offers%[1]d TO pg_checkpoint;",
+			index, scenario.subquerySQL)
+	}
+	c := startClusterWithSchema(t, 2, 0, router.Options{}, schemaSQL, "plans")
+	conn := c.openConnection()
+	for index, scenario := range scenarios {
+		sql := fmt.Sprint("SELECT choice FROM offers", index)
+		executeSQL(t, conn, sql+" WHERE customer_id = 1")
+		for _, fanOutSQL := range []string{sql, sql + " UNION " + sql} {
+			if err := tryExecute(t, conn, fanOutSQL); scenario.isRefused {
+				assert.ErrorContains(t, err, "can choose differently on each shard", "%s: %s", fanOutSQL, scenario.subquerySQL)
+			} else {
+				assert.NoError(t, err, "%s: %s", fanOutSQL, scenario.subquerySQL)
+			}
+		}
+	}
 }

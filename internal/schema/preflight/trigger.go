@@ -15,7 +15,14 @@ import (
 // An inserted row cannot give a wrong answer, because the fence refuses it on the wrong shard.
 
 func (c *constraintChecker) checkImplicitCode(tables []catalog.Table, definitions *catalog.Definitions) {
-	for _, code := range sqlroute.AnalyzeImplicitCode(tables, definitions) {
+	codes := sqlroute.AnalyzeImplicitCode(tables, definitions)
+	if c.isMove {
+		for _, writer := range sqlroute.ListShardedWriters(tables, definitions, codes) {
+			c.addProblem(describeCode(writer)+" can write sharded rows, so every write that fires it would fail during the move",
+				"write those rows in the application, or disable it until the move has ended")
+		}
+	}
+	for _, code := range codes {
 		subject, table := describeCode(&code), findCodeTable(tables, &code)
 		if change := code.FindSessionChange(); change != "" {
 			c.addProblem(subject+" "+change+", which would change the session of one pooled connection",

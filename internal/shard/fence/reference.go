@@ -27,9 +27,6 @@ func FormatReferenceWriteStart(move *shardmap.Move) string {
 	return "SELECT pgrekey.begin_reference_write('leader')"
 }
 
-// RequestIncomingRows is a suffix for FormatReferenceWriteStart that enables the reports of fencesql.CodeIncomingReferenceRow.
-const RequestIncomingRows = ", pg_catalog.set_config('pgrekey.reference_restored_columns', '{}', true)"
-
 // FormatReferenceWriteEnd returns the statement that follows the client's on the leader, which has reported changeCount changes.
 func FormatReferenceWriteEnd(changeCount int) string {
 	return fmt.Sprintf("SELECT pgrekey.finish_reference_write(%d)", changeCount)
@@ -69,9 +66,6 @@ func formatReferenceTriggers(table *catalog.Table, isInMove bool) string {
 	}
 	// Format version 1 had the dropped trigger.
 	return statements + fmt.Sprintf(`; DROP TRIGGER IF EXISTS pgrekey_report_reference_change ON %[1]s;
-		CREATE OR REPLACE TRIGGER "!pgrekey_transfer_incoming_row" BEFORE INSERT OR UPDATE ON %[1]s
-			FOR EACH ROW WHEN (pg_catalog.current_setting('pgrekey.reference_restored_columns', true) <> '')
-			EXECUTE FUNCTION pgrekey.transfer_incoming_row();
 		CREATE OR REPLACE TRIGGER "~pgrekey_copy_reference_row" BEFORE INSERT OR UPDATE OR DELETE ON %[1]s
 			FOR EACH ROW WHEN (%[2]s = 'copy') EXECUTE FUNCTION pgrekey.copy_reference_row()`, name, referenceRole)
 }

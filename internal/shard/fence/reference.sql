@@ -9,7 +9,7 @@ DROP FUNCTION IF EXISTS pgrekey.begin_uncopied_reference_write;
 -- lets verification find a moment at which none has committed only in part.
 CREATE OR REPLACE FUNCTION pgrekey.begin_reference_write(reference_role text) RETURNS void LANGUAGE sql AS $$
     SELECT pg_catalog.pg_advisory_xact_lock(1380339267, -7), pg_catalog.set_config('pgrekey.reference_role', reference_role, true),
-        pg_catalog.set_config('pgrekey.reference_change_count', '0', true), pg_catalog.set_config('pgrekey.reference_restored_columns', '', true)
+        pg_catalog.set_config('pgrekey.reference_change_count', '0', true)
 $$;
 
 -- The rollback of a subtransaction restores the count of changes, but cannot take back their reports.
@@ -94,7 +94,7 @@ BEGIN
     END IF;
     RAISE INFO '%', json_build_object('relation', relation, 'key_columns', key_columns, 'row_columns', pgrekey.list_row_columns(relation),
                                       'old_row', pgrekey.format_value(old_row), 'new_row', pgrekey.format_value(new_row),
-                                      'trigger_depth', pg_trigger_depth(), 'statement_time', coalesce(
+                                      'statement_time', coalesce(
                                           nullif(current_setting('pgrekey.statement_time', true), '')::timestamptz, statement_timestamp()))
         USING ERRCODE = 'PR030';
     RETURN false;

@@ -4,65 +4,25 @@
 -- That also suppresses the foreign keys of sharded tables, and triggers that use such tables, of which each shard has other rows.
 -- If those matter, a copy runs all triggers, and copy_reference_row discards their effects on reference tables.
 
--- The first BEFORE trigger. A copy's statement has the leader's final values, but a trigger can read a field of NEW before
--- it is assigned. So the leader reports its incoming row, and a copy restores the columns that the router lists from that row.
-CREATE OR REPLACE FUNCTION pgrekey.transfer_incoming_row() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-    column_names CONSTANT pg_catalog.jsonb :=
-        pg_catalog.current_setting('pgrekey.reference_restored_columns')::pg_catalog.jsonb -> (TG_TABLE_SCHEMA || '.' || TG_TABLE_NAME);
-BEGIN
-    IF pg_catalog.current_setting('pgrekey.reference_role') = 'leader' THEN
-        RAISE INFO '%', pg_catalog.json_build_object('incoming_row', pgrekey.format_value(NEW), 'trigger_depth', pg_catalog.pg_trigger_depth() - 1)
-            USING ERRCODE = 'PR038';
-    ELSIF column_names IS NOT NULL AND pg_catalog.pg_trigger_depth() = pgrekey.get_reference_write_depth() + 1
-        AND pg_catalog.current_setting('pgrekey.reference_operation') = TG_OP || TG_RELID::text THEN
-        IF pg_catalog.current_setting('pgrekey.reference_incoming_row') = '' THEN
-            RAISE EXCEPTION 'the first shard has not reported the incoming row of reference table %', TG_RELID::regclass
-                USING ERRCODE = 'serialization_failure', HINT = 'Retry the transaction. If the error persists, enable the triggers of pgrekey.';
-        END IF;
-        EXECUTE (SELECT pg_catalog.format('SELECT %s FROM (SELECT $2::%s AS incoming OFFSET 0) AS parsed', pg_catalog.string_agg(pg_catalog.format(
-                     CASE WHEN column_names ? name THEN '(incoming).%I' ELSE '($1).%I' END, name), ',' ORDER BY ordinality), TG_RELID::regclass)
-                 FROM pg_catalog.unnest(pgrekey.list_row_columns(TG_RELID)) WITH ORDINALITY AS listed (name))
-            INTO NEW USING NEW, pg_catalog.current_setting('pgrekey.reference_incoming_row');
-    END IF;
-    RETURN NEW;
-END $$;
-
--- Returns the pg_trigger_depth() of a copy's own statement. See nested_reference_write.
-CREATE OR REPLACE FUNCTION pgrekey.get_reference_write_depth() RETURNS integer LANGUAGE sql STABLE AS $$
-    SELECT coalesce(nullif(pg_catalog.current_setting('pgrekey.reference_write_depth', true), ''), '0')::integer
-$$;
+-- Format versions 1 to 4 had these objects and signatures. The first function has a trigger on each reference table.
+DROP VIEW IF EXISTS pgrekey.nested_reference_write;
+DROP FUNCTION IF EXISTS pgrekey.transfer_incoming_row, pgrekey.get_reference_write_depth, pgrekey.compare_reference_columns,
+    pgrekey.format_reference_run, pgrekey.select_reference_row, pgrekey.merge_reference_changes, pgrekey.store_nested_changes,
+    pgrekey.group_changes_by_depth, pgrekey.list_reference_statements(json), pgrekey.list_reference_statements(json, jsonb),
+    pgrekey.list_reference_statements(json, jsonb, boolean), pgrekey.format_reference_selection(regclass, regclass, text[]) CASCADE;
 
 -- The last BEFORE trigger of a copy. It undoes what the application's triggers computed differently, and
 -- skips the writes of triggers, rules and foreign keys to reference tables, which the leader has reported too.
 CREATE OR REPLACE FUNCTION pgrekey.copy_reference_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    IF pg_catalog.pg_trigger_depth() > pgrekey.get_reference_write_depth() + 1
-        OR pg_catalog.current_setting('pgrekey.reference_operation') <> TG_OP || TG_RELID::text THEN
+    IF pg_catalog.pg_trigger_depth() > 1 OR pg_catalog.current_setting('pgrekey.reference_operation') <> TG_OP || TG_RELID::text THEN
         RETURN NULL;
     ELSIF TG_OP = 'DELETE' THEN
         RETURN OLD;
-    ELSIF pg_catalog.current_setting('pgrekey.reference_compared_columns') <> '' THEN
-        PERFORM pgrekey.compare_reference_columns(TG_RELID, TG_TABLE_SCHEMA || '.' || TG_TABLE_NAME, pgrekey.format_value(NEW));
     END IF;
     EXECUTE pg_catalog.format('SELECT (stored).* FROM (SELECT $1::%s AS stored OFFSET 0) AS parsed', TG_RELID::regclass)
         INTO NEW USING pg_catalog.current_setting('pgrekey.reference_row');
     RETURN NEW;
-END $$;
-
--- Refuses computed_row, the NEW of a copy's BEFORE triggers, if it differs from the leader's row in a column that they use for sharded rows.
-CREATE OR REPLACE FUNCTION pgrekey.compare_reference_columns(relation regclass, table_name text, computed_row text) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-    column_names CONSTANT pg_catalog.name[] := ARRAY(
-        SELECT pg_catalog.jsonb_array_elements_text(pg_catalog.current_setting('pgrekey.reference_compared_columns')::pg_catalog.jsonb -> table_name));
-BEGIN
-    IF pg_catalog.cardinality(column_names) = 0 THEN
-        RETURN;
-    ELSIF pgrekey.has_changed_column(relation, column_names, ARRAY[computed_row], ARRAY[pg_catalog.current_setting('pgrekey.reference_row')]) THEN
-        RAISE EXCEPTION 'a BEFORE trigger of reference table % writes a sharded table and uses a value of NEW for that, which the other shards cannot repeat',
-            relation USING ERRCODE = 'feature_not_supported', HINT = 'Write the sharded rows in an AFTER trigger FOR EACH ROW.';
-    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION pgrekey.is_reference_table(relation regclass) RETURNS boolean LANGUAGE plpgsql STABLE
@@ -138,10 +98,34 @@ BEGIN
     PERFORM set_config('session_replication_role', 'replica', true) WHERE is_suppressed;
 END $$;
 
--- Returns the condition that the row pgrekey_stored of root is the row pgrekey_old of relation.
--- is_unique is false if it compares whole rows, because there is no key, or one that two rows can share during a statement.
-CREATE OR REPLACE FUNCTION pgrekey.format_reference_selection(relation regclass, root regclass, key_columns text[],
-                                                              OUT selection text, OUT is_unique boolean)
+-- Returns a query of the row $1[1] of relation. Its result is a condition that the row satisfies, and that each index on the row can search.
+CREATE OR REPLACE FUNCTION pgrekey.format_index_condition_query(relation regclass) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT format('SELECT concat_ws(%L, %s) FROM %s', ' AND ', array_to_string(ARRAY(
+        SELECT format('CASE WHEN (%s) IS NOT TRUE THEN NULL WHEN (%s) IS NULL THEN %L ELSE %L END', predicate, expression,
+            format('(%s) AND (%s) IS NULL', predicate, expression),
+            format('(%s) AND (%s)%s OPERATOR(%s.%s) (SELECT %2$s FROM %6$s)%3$s', predicate, expression, suffix, oprnamespace::regnamespace, oprname, source))
+        FROM pg_index CROSS JOIN generate_series(0, indnkeyatts - 1) AS key_index
+        JOIN pg_opclass ON pg_opclass.oid = indclass[key_index]
+        JOIN pg_am ON pg_am.oid = opcmethod
+        JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
+            AND amopstrategy = CASE amname WHEN 'btree' THEN 3 WHEN 'hash' THEN 1 END
+        JOIN pg_operator ON pg_operator.oid = amopopr,
+        coalesce(pg_get_expr(indpred, indrelid), 'true') AS predicate, pg_get_indexdef(indexrelid, key_index + 1, false) AS expression,
+        coalesce(' COLLATE ' || nullif(indcollation[key_index], 0)::regcollation, ( -- A domain over an enum has no operators.
+            WITH RECURSIVE base (type_oid) AS (
+                SELECT atttypid FROM pg_attribute WHERE (attrelid, attnum) IN ((indrelid, indkey[key_index]), (indexrelid, key_index + 1))
+                UNION SELECT typbasetype FROM base JOIN pg_type ON pg_type.oid = type_oid)
+            SELECT '::' || type_oid::regtype FROM base JOIN pg_type ON pg_type.oid = type_oid WHERE typtype = 'e')) AS suffix
+        WHERE indrelid = relation AND indisvalid AND (opcintype <> 'anyenum'::regtype OR suffix IS NOT NULL)
+        ORDER BY indisunique DESC, indexrelid, key_index LIMIT 98 -- A call has at most 100 arguments.
+    ) || quote_literal('true'), ', '), source)
+    FROM format('(SELECT ($1[1]::%s).*) AS parsed', relation) AS source
+$$;
+
+-- Returns the condition that the row pgrekey_stored is the row pgrekey_old of relation.
+-- is_unique is false if it compares all unqualified columns with the row $1[1] instead, because there is no key, or one that two rows can share during a statement.
+CREATE OR REPLACE FUNCTION pgrekey.format_reference_selection(relation regclass, key_columns text[], OUT selection text, OUT is_unique boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     SELECT string_agg(format('pgrekey_stored.%I OPERATOR(%s.=) (pgrekey_old).%1$I', attname, coalesce(
@@ -152,9 +136,7 @@ BEGIN
         AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND contype = 'p' AND condeferrable);
     is_unique := selection IS NOT NULL;
     IF NOT is_unique THEN
-        SELECT format('(tableoid, ctid) OPERATOR(pg_catalog.=) (
-                           SELECT tableoid, ctid FROM %s WHERE ROW(%s)::pg_catalog.text
-                               OPERATOR(pg_catalog.=) (SELECT ROW(%2$s)::pg_catalog.text FROM (SELECT ($1[1]::%s).*) AS parsed) LIMIT 1)', root,
+        SELECT format('ROW(%s)::pg_catalog.text OPERATOR(pg_catalog.=) (SELECT ROW(%1$s)::pg_catalog.text FROM (SELECT ($1[1]::%s).*) AS parsed)',
             string_agg(format(CASE WHEN pgrekey.has_lossy_output(atttypid) THEN 'pgrekey.format_value(%I)' ELSE '%I' END, attname), ','), relation)
         INTO selection FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
     END IF;
@@ -179,51 +161,27 @@ BEGIN
     END LOOP;
 END $$;
 
--- Returns the statement for a run of changes, which the setting pgrekey.reference_run has as a JSON array of [number, old row, new row, incoming row].
--- An UPDATE joins by inequalities. Without sequential scans, its only plan is then a loop over the run, in the leader's order.
-CREATE OR REPLACE FUNCTION pgrekey.format_reference_run(operation text, root regclass, relation regclass, column_list text, selection text)
-RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    run CONSTANT text := $sql$pg_catalog.current_setting('pgrekey.reference_run')::pg_catalog.json$sql$;
-    changes CONSTANT text := format('pg_catalog.json_array_elements(%s) AS pgrekey_changes (pgrekey_change)', run);
-BEGIN
-    IF selection LIKE '(tableoid, ctid)%' THEN
-        selection := replace(selection, '($1[1]::', format('((%s -> 0 ->> 1)::', run));
-    ELSIF operation = 'UPDATE' THEN
-        selection := replace(selection, '.=) (pgrekey_old)', '.>=) (pgrekey_old)') || ' AND '
-            || replace(selection, '.=) (pgrekey_old)', '.<=) (pgrekey_old)');
-    END IF;
-    RETURN format(CASE operation
-        WHEN 'INSERT' THEN 'INSERT INTO %1$s (%2$s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %3$s, %4$s'
-        WHEN 'DELETE' THEN 'DELETE FROM %1$s AS pgrekey_stored USING %5$s WHERE %6$s'
-        ELSE 'UPDATE %1$s AS pgrekey_stored SET (%2$s) = (SELECT %2$s FROM %4$s) FROM %5$s WHERE %6$s' END,
-        root, column_list, changes, format('CAST(pgrekey.select_reference_row(pgrekey_change) AS %s) AS parsed', relation),
-        format('(SELECT pgrekey_change, (pgrekey_change ->> 1)::%s AS pgrekey_old FROM %s OFFSET 0) AS earlier', relation, changes), selection);
-END $$;
-
-DROP FUNCTION IF EXISTS pgrekey.list_reference_statements(json), pgrekey.list_reference_statements(json, jsonb);
-
 -- Returns the statements that store changes, with the parameters old_rows and new_row. Consecutive deletes of one table
 -- are one statement, so that a foreign key between its rows is checked after all of them.
 -- An update sets only the leader's columns if assigned_columns has them, so that it fires the same triggers for UPDATE OF.
--- With is_merged, consecutive changes of one kind are a statement of format_reference_run, and new_text is its run.
-CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json, assigned_columns jsonb, is_merged boolean DEFAULT false)
-RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean,
-               incoming_text text)
+CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json, assigned_columns jsonb)
+RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     change record;
-    -- root and the next five variables describe this relation.
+    -- root and the next six variables describe this relation.
     described_relation regclass;
     set_list jsonb;
     stored_columns text;
     settable_columns text;
     selection text;
     is_unique boolean;
-    run json[];
+    index_condition_query text;
+    index_condition text;
+    row_selection text;
 BEGIN
     FOR change IN SELECT *, lead(relation) OVER next AS next_relation, lead(old_row) OVER next AS next_old_row, lead(new_row) OVER next AS next_new_row
-                  FROM ROWS FROM (json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text, incoming_row text))
+                  FROM ROWS FROM (json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text))
                       WITH ORDINALITY WINDOW next AS (ORDER BY ordinality) ORDER BY ordinality LOOP
         IF described_relation IS DISTINCT FROM change.relation THEN
             described_relation := change.relation;
@@ -236,7 +194,8 @@ BEGIN
                     FILTER (WHERE attidentity <> 'a' AND has_column_privilege(root, attname, 'UPDATE')))
             INTO stored_columns, settable_columns
             FROM pg_attribute WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
-            SELECT * INTO selection, is_unique FROM pgrekey.format_reference_selection(change.relation, root, change.key_columns);
+            SELECT * INTO selection, is_unique FROM pgrekey.format_reference_selection(change.relation, change.key_columns);
+            index_condition_query := CASE WHEN NOT is_unique THEN pgrekey.format_index_condition_query(change.relation) END;
         END IF;
         -- An update across partitions is reported as a delete and an insert, but the leader has run ON UPDATE actions for it.
         is_partition_move := change.new_row IS NULL AND change.next_old_row IS NULL AND change.next_relation <> change.relation
@@ -250,25 +209,20 @@ BEGIN
         IF operation = 'UPDATE' AND set_list = '[]' THEN
             PERFORM pgrekey.check_column_triggers(change.relation, change.old_row, change.new_row);
         END IF;
-        IF is_merged THEN
-            run := array_append(run, json_build_array(change.ordinality, change.old_row, change.new_row, change.incoming_row));
+        CONTINUE WHEN operation = 'DELETE' AND is_unique AND change.next_relation = change.relation AND change.next_new_row IS NULL;
+        row_selection := selection;
+        IF NOT is_unique AND operation <> 'INSERT' THEN
+            EXECUTE index_condition_query INTO index_condition USING old_rows;
+            row_selection := format('(tableoid, ctid) OPERATOR(pg_catalog.=) (SELECT tableoid, ctid FROM %s WHERE %s AND %s LIMIT 1)',
+                                    root, index_condition, selection);
         END IF;
-        CONTINUE WHEN change.next_relation = change.relation AND (is_merged OR operation = 'DELETE') AND (is_unique OR operation = 'INSERT')
-            AND (change.old_row IS NULL, change.new_row IS NULL) = (change.next_old_row IS NULL, change.next_new_row IS NULL);
         statement := format(CASE operation
             WHEN 'INSERT' THEN 'INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %3$s FROM (SELECT ($2::%2$s).*) AS parsed'
             WHEN 'DELETE' THEN 'DELETE FROM %1$s AS pgrekey_stored USING (SELECT pg_catalog.unnest($1)::%2$s AS pgrekey_old) AS earlier WHERE %5$s'
             ELSE 'UPDATE %1$s AS pgrekey_stored SET (%4$s) = (SELECT %4$s FROM (SELECT ($2::%2$s).*) AS parsed)
                   FROM (SELECT $1[1]::%2$s AS pgrekey_old) AS earlier WHERE %5$s'
-            END, root, change.relation, stored_columns, settable_columns, selection);
+            END, root, change.relation, stored_columns, settable_columns, row_selection);
         new_text := change.new_row;
-        incoming_text := change.incoming_row;
-        IF is_merged THEN
-            statement := pgrekey.format_reference_run(operation, root, change.relation,
-                                                      CASE operation WHEN 'INSERT' THEN stored_columns ELSE settable_columns END, selection);
-            new_text := to_json(run);
-            run := NULL;
-        END IF;
         operation := operation || change.relation::oid;
         row_count := cardinality(old_rows);
         RETURN NEXT;
@@ -305,55 +259,6 @@ EXCEPTION WHEN foreign_key_violation THEN
     RAISE;
 END $$;
 
--- Makes the new row of change, an element of the setting pgrekey.reference_run, the one that copy_reference_row stores, and returns it.
-CREATE OR REPLACE FUNCTION pgrekey.select_reference_row(change json) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    IF (change ->> 0)::bigint <= current_setting('pgrekey.reference_change_count')::bigint THEN
-        RAISE EXCEPTION 'another shard cannot update the rows of a reference table in the order of the first'
-            USING ERRCODE = 'feature_not_supported', HINT = 'Change one row in each statement.';
-    END IF;
-    PERFORM set_config('pgrekey.reference_change_count', change ->> 0, true), set_config('pgrekey.reference_incoming_row', change ->> 3, true);
-    RETURN set_config('pgrekey.reference_row', change ->> 2, true);
-END $$;
-
--- Stores changes by one statement, so that the AFTER triggers follow the last row. Each statement of list_reference_statements becomes
--- a WITH query, which runs when the main query first reads it. The server's memory grows with the square of their number.
-CREATE OR REPLACE FUNCTION pgrekey.merge_reference_changes(changes json, assigned_columns jsonb) RETURNS void
-LANGUAGE plpgsql SET jit = off AS $$
-DECLARE
-    max_run_count CONSTANT integer := 250;
-    enable_seqscan CONSTANT pg_catalog.text := pg_catalog.current_setting('enable_seqscan');
-    merged record;
-    unmatched_root pg_catalog.regclass;
-BEGIN
-    SELECT pg_catalog.string_agg(pg_catalog.format('pgrekey_%s AS (%s RETURNING 1)', ordinality, statement), ',') AS queries,
-        pg_catalog.string_agg(pg_catalog.format('WHEN %s THEN (SELECT pg_catalog.count(*) FROM pgrekey_%1$s)', ordinality), ' ') AS counts,
-        pg_catalog.json_agg(pg_catalog.json_build_array(ordinality, root::pg_catalog.oid, row_count, operation, new_text)
-                            ORDER BY ordinality) AS runs,
-        pg_catalog.count(*) AS run_count,
-        pg_catalog.count(old_rows[1]) > pg_catalog.count(DISTINCT operation || old_rows[1]) AS has_equal_rows
-    INTO merged FROM pgrekey.list_reference_statements(changes, assigned_columns, true) WITH ORDINALITY;
-    IF merged.has_equal_rows THEN
-        RAISE EXCEPTION 'a statement cannot change two equal rows of a reference table if a trigger reads that table to write a sharded one'
-            USING ERRCODE = 'feature_not_supported', HINT = 'Give the table a primary key.';
-    ELSIF merged.run_count > max_run_count THEN
-        RAISE EXCEPTION 'a trigger reads a reference table to write a sharded one, so the other shards need one statement for all rows, '
-            'which would have over % parts', max_run_count USING ERRCODE = 'feature_not_supported',
-            HINT = 'Change fewer rows, or give the table a primary key and use separate statements for inserts, updates and partitions.';
-    END IF;
-    -- Only the planning of this statement has enable_seqscan off.
-    PERFORM pg_catalog.set_config('pgrekey.reference_run', '[]', true), pg_catalog.set_config('enable_seqscan', 'off', true);
-    EXECUTE pg_catalog.format($query$
-        WITH %s SELECT pg_catalog.min((run ->> 1)::pg_catalog.oid)
-        FROM (SELECT run, pg_catalog.set_config('pgrekey.reference_operation', run ->> 3, true),
-                  pg_catalog.set_config('pgrekey.reference_run', run ->> 4, true), pg_catalog.set_config('enable_seqscan', $2, true)
-              FROM pg_catalog.json_array_elements($1) AS run OFFSET 0) AS selected
-        WHERE CASE (run ->> 0)::integer %s END <> (run ->> 2)::bigint$query$, merged.queries, merged.counts)
-        INTO unmatched_root USING merged.runs, enable_seqscan;
-    PERFORM pgrekey.refuse_unmatched_change(unmatched_root) WHERE unmatched_root IS NOT NULL;
-    PERFORM pg_catalog.set_config('pgrekey.reference_run', '', true);
-END $$;
-
 -- Runs the statements of list_reference_statements.
 CREATE OR REPLACE FUNCTION pgrekey.store_reference_changes(changes json, assigned_columns jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -362,7 +267,6 @@ DECLARE
 BEGIN
     FOR step IN SELECT * FROM pgrekey.list_reference_statements(changes, assigned_columns) LOOP
         PERFORM pg_catalog.set_config('pgrekey.reference_row', step.new_text, true),
-            pg_catalog.set_config('pgrekey.reference_incoming_row', step.incoming_text, true),
             pg_catalog.set_config('pgrekey.reference_operation', step.operation, true);
         IF step.is_partition_move THEN
             changed_count := pgrekey.delete_moved_reference_rows(step.root, step.statement, step.old_rows);
@@ -376,82 +280,27 @@ BEGIN
     END LOOP;
 END $$;
 
--- The trigger of the empty view nested_reference_write. It calls store_reference_changes at NEW.trigger_depth, as the inserting role.
-CREATE OR REPLACE FUNCTION pgrekey.store_nested_changes() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-    IF pg_catalog.pg_trigger_depth() < NEW.trigger_depth THEN
-        INSERT INTO pgrekey.nested_reference_write VALUES (NEW.*);
-    ELSE
-        PERFORM pg_catalog.set_config('pgrekey.reference_write_depth', NEW.trigger_depth::pg_catalog.text, true);
-        PERFORM pgrekey.store_reference_changes(NEW.changes, NEW.assigned_columns);
-        PERFORM pg_catalog.set_config('pgrekey.reference_write_depth', '', true);
-    END IF;
-    RETURN NULL;
-END $$;
-
-DO $$ BEGIN
-    IF pg_catalog.to_regclass('pgrekey.nested_reference_write') IS NULL THEN -- A replacement would wait for its writers.
-        CREATE VIEW pgrekey.nested_reference_write AS SELECT 0 AS trigger_depth, NULL::json AS changes, NULL::jsonb AS assigned_columns WHERE false;
-        CREATE TRIGGER pgrekey_store_nested_changes INSTEAD OF INSERT ON pgrekey.nested_reference_write
-            FOR EACH ROW EXECUTE FUNCTION pgrekey.store_nested_changes();
-        GRANT INSERT ON pgrekey.nested_reference_write TO PUBLIC;
-    END IF;
-END $$;
-
--- Returns the runs of consecutive changes that have equal elements in the array trigger_depths, in order.
-CREATE OR REPLACE FUNCTION pgrekey.group_changes_by_depth(changes json, trigger_depths jsonb) RETURNS TABLE (trigger_depth integer, run json)
-LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    SELECT depth::integer, json_agg(change ORDER BY ordinality)
-    FROM (SELECT *, ordinality - row_number() OVER (PARTITION BY depth ORDER BY ordinality) AS run_offset
-          FROM ROWS FROM (json_array_elements(changes), jsonb_array_elements(trigger_depths)) WITH ORDINALITY AS listed (change, depth)) AS numbered
-    GROUP BY depth, run_offset ORDER BY min(ordinality)
-$$;
-
 DROP FUNCTION IF EXISTS pgrekey.apply_reference_changes(json), pgrekey.apply_reference_changes(json, boolean),
-    pgrekey.apply_reference_changes(json, boolean, jsonb);
+    pgrekey.apply_reference_changes(json, boolean, jsonb, jsonb);
 
 -- Stores a JSON array of the leader's reports. uses_sharded_table is true if a trigger or rule of the statement can use one.
 -- It keeps the client's search_path, on which a check can depend, and so qualifies every name that it uses while triggers are suppressed.
-CREATE OR REPLACE FUNCTION pgrekey.apply_reference_changes(changes json, uses_sharded_table boolean, assigned_columns jsonb, options jsonb DEFAULT '{}')
+CREATE OR REPLACE FUNCTION pgrekey.apply_reference_changes(changes json, uses_sharded_table boolean, assigned_columns jsonb)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    merged_count CONSTANT integer := options ->> 'merged_count';
-    trigger_depths CONSTANT pg_catalog.jsonb := options -> 'trigger_depths';
-    merged_changes pg_catalog.json;
     is_suppressed boolean := false;
-    grouped record;
 BEGIN
     PERFORM pgrekey.begin_reference_write('copy');
     PERFORM pgrekey.check_reference_columns(changes);
     -- Each change of session_replication_role discards the session's plans, so has_code avoids it.
-    IF NOT uses_sharded_table AND trigger_depths IS NULL THEN
+    IF NOT uses_sharded_table THEN
         SELECT CASE WHEN pg_catalog.bool_or(has_code) THEN NOT pg_catalog.bool_or(CASE WHEN needs_triggers OR guarded_columns IS NULL
             THEN needs_triggers ELSE pgrekey.has_changed_column(changed, guarded_columns, old_rows, new_rows) END) END IS TRUE
         INTO is_suppressed FROM pgrekey.describe_changed_relations(changes);
     END IF;
-    PERFORM pg_catalog.set_config('pgrekey.reference_compared_columns', coalesce(options ->> 'compared_columns', ''), true),
-        pg_catalog.set_config('pgrekey.reference_restored_columns', coalesce(options ->> 'restored_columns', ''), true);
-    IF merged_count IS NOT NULL THEN
-        SELECT pg_catalog.json_agg(value ORDER BY ordinality) FILTER (WHERE ordinality <= merged_count),
-            pg_catalog.json_agg(value ORDER BY ordinality) FILTER (WHERE ordinality > merged_count), false
-        INTO merged_changes, changes, is_suppressed FROM pg_catalog.json_array_elements(changes) WITH ORDINALITY;
-    END IF;
     PERFORM pgrekey.begin_trigger_suppression(is_suppressed);
-    IF merged_count IS NOT NULL THEN
-        PERFORM pgrekey.merge_reference_changes(merged_changes, assigned_columns);
-    END IF;
-    IF trigger_depths IS NULL THEN
-        PERFORM pgrekey.store_reference_changes(changes, assigned_columns);
-    ELSE
-        FOR grouped IN SELECT * FROM pgrekey.group_changes_by_depth(changes, trigger_depths) LOOP
-            IF grouped.trigger_depth = 0 THEN
-                PERFORM pgrekey.store_reference_changes(grouped.run, assigned_columns);
-            ELSE
-                INSERT INTO pgrekey.nested_reference_write VALUES (grouped.trigger_depth, grouped.run, assigned_columns);
-            END IF;
-        END LOOP;
-    END IF;
+    PERFORM pgrekey.store_reference_changes(changes, assigned_columns);
     PERFORM pgrekey.end_trigger_suppression() WHERE is_suppressed;
     -- The client may not be allowed to read every column.
-    PERFORM pg_catalog.set_config('pgrekey.reference_row', '', true), pg_catalog.set_config('pgrekey.reference_incoming_row', '', true);
+    PERFORM pg_catalog.set_config('pgrekey.reference_row', '', true);
 END $$;

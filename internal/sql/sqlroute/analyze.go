@@ -40,6 +40,7 @@ type analyzer struct {
 	writesReferenceTable bool
 	hasLockingClause     bool
 	locksReferenceTable  bool
+	lockedReferences     []lockedReference
 	skipsLocked          bool
 	usesCatalog          bool
 	callsNextval         bool
@@ -228,7 +229,7 @@ func (a *analyzer) analyzeSelect(statement *pg.SelectStmt, outer *scope) queryLe
 			read.enclosingWhereClause = &statement.WhereClause
 		}
 	}
-	a.inspectReferenceLocks(statement, level)
+	a.inspectReferenceLocks(statement)
 	a.analyzeWhere(level, &statement.WhereClause)
 	grouping := slices.Concat(statement.DistinctClause, statement.GroupClause, statement.WindowClause)
 	a.analyzeExpressions(level, slices.Concat(statement.TargetList, grouping, modifiers, []*pg.Node{statement.HavingClause})...)

@@ -11,6 +11,9 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
+// skippedRowPattern matches the Text of a BEFORE trigger that can skip its row.
+var skippedRowPattern = regexp.MustCompile(`\breturn null\b|\bsuppress_redundant_updates_trigger\b`)
+
 // ConflictRisk says how a follower row, which may lag, can change the result of
 // a write. That takes a move, and a unique index that lacks its new key.
 type ConflictRisk int

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/sql/storedcode"
 )
 
 // PostgreSQL fires the AFTER triggers of a COPY after its last row, and the router's batches fire them after each batch.
@@ -67,10 +68,23 @@ func (c *Copy) addRowTriggers(index *effectIndex, table *catalog.Table) {
 		case !dependsOnOrder, (code.IsDeferrable || code.isStatementTrigger()) && !code.canWrite():
 		case code.IsDeferrable:
 			c.deferrableTriggers = append(c.deferrableTriggers, code)
-		case !code.isStatementTrigger() || insertion.readsWritesOf(&access) || !code.recomputesGroups(table):
+		default:
 			c.batchRefusal = newBatchRefusal(code)
 		}
 	}
+}
+
+// firesOnlyIdempotentCode reports whether the triggers and rules of the tables that code updates may run once for each batch.
+func (s *schema) firesOnlyIdempotentCode(code *CodeEffects) bool {
+	for _, use := range code.Uses {
+		for _, fired := range s.effects.ofEvent[tableEvent{use.Table.GetRootName(), catalog.EventUpdate}] {
+			if use.IsWrite && !use.IsInsert && fired.code != nil && (fired.code.Kind == "trigger" || fired.code.Kind == "rule") &&
+				!storedcode.NewAnalyzer(s.tables, s.definitions).Summarize(fired.code.ImplicitCode).IsIdempotent() {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func newBatchRefusal(trigger *CodeEffects) *Error {

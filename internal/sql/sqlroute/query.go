@@ -23,6 +23,7 @@ type query struct {
 	hasSequenceView     bool
 	effects             Effects
 	dependence          schemaDependence
+	hasUnrepeatedLock   bool
 	// writesReferenceTable implies that there are no references.
 	writesReferenceTable bool
 	// assignedColumns is nil unless the statement is an UPDATE or has ON CONFLICT DO UPDATE.
@@ -106,11 +107,12 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 		indexedWrites:   a.indexedWrites,
 		hasSequenceView: a.hasSequenceView, dependence: a.dependence,
 	}
+	p.query.hasUnrepeatedLock = a.hasUnrepeatedReferenceLock(statement.GetSelectStmt(), top.scope)
 	switch {
 	case a.writesReferenceTable:
 		return p.analyzeReferenceWrite(a, statement)
 	case a.locksReferenceTable:
-		return newRefusal("Use FOR SHARE, or update the row.", "a row lock on a reference table would exist on only one shard")
+		return ErrReferenceLock
 	case a.writeCount > 0:
 		p.Kind, p.query.suppliedKeys = KindWrite, a.suppliedKeys
 		p.query.addAssignments(statement, a)
@@ -186,6 +188,8 @@ var errInsertFanOut = &Error{
 func (a *analyzer) planFanOut(statement *pg.Node, top queryLevel) (*mergePlan, *Error) {
 	selection, dependence := statement.GetSelectStmt(), a.findShardDependence(statement)
 	switch {
+	case a.hasTiedView():
+		return nil, errTiedReferenceRows
 	case statement.GetExplainStmt() != nil:
 		return nil, refuseFanOut("EXPLAIN")
 	case statement.GetInsertStmt() != nil:

@@ -2,9 +2,7 @@ package sqlroute
 
 import (
 	"encoding/json"
-	"regexp"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,7 +11,7 @@ import (
 )
 
 // The leader runs a write to a reference table as one statement, and each copy runs one statement for each changed row. Code that
-// writes sharded rows must have the same effect in both. See journal/bug-reference-copies-fire-other-triggers.md.
+// writes sharded rows must have the same effect in both. See journal/reference-trigger-allow-list.md.
 
 // ReferenceWrite describes the code that the copies of a write to reference tables run.
 type ReferenceWrite struct {
@@ -28,20 +26,12 @@ type ReferenceWrite struct {
 	hasConflictClause       bool
 	// mergesDeletes is true if the copies delete all rows of the statement's target at once.
 	mergesDeletes bool
-	replayed      []replayedCode
-	// comparedColumns and restoredColumns are those of replayOptions.
-	comparedColumns, restoredColumns map[string][]string
-	// partitionMoveTriggers has, by the root name of each updated partitioned table, a trigger whose sharded writes a copy cannot repeat for a move.
-	partitionMoveTriggers map[string]*CodeEffects
+	replay        replayCheck
 }
-
-// skippedRowPattern matches the Text of a BEFORE trigger that can skip its row.
-var skippedRowPattern = regexp.MustCompile(`\breturn null\b|\bsuppress_redundant_updates_trigger\b`)
 
 // newReferenceWrite analyzes statement, which a has accepted.
 func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
-	w := &ReferenceWrite{schema: a.schema, comparedColumns: map[string][]string{}, restoredColumns: map[string][]string{}}
-	w.partitionMoveTriggers = map[string]*CodeEffects{}
+	w := &ReferenceWrite{schema: a.schema}
 	assignedColumns := map[string][]string{}
 	walkNodes(func(node *pg.Node) bool {
 		if table := a.findWrittenTable(node); table != nil {
@@ -65,11 +55,8 @@ func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
 				assignedColumns[event.rootName] = []string{}
 			}
 		}
-		w.addReplayedCode(event)
-		if event.event == catalog.EventUpdate {
-			w.addPartitionMoveTrigger(event.rootName)
-		}
 	}
+	w.replay = w.checkReplay()
 	if a.effects.usesSearchPath() {
 		w.TimeEffects.disableOverrides()
 	}
@@ -84,17 +71,33 @@ func newReferenceWrite(a *analyzer, statement *pg.Node) *ReferenceWrite {
 
 // addNestedEvents omits the ON UPDATE actions of a table unless the statement assigns a referenced column.
 func (w *ReferenceWrite) addNestedEvents(assignedColumns map[string][]string) {
-	for _, event := range w.ownEvents {
-		runsActions := event.event != catalog.EventUpdate || slices.ContainsFunc(assignedColumns[event.rootName], func(name string) bool {
+	for _, event := range w.addPartitionMoves(w.ownEvents) {
+		isOwn := slices.Contains(w.ownEvents, event)
+		if !isOwn {
+			w.nestedEvents = appendDistinct(w.nestedEvents, event)
+		}
+		runsActions := isOwn && event.event != catalog.EventUpdate || slices.ContainsFunc(assignedColumns[event.rootName], func(name string) bool {
 			return w.schema.referencingColumns[tableColumn{event.rootName, name}] != nil
 		})
 		for _, fired := range w.schema.effects.ofEvent[event] {
 			if fired.code != nil || runsActions {
 				_, writes := w.schema.effects.collectFiredEffects(fired)
-				w.nestedEvents = appendDistinct(w.nestedEvents, writes...)
+				w.nestedEvents = appendDistinct(w.nestedEvents, w.addPartitionMoves(writes)...)
 			}
 		}
 	}
+}
+
+// addPartitionMoves returns events with the delete and the insert by which an update can move a reference row to another partition.
+func (w *ReferenceWrite) addPartitionMoves(events []tableEvent) []tableEvent {
+	for _, event := range events {
+		if event.event == catalog.EventUpdate && slices.ContainsFunc(w.schema.tables, func(table catalog.Table) bool {
+			return table.IsReference && table.IsPartitioned && table.GetRootName() == event.rootName
+		}) {
+			events = appendDistinct(slices.Clip(events), tableEvent{event.rootName, catalog.EventDelete}, tableEvent{event.rootName, catalog.EventInsert})
+		}
+	}
+	return events
 }
 
 func (w *ReferenceWrite) isSharded(rootName string) bool {
@@ -107,16 +110,10 @@ func (w *ReferenceWrite) isRunOnce(event tableEvent) bool {
 	return index >= 0 && !slices.Contains(w.ownEvents[index+1:], event) && !slices.Contains(w.nestedEvents, event)
 }
 
-// writesShardedRows reports whether fired is code of a reference table that writes a sharded one, or names one in SQL that is not analyzed.
+// writesShardedRows reports whether fired is code of a reference table that writes a sharded one.
 func (w *ReferenceWrite) writesShardedRows(fired firedCode) bool {
-	if fired.code == nil || !fired.effects.HasShardedReferenceCode {
-		return false
-	}
-	code := fired.code
-	return slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.IsWrite && !use.Table.IsReference }) ||
-		code.UnsafeCause != "" && slices.ContainsFunc(w.schema.tables, func(table catalog.Table) bool {
-			return !table.IsReference && strings.Contains(code.Text, strings.ToLower(table.Name))
-		})
+	return fired.code != nil && fired.effects.HasShardedReferenceCode &&
+		slices.ContainsFunc(fired.code.Uses, func(use TableUse) bool { return use.IsWrite && !use.Table.IsReference })
 }
 
 func (w *ReferenceWrite) addTimeEffects(event tableEvent) {
@@ -137,17 +134,14 @@ type ReferenceOutcome struct {
 
 // CheckCopies refuses a write whose code would give the sharded rows of the copies another result than one server does.
 func (w *ReferenceWrite) CheckCopies(outcome ReferenceOutcome) error {
+	if err := w.replay.getRefusal(); err != nil {
+		return err
+	}
+	isOneStatement := outcome.ChangeCount <= 1 || w.mergesDeletes && len(w.ownEvents) == 1 && outcome.RowCount == outcome.ChangeCount
+	if !isOneStatement && w.replay.multiRowRefusal != nil {
+		return newRefusal("Change one reference row in each statement.", "%v", w.replay.multiRowRefusal)
+	}
 	for _, event := range slices.Concat(w.ownEvents, w.nestedEvents) {
-		for _, fired := range w.schema.effects.ofEvent[event] {
-			if !w.writesShardedRows(fired) {
-				continue
-			}
-			if cause := w.explainDifference(event, fired.code, outcome); cause != "" {
-				return newRefusal("Write the sharded rows in an AFTER trigger FOR EACH ROW, or in the application.",
-					"%s %s of reference table %s writes a sharded table and %s, but the other shards repeat only the changed rows, one at a time",
-					fired.code.Kind, fired.code.Name, fired.code.Table, cause)
-			}
-		}
 		if outcome.ChangeCount == 0 || w.schema.indivisibleTriggers[event.rootName] == nil || !w.isSharded(event.rootName) {
 			continue
 		}
@@ -159,32 +153,4 @@ func (w *ReferenceWrite) CheckCopies(outcome ReferenceOutcome) error {
 		}
 	}
 	return nil
-}
-
-// explainDifference completes the sentence "it ..." if the copies can run code for event more or less often than the leader, or returns "".
-func (w *ReferenceWrite) explainDifference(event tableEvent, code *CodeEffects, outcome ReferenceOutcome) string {
-	isOwn := slices.Contains(w.ownEvents, event)
-	isNested := slices.Contains(w.nestedEvents, event) && outcome.ChangeCount != outcome.RowCount
-	canSkipRow := func(trigger *CodeEffects) bool { return skippedRowPattern.MatchString(trigger.Text) }
-	switch {
-	case !isOwn && !isNested:
-	case code.Kind == "rule" && strings.Contains(code.Text, " do instead "):
-		return "replaces the statement"
-	case code.IsBeforeRow && (canSkipRow(code) || slices.ContainsFunc(code.laterTriggers, canSkipRow) ||
-		w.hasConflictClause && event.event == catalog.EventInsert):
-		return "can run for a row that is then skipped"
-	case code.IsBeforeRow && isNested:
-		return "can run before a row that other code changes"
-	case code.isStatementTrigger():
-		isOneStatement := outcome.RowCount == 1 || w.mergesDeletes && outcome.RowCount > 0 && outcome.RowCount == outcome.ChangeCount
-		if isOneStatement && !isNested && len(w.ownEvents) == 1 {
-			return ""
-		}
-		for _, trigger := range w.schema.indivisibleTriggers[event.rootName] {
-			if trigger.Name == code.Name && !trigger.isIdempotent {
-				return trigger.cause
-			}
-		}
-	}
-	return ""
 }

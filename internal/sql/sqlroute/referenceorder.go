@@ -62,8 +62,12 @@ func (l referenceLevel) hasDistinctOn() bool {
 
 func (l referenceLevel) dependsOnOrder() bool {
 	ofAggregates, ofWindows := l.listOrderedInputs()
-	return l.statement.LimitCount != nil || l.statement.LimitOffset != nil || l.hasDistinctOn() || l.isArray ||
-		len(ofAggregates)+len(ofWindows) > 0
+	return l.selectsByOrder() || len(ofAggregates)+len(ofWindows) > 0
+}
+
+// selectsByOrder reports whether the result depends on the level's own ORDER BY.
+func (l referenceLevel) selectsByOrder() bool {
+	return l.statement.LimitCount != nil || l.statement.LimitOffset != nil || l.hasDistinctOn() || l.isArray
 }
 
 // hasOrderDependentView reports whether orderReferenceRows must change a view, and the statement keeps its meaning with the views' queries.
@@ -77,9 +81,7 @@ func (a *analyzer) hasOrderDependentView() bool {
 func (a *analyzer) formatReportCondition(omitsViews bool) string {
 	var digests []string
 	for _, view := range a.expandedViews {
-		query := view.item.GetRangeSubselect().GetSubquery().GetSelectStmt()
-		if omitsViews || view.isNested || len(view.relations) > 0 || query.GetLimitCount() == nil || a.isVolatile(view.item) ||
-			!slices.ContainsFunc(a.referenceLevels, func(level referenceLevel) bool { return level.statement == query }) {
+		if omitsViews || a.findDigestedQuery(view) == nil {
 			continue
 		}
 		var names []string
@@ -98,6 +100,16 @@ func (a *analyzer) formatReportCondition(omitsViews bool) string {
 		return visibility.ReportCondition
 	}
 	return fmt.Sprintf(visibility.ViewReportFormat, "ARRAY["+strings.Join(digests, ", ")+"]::pg_catalog.text")
+}
+
+// findDigestedQuery returns the query of view if formatReportCondition reports its rows, or nil.
+func (a *analyzer) findDigestedQuery(view expandedView) *pg.SelectStmt {
+	query := view.item.GetRangeSubselect().GetSubquery().GetSelectStmt()
+	if view.isNested || len(view.relations) > 0 || query.GetLimitCount() == nil || a.isVolatile(view.item) ||
+		!slices.ContainsFunc(a.referenceLevels, func(level referenceLevel) bool { return level.statement == query }) {
+		return nil
+	}
+	return query
 }
 
 // orderReferenceRows sorts every referenceLevel if one depends on the order, because a level also has the order of its only FROM item.

@@ -51,8 +51,9 @@ type namedRelation struct {
 
 // schema is one value of shardmap.Map.Tables and catalog.Definitions, with the plans that were made for it.
 type schema struct {
-	tables    []catalog.Table
-	relations map[tableName]namedRelation
+	tables      []catalog.Table
+	definitions *catalog.Definitions
+	relations   map[tableName]namedRelation
 	// relationNames maps a name to whether it is that of reference tables only, in all schemas.
 	relationNames   map[string]bool
 	functions       map[string]*userFunction
@@ -81,7 +82,7 @@ type schema struct {
 
 func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema {
 	s := &schema{
-		tables: tables, relations: map[tableName]namedRelation{}, relationNames: map[string]bool{}, functions: map[string]*userFunction{},
+		tables: tables, definitions: definitions, relations: map[tableName]namedRelation{}, relationNames: map[string]bool{}, functions: map[string]*userFunction{},
 	}
 	for index := range tables {
 		s.relations[tableName{tables[index].Schema, tables[index].Name}] = namedRelation{table: &tables[index]}

@@ -35,7 +35,7 @@ type indivisibleTrigger struct {
 	grouping []string
 	// needsAssignedKey is true if grouping is the primary key, so that only a statement that assigns it makes the trigger combine rows.
 	needsAssignedKey bool
-	// isIdempotent is true for causeUpdatesOnce if a second update would store the same values. Such a trigger is never refused.
+	// isIdempotent is true for causeUpdatesOnce if a second update would have no further effect. Such a trigger is never refused.
 	isIdempotent bool
 }
 
@@ -80,7 +80,8 @@ func (s *schema) findIndivisibleTriggers(code *CodeEffects) (triggers []indivisi
 		})
 	}
 	if checker.hasUpdate { // Each updated row is on one shard, but several batches can reach it.
-		triggers = append(triggers, indivisibleTrigger{CodeEffects: code, cause: causeUpdatesOnce, isIdempotent: !checker.hasCumulativeUpdate})
+		isIdempotent := !checker.hasCumulativeUpdate && s.firesOnlyIdempotentCode(code)
+		triggers = append(triggers, indivisibleTrigger{CodeEffects: code, cause: causeUpdatesOnce, isIdempotent: isIdempotent})
 	}
 	return triggers
 }

@@ -21,7 +21,8 @@ func (r *routine) addExpressions(current *scope, nodes ...*pg.Node) {
 		case *pg.Node_FuncCall:
 			r.addCall(current, listNames(typed.FuncCall.Funcname), typed.FuncCall.Args)
 		case *pg.Node_ColumnRef:
-			if names := listNames(typed.ColumnRef.Fields); len(names) > 1 {
+			names := listNames(typed.ColumnRef.Fields)
+			if r.summary.ReadNames = append(r.summary.ReadNames, names[len(names)-1]); len(names) > 1 {
 				r.addAttributeCalls(r.resolveQualifier(current, names[:len(names)-1]), names[len(names)-1:], true)
 			}
 		case *pg.Node_AIndirection:

@@ -159,14 +159,17 @@ func (w procedureWalker) addProcedureStatement(kind string, fields jsonNode) {
 }
 
 func (w procedureWalker) addReturn(expression string) {
-	result := w.addSQL(nil, "SELECT "+expression)
+	result, isTrigger := w.findVariable("new")
+	if !isTrigger || !strings.EqualFold(expression, "new") {
+		result = w.addSQL(nil, "SELECT "+expression).getValue(0)
+	}
 	if w.function.IsTrigger && strings.EqualFold(expression, "null") {
 		w.summary.ResultRow.addVersion()
 	} else if w.function.IsTrigger {
 		// PostgreSQL takes the fields by index.
 		returned := variable{fields: newTableTuple(w.summary.Table, w.summary.ResultRow)}
 		returned.fields.variableRow = w.summary.ResultRow
-		returned.assignValue(w.locals.addVersion(), result.getValue(0))
+		returned.assignValue(w.locals.addVersion(), result)
 	}
 }
 

@@ -36,7 +36,9 @@ func (r *routine) addStatement(outer *scope, statement *pg.Node) *tuple {
 		for _, item := range typed.List.Items {
 			r.addStatement(outer, item)
 		}
-	case nil, *pg.Node_NotifyStmt, *pg.Node_VariableSetStmt, *pg.Node_VariableShowStmt, *pg.Node_ConstraintsSetStmt:
+	case *pg.Node_VariableSetStmt:
+		r.summary.ChangesSetting = true
+	case nil, *pg.Node_NotifyStmt, *pg.Node_VariableShowStmt, *pg.Node_ConstraintsSetStmt:
 	default:
 		r.addUnknownCause("runs a utility statement other than SET or NOTIFY")
 	}

@@ -54,6 +54,7 @@ func (r *routine) addCall(current *scope, nameParts []string, arguments []*pg.No
 	schemaName, name := splitName(nameParts)
 	if schemaName == "" || schemaName == "pg_catalog" || r.functions[name] == nil {
 		r.recordCall(Call{Name: name})
+		r.summary.ChangesSetting = r.summary.ChangesSetting || name == "set_config"
 		if queryFunctionPattern.MatchString(name) {
 			r.addUnknownCause("calls " + name)
 		}

@@ -5,7 +5,11 @@
 // or yields the zero Value, and neither proves anything. See journal/stored-code.md.
 package storedcode
 
-import "github.com/pgrekey/pgrekey/internal/model/catalog"
+import (
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
 
 // Summary is what one catalog.ImplicitCode can do, on any path and through any chain of calls and views.
 // It omits the triggers and foreign key actions that its writes fire.
@@ -21,10 +25,24 @@ type Summary struct {
 	Calls          []Call
 	// HasExceptionHandler is true if a block has an EXCEPTION clause.
 	HasExceptionHandler bool
+	// ChangesSetting is true if the code has SET, RESET or a call of set_config.
+	ChangesSetting bool
+	// AssignedFields has the fields of any record that the code assigns, and "" if it assigns a whole variable.
+	// ReadNames has the last part of each name that an expression reads, which is "" for *. It omits a trigger's RETURN NEW.
+	AssignedFields, ReadNames []string
 	// NewRow is the row that the code gets as NEW, and ResultRow the one that a trigger returns, with its assigned fields.
 	NewRow, ResultRow *Row
 	// UnknownCause completes the sentence "it ...". Unless it is empty, the other fields can be incomplete.
 	UnknownCause string
+}
+
+// IsIdempotent reports whether a second run for the same row only replaces the results of the first, as for updated_at.
+func (s *Summary) IsIdempotent() bool {
+	readsAssignedField := s.AssignedFields != nil && slices.ContainsFunc(s.ReadNames, func(name string) bool {
+		return name == "" || name == "new" || name == "old" || slices.Contains(s.AssignedFields, name)
+	})
+	return s.UnknownCause == "" && !readsAssignedField && !slices.Contains(s.AssignedFields, "") &&
+		!slices.ContainsFunc(s.Accesses, func(access *Access) bool { return access.Event != "" || !access.Table.IsReference })
 }
 
 // Call is one function that the code can call.

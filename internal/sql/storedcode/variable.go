@@ -73,6 +73,7 @@ type assignmentTarget struct {
 // assignTarget continues currentVersion, unless that has read or assigned the variable.
 func (r *routine) assignTarget(target assignmentTarget, value Value) {
 	assigned := target.variable
+	r.summary.AssignedFields = append(r.summary.AssignedFields, target.field)
 	if version := r.currentVersion; version != nil {
 		_, isAssigned := version.Fields[assigned.name]
 		if isAssigned || slices.ContainsFunc(slices.Collect(maps.Values(version.Fields)), func(earlier Value) bool {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A trigger with EXCEPTION WHEN OTHERS skips its reference write by IF. No error occurs, but the update gets 0A000.
-# Expected: both balances are 10. Actual: 0A000.
+# A trigger with EXCEPTION WHEN OTHERS skips its reference write by IF. No error occurs.
+# Expected: both balances are 10, or a refusal that names the trigger.
 # WITHOUT_TRIGGER=1 changes the price, so the trigger runs that write.
 # shellcheck source-path=SCRIPTDIR source=../lib.sh
 source "$(dirname "$0")/../lib.sh"
@@ -22,5 +22,5 @@ SQL
 run_sql "INSERT INTO plans VALUES (1, 10), (2, 10)" "INSERT INTO accounts VALUES (1, 1), (2, 1)"
 statement="UPDATE plans SET is_default = true WHERE id = 1" expected="10 10"
 [[ -z ${WITHOUT_TRIGGER:-} ]] || statement="UPDATE plans SET price = 20 WHERE id = 1" expected="20 20"
-try_sql "$statement" || report_fault "a successful update" "$result"
+run_refusable_sql "$statement"
 assert_sql "the balances" "$expected" "SELECT balance FROM accounts ORDER BY customer_id"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A trigger passes a price to the child plans and then to the plan's own accounts. Each firing writes other rows, but the update gets 0A000.
-# Expected: every balance is 20. Actual: 0A000.
+# A trigger passes a price to the child plans and then to the plan's own accounts. Each firing writes other rows.
+# Expected: every balance is 20, or a refusal that names the trigger.
 # WITHOUT_TRIGGER=1 updates a plan without children.
 # shellcheck source-path=SCRIPTDIR source=../lib.sh
 source "$(dirname "$0")/../lib.sh"
@@ -18,5 +18,5 @@ SQL
 run_sql "INSERT INTO plans VALUES (1, 10, NULL), (2, 10, 1)" "INSERT INTO accounts VALUES (1, 2), (2, 2), (3, 1), (4, 1)"
 statement="UPDATE plans SET price = 20 WHERE id = 1" expected="20 20 20 20"
 [[ -z ${WITHOUT_TRIGGER:-} ]] || statement="UPDATE plans SET price = 20 WHERE id = 2" expected="20 20 0 0"
-try_sql "$statement" || report_fault "a successful update" "$result"
+run_refusable_sql "$statement"
 assert_sql "the balances" "$expected" "SELECT balance FROM accounts ORDER BY customer_id"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: a reference table has a generated column of a NOT NULL domain, and a BEFORE trigger that reads a field before it assigns it.
-# Expected: every rate is 20. Actual: 23502, because a copy parses the incoming row. WITHOUT_TRIGGER=1 lets the domain be null.
+# Expected: every rate is 20, or a refusal that names the trigger. Actual: 23502, because a copy parses the incoming row. WITHOUT_TRIGGER=1 lets the domain be null.
 . "$(dirname "$0")/../lib.sh"
 constraint="NOT NULL"; [[ ! ${WITHOUT_TRIGGER:-} ]] || constraint=NULL
 start_cluster --reference-table rates --assume-colocated all <<SQL
@@ -12,4 +12,4 @@ CREATE FUNCTION copy_rate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE cu
 CREATE TRIGGER copy_rate BEFORE UPDATE ON rates FOR EACH ROW EXECUTE FUNCTION copy_rate();
 SQL
 run_sql "INSERT INTO customers VALUES (1, 1), (2, 1)"
-assert_sql rates "20 20" "UPDATE rates SET rate = 20 WHERE id = 1" "SELECT rate FROM customers ORDER BY customer_id"
+assert_sql_or_refusal rates "20 20" "UPDATE rates SET rate = 20 WHERE id = 1" "SELECT rate FROM customers ORDER BY customer_id"

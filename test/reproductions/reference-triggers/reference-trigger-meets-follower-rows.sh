@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: between cuts, a reference table's trigger updates the rows of every tenant, and so meets follower rows.
-# Expected: every rate is 20. Actual: the fence fails the write with 0A000 or 40001. WITHOUT_TRIGGER=1 starts no move.
+# Expected: every rate is 20, or the plan refuses the move. Actual: the fence fails the write with 0A000 or 40001. WITHOUT_TRIGGER=1 starts no move.
 . "$(dirname "$0")/../lib.sh"
 start_cluster --reference-table rates --assume-colocated all <<'SQL'
 CREATE TABLE rates (id int PRIMARY KEY, rate int);

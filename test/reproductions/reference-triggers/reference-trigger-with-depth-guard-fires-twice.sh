@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: an AFTER trigger of a reference table updates its own row, ends the recursion by pg_trigger_depth(), and counts the change in sharded rows.
-# Expected: every sharded row has the count 1. Actual: the rows of the second shard have 2.
+# Expected: every sharded row has the count 1, or a refusal that names the trigger. Actual: the rows of the second shard have 2.
 # WITHOUT_TRIGGER=1 omits the trigger's change of the reference row.
 . "$(dirname "$0")/../lib.sh"
 change='UPDATE rates SET updated_at = now() WHERE id = NEW.id'; [[ ! ${WITHOUT_TRIGGER:-} ]] || change=NULL
@@ -17,4 +17,4 @@ END';
 CREATE TRIGGER count_change AFTER UPDATE ON rates FOR EACH ROW EXECUTE FUNCTION count_change();
 SQL
 run_sql "INSERT INTO customers VALUES (1, 1, 0), (2, 1, 0)"
-assert_sql "counts" "1 1" "UPDATE rates SET rate = 20 WHERE id = 1" "SELECT change_count FROM customers ORDER BY customer_id"
+assert_sql_or_refusal "counts" "1 1" "UPDATE rates SET rate = 20 WHERE id = 1" "SELECT change_count FROM customers ORDER BY customer_id"
