@@ -9,7 +9,7 @@
 . "$(dirname "$0")/../support/roles.bash"
 export FORMER_PASSWORD=former
 start_server 0
-dsn=${admin_dsns[0]} run_sql "CREATE ROLE former LOGIN PASSWORD 'former' IN ROLE web"
+dsn=${admin_dsns[0]} run_sql "CREATE ROLE former LOGIN PASSWORD 'former' IN ROLE web ROLE mover" # The first cut must be able to deny its direct login.
 attach_flags+=(--role former=FORMER_PASSWORD)
 attach_servers 0 <<'SQL'
 CREATE TABLE invoices (customer_id bigint, tenant_id bigint, PRIMARY KEY (customer_id, tenant_id));
