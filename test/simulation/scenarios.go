@@ -1,6 +1,9 @@
 package simulation
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // recoveryTimeout exceeds two elections, their waits for absent voters, and a base backup.
 const recoveryTimeout = 20 * time.Second
@@ -27,7 +30,19 @@ func (c *cluster) runSingleFault() {
 	if c.waitLimit = cutLimit; target == c.getPrimaryHost(s) {
 		c.waitLimit = injected.primaryLimit
 	}
+	if c.random.IntN(2) == 0 {
+		c.waitForUndecidedTransaction(s)
+	}
 	c.injectFault(injected, target)
+}
+
+// waitForUndecidedTransaction waits up to a second for a transaction that coordinator has not decided, which a random time seldom finds.
+func (c *cluster) waitForUndecidedTransaction(coordinator *shard) {
+	for startTime := time.Now(); time.Since(startTime) < time.Second; c.sleepBetween(1, 3) {
+		if slices.ContainsFunc(c.getPrimaryHost(coordinator).server.locks, func(held *lock) bool { return held.decisionID != "" }) {
+			return
+		}
+	}
 }
 
 // runOverlappingFaults injects up to six faults into one shard, the router and the leader, of which one can lose a disk.
