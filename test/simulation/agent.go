@@ -35,7 +35,7 @@ func (c *cluster) startAgent(h *host) {
 	h.agent = a
 	c.startTask(a.ctx, a.reconcileForever)
 	go cutover.AbortOverdueCuts(a.ctx, a.view, a, discardingLogger)
-	go (&twophase.Resolver{Host: h.name, View: a.view, Shards: a, Logger: discardingLogger, DecisionRetention: 2 * time.Second}).Run(a.ctx)
+	go (&twophase.Resolver{Host: h.name, View: a.view, Shards: a, Logger: discardingLogger, DecisionRetention: time.Second / 2}).Run(a.ctx)
 	go a.watchFence()
 }
 
@@ -159,8 +159,8 @@ func (a *agent) promoteServer(group *shardmap.Group) {
 		return
 	}
 	h.disk.wasPromoted = true
-	if a.sleepBetween(40, 110); a.random.IntN(4) == 0 {
-		a.sleepBetween(0, 400) // The slowest measured promotion took 0.5 s.
+	if a.sleepBetween(40, 110); a.random.IntN(2) == 0 {
+		a.sleepBetween(0, 700) // On busy cores, a measured failover after a crash took up to 0.9 s.
 	}
 	previous := h.disk.wal
 	h.disk.wal = &walRecord{

@@ -9,7 +9,10 @@ import (
 const recoveryTimeout = 20 * time.Second
 
 // scenarios is indexed by the seed modulo its length.
-var scenarios = []func(*cluster){(*cluster).runSingleFault, (*cluster).runOverlappingFaults, (*cluster).runConsecutivePartitions}
+var scenarios = []func(*cluster){
+	(*cluster).runSingleFault, (*cluster).runSingleFault, (*cluster).runOverlappingFaults, (*cluster).runOverlappingFaults,
+	(*cluster).runCoordinatorCrash, (*cluster).runConsecutivePartitions, (*cluster).runOldDiskDuringPartition,
+}
 
 func (c *cluster) getPrimaryHost(s *shard) *host {
 	return s.hosts[c.store.state.Groups[s.name].PrimaryIndex]
@@ -34,6 +37,27 @@ func (c *cluster) runSingleFault() {
 		c.waitForUndecidedTransaction(s)
 	}
 	c.injectFault(injected, target)
+}
+
+// runCoordinatorCrash checks the tightest time limit, which includes the resolution of the transactions that the crash leaves in doubt.
+func (c *cluster) runCoordinatorCrash() {
+	s := c.shards[findOwner(c.store.state.Map, drawElement(c, c.keys))]
+	c.waitLimit = crashLimit
+	c.waitForUndecidedTransaction(s)
+	c.traceValue("crash", c.getPrimaryHost(s).name)
+	c.crashServer(c.getPrimaryHost(s))
+}
+
+// runOldDiskDuringPartition leaves the last commits of a shard only on its primary, which is cut off for longer than an election waits.
+func (c *cluster) runOldDiskDuringPartition() {
+	hosts := c.shards[findOwner(c.store.state.Map, drawElement(c, c.keys))].hosts
+	primary, fastStandby, slowStandby := hosts[0], hosts[1], hosts[2]
+	slowStandby.isDiskSlow = true
+	c.sleepBetween(0, 300)
+	c.traceValue("old disk", fastStandby.name)
+	c.startTask(c.runCtx, func() { c.rollBackDisk(fastStandby) })
+	c.isolateMachine(&primary.machine, 5000, 9000)
+	slowStandby.isDiskSlow = false
 }
 
 // waitForUndecidedTransaction waits up to a second for a transaction that coordinator has not decided, which a random time seldom finds.

@@ -86,6 +86,9 @@ func Run(ctx context.Context, config Config) Result {
 	for index := range max(config.OldShardCount, config.NewShardCount) {
 		c.keys = append(c.keys, rowKey{oldShardIndex: index % config.OldShardCount, rangeIndex: index % config.NewShardCount})
 	}
+	if c.random.IntN(4) == 0 {
+		c.store.state.Map.Move.SingleCutReasons = []string{"a simulated trigger"}
+	}
 	c.startProcesses()
 	c.startTask(c.runCtx, func() { c.runScenario(scenarios[config.Seed%uint64(len(scenarios))]) })
 	c.runEvents(c.runCtx)

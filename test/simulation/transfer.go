@@ -27,7 +27,10 @@ func (p *process) runTransfers(clientIndex int) {
 	for {
 		keys, err := callTask(p.ctx, p.scheduler, client, func() ([]rowKey, error) {
 			p.sleepBetween(10, 100)
-			p.waitUntil(func() bool { return !p.areTransfersStopped })
+			p.waitUntil(func() bool {
+				move := p.view.GetState().Map.Move
+				return !p.areTransfersStopped && (!move.NeedsSingleCut() || move.Cut == nil)
+			}, &p.viewChanged)
 			return []rowKey{drawElement(p.cluster, p.keys), drawElement(p.cluster, p.keys), drawElement(p.cluster, p.keys)}, nil
 		})
 		if err != nil {
