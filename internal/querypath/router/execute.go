@@ -46,7 +46,7 @@ func (x *executor) routeExecution(e *execution) error {
 		return err
 	}
 	request := e.portal.buildRequest()
-	request.Redirects = e.keys.redirects
+	request.Redirects, request.KeepsAssignments = e.keys.redirects, e.keepsAssignments || e.isStep
 	request.IsRowList, request.Role = e.isShardCopy(), x.transaction.Effective.CurrentUser
 	switch st.plan.Kind {
 	case sqlroute.KindShow:

@@ -44,6 +44,8 @@ type execution struct {
 	duplicateKey duplicateKeyHistory
 	// firstSnapshotChangeTime is zero until an attempt has failed the check of onesnapshot.go.
 	firstSnapshotChangeTime time.Time
+	// keepsAssignments is true once an attempt with sqlroute.Route.OmitsAssignments has failed because of that.
+	keepsAssignments bool
 	// needsCommitHold is true if the last attempt saw a part of a transaction.
 	needsCommitHold bool
 	// usesSequence lifts the read-only restriction of txn.ModeRead.

@@ -125,9 +125,9 @@ func (c *keyCheck) verifyAttempt(shards *shardConnector, e *execution, err error
 	return err
 }
 
-// canConflict reports whether a conflict with a row of another shard can make the router repeat the statement.
+// canConflict reports whether a conflict with a row of another shard, or an omitted assignment, can make the router repeat the statement.
 func (e *execution) canConflict() bool {
-	return e.keys.isActive || e.route.ConflictRisk != sqlroute.ConflictImpossible
+	return e.keys.isActive || e.route.OmitsAssignments || e.route.ConflictRisk != sqlroute.ConflictImpossible
 }
 
 // canUndoStatement reports whether the current attempt can be repeated.

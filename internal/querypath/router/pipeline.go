@@ -15,7 +15,7 @@ import (
 //
 //  1. executeOnShards repeats an attempt after a transientError, and continues with the steps of step.go if it asks for them.
 //  2. attemptWithLookups repeats an autocommit write that needs a lookup entry in a transaction.
-//  3. attemptAtomically repeats an attempt that saw a part of a transaction.
+//  3. attemptAtomically repeats an attempt that saw a part of a transaction, or omitted a necessary assignment.
 //  4. attemptExecution routes, selects the mode, runs and reviews one attempt. A hook that can call deferCommit
 //     must precede selectMode. A hook that can reject the result must precede finishAttempt, which pins the participants.
 //  5. queueBatch, through sendToTarget, queues the steps that one shard receives.
@@ -94,6 +94,10 @@ func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error
 	for {
 		hadHold := e.needsCommitHold
 		err := x.attemptExecution(e, shardMap)
+		if errors.Is(err, errOmittedAssignment) && !e.isStreamed && x.transaction.canContinue() {
+			x.client.output = x.client.output[:e.outputStart]
+			continue
+		}
 		e.needsCommitHold = errors.Is(err, errPartialCommit) || isPreparedRelocationError(err) || isSnapshotChange(err)
 		if !e.needsCommitHold || hadHold || e.isStreamed || !x.transaction.canContinue() {
 			return e.limitSnapshotRetries(err)

@@ -12,4 +12,6 @@ const (
 	CodeMisplacedRow = "PR003"
 	// CodeRefusedStatement means that a move cannot follow the statement. Do not retry.
 	CodeRefusedStatement = "PR004"
+	// CodeOmittedAssignment means that an UPDATE changes a unique column. Retry with all its assignments.
+	CodeOmittedAssignment = "PR056"
 )

@@ -28,3 +28,10 @@ BEGIN
     END IF;
     RAISE USING ERRCODE = code, MESSAGE = message, CONSTRAINT = constraint_name, HINT = hint;
 END $$;
+
+-- Fails an UPDATE from which the router has omitted an assignment that would change the row. The router then sends the client's statement.
+-- The cost makes the planner test the statement's own conditions first.
+CREATE OR REPLACE FUNCTION pgrekey.refuse_omitted_assignment() RETURNS boolean LANGUAGE plpgsql VOLATILE COST 20 AS $$
+BEGIN
+    RAISE EXCEPTION 'the update changes a unique column, so the router repeats it' USING ERRCODE = 'PR056';
+END $$;

@@ -168,6 +168,8 @@ type Request struct {
 	PreferredShard string
 	// Role is current_user. It may be empty.
 	Role string
+	// KeepsAssignments rules out Route.OmitsAssignments.
+	KeepsAssignments bool
 	// hasUsedLookup is true once a lookup has answered.
 	hasUsedLookup bool
 	// Lookups reads the lookup indexes. If it is nil, the route is the one without them.
@@ -215,6 +217,8 @@ type Route struct {
 	WritesReferenceTable bool
 	// LocksWholeShard replaces the filter that locks the range of each row, which the role cannot evaluate, by fence.LockOwnedRanges.
 	LocksWholeShard bool
+	// OmitsAssignments is true if the SQL leaves unique columns unassigned. After an error, repeat it with Request.KeepsAssignments.
+	OmitsAssignments bool
 	// AssignsKey is true for an UPDATE or ON CONFLICT DO UPDATE that sets a key column.
 	AssignsKey bool
 	// CanMissMovingRow is true if a row can move between two Targets, or from a Target to a shard that

@@ -29,6 +29,8 @@ type query struct {
 	// assignedColumns is nil unless the statement is an UPDATE or has ON CONFLICT DO UPDATE.
 	assignedColumns  []string
 	updatedTableName string
+	// omittableColumns is the result of listOmittableColumns.
+	omittableColumns []string
 	// returnsOtherRows is true if such a statement can read a sharded table in RETURNING.
 	returnsOtherRows bool
 	// references starts with analyzer.relations, in that order, and ends with analyzer.insertedRows.

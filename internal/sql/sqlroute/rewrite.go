@@ -19,6 +19,8 @@ type variant struct {
 	// hasFilter hides the rows outside the asserted set of ranges of layout filterLayoutID.
 	hasFilter      bool
 	filterLayoutID int
+	// omitsAssignments is Route.OmitsAssignments.
+	omitsAssignments bool
 	// isMerged makes the statement return the partial result that a Merger needs.
 	isMerged bool
 	// hasLocalSettings makes the set_config calls local.
@@ -57,6 +59,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 		isMerged:         route.merge != nil,
 		hasLocalSettings: p.ChangesSettings(),
 		hintColumns:      p.hint.columns,
+		omitsAssignments: route.OmitsAssignments,
 		reportsCommits:   route.ReportsCommits,
 		assumedKeyNames:  route.assumedKeyNames,
 	}
@@ -174,6 +177,9 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	}
 	if selected.sharesTime {
 		a.shareTime(statement, selected.getTimeParameter(firstFenceParameter))
+	}
+	if selected.omitsAssignments {
+		a.omitAssignments(statement.GetUpdateStmt(), a.findWrittenTable(statement), p.query.omittableColumns)
 	}
 	if a.err != nil {
 		return "", a.err

@@ -24,6 +24,9 @@ func (q *query) addAssignments(statement *pg.Node, a *analyzer) {
 		return
 	}
 	q.updatedTableName = table.FormatName()
+	if update != nil && a.writeCount == 1 && a.schema.findRelation(update.Relation, a.searchPath).table == table {
+		q.omittableColumns = a.schema.listOmittableColumns(update, table)
+	}
 	for _, assignment := range assignments {
 		q.assignedColumns = append(q.assignedColumns, assignment.GetResTarget().Name)
 	}

@@ -1,0 +1,16 @@
+# An update of unchanged unique columns keeps its weak lock
+
+**Problem.** With any BEFORE UPDATE row trigger, PostgreSQL chooses the row lock from the assigned columns instead of the changed values, before it looks at `WHEN` or a column list.
+An ORM assigns every column, so during a move it took `FOR UPDATE`. Two transactions that each inserted a line and updated its invoice got `40P01`.
+
+| Option | Outcome |
+|---|---|
+| `REPLICA IDENTITY FULL` instead of the identity trigger | Not built. It costs 11 times the WAL for a 3.2 KB row, and the triggers that park follower rows and log text values would remain. |
+| AFTER triggers | Not built. The reader would have to buffer each statement, and parking must precede the index insert. |
+| Omit the assignments in the router, under a condition that raises an error if one would change a row | Chosen. It covers all of these triggers, and changes no stream. |
+
+**Cost,** counted and not timed. It applies only during a move or with the trigger that corrects times, to an `UPDATE` that assigns a unique column of a referenced table.
+Unchanged values need no further round trip, but a savepoint inside a transaction. A changed value needs a second attempt, and the shard logs the first one's error.
+
+**Not covered.** The triggers still strengthen the lock for stored code, direct clients, reference tables, updates through a view or in `WITH`, `MERGE`, computed values such as `lower($1)`,
+tables with rules, and columns in a trigger's `UPDATE OF`.
