@@ -78,6 +78,7 @@ func NewCommands() []*cobra.Command {
 		o.addPassFlags(command, defaults)
 		if defaults.name == presetSingleCut {
 			o.local.Cluster.ExtraSchema, o.local.SeedsAccounts = workload.AccountSchema+workload.SingleCutSchema, true
+			o.config.MeasuresReferences = false // Transfers need a router.
 			command.Flags().Float64Var(&o.load.TransferRate, "transfer-rate", 200, "transactions per second that write on two new shards")
 		} else {
 			o.addDeploymentFlags(command, defaults)
