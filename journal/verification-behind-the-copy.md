@@ -72,3 +72,5 @@ Not built: a table's constraints lock it exclusively, so their indexes are built
 | **The existing common snapshot, for 16 MB of the primary key at a time** | Chosen. The throttle admits the bytes before the snapshot, and the map has the position. |
 
 A table without a primary key, or with one of a user-defined type, still needs one snapshot.
+
+**Removed.** See [verification-before-each-cutover.md](verification-before-each-cutover.md). Commit 87fac18 has this design.

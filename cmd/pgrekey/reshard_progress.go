@@ -54,7 +54,7 @@ func describeActivity(status *workflow.Status) activity {
 		return activity{name: "resynchronizing"}
 	case status.AssumptionCheck.CheckedCount < status.AssumptionCheck.ConstraintCount && request.Command != shardmap.CommandAbort:
 		return activity{name: "checking the assumptions"}
-	case request.Command == shardmap.CommandCutover && status.IsVerified:
+	case request.Command == shardmap.CommandCutover && status.IsVerified && status.VerificationTotalBytes == 0:
 		return activity{
 			"cutting over", movedCount, max(movedCount, int64(cutover.CountRangesAtPercent(status.RangeCount, request.Percent))), formatRanges,
 		}

@@ -105,6 +105,9 @@ func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs, sequences []shardmap.
 	if hasFirstFormat(shardMap) {
 		convertFirstFormat(shardMap, catalogs)
 	}
+	if shardMap.Move != nil { // Its digests can date from the copy, and have an earlier row hash.
+		shardMap.Move.Verification = nil
+	}
 	shardMap.CheckedCode = catalogs.checkedCode
 	if shardMap.Move != nil {
 		shardMap.Move.SingleCutReasons = catalogs.singleCutReasons

@@ -16,7 +16,7 @@ import (
 const (
 	// absenceTimeout is the time in which a shard must commit, or else count as absent.
 	absenceTimeout = 3 * time.Second
-	// lossTimeout is how long a rollback's verification waits for an absent shard. It is longer than a failover, because the restart loses the progress.
+	// lossTimeout is how long verifyAvailableRanges waits for an absent shard. It is longer than a failover, because the restart loses the progress.
 	lossTimeout = 15 * time.Second
 )
 
@@ -51,10 +51,10 @@ func (w *Workflow) listOmittedShards(ctx context.Context, move *shardmap.Move, r
 	return w.listAbsentShards(ctx, others)
 }
 
-// selectVerifiableRanges returns those of ranges that a rollback verifies next. The ranges of an absent new shard come last.
+// selectVerifiableRanges returns those of ranges that are verified next. The ranges of an absent new shard come last.
 func (w *Workflow) selectVerifiableRanges(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet) shardmap.RangeSet {
 	move := shardMap.Move
-	if running := shardMap.GetVerification(); running != nil && running.IsForRollback && running.Ranges.Subtract(ranges).CountRanges() == 0 {
+	if running := shardMap.GetVerification(); running != nil && running.Ranges.Subtract(ranges).CountRanges() == 0 {
 		return running.Ranges
 	}
 	selected := ranges
@@ -67,8 +67,9 @@ func (w *Workflow) selectVerifiableRanges(ctx context.Context, shardMap *shardma
 	return selected
 }
 
-// verifyForRollback advances the verification of ranges by one step, and watches the running one for a lost new shard.
-func (d *driver) verifyForRollback(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet) error {
+// verifyAvailableRanges advances the verification of ranges by one step, and watches the running one for a lost new shard.
+func (d *driver) verifyAvailableRanges(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet, onMatch func(*shardmap.Map),
+) error {
 	watchCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -76,18 +77,18 @@ func (d *driver) verifyForRollback(ctx context.Context, shardMap *shardmap.Map, 
 			d.endVerificationOfLostShard(watchCtx, shardMap)
 		}
 	}()
-	err := d.verifyRanges(ctx, shardMap, d.selectVerifiableRanges(ctx, shardMap, ranges), func(*shardmap.Map) {})
+	err := d.verifyRanges(ctx, shardMap, d.selectVerifiableRanges(ctx, shardMap, ranges), onMatch)
 	if cancel(); err != nil {
 		d.endVerificationOfLostShard(ctx, shardMap)
 	}
 	return err
 }
 
-// endVerificationOfLostShard ends the rollback's verification of shardMap if new shards of it are absent for lossTimeout,
+// endVerificationOfLostShard ends the verification of shardMap if new shards of it are absent for lossTimeout,
 // and the next verification can omit them.
 func (d *driver) endVerificationOfLostShard(ctx context.Context, shardMap *shardmap.Map) {
 	move, running := shardMap.Move, shardMap.GetVerification()
-	if running == nil || !running.IsForRollback || move.MayDifferInReferenceTables() {
+	if running == nil || move.MayDifferInReferenceTables() {
 		return
 	}
 	absentShards := slices.DeleteFunc(running.ListShards(shardMap), shardMap.Current.HasShard)

@@ -28,9 +28,6 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 		sources, destinations, nextPhase = destinations, sources, shardmap.PhaseStreaming
 	}
 	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
-	if needsCopyVerification(shardMap, progress) {
-		return d.beginCopyVerification(ctx, shardMap)
-	}
 	isLoading := slices.ContainsFunc(sources, func(shard string) bool {
 		return progress.shards[shard].GetReader().GetStage() != int32(shufflepb.StreamState_STAGE_STREAMING)
 	})
@@ -40,7 +37,6 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 		err = d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag)
 	}
 	if err != nil && isLoading {
-		d.prewarmChecks(ctx, shardMap)
 		_ = timeutil.Sleep(ctx, progressInterval+progressIntervalPerShard*time.Duration(len(progress.shards))) // The caller checks ctx.
 		return waitingError{err}
 	} else if err != nil {
@@ -55,14 +51,9 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 			return err
 		}
 	}
-	updateVerification, err := d.prepareVerificationUpdate(ctx, shardMap)
-	if err != nil {
-		return err
-	}
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
 		newest.Move.CopiedBytes = max(newest.Move.CopiedBytes, progress.sumCopiedBytes(newest.Move.Target))
 		setPhase(newest, nextPhase)
-		updateVerification(newest)
 	})
 }
 

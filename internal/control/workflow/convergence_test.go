@@ -86,7 +86,7 @@ func TestWorkflow_ReportsTheLagOfAPausedApplier(t *testing.T) {
 	}
 	f := newHotFixture(t)
 	f.startMove()
-	f.waitUntilCopyIsCompared()
+	f.waitUntilStreaming()
 	destination := f.findHotDestination()
 	stopWrites := f.startHotWrites()
 	f.waitForHotSource("changes are applied", func(source workflow.SourceStatus) bool { return source.ApplyRate > 0 && source.WriteRate > 0 })
@@ -121,7 +121,7 @@ func TestWorkflow_PredictsWhenABacklogIsApplied(t *testing.T) {
 	t.Parallel()
 	f := newHotFixture(t)
 	f.startMove()
-	f.waitUntilCopyIsCompared()
+	f.waitUntilStreaming()
 	// The backlog needs several requests, each of which takes most of a second.
 	destination := f.conns[f.findHotDestination()]
 	f.executeSQL(destination, formatUpdateTrigger("pg_sleep(0.1)"))

@@ -49,7 +49,7 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 	case move.IsPaused:
 		return errPaused
 	case !move.IsVerified:
-		return d.verifyRanges(ctx, shardMap, nil, func(*shardmap.Map) {})
+		return d.verifyForCutover(ctx, shardMap)
 	case move.EverMoved.CountRanges() == 0:
 		if err := d.runOnPrimaries(ctx, shardMap.Current.Shards, checkDirectWriters); err != nil {
 			return err
@@ -61,8 +61,11 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 		return newConflictError("old", parkedRanges)
 	}
 	parkedRanges := progress.listParkedRanges(move.Target)
-	batch := d.cuts.chooseBatch(move, progress, false, parkedRanges)
-	if len(batch.Ranges) == 0 {
+	uncompared := listUncomparedRanges(move).ListRanges()
+	batch := d.cuts.chooseBatch(move, progress, false, slices.Concat(uncompared, parkedRanges))
+	if len(batch.Ranges) == 0 && len(uncompared) > 0 {
+		return d.verifyForCutover(ctx, shardMap)
+	} else if len(batch.Ranges) == 0 {
 		return newConflictError("new", parkedRanges)
 	}
 	// DDL can change rows without a trace in the log, so it voids the verification even if it was undone.

@@ -16,8 +16,6 @@ import (
 const (
 	// driftCheckTimeout bounds a comparison of definitions, which waits behind a running ALTER TABLE.
 	driftCheckTimeout = 30 * time.Second
-	// minPrewarmCopyBytes is the size of a copy that outlasts prewarmChecks.
-	minPrewarmCopyBytes = 50 << 20
 	// catalogVersionTimeout is shorter, because that query locks no table.
 	catalogVersionTimeout = 2 * time.Second
 )
@@ -55,30 +53,6 @@ func (d *driver) readCatalogVersions(ctx context.Context, shardMap *shardmap.Map
 		versions[slices.Index(allShards, shard)], err = drift.ReadVersion(ctx, conn)
 		return err
 	})
-}
-
-// checkDrift runs checkRecords and checkParity on all shards.
-func (d *driver) checkDrift(ctx context.Context, shardMap *shardmap.Map, versions []int32) error {
-	if err := d.checkRecords(ctx, shardMap, versions); err != nil {
-		return err
-	}
-	return d.checkParity(ctx, shardMap, shardMap.ListShards())
-}
-
-// prewarmChecks runs the queries of checkDrift once, while a cutover waits for the copy. The sessions keep their plans and
-// catalog caches, and an unchanged shard is not described again. The results are discarded, because the new shards are incomplete.
-func (d *driver) prewarmChecks(ctx context.Context, shardMap *shardmap.Map) {
-	move, running := shardMap.Move, shardMap.GetCopyVerification()
-	if running == nil || running.Step != shardmap.StepScanSources || running.ID == d.parity.prewarmedID ||
-		move.EstimatedBytes < minPrewarmCopyBytes || move.Request == nil || move.Request.Command != shardmap.CommandCutover {
-		return
-	}
-	d.parity.prewarmedID = running.ID
-	err := errors.Join(d.checkRecords(ctx, shardMap, running.CatalogVersions), d.collectSettingNames(ctx, shardMap))
-	if err == nil {
-		_, _, err = d.describeShards(ctx, shardMap, shardMap.ListShards())
-	}
-	d.Logger.Debug("prewarmed the checks of the cutover", "error", err)
 }
 
 // checkRecords returns an error that wraps a *drift.Error if the definitions of a shard

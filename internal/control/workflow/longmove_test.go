@@ -49,6 +49,17 @@ func (f *fixture) runWithoutNewVerification(percent int, runningID int64) {
 	require.Empty(f.t, f.waitForRequest())
 }
 
+// runWithValidVerification requires that IsVerified stays true during a cutover to percent.
+func (f *fixture) runWithValidVerification(percent int) {
+	f.t.Helper()
+	f.submitRequest(shardmap.CommandCutover, percent)
+	require.True(f.t, f.store.view.WaitWithTimeout(f.t.Context(), waitTimeout, func(state *shardmap.State) bool {
+		require.True(f.t, state.Map.Move.IsVerified)
+		return state.Map.Move.Request.IsDone
+	}))
+	require.Empty(f.t, f.waitForRequest())
+}
+
 func TestVerification_OutlastsMigrationsAPauseAndAnotherCommand(t *testing.T) {
 	t.Parallel()
 	f := newLongMoveFixture(t)
@@ -78,8 +89,8 @@ func TestVerification_OutlastsMigrationsAPauseAndAnotherCommand(t *testing.T) {
 	// Neither a migration nor the exemption of a constraint voids the result.
 	f.runAdditiveMigrations(2)
 	f.runForOwners("INSERT INTO events VALUES (7, @, @)")
-	f.runWithoutNewVerification(50, 0)
-	f.runWithoutNewVerification(60, 0)
+	f.runWithValidVerification(50)
+	f.runWithValidVerification(60)
 	require.NotEmpty(t, f.queryTexts(f.conns[f.layouts[1][2]], "SELECT '' FROM pgrekey.exempted_constraint"))
 
 	// A migration does not hide a rewrite that bypassed the routers.

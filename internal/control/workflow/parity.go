@@ -46,8 +46,6 @@ type parityState struct {
 	cache     *drift.Cache
 	// settingNames only grows, because routers forget their samples.
 	settingNames []string
-	// prewarmedID is the verification for which prewarmChecks has run.
-	prewarmedID int64
 }
 
 // checkServers refuses a plan whose new shards could behave differently from the current ones, and completes it for attached targets.
@@ -125,9 +123,9 @@ func (d *driver) collectSettingNames(ctx context.Context, shardMap *shardmap.Map
 	return err
 }
 
-// requireParity returns update if all shards pass checkParity, and else an update that fails the request.
+// requireParity returns update if the shards of the verification pass checkParity, and else an update that fails the request.
 func (d *driver) requireParity(ctx context.Context, shardMap *shardmap.Map, update func(*shardmap.Map)) (func(*shardmap.Map), error) {
-	err := d.checkParity(ctx, shardMap, shardMap.ListShards())
+	err := d.checkParity(ctx, shardMap, shardMap.Move.Verification.ListShards(shardMap))
 	if difference, isParity := errors.AsType[*parityError](err); isParity {
 		return difference.failRequest, nil
 	}

@@ -179,7 +179,7 @@ func raiseGenerations(move *shardmap.Move, generations map[string]int64) {
 func (d *driver) prepareRollback(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet) error {
 	move := shardMap.Move
 	if !move.Request.SkipVerification {
-		return d.verifyForRollback(ctx, shardMap, ranges)
+		return d.verifyAvailableRanges(ctx, shardMap, ranges, func(*shardmap.Map) {})
 	}
 	sources := move.Target.ListShards(ranges.ListRanges())
 	if refusal := (ResyncRequest{}).checkProtectedRanges(move, sources); refusal != nil {

@@ -32,7 +32,7 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 	if shardMap.Move.IsVerificationPaused() {
 		return errPaused
 	}
-	if running := shardMap.GetVerification(); running == nil || running.RequestID == 0 || !slices.Equal(running.Ranges, ranges) {
+	if running := shardMap.GetVerification(); running == nil || !slices.Equal(running.Ranges, ranges) {
 		return d.beginVerification(ctx, shardMap, ranges)
 	}
 	return d.runDuringStep(ctx, shardMap, func(ctx context.Context) error { return d.runVerificationStep(ctx, shardMap, onMatch) })
@@ -61,17 +61,19 @@ func isRunning(shardMap *shardmap.Map, expected *shardmap.Verification) bool {
 	return running != nil && running.ID == expected.ID && running.Step == expected.Step
 }
 
-// beginVerification gives the request of shardMap a verification: that of the copy if it is still valid, or else a new one.
+// beginVerification gives the request of shardMap a new verification.
 func (d *driver) beginVerification(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet) error {
 	move := shardMap.Move
 	next := shardmap.Verification{RequestID: move.Request.ID, Ranges: ranges}
-	if command := move.Request.Command; command == shardmap.CommandRollback || command == shardmap.CommandAbort {
-		next.IsForRollback, next.OmittedShards = true, d.listOmittedShards(ctx, move, ranges)
-	}
+	next.IsForRollback = move.Request.Command == shardmap.CommandRollback || move.Request.Command == shardmap.CommandAbort
+	next.OmittedShards = d.listOmittedShards(ctx, move, ranges)
 	shards := next.ListShards(shardMap)
 	catalogVersions, err := d.readCatalogVersions(ctx, shardMap, shards)
 	if err == nil {
-		err = d.checkDrift(ctx, shardMap, catalogVersions)
+		err = d.checkRecords(ctx, shardMap, catalogVersions)
+	}
+	if err == nil {
+		err = d.checkParity(ctx, shardMap, shards)
 	}
 	if err != nil {
 		return d.failOnDrift(ctx, shardMap, err)
@@ -85,11 +87,6 @@ func (d *driver) beginVerification(ctx context.Context, shardMap *shardmap.Map, 
 	})
 	if err := d.probeStreams(ctx, owners, ranges.ListRanges(), verificationProbeTimeout); err != nil {
 		return err
-	}
-	if canAdopt, err := d.canAdoptCopyVerification(ctx, shardMap, catalogVersions); err != nil {
-		return err
-	} else if canAdopt {
-		return d.adoptCopyVerification(ctx, shardMap)
 	}
 	if _, err := d.collectDivergence(ctx, shardMap, shards); err != nil {
 		return err

@@ -106,7 +106,7 @@ func TestVerification_NamesEachKindOfDifference(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, formatInvoiceSchema(200)+formatEventSchema(200))
 	f.startMove()
-	f.waitUntilCopyIsCompared()
+	f.waitUntilStreaming()
 	f.corruptLayout(1, `UPDATE invoices SET total = -1 WHERE id = 1; DELETE FROM invoices WHERE id = 2; INSERT INTO invoices VALUES (-3, 1, 1);
 		INSERT INTO events SELECT * FROM events WHERE customer_id = 4 AND tenant_id = 4; DELETE FROM events WHERE customer_id = 5 AND tenant_id = 5`)
 	f.requireRequestError(shardmap.CommandCutover,

@@ -108,7 +108,6 @@ func (w *Workflow) Run(ctx context.Context) {
 	tasks.Go(func() { w.maintainExclusion(ctx) })
 	tasks.Go(func() { w.recordOutcomes(ctx) })
 	tasks.Go(func() { w.paceHosts(ctx) })
-	tasks.Go(func() { w.advanceCopyVerifications(ctx) })
 	tasks.Go(func() { w.distributeMapCopies(ctx) })
 	tasks.Go(func() { w.balanceSequences(ctx) })
 	tasks.Go(func() { w.checkAssumptions(ctx) })

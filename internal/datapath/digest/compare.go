@@ -7,9 +7,6 @@ import (
 
 // Comparison finds the rows that the scans do not show to be equal. It allocates nothing for each row, and holds no pointers to scan.
 type Comparison struct {
-	// IncludesChanged makes every changed row unmatched.
-	IncludesChanged bool
-
 	seed maphash.Seed
 	// indexes has the index in rows by the hash of an identity. After a collision the key is the next unused number.
 	indexes    map[uint64]int
@@ -20,11 +17,11 @@ type Comparison struct {
 // comparedRow has the first digest of each scan, by Kind.
 type comparedRow struct {
 	// identityEnd is the end of its identity in Comparison.identities, where that of the next row starts.
-	identityEnd             int
-	rowHashes               [2]uint64
-	tupleIDs                [2]uint32
-	isFound                 [2]bool
-	isDuplicated, isChanged bool
+	identityEnd  int
+	rowHashes    [2]uint64
+	tupleIDs     [2]uint32
+	isFound      [2]bool
+	isDuplicated bool
 }
 
 // NewComparison returns an empty Comparison with capacity for batches of byteCount bytes.
@@ -62,7 +59,6 @@ func (c *Comparison) findRow(identity []byte) *comparedRow {
 func (c *Comparison) AddDigest(next Digest) {
 	switch row, kind := c.findRow(next.Identity), next.Kind; {
 	case kind == KindChange:
-		row.isChanged = true
 	case !row.isFound[kind]:
 		row.isFound[kind], row.rowHashes[kind], row.tupleIDs[kind] = true, next.RowHash, next.TupleID
 	case row.rowHashes[kind] != next.RowHash || row.tupleIDs[kind] != next.TupleID:
@@ -75,7 +71,7 @@ func (c *Comparison) AddDigest(next Digest) {
 func (c *Comparison) ListUnmatched() (identities [][]byte) {
 	for index, row := range c.rows {
 		isEqual := row.isFound == [2]bool{true, true} && !row.isDuplicated && row.rowHashes[0] == row.rowHashes[1]
-		if !isEqual || row.isChanged && c.IncludesChanged {
+		if !isEqual {
 			identities = append(identities, bytes.Clone(c.getIdentity(index)))
 		}
 	}

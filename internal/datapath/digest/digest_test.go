@@ -33,8 +33,6 @@ func TestComparison_ListUnmatched(t *testing.T) {
 			comparison.AddDigest(next)
 		}
 		require.Len(t, comparison.ListUnmatched(), test.unmatchedCount, name)
-		comparison.IncludesChanged = true
-		require.Equal(t, test.unmatchedCount > 0 || test.digests[0].Kind == KindChange, len(comparison.ListUnmatched()) == 1, name)
 	}
 }
 

@@ -57,7 +57,7 @@ func (c *comparer) compareSteps(ctx context.Context, steps []digest.Step) error 
 		step.Interval.First, c.progress.EndHash = c.progress.EndHash, step.Interval.End
 		group.Go(func() error {
 			return c.runWithMemory(ctx, step.ByteCount, func() (err error) {
-				unmatched[index], err = listUnmatched(ctx, conn, step, c.Verification.FollowsCopy)
+				unmatched[index], err = listUnmatched(ctx, conn, step)
 				return err
 			})
 		})

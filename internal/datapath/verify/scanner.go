@@ -4,14 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
 	"github.com/pgrekey/pgrekey/internal/datapath/digest"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
@@ -23,18 +21,11 @@ const (
 	roundDuration = 2 * time.Second
 	// barrierInterval spaces the commits with which a session yields to replay.
 	barrierInterval = 250 * time.Millisecond
-	// A round costs a commit on each follower. So behind a copy it begins when that is copyLeadBytes ahead, or after maxCopyWait.
-	copyLeadBytes    = 256 << 20
-	maxCopyWait      = 10 * time.Second
-	copyPollInterval = 20 * time.Millisecond
 )
 
 // Scanner is one run of shardmap.StepScan on one shard.
 type Scanner struct {
 	*Verifier
-	// CountUncopiedBytes returns the size on disk of what a running backfill of the same server has yet to read, or 0.
-	// The scan stays behind it, where the pages are cached. Its result does not depend on that.
-	CountUncopiedBytes func() int64
 	// TotalBytes and ScannedBytes are sizes on disk, for progress reports.
 	TotalBytes, ScannedBytes atomic.Int64
 
@@ -43,8 +34,6 @@ type Scanner struct {
 	// batches has the digests of the round for each shard of the other layout, and then for this one.
 	batches    [][]byte
 	batchBytes int
-	// allowedBytes is the size on disk of the chunks that the round may still take.
-	allowedBytes int64
 }
 
 // ScanTables continues from the stored progress.
@@ -64,29 +53,9 @@ func (s *Scanner) ScanTables(ctx context.Context, sessions []*bulkread.Session) 
 	}
 	s.ScannedBytes.Store(s.planner.countScannedBytes())
 	for err == nil && !s.planner.isFinished() {
-		if err = s.waitForCopy(ctx); err == nil {
-			err = s.runWithMemory(ctx, heapBytes/2, func() error { return s.runRound(ctx, sessions) })
-		}
+		err = s.runWithMemory(ctx, heapBytes/2, func() error { return s.runRound(ctx, sessions) })
 	}
 	return err
-}
-
-// waitForCopy sets the byte limit of the next round.
-func (s *Scanner) waitForCopy(ctx context.Context) error {
-	for startTime := time.Now(); ; {
-		uncopiedBytes := s.CountUncopiedBytes()
-		leadBytes := s.TotalBytes.Load() - s.ScannedBytes.Load() - uncopiedBytes
-		if uncopiedBytes == 0 {
-			leadBytes = math.MaxInt64
-		}
-		if leadBytes >= copyLeadBytes || leadBytes > 0 && time.Since(startTime) >= maxCopyWait {
-			s.allowedBytes = leadBytes
-			return nil
-		}
-		if err := timeutil.Sleep(ctx, copyPollInterval); err != nil {
-			return err
-		}
-	}
 }
 
 func (s *Scanner) runRound(ctx context.Context, sessions []*bulkread.Session) error {
@@ -130,14 +99,10 @@ func (s *Scanner) scanChunks(ctx context.Context, session *bulkread.Session, dea
 func (s *Scanner) takeChunk() (*relation, bulkread.Chunk) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.allowedBytes <= 0 || s.batchBytes >= maxStepBytes/2 { // The chunks that are being read fill the rest.
+	if s.batchBytes >= maxStepBytes/2 { // The chunks that are being read fill the rest.
 		return nil, bulkread.Chunk{}
 	}
-	scanned, chunk := s.planner.takeChunk()
-	if scanned != nil {
-		s.allowedBytes -= scanned.estimateBytes(chunk.CountBlocks())
-	}
-	return scanned, chunk
+	return s.planner.takeChunk()
 }
 
 func (s *Scanner) scanChunk(ctx context.Context, session *bulkread.Session, table *change.Table, chunk bulkread.Chunk) error {

@@ -135,7 +135,10 @@ func (s *snapshotSession) takeKeylessSnapshots(ctx context.Context, reader *read
 	if owner == nil {
 		return takeFollowerSnapshot(ctx)
 	}
-	return reader.HoldAtSnapshot(ctx, owner, s.Schema.PeerLayout.Shards, takeFollowerSnapshot)
+	followers := slices.DeleteFunc(slices.Clone(s.Schema.PeerLayout.Shards), func(shard string) bool {
+		return slices.Contains(s.Verification.OmittedShards, shard)
+	})
+	return reader.HoldAtSnapshot(ctx, owner, followers, takeFollowerSnapshot)
 }
 
 // maxReferenceLag is half of the time for which the leader holds the reference writes.

@@ -4,7 +4,6 @@
 // in chunks with their own snapshots, so a row that changes meanwhile can be found in any version, twice or not at all.
 // A row that both scans find once and equal is verified. Every other is read again by its key, and is a mismatch
 // only if it differs while its follower has applied exactly the owner's snapshot.
-// Behind the copy, an owner's digest precedes the changes in the inbox, so every changed row is read again too.
 //
 // Rows without a key cannot be read again, and reference tables have no stream. Those are compared in snapshots
 // that all shards take together: the former whole, the latter by intervals of their key.
@@ -58,14 +57,10 @@ func (v *Verifier) runWithMemory(ctx context.Context, byteCount int64, run func(
 }
 
 // callPeer is shuffle.CallAgent with callTimeout.
-// Beside the copy it has none, because the error would take the backfill off its standby too.
 func callPeer[Request, Response any](ctx context.Context, v *Verifier, shard string, method shuffle.Method[Request, Response],
 	request Request,
 ) (Response, error) {
-	if v.Verification.Step != shardmap.StepScanSources {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	return shuffle.CallAgent(ctx, v.Shuffle, shard, method, request)
 }

@@ -68,7 +68,7 @@ func (t *Timeline) recordState(previous, state *shardmap.State, progress io.Writ
 	if state.Map.Move != nil {
 		phase = DescribePhase(state.Map.Move)
 	}
-	if state.Map.GetVerification() != nil && state.Map.GetCopyVerification() == nil {
+	if state.Map.GetVerification() != nil {
 		phase = string(shardmap.CommandVerify) // Also as a part of another command.
 	}
 	if phase != t.FindPhase(now) {

@@ -32,9 +32,7 @@ const (
 
 // scanJob is one attempt at a scan, on one server.
 type scanJob struct {
-	// copiedShard is empty unless the job is the backfill of that shard's tables with a key.
-	copiedShard string
-	run         func(context.Context, []*bulkread.Session) error
+	run func(context.Context, []*bulkread.Session) error
 	// getProgress sets only the byte counts.
 	getProgress func() *moverpb.ScanProgress
 }
@@ -53,16 +51,6 @@ func (w *shardWorkers) getScanProgress() *moverpb.ScanProgress {
 		Host: copied.GetHost(), PacedBytesPerSecond: copied.GetPacedBytesPerSecond(), PacerWaitShare: copied.GetPacerWaitShare(),
 		TotalBytes: verified.GetTotalBytes(), ScannedBytes: verified.GetScannedBytes(),
 	}
-}
-
-// countUncopiedBytes is verify.Scanner.CountUncopiedBytes. A backfill on another host fills another cache, so it does not count.
-func (a *shardAccess) countUncopiedBytes() int64 {
-	for key := range a.mover.scanJobs.Range {
-		if job := key.(*scanJob); job.copiedShard == a.shard {
-			return job.getProgress().GetRemainingCost()
-		}
-	}
-	return 0
 }
 
 func (a *shardAccess) createBackfillJob(generation int64, isKeyless bool) (*scanJob, error) {
@@ -89,14 +77,10 @@ func (a *shardAccess) createBackfillJob(generation int64, isKeyless bool) (*scan
 
 func (a *shardAccess) createScanJob(ctx context.Context, request *moverpb.ScanRequest) (*scanJob, error) {
 	if request.GetVerificationId() == 0 {
-		job, err := a.createBackfillJob(request.GetGeneration(), false)
-		if err == nil {
-			job.copiedShard = a.shard
-		}
-		return job, err
+		return a.createBackfillJob(request.GetGeneration(), false)
 	}
 	verifier, err := a.createVerifier(ctx, request.GetVerificationId())
-	scanner := &verify.Scanner{Verifier: verifier, CountUncopiedBytes: a.countUncopiedBytes}
+	scanner := &verify.Scanner{Verifier: verifier}
 	return &scanJob{run: scanner.ScanTables, getProgress: func() *moverpb.ScanProgress {
 		totalBytes, scannedBytes := scanner.TotalBytes.Load(), scanner.ScannedBytes.Load()
 		return &moverpb.ScanProgress{
@@ -230,8 +214,6 @@ func (m *Mover) delegateScan(ctx context.Context, host string, request *moverpb.
 
 // CopyKeyedTables implements reader.Backfill.
 func (w *shardWorkers) CopyKeyedTables(ctx context.Context, generation int64) error {
-	w.isCopyingKeyedTables.Store(true)
-	defer w.isCopyingKeyedTables.Store(false)
 	return w.runScan(ctx, &w.backfillScan, &moverpb.ScanRequest{Generation: generation})
 }
 

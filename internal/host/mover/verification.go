@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/moverpb"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
@@ -52,10 +51,6 @@ func (w *shardWorkers) runVerificationStep(ctx context.Context, key verification
 	case key.step == shardmap.StepRecord:
 		w.verificationScan.progress.Store(nil)
 		return nil, w.digestStore.BeginRecording(ctx, key.id)
-	case key.step == shardmap.StepScanSources && !verifier.Schema.IsForward():
-		return nil, nil
-	case key.step == shardmap.StepScanSources:
-		return nil, w.scanBehindBackfill(ctx, key.id)
 	case key.step == shardmap.StepScan:
 		if err := w.runScan(ctx, &w.verificationScan, &moverpb.ScanRequest{VerificationId: key.id}); err != nil {
 			return nil, err
@@ -76,16 +71,6 @@ func (w *shardWorkers) runVerificationStep(ctx context.Context, key verification
 		return nil, err
 	}
 	return json.Marshal(findings)
-}
-
-// scanBehindBackfill runs shardmap.StepScanSources. It starts when the tables with a key are being copied, or have been.
-func (w *shardWorkers) scanBehindBackfill(ctx context.Context, verificationID int64) error {
-	for !w.isCopyingKeyedTables.Load() && w.getProgress().GetReader().GetStage() == int32(shufflepb.StreamState_STAGE_COPYING) {
-		if err := timeutil.Sleep(ctx, scanReportInterval); err != nil {
-			return err
-		}
-	}
-	return w.runScan(ctx, &w.verificationScan, &moverpb.ScanRequest{VerificationId: verificationID})
 }
 
 // waitForFollowers returns when the followers of ranges have applied, and so recorded, every change that committed before the call.

@@ -59,7 +59,6 @@ type shardWorkers struct {
 	slotStatus atomic.Pointer[reader.SlotStatus]
 	// readBytes is the COPY data that has been read since the reader started.
 	readBytes                      atomic.Int64
-	isCopyingKeyedTables           atomic.Bool
 	backfillScan, verificationScan scanTracker
 	verificationResult             atomic.Pointer[moverpb.VerificationResult]
 }

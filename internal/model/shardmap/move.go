@@ -56,6 +56,8 @@ type Move struct {
 	IsVerified bool `json:"is_verified,omitempty"`
 	// VerifiedCatalogVersions has the drift.ReadVersion of each old and then each new shard at the last complete verification.
 	VerifiedCatalogVersions []int32 `json:"verified_catalog_versions,omitempty"`
+	// CutoverVerification is nil or may have expired; see ListCuttableRanges.
+	CutoverVerification *CutoverVerification `json:"cutover_verification,omitempty"`
 	// VerifiedAbortID is the Request.ID of an abort that has verified EverMoved before its last cut, because that cut omits duplicates.
 	VerifiedAbortID int64 `json:"verified_abort_id,omitempty"`
 	// Verification is nil or may have ended; see Map.GetVerification.

@@ -14,8 +14,6 @@ type VerificationStep string
 const (
 	// StepRecord makes the appliers record which rows they change.
 	StepRecord VerificationStep = "record"
-	// StepScanSources is StepScan for the old shards, right behind their copy. It occurs only in PhaseCopying, and ends with it.
-	StepScanSources VerificationStep = "scan_sources"
 	// StepScan sends a digest of every row of both layouts to the row's follower.
 	StepScan VerificationStep = "scan"
 	// StepCompare compares the digests, and reads the unmatched rows again.
@@ -25,9 +23,7 @@ const (
 // Verification is one comparison of the layouts. Its progress is stored in the shards, so any process can restart during it.
 type Verification struct {
 	// ID is the epoch at which it began.
-	ID int64 `json:"id"`
-	// FollowsCopy is true if it began in PhaseCopying. Its RequestID is 0 until a cutover adopts it, and only a cutover uses its result.
-	FollowsCopy   bool             `json:"follows_copy,omitempty"`
+	ID            int64            `json:"id"`
 	RequestID     int64            `json:"request_id"`
 	SchemaVersion int64            `json:"schema_version"`
 	Ranges        RangeSet         `json:"ranges"`
@@ -82,21 +78,10 @@ func (v *Verification) ListComparedColumns(table *catalog.Table) []catalog.Colum
 	return table.Columns
 }
 
-// GetCopyVerification returns the running verification if no request has adopted it, or nil. m may be nil.
-func (m *Map) GetCopyVerification() *Verification {
-	if m == nil || !m.Move.IsFencedByRange() || m.Move.Verification == nil || m.Move.Verification.RequestID != 0 {
-		return nil
-	}
-	return m.Move.Verification
-}
-
 // GetVerification returns the verification that is running, or nil. The end of its request ends it.
 func (m *Map) GetVerification() *Verification {
-	if running := m.GetCopyVerification(); running != nil {
-		return running
-	}
 	move := m.Move
-	if move == nil || move.Verification == nil || move.Phase != PhaseStreaming || move.Request.IsDone ||
+	if move == nil || move.Verification == nil || move.Phase != PhaseStreaming || move.Request == nil || move.Request.IsDone ||
 		move.Verification.RequestID != move.Request.ID {
 		return nil
 	}
@@ -105,13 +90,13 @@ func (m *Map) GetVerification() *Verification {
 
 // ReplaceRequest makes request that of the move. A running verification continues if request would begin one before any cut.
 func (m *Map) ReplaceRequest(request *Request) {
-	needsVerification := request.Command == CommandVerify || request.Command == CommandCutover && !m.Move.IsVerified ||
+	needsVerification := request.Command == CommandVerify || request.Command == CommandCutover ||
 		request.Command == CommandRetire && !request.SkipVerification
 	switch running := m.GetVerification(); {
 	case running == nil || !needsVerification:
-	case running.FollowsCopy && request.Command != CommandCutover, running.IsForRollback:
+	case running.IsForRollback:
 		m.Move.Verification = nil
-	case running.RequestID != 0:
+	default:
 		running.RequestID = request.ID
 	}
 	m.Move.Request, m.Move.BlockedReason = request, ""
@@ -119,14 +104,13 @@ func (m *Map) ReplaceRequest(request *Request) {
 
 // AdvanceVerification begins the next step of the running verification, which has one.
 func (m *Map) AdvanceVerification() {
-	switch running := m.Move.Verification; {
-	case running.Step == StepScan: // A row that is read again is not compared with a digest, so it can have more columns.
-		running.Step, running.SchemaVersion, running.AddedColumnCounts = StepCompare, m.SchemaVersion, m.CountAddedColumns()
-	case m.Move.Phase == PhaseCopying:
-		running.Step = StepScanSources
-	default:
+	running := m.Move.Verification
+	if running.Step == StepRecord {
 		running.Step = StepScan
+		return
 	}
+	// A row that is read again is not compared with a digest, so it can have more columns.
+	running.Step, running.SchemaVersion, running.AddedColumnCounts = StepCompare, m.SchemaVersion, m.CountAddedColumns()
 }
 
 // IsVerificationPaused reports whether the scans of a verification must wait. A pause does not delay the return to the old layout.

@@ -129,9 +129,13 @@ func (p *Plan) estimateCopy(groups []*shardmap.Group, hosts map[string]HostCapac
 	return max(seconds, cores.maxSeconds, disks.maxSeconds, atMaxRate.maxSeconds, feedbackSeconds), atMinRate.maxSeconds
 }
 
-// estimateVerification covers the new shards. The old ones are scanned during the copy.
+// estimateVerification covers both layouts, which are scanned at the same time.
 func (p *Plan) estimateVerification(groups []*shardmap.Group, hosts map[string]HostCapacity) (seconds float64) {
 	var cores stageWork
+	for _, shard := range p.Before {
+		seconds = max(seconds, p.computeCostBytes(shard)/verifyBytesPerSecond)
+		cores.addCoreSeconds(hosts[cmp.Or(p.StandbyHosts[shard.Shard], p.SourceHosts[shard.Shard])], p.computeCostBytes(shard)*verifyCoreSeconds)
+	}
 	for _, shard := range p.After {
 		seconds = max(seconds, p.computeCostBytes(shard)/verifyBytesPerSecond)
 		if replicas := listReplicas(groups, shard.Shard); len(replicas) > 0 {

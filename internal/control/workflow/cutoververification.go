@@ -1,0 +1,33 @@
+package workflow
+
+import (
+	"context"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/cutover"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// After a cut, the next write of a row replaces its version in the old layout, so no later verification finds a change that
+// the forward stream has lost. Each cutover therefore compares the ranges that it moves. See journal/verification-before-each-cutover.md.
+
+// listUncomparedRanges returns the ranges that the running cutover could move, but has yet to verify.
+func listUncomparedRanges(move *shardmap.Move) shardmap.RangeSet {
+	pending, _ := cutover.ListPendingRanges(move, move.Request, false)
+	return shardmap.NewRangeSet(move.Target.CountRanges(), pending...).Subtract(move.ListCuttableRanges(time.Now()))
+}
+
+// verifyForCutover advances the cutover's verification by one step. Once all ranges have matched, it can omit an absent new shard.
+func (d *driver) verifyForCutover(ctx context.Context, shardMap *shardmap.Map) error {
+	running := shardMap.GetVerification()
+	onMatch := func(newest *shardmap.Map) {
+		newest.Move.RecordCutoverVerification(running.Ranges, running.StartTime, time.Now())
+	}
+	switch {
+	case !shardMap.Move.IsVerified:
+		return d.verifyRanges(ctx, shardMap, nil, onMatch)
+	case running != nil:
+		return d.verifyAvailableRanges(ctx, shardMap, running.Ranges, onMatch)
+	}
+	return d.verifyAvailableRanges(ctx, shardMap, listUncomparedRanges(shardMap.Move), onMatch)
+}
