@@ -49,10 +49,6 @@
   failures:
     - script: transactions/two-phase-commit-runs-deferred-check-early
       verdict: "expected count of lines 4, got ERROR P0001"
-- title: "A stored value that is not valid input"
-  failures:
-    - script: column-values/unsampled-invalid-value-stops-copy
-      verdict: "expected the copy to finish,"
 - title: "A restore from before an upgrade"
   failures:
     - script: upgrade/restored-shard-of-earlier-release-is-not-upgraded

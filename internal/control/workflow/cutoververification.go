@@ -2,6 +2,8 @@ package workflow
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/cutover"
@@ -29,5 +31,11 @@ func (d *driver) verifyForCutover(ctx context.Context, shardMap *shardmap.Map) e
 	case running != nil:
 		return d.verifyAvailableRanges(ctx, shardMap, running.Ranges, onMatch)
 	}
-	return d.verifyAvailableRanges(ctx, shardMap, listUncomparedRanges(shardMap.Move), onMatch)
+	ranges := listUncomparedRanges(shardMap.Move)
+	// A verification of all of them would keep the first that returns waiting for the others.
+	if shards := shardMap.Move.Target.ListShards(ranges.ListRanges()); len(d.listAbsentShards(ctx, shards)) == len(shards) {
+		return fmt.Errorf("the remaining ranges belong to %s, which cannot commit or whose agent does not answer; %s",
+			strings.Join(shards, ", "), serverRemedy)
+	}
+	return d.verifyAvailableRanges(ctx, shardMap, ranges, onMatch)
 }

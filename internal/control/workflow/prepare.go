@@ -157,6 +157,7 @@ func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, sh
 		return err
 	}
 	if ddl != nil {
+		ddl = ddl.WithReferenceStatistics(shardMap.Tables)
 		if err := drift.RecordPrepared(ctx, conn); err != nil {
 			return err
 		}

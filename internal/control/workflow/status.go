@@ -156,6 +156,7 @@ func buildStatus(state *shardmap.State, progress clusterProgress, downShards []s
 		status.addOutages(downShards)
 		status.addBackfill(state, progress)
 	}
+	status.BlockedReason = appendRemedy(status.BlockedReason)
 	status.ETASeconds, status.NextStep = status.estimateRemainingSeconds(), status.describeNextStep(state, progress)
 	return status
 }
@@ -189,6 +190,7 @@ func (s *Status) addProgress(shardMap *shardmap.Map, progress clusterProgress) {
 	if move.Phase == shardmap.PhaseCopying {
 		s.CopiedBytes = progress.sumCopiedBytes(move.Target)
 	}
+	s.BlockedReason = progress.describeBlocker(shardMap.ListShards(), s.BlockedReason)
 	for _, shard := range shardMap.ListShards() {
 		report := progress.shards[shard]
 		source := SourceStatus{Shard: shard, Direction: DirectionForward, ScannedRole: report.GetScannedRole()}
@@ -196,11 +198,6 @@ func (s *Status) addProgress(shardMap *shardmap.Map, progress clusterProgress) {
 			source.VerificationTotalBytes, source.VerificationScannedBytes = report.GetScan().GetTotalBytes(), report.GetScan().GetScannedBytes()
 			s.VerificationTotalBytes += source.VerificationTotalBytes
 			s.VerificationScannedBytes += source.VerificationScannedBytes
-		}
-		if s.BlockedReason == "" && progress.hosts[shard].GetEpoch() == 0 {
-			s.BlockedReason = fmt.Sprintf("the agent of shard %s does not answer", shard)
-		} else if s.BlockedReason == "" && len(report.GetErrors()) > 0 {
-			s.BlockedReason = fmt.Sprintf("shard %s: %s", shard, report.GetErrors()[0])
 		}
 		layout := shardMap.FindLayout(shard)
 		if hasStream, _ := shardMap.FindStreams(layout.ID); !hasStream {

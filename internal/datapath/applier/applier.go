@@ -27,6 +27,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/blocker"
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
@@ -127,6 +128,8 @@ func NewApplier(options Options) *Applier {
 // Run serves requests until ctx ends or an error requires a new Applier.
 func (a *Applier) Run(ctx context.Context) error {
 	a.ctx, a.fail = context.WithCancelCause(ctx)
+	a.changes.refusedRows = blocker.NewWait(ctx)
+	defer a.changes.refusedRows.End()
 	defer a.closeSessions(ctx)
 	defer a.fail(errNotRunning)
 	if err := a.openSessions(ctx); err != nil {

@@ -11,9 +11,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgrekey/pgrekey/internal/base/blocker"
 	"github.com/pgrekey/pgrekey/internal/model/change"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/exemption"
 )
 
 // changeApplier runs the transactions that apply changes, for the tail and for the inbox.
@@ -23,6 +25,8 @@ type changeApplier struct {
 	hasUnsweptRows atomic.Bool
 	// hasSweepBacklog is parkedSweep.hasBacklog after the last commit.
 	hasSweepBacklog atomic.Bool
+	// refusedRows lasts while a row is parked because of an error.
+	refusedRows *blocker.Wait
 
 	// mutex guards the fields below, and is held by every transaction.
 	mutex sync.Mutex
@@ -45,6 +49,10 @@ type applyTransaction struct {
 	parked tupleSet
 	// screensRows leaves the rows parked that would fail the transaction.
 	screensRows bool
+	// refusal is the error of such a row, or nil.
+	refusal error
+	// compressionMethod replaces the default unless it is empty.
+	compressionMethod string
 	// hasReferenceChanges is true once it has called lockReferrers for its changes.
 	hasReferenceChanges bool
 	// isReferrerLockContended is true if lockReferrers has timed out, in this attempt or an earlier one.
@@ -73,10 +81,13 @@ func (a *changeApplier) commitDeliveries(ctx context.Context, s *session, delive
 		a.isParking, a.sweep = true, newSweepOfUnknownRows(a.Schema.RangeLayout.CountRanges())
 	}
 	screensRows, t := false, &applyTransaction{}
+	compressionMethod, untriedMethods, wait := "", compressionMethods, blocker.NewWait(ctx)
+	defer wait.End()
 	commit := func() error {
 		t = &applyTransaction{
 			changeApplier: a, session: s, parked: tupleSet{}, screensRows: screensRows, isReferrerLockContended: t.isReferrerLockContended,
 		}
+		t.compressionMethod = compressionMethod
 		return postgres.ExecuteDurably(s.conn.PgConn(), func() error { return t.runSteps(ctx, deliveries, recordProgress) })
 	}
 	for conflictCount := 0; ; {
@@ -84,14 +95,17 @@ func (a *changeApplier) commitDeliveries(ctx context.Context, s *session, delive
 		switch {
 		case isConflict(err) && conflictCount < maxConflictCount:
 			conflictCount, a.isParking = conflictCount+1, true
-		case !screensRows && a.canBeOutdatedRow(err):
+		case !screensRows && exemption.CanResolve(err):
 			if !a.isParking {
 				a.Logger.Warn("parking rows that the schema refuses, until later changes replace them", "error", err)
 			}
 			screensRows, a.isParking = true, true
+		case isSizeLimitError(err) && len(untriedMethods) > 0: // The index of a parked table has refused a key.
+			compressionMethod, untriedMethods = untriedMethods[0], untriedMethods[1:]
 		case !isLockFailure(err):
 			return err
 		}
+		wait.RecordError(fmt.Errorf("apply changes: %w", err))
 		if _, err := s.conn.Exec(ctx, "ROLLBACK"); err != nil {
 			return err
 		}
@@ -122,6 +136,9 @@ func (t *applyTransaction) beginTransaction(ctx context.Context) error {
 	var owned pgtype.Bits
 	batch := &pgx.Batch{}
 	batch.Queue("BEGIN")
+	if t.compressionMethod != "" {
+		batch.Queue(formatCompressionSetting(t.compressionMethod))
+	}
 	// A plan made while a table was small would keep scanning it.
 	batch.Queue(`SELECT readable, set_config('enable_seqscan', 'off', true), set_config('lock_timeout', $2, true)
 		FROM pgrekey.shard_state WHERE range_layout_id = $1`, t.Schema.RangeLayout.ID, applyLockTimeout).
@@ -144,6 +161,7 @@ func (t *applyTransaction) commitWithSweep(ctx context.Context) error {
 	t.sweep, t.sweepTime, t.isParking = sweep, time.Now(), t.isParking && len(sweep.ranges) > 0
 	t.hasSweepBacklog.Store(sweep.hasBacklog)
 	t.streams.setParkedRanges(sweep.ranges)
+	t.reportRefusedRows()
 	return nil
 }
 

@@ -3,6 +3,8 @@ package applier
 import (
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
@@ -22,4 +24,16 @@ const (
 func isLockFailure(err error) bool {
 	const codeDeadlockDetected = "40P01"
 	return postgres.IsLockTimeout(err) || postgres.GetSQLState(err) == codeDeadlockDetected
+}
+
+// stopIdleTimer precedes the encoding of statements with byteCount bytes of parameters. The server counts a session as idle until it has
+// read a whole message, so limitIdleTimeSQL would limit the transfer of a large value. A Flush is short, and has no response.
+func (s *session) stopIdleTimer(byteCount int) error {
+	const minByteCount = 256 << 10
+	if byteCount < minByteCount {
+		return nil
+	}
+	frontend := s.conn.PgConn().Frontend()
+	frontend.Send(&pgproto3.Flush{})
+	return frontend.Flush()
 }

@@ -145,7 +145,7 @@ func (d *drainer) readInbox(ctx context.Context, s *session, round *drainRound) 
 	}
 	var inboxRows []inboxRow
 	statements := &pgx.Batch{}
-	statements.Queue("SELECT set_config('enable_seqscan', 'off', true), set_config('enable_sort', 'off', true)")
+	statements.Queue("SELECT set_config('enable_seqscan', 'off', true)")
 	statements.Queue(inboxQuery, round.readSources, maxDrainRowCount, maxBytes).Query(func(rows pgx.Rows) (err error) {
 		inboxRows, err = pgx.CollectRows(rows, pgx.RowToStructByPos[inboxRow])
 		return err

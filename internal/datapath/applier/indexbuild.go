@@ -47,6 +47,11 @@ func (b *schemaBuilder) buildIndexes(ctx context.Context, pending []pendingState
 	}
 	close(round.mainFinished)
 	extraBuilds.Wait()
+	if sessionCount == 0 && isSizeLimitError(err) {
+		if hasParked, parkErr := b.parkLargeRows(ctx, pending[0]); hasParked || parkErr != nil {
+			return parkErr
+		}
+	}
 	for _, buildErr := range append(round.extraErrors[:], err) {
 		if err := b.handleBuildError(ctx, buildErr, sessionCount > 0); err != nil {
 			return err

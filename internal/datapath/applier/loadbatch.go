@@ -72,7 +72,7 @@ func (b *loadBatch) commitRows(ctx context.Context) error {
 			return b.finishCommit(ctx)
 		case errors.Is(err, errAlreadyLoaded):
 			b.claimsFirst = true
-		case isConflict(err) && !b.isParking:
+		case (isConflict(err) || isSizeLimitError(err)) && !b.isParking:
 			b.isParking = true
 		default:
 			return err

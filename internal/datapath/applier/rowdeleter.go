@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgrekey/pgrekey/internal/base/blocker"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -70,8 +71,10 @@ func (d *rowDeleter) deleteFromRelation(ctx context.Context, relation, condition
 // deleteFromChunk deletes the rows of chunk, unless its table has been rewritten.
 func (d *rowDeleter) deleteFromChunk(ctx context.Context, chunk bulkread.Chunk) (isRewritten bool, err error) {
 	tupleIDs, err := d.findRows(ctx, chunk)
+	wait := blocker.NewWait(ctx)
+	defer wait.End()
 	for err == nil && len(tupleIDs) > 0 {
-		tupleIDs, err = d.deleteFirstRows(ctx, chunk, tupleIDs)
+		tupleIDs, err = d.deleteFirstRows(ctx, chunk, tupleIDs, wait)
 	}
 	if errors.Is(err, bulkread.ErrRewritten) {
 		return true, nil
@@ -100,16 +103,19 @@ func (d *rowDeleter) findRows(ctx context.Context, chunk bulkread.Chunk) (tupleI
 }
 
 // deleteFirstRows makes one attempt to delete a prefix of tupleIDs, and returns the others.
-func (d *rowDeleter) deleteFirstRows(ctx context.Context, chunk bulkread.Chunk, tupleIDs []pgtype.TID) ([]pgtype.TID, error) {
+func (d *rowDeleter) deleteFirstRows(ctx context.Context, chunk bulkread.Chunk, tupleIDs []pgtype.TID, wait *blocker.Wait,
+) ([]pgtype.TID, error) {
 	part := tupleIDs[:min(d.rowCount, len(tupleIDs))]
 	startTime := time.Now()
 	err := d.sessions.runWithSession(ctx, func(s *session) error { return deleteRows(ctx, s.conn, chunk, part) })
 	if isLockFailure(err) || postgres.GetSQLState(err) == codeQueryCanceled {
+		wait.RecordError(fmt.Errorf("delete the rows of an earlier copy from table %s: %w", chunk.Relation, err))
 		d.rowCount = max(len(part)/2, 1)
 		return tupleIDs, timeutil.Sleep(ctx, deleteRetryInterval)
 	} else if err != nil {
 		return nil, err
 	}
+	wait.End()
 	if d.rowCount < initialDeleteRowCount || len(part) == d.rowCount && time.Since(startTime) < fastDeleteDuration {
 		d.rowCount = min(2*d.rowCount, maxDeleteRowCount)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/jackc/pgx/v5"
 
@@ -36,8 +37,10 @@ type session struct {
 	conn *pgx.Conn
 	// statementNames has the name of each prepared row statement.
 	statementNames map[rowStatement]string
-	// updateCounts has the number of those that are updates.
-	updateCounts map[*change.Table]int
+	// variantCounts has the number of those whose text depends on the row.
+	variantCounts map[*change.Table]int
+	// indexedColumns caches the results of indexedColumnsQuery.
+	indexedColumns map[*change.Table][]string
 	// isWorker is true while the session has workerSettings.
 	isWorker bool
 }
@@ -108,7 +111,9 @@ func connectAsReplica(ctx context.Context, config *pgx.ConnConfig, applicationNa
 }
 
 func connectSession(ctx context.Context, adminConfig *pgx.ConnConfig, origin string) (*session, error) {
-	conn, err := connectAsReplica(ctx, postgres.BuildRestrictedConfig(adminConfig), origin)
+	config := postgres.BuildRestrictedConfig(adminConfig)
+	maps.Copy(config.RuntimeParams, change.PlannerSettings)
+	conn, err := connectAsReplica(ctx, config, origin)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +124,10 @@ func connectSession(ctx context.Context, adminConfig *pgx.ConnConfig, origin str
 		_ = conn.Close(ctx) // err is the cause.
 		return nil, fmt.Errorf("acquire replication origin %s: %w", origin, err)
 	}
-	return &session{conn: conn, statementNames: map[rowStatement]string{}, updateCounts: map[*change.Table]int{}}, nil
+	return &session{
+		conn: conn, statementNames: map[rowStatement]string{},
+		variantCounts: map[*change.Table]int{}, indexedColumns: map[*change.Table][]string{},
+	}, nil
 }
 
 // RunWithOrigin calls write with a session like an Applier's, for a shard whose Applier has not started.

@@ -29,6 +29,8 @@ type rowStatement struct {
 	isParked bool
 	// assigned has, for an update, one byte per column: 1 if it is a parameter after the identity.
 	assigned string
+	// indexTerms is the argument of change.Table.FormatIndexedCondition.
+	indexTerms string
 }
 
 // bindRowStatement returns the statement that performs operation with values, and its parameters.
@@ -69,9 +71,9 @@ func (s rowStatement) formatOperation() string {
 	case operationInsert:
 		return table.FormatInsert(relation)
 	case operationDelete:
-		return fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", relation, table.FormatIdentityCondition(relation))
+		return fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", relation, table.FormatIndexedCondition(relation, s.indexTerms))
 	case operationPark:
-		return formatParkStatement(table, table.FormatIdentityCondition(table.QuotedName))
+		return formatParkStatement(table, table.FormatIndexedCondition(table.QuotedName, s.indexTerms))
 	default:
 		return s.formatUpdate(relation)
 	}
@@ -79,7 +81,7 @@ func (s rowStatement) formatOperation() string {
 
 func (s rowStatement) formatUpdate(relation string) string {
 	var assignments []string
-	condition, parameterCount := s.table.FormatIdentityCondition(relation), len(s.table.Identity)
+	condition, parameterCount := s.table.FormatIndexedCondition(relation, s.indexTerms), len(s.table.Identity)
 	for columnIndex, column := range s.table.Columns {
 		if s.assigned[columnIndex] == 0 {
 			continue
@@ -99,8 +101,9 @@ func (s rowStatement) formatUpdate(relation string) string {
 	return fmt.Sprintf("UPDATE ONLY %s SET %s WHERE %s", relation, strings.Join(assignments, ", "), condition)
 }
 
-// maxPreparedUpdateCount bounds the updates of one table that a session prepares. Each row can omit other out-of-line values.
-const maxPreparedUpdateCount = 64
+// maxPreparedVariantCount bounds the statements of one table that a session prepares.
+// Each row can omit other out-of-line values, or have NULL in other indexed columns.
+const maxPreparedVariantCount = 64
 
 // prepareRowStatement returns the name of statement, which it prepares on first use, or "" if it must run unprepared.
 func (s *session) prepareRowStatement(ctx context.Context, statement rowStatement) (string, error) {
@@ -108,11 +111,11 @@ func (s *session) prepareRowStatement(ctx context.Context, statement rowStatemen
 	if isPrepared {
 		return name, nil
 	}
-	if statement.operation == operationUpdate {
-		if s.updateCounts[statement.table] == maxPreparedUpdateCount {
+	if statement.operation == operationUpdate || statement.indexTerms != "" {
+		if s.variantCounts[statement.table] == maxPreparedVariantCount {
 			return "", nil
 		}
-		s.updateCounts[statement.table]++
+		s.variantCounts[statement.table]++
 	}
 	name = fmt.Sprintf("row_%d", len(s.statementNames))
 	if _, err := s.conn.PgConn().Prepare(ctx, name, statement.formatSQL(), nil); err != nil {

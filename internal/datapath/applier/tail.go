@@ -199,6 +199,9 @@ func (t *tailWriter) recordProgress(ctx context.Context, commit *tailCommit) err
 	commit.watermarks = t.streams.listIdleWatermarks()
 	for _, next := range commit.batches {
 		if len(next.stored) > 0 {
+			if statements.Len() == 0 { // It has the effect of stopIdleTimer, also after the driver has prepared the others.
+				statements.Queue("SELECT")
+			}
 			queueInboxRow(statements, next.request.GetStream(), next.stored, false)
 		}
 		s, err := t.streams.findStream(next.delivery.source)

@@ -33,16 +33,17 @@ func (t *applyTransaction) unparkRows(ctx context.Context) (parkedSweep, error) 
 	}
 	batch, stale := &pgx.Batch{}, describeStaleRows(t.Schema, t.streams.selectPurging())
 	for _, tableIndex := range tableIndexes {
-		table, tupleIDs := t.Schema.Tables[tableIndex], t.parked.listTuples(tableIndex)
-		acceptedIDs, err := t.omitFailingRows(ctx, table, tupleIDs)
+		table := t.Schema.Tables[tableIndex]
+		// A stale row could return to a block that the purger has passed.
+		condition := "NOT " + stale.formatCondition(table) + " AND NOT " + referrers.formatParkedCondition(table)
+		acceptedIDs, err := t.omitFailingRows(ctx, table, t.parked.listTuples(tableIndex), condition)
 		if err != nil {
 			return parkedSweep{}, err
 		}
-		// A stale row could return to a block that the purger has passed.
-		queueUnparking(batch, t.Schema.RangeLayout, table, acceptedIDs, "NOT "+stale.formatCondition(table)+" AND NOT "+referrers.formatParkedCondition(table))
+		queueUnparking(batch, t.Schema.RangeLayout, table, acceptedIDs, condition)
 		query := fmt.Sprintf("SELECT %s FROM %s WHERE ctid = ANY ($1)",
 			formatRangeExpression(t.Schema.RangeLayout, table), table.FormatParkedName())
-		batch.Queue(query, tupleIDs).Query(func(rows pgx.Rows) (err error) {
+		batch.Queue(query, t.parked.listTuples(tableIndex)).Query(func(rows pgx.Rows) (err error) {
 			step.remainingRanges, err = pgx.AppendRows(step.remainingRanges, rows, pgx.RowTo[int32])
 			return err
 		})
@@ -102,7 +103,6 @@ func queueUnparking(batch *pgx.Batch, layout *shardmap.Layout, table *change.Tab
 		for _, index := range table.UniqueIndexes {
 			condition += " AND NOT EXISTS (" + formatConflictQuery(table, index) + ")"
 		}
-		batch.Queue("SELECT set_config('enable_sort', 'off', true), set_config('enable_incremental_sort', 'off', true)")
 		statement := formatMove("ctid = $1 AND " + condition)
 		for _, tupleID := range tupleIDs { // Each statement sees the rows before it.
 			batch.Queue(statement, tupleID)
@@ -113,8 +113,8 @@ func queueUnparking(batch *pgx.Batch, layout *shardmap.Layout, table *change.Tab
 		batch.Queue(fmt.Sprintf("%s %s WHERE ctid = ANY ($1) AND %s ON CONFLICT DO NOTHING", insert, parked, condition), tupleIDs)
 	}
 	if !table.IsKeyless() {
-		batch.Queue(fmt.Sprintf("DELETE FROM %s WHERE ctid = ANY ($1) AND %s AND EXISTS (SELECT FROM ONLY %s AS live WHERE %s OFFSET 0)",
-			parked, isFollowed, table.QuotedName, table.FormatIdentityJoin("live", "parked")), tupleIDs)
+		batch.Queue(fmt.Sprintf("DELETE FROM %s WHERE ctid = ANY ($1) AND %s AND %s",
+			parked, isFollowed, table.FormatExistenceCondition("parked")), tupleIDs)
 	}
 }
 

@@ -20,8 +20,8 @@ type rowWriter struct {
 	// isParking moves each changed row to the parked table first, where no unique index can refuse it.
 	isParking bool
 
-	batch  pgconn.Batch
-	queued []rowOperation
+	queued      []rowOperation
+	queuedBytes int
 	// missing has the changes that lack a value and have no row to take it from.
 	missing []*change.NetChange
 	// divergentRanges has the range of each delete that found no row of a keyless table.
@@ -38,6 +38,11 @@ type rowOperation struct {
 	isParked  bool
 	// isRepeated is true for the second attempt of a delete.
 	isRepeated bool
+
+	// queueOperation sets these fields.
+	statement     rowStatement
+	statementName string
+	parameters    []change.Value
 }
 
 // queueWrite queues the insert or update of net.
@@ -86,31 +91,50 @@ func (w *rowWriter) queueOperation(ctx context.Context, next rowOperation) {
 		return
 	}
 	statement, values := bindRowStatement(w.schema.Tables[next.net.TableIndex], next.operation, next.isParked, next.net.Values)
-	var name string
-	if name, w.err = w.session.prepareRowStatement(ctx, statement); w.err != nil {
+	if statement.table.IsKeyless() && next.operation != operationInsert {
+		if statement.indexTerms, w.err = w.session.chooseIndexTerms(ctx, statement.table, next.net.Values); w.err != nil {
+			return
+		}
+	}
+	next.statement, next.parameters = statement, values
+	if next.statementName, w.err = w.session.prepareRowStatement(ctx, statement); w.err != nil {
 		return
 	}
-	parameters, formatCodes := change.BindValues(values)
-	if name == "" {
-		w.batch.ExecParams(statement.formatSQL(), parameters, nil, formatCodes, binaryFormat)
-	} else {
-		w.batch.ExecPrepared(name, parameters, formatCodes, binaryFormat)
-	}
 	w.queued = append(w.queued, next)
+	for _, value := range values {
+		w.queuedBytes += len(value.Data)
+	}
+}
+
+// executeQueued sends the queued statements in one batch.
+func (w *rowWriter) executeQueued(ctx context.Context) ([]*pgconn.Result, error) {
+	if err := w.session.stopIdleTimer(w.queuedBytes); err != nil {
+		return nil, err
+	}
+	batch := &pgconn.Batch{}
+	for _, next := range w.queued {
+		parameters, formatCodes := change.BindValues(next.parameters)
+		if next.statementName == "" {
+			batch.ExecParams(next.statement.formatSQL(), parameters, nil, formatCodes, binaryFormat)
+		} else {
+			batch.ExecPrepared(next.statementName, parameters, formatCodes, binaryFormat)
+		}
+	}
+	return w.session.conn.PgConn().ExecBatch(ctx, batch).ReadAll()
 }
 
 // flushWrites runs the queued statements, and those that their results require.
 func (w *rowWriter) flushWrites(ctx context.Context) error {
 	for w.err == nil && len(w.queued) > 0 {
 		queued := w.queued
-		results, err := w.session.conn.PgConn().ExecBatch(ctx, &w.batch).ReadAll()
+		results, err := w.executeQueued(ctx)
 		if err != nil {
 			return err
 		}
 		if len(results) != len(queued) {
 			return fmt.Errorf("%d statements returned %d results", len(queued), len(results))
 		}
-		w.batch, w.queued = pgconn.Batch{}, nil
+		w.queued, w.queuedBytes = nil, 0
 		for index, finished := range queued {
 			if result := results[index]; result.CommandTag.RowsAffected() == 0 {
 				w.handleAbsentRow(ctx, finished)

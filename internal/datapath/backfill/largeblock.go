@@ -3,7 +3,6 @@ package backfill
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -25,8 +24,7 @@ func resolveItems(blocks bulkread.Chunk) bulkread.Chunk {
 		block := items.GetBlock()
 		base := block.GetItems().GetFirst()
 		blocks.FirstBlock, blocks.EndBlock = block.GetFirst(), block.GetEnd()
-		blocks.Condition = fmt.Sprintf("ctid >= '(%[1]d,%[2]d)' AND ctid < '(%[1]d,%[3]d)'",
-			block.GetFirst(), items.GetFirst()-base, items.GetEnd()-base)
+		blocks.FirstItem, blocks.EndItem = items.GetFirst()-base, items.GetEnd()-base
 	}
 	return blocks
 }

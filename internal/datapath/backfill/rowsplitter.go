@@ -22,11 +22,12 @@ const (
 //
 // The other versions all existed at one instant, so they have no duplicates, however many snapshots read them. A
 // version that was frozen 2^32 transactions ago can appear recent, which only costs time. A startID of 0 is unknown.
+// The cast to oid makes an age unsigned, so a copy can last for 2^32 transactions. After that, the index build parks the duplicates.
 func formatSelectList(table *change.Table, startID uint32) string {
 	if table.IsKeyless() || startID == 0 {
 		return table.FormatSelectList() + ", false"
 	}
-	return fmt.Sprintf("%s, age(xmin) BETWEEN 0 AND age('%d'::xid)", table.FormatSelectList(), startID)
+	return fmt.Sprintf("%s, age(xmin)::oid <= age('%d'::xid)::oid", table.FormatSelectList(), startID)
 }
 
 // rowBatch is one destination's part of a chunk.

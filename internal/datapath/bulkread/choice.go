@@ -3,23 +3,18 @@ package bulkread
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/blocker"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
-const (
-	statusInterval = time.Second
-	// A standby is not read after maxFailureCount failures, each within failureRetention of the next, until failureRetention has passed.
-	maxFailureCount  = 2
-	failureRetention = 15 * time.Second
-	// healthyDuration is the time after which a running scan shows that its server has recovered.
-	healthyDuration = 5 * time.Second
-)
+const statusInterval = time.Second
 
 var errServerChanged = errors.New("another server should be read")
 
@@ -31,13 +26,16 @@ type primaryStatus struct {
 	flushLSN walpos.LSN
 	// acknowledgingCount is the number of standbys that have flushed the previous status's flushLSN.
 	acknowledgingCount int
+	// maxSnapshotAge is in transactions.
+	nextTransactionID, maxSnapshotAge int64
 }
 
 // A standby that commits never wait for counts only if they wait for none.
 const statusQuery = `SELECT system_identifier, ` + postgres.PrimaryTimelineSQL + `,
 	pg_current_wal_flush_lsn()::text,
 	(SELECT count(*) FROM pg_stat_replication JOIN pg_stat_activity AS sender USING (pid)
-	 WHERE sender.datid IS NULL AND flush_lsn >= $1::text::pg_lsn AND (sync_state <> 'async' OR $2 = 0))
+	 WHERE sender.datid IS NULL AND flush_lsn >= $1::text::pg_lsn AND (sync_state <> 'async' OR $2 = 0)),
+	pg_snapshot_xmax(pg_current_snapshot())::text::bigint, ` + postgres.MaxSnapshotAgeSQL + `
 	FROM pg_control_system()`
 
 // readStatus returns a status that is at most statusInterval old.
@@ -51,7 +49,8 @@ func (s *Shard) readStatus(ctx context.Context) (primaryStatus, error) {
 	status.readTime = time.Now()
 	err := s.statusSession.Run(ctx, func(conn *pgx.Conn) error {
 		return conn.QueryRow(ctx, statusQuery, status.flushLSN.String(), s.SynchronousStandbyCount).
-			Scan(&status.systemID, &status.timeline, &status.flushLSN, &status.acknowledgingCount)
+			Scan(&status.systemID, &status.timeline, &status.flushLSN, &status.acknowledgingCount,
+				&status.nextTransactionID, &status.maxSnapshotAge)
 	})
 	if err == nil {
 		s.mutex.Lock()
@@ -59,36 +58,6 @@ func (s *Shard) readStatus(ctx context.Context) (primaryStatus, error) {
 		s.status = status
 	}
 	return status, err
-}
-
-// failureLog has the recent failures of each standby, by address.
-type failureLog map[string]failureRecord
-
-type failureRecord struct {
-	count    int
-	lastTime time.Time
-}
-
-func (l failureLog) countFailures(server Server, now time.Time) int {
-	if record := l[server.Address]; now.Sub(record.lastTime) < failureRetention {
-		return record.count
-	}
-	return 0
-}
-
-func (l failureLog) addFailure(server Server, now time.Time) {
-	l[server.Address] = failureRecord{count: l.countFailures(server, now) + 1, lastTime: now}
-}
-
-// chooseServer returns the first of standbys with the fewest failures, or primary if each has maxFailureCount.
-func (l failureLog) chooseServer(primary Server, standbys []Server, now time.Time) Server {
-	chosen, fewestCount := primary, maxFailureCount
-	for _, standby := range standbys {
-		if count := l.countFailures(standby, now); count < fewestCount {
-			chosen, fewestCount = standby, count
-		}
-	}
-	return chosen
 }
 
 // chooseServer returns a standby if commits have their quorum without one, and otherwise the primary.
@@ -115,10 +84,10 @@ func (s *Shard) recordFailure(ctx context.Context, server Server, startTime time
 	go s.terminateBlockedSessions(server)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Since(startTime) > healthyDuration && !errors.Is(err, context.DeadlineExceeded) {
-		delete(s.failures, server.Address)
+	s.failures.addFailure(server, startTime, time.Now())
+	if errors.Is(err, context.DeadlineExceeded) { // Unlike a broken connection, a backlog is likely to last.
+		s.failures.counts[server.Address] = maxFailureCount
 	}
-	s.failures.addFailure(server, time.Now())
 	return true
 }
 
@@ -140,6 +109,8 @@ func (s *Shard) terminateBlockedSessions(standby Server) {
 // RunScan calls scan with the server that should be read. If a standby fails, or a standby should replace the
 // primary or the reverse, it cancels scan and calls it again. So scan must continue where its last call ended.
 func (s *Shard) RunScan(ctx context.Context, scan func(context.Context, Server) error) error {
+	wait := blocker.NewWait(ctx)
+	defer wait.End()
 	for {
 		server, err := s.chooseServer(ctx)
 		if err != nil {
@@ -148,11 +119,15 @@ func (s *Shard) RunScan(ctx context.Context, scan func(context.Context, Server) 
 		startTime := time.Now()
 		scanCtx, cancel := context.WithCancelCause(ctx)
 		go func() { cancel(s.watchChoice(scanCtx, server)) }()
+		recovery := time.AfterFunc(standbyTimeout+statusInterval, wait.End)
 		err = scan(scanCtx, server)
+		recovery.Stop()
 		hasChanged := errors.Is(context.Cause(scanCtx), errServerChanged)
 		cancel(nil)
 		if err == nil || !hasChanged && !s.recordFailure(ctx, server, startTime, err) {
 			return err
+		} else if !hasChanged {
+			wait.RecordError(fmt.Errorf("standby %s has failed (%w); the read continues on another standby or the primary", server.Address, err))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/change"
@@ -27,6 +28,8 @@ type Chunk struct {
 	Relation             string
 	FileNode             uint32
 	FirstBlock, EndBlock int64
+	// FirstItem and EndItem select the items of a single block, unless EndItem is 0.
+	FirstItem, EndItem int64
 	// Condition is SQL that selects among the rows, or empty.
 	Condition string
 }
@@ -34,14 +37,42 @@ type Chunk struct {
 // CountBlocks returns the length of the interval.
 func (c Chunk) CountBlocks() int64 { return c.EndBlock - c.FirstBlock }
 
-// SplitUntilRead calls read with chunk and, if that returns ErrChunkTooLarge, recursively with its halves.
+// blockItemCount exceeds the highest item number of any heap block.
+const blockItemCount = 2048
+
+// CanSplit reports whether c can have several rows.
+func (c Chunk) CanSplit() bool { return c.EndItem-c.FirstItem != 1 }
+
+// splitInHalves divides the blocks of c, or the items of its only block.
+func (c Chunk) splitInHalves() (first, second Chunk) {
+	first, second = c, c
+	if c.CountBlocks() > 1 {
+		first.EndBlock = c.FirstBlock + c.CountBlocks()/2
+		second.FirstBlock = first.EndBlock
+		return first, second
+	}
+	second.EndItem = cmp.Or(c.EndItem, blockItemCount)
+	// Rows with out-of-line values fill only the first items, and each attempt at all of them would time out.
+	const maxFirstItemCount = 32
+	first.EndItem = c.FirstItem + min((second.EndItem-c.FirstItem)/2, maxFirstItemCount)
+	second.FirstItem = first.EndItem
+	return first, second
+}
+
+func (c Chunk) formatCondition() string {
+	endBlock := c.EndBlock
+	if c.EndItem > 0 {
+		endBlock = c.FirstBlock
+	}
+	return fmt.Sprintf("ctid >= '(%d,%d)' AND ctid < '(%d,%d)' AND (%s)", c.FirstBlock, c.FirstItem, endBlock, c.EndItem, cmp.Or(c.Condition, "true"))
+}
+
+// SplitUntilRead calls read with chunk and, if that returns ErrChunkTooLarge, recursively with its halves, down to single rows.
 func SplitUntilRead(chunk Chunk, read func(Chunk) error) error {
-	if err := read(chunk); !errors.Is(err, ErrChunkTooLarge) || chunk.CountBlocks() == 1 {
+	if err := read(chunk); !errors.Is(err, ErrChunkTooLarge) || !chunk.CanSplit() {
 		return err
 	}
-	first, second := chunk, chunk
-	first.EndBlock = chunk.FirstBlock + chunk.CountBlocks()/2
-	second.FirstBlock = first.EndBlock
+	first, second := chunk.splitInHalves()
 	if err := SplitUntilRead(first, read); err != nil {
 		return err
 	}
@@ -71,11 +102,17 @@ func (s *Session) ReadChunk(ctx context.Context, chunk Chunk, selectList string,
 func (s *Session) ReadUnconfirmedChunk(ctx context.Context, chunk Chunk, selectList string, receive RowFunc,
 	barrierInterval time.Duration,
 ) error {
-	// The scan competes with replay for the disk, and a replay backlog would delay a failover.
-	if err := s.waitForReplay(ctx, s.lastBarrier); err != nil {
-		return err
+	startTime := time.Now()
+	err := s.yieldToReplay(ctx)
+	if err == nil {
+		err = s.copyRows(ctx, chunk, selectList, receive)
 	}
-	if err := s.copyRows(ctx, chunk, selectList, receive); err != nil || time.Since(s.barrierTime) < barrierInterval {
+	if s.isTooOld.Load() {
+		return ErrSnapshotTooOld
+	} else if s.hasSnapshot { // The next snapshot should be of another server.
+		s.shard.recordFailure(ctx, s.Server, startTime, err)
+	}
+	if err != nil || time.Since(s.barrierTime) < barrierInterval {
 		return err
 	}
 	// On a primary, this also waits until the standbys have the pages that the scan logged by setting their hint bits.
@@ -85,28 +122,36 @@ func (s *Session) ReadUnconfirmedChunk(ctx context.Context, chunk Chunk, selectL
 }
 
 func (s *Session) copyRows(ctx context.Context, chunk Chunk, selectList string, receive RowFunc) error {
-	statements := fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND (%s)) TO STDOUT (FORMAT binary)",
-		selectList, chunk.Relation, chunk.FirstBlock, chunk.EndBlock, cmp.Or(chunk.Condition, "true"))
+	statements := fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT (FORMAT binary)", selectList, chunk.Relation, chunk.formatCondition())
 	maxAge := s.shard.GetMaxSnapshotAge()
-	canSplit := !s.hasSnapshot && chunk.CountBlocks() > 1
+	canSplit := !s.hasSnapshot && chunk.CanSplit()
 	if canSplit {
 		statements = fmt.Sprintf("SET LOCAL statement_timeout = %d; %s", maxAge.Milliseconds(), statements)
 	} else if s.hasSnapshot {
 		statements += "; " + releaseLocksSQL
 	}
+	copyCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var hasRows atomic.Bool
 	if s.Server.IsStandby {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, maxAge+standbyTimeout)
-		defer cancel()
+		go func() { cancel(s.watchProgress(copyCtx, &hasRows, maxAge+standbyTimeout)) }()
 	}
-	_, err := s.Conn.PgConn().CopyTo(ctx, receive, statements)
+	_, err := s.Conn.PgConn().CopyTo(copyCtx, RowFunc(func(row []byte) error {
+		if !hasRows.Load() {
+			hasRows.Store(true)
+		}
+		return receive(row)
+	}), statements)
+	if err != nil && copyCtx.Err() != nil {
+		return context.Cause(copyCtx)
+	}
 	if canSplit && postgres.GetSQLState(err) == codeQueryCanceled {
 		return ErrChunkTooLarge
 	} else if err != nil {
 		return err
 	}
 	var fileNode uint32
-	err = s.Conn.QueryRow(ctx, "SELECT pg_relation_filenode($1::text::regclass)", chunk.Relation).Scan(&fileNode)
+	err = s.Conn.QueryRow(copyCtx, "SELECT pg_relation_filenode($1::text::regclass)", chunk.Relation).Scan(&fileNode)
 	if err == nil && fileNode != chunk.FileNode {
 		return ErrRewritten
 	}

@@ -2,8 +2,11 @@ package bulkread
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/base/walpos"
+	"github.com/pgrekey/pgrekey/internal/model/change"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
@@ -37,6 +41,10 @@ type Session struct {
 	barrierTime time.Time
 	// hasSnapshot is true after BeginSnapshot or BeginExactSnapshot.
 	hasSnapshot bool
+	// stalledLSN is the replay position at the last timeout of yieldToReplay.
+	stalledLSN walpos.LSN
+	// isTooOld is set by limitSnapshotAge.
+	isTooOld atomic.Bool
 }
 
 // OpenScanSessions returns as many sessions as should scan server in parallel.
@@ -63,6 +71,7 @@ func (s *Shard) OpenSession(ctx context.Context, server Server) (*Session, error
 func (s *Shard) openSessions(ctx context.Context, server Server, sessionCount int) ([]*Session, error) {
 	config := postgres.BuildRestrictedConfig(server.Config)
 	config.RuntimeParams["application_name"] = strings.Replace(config.RuntimeParams["application_name"], "pgrekey", SessionName, 1)
+	maps.Copy(config.RuntimeParams, change.PlannerSettings)
 	if server.IsStandby {
 		config.ConnectTimeout = standbyTimeout
 	}
@@ -118,24 +127,35 @@ func waitUntilCurrent(ctx context.Context, sessions ...*Session) error {
 	return err
 }
 
+var errReplayLags = errors.New("its replay lags")
+
 func (s *Session) waitForReplay(ctx context.Context, lsn walpos.LSN) error {
-	if !s.Server.IsStandby {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
 	defer cancel()
-	for interval := minReplayPollInterval; ; interval = min(2*interval, maxReplayPollInterval) {
-		var replayLSN walpos.LSN
-		err := s.Conn.QueryRow(ctx, "SELECT pg_last_wal_replay_lsn()::text WHERE pg_is_in_recovery()").Scan(&replayLSN)
-		if err == nil && replayLSN >= lsn {
-			return nil
-		} else if err == nil {
-			err = timeutil.Sleep(ctx, interval)
-		}
-		if err != nil {
-			return fmt.Errorf("wait until standby %s has replayed %s: %w", s.Server.Address, lsn, err)
-		}
+	if _, err := s.pollReplay(ctx, func(position walpos.LSN) bool { return position >= lsn }); err != nil {
+		return fmt.Errorf("wait until standby %s has replayed %s: %w", s.Server.Address, lsn, err)
 	}
+	return nil
+}
+
+// pollReplay waits until the replay position satisfies isReached. After standbyTimeout it returns errReplayLags, and s stays usable.
+func (s *Session) pollReplay(ctx context.Context, isReached func(walpos.LSN) bool) (position walpos.LSN, err error) {
+	if !s.Server.IsStandby {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*standbyTimeout)
+	defer cancel()
+	startTime := time.Now()
+	for interval := minReplayPollInterval; err == nil; interval = min(2*interval, maxReplayPollInterval) {
+		err = s.Conn.QueryRow(ctx, "SELECT pg_last_wal_replay_lsn()::text WHERE pg_is_in_recovery()").Scan(&position)
+		if err != nil || isReached(position) {
+			break
+		} else if time.Since(startTime) > standbyTimeout {
+			return position, errReplayLags
+		}
+		err = timeutil.Sleep(ctx, interval)
+	}
+	return position, err
 }
 
 // CloseSessions closes sessions, and skips nil.

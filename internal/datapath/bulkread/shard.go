@@ -78,7 +78,7 @@ type barrierCall struct {
 
 // NewShard returns a Shard that connects on demand. The caller must call Close.
 func NewShard(options Options) *Shard {
-	s := &Shard{Options: options, failures: failureLog{}, pool: newSessionPool()}
+	s := &Shard{Options: options, pool: newSessionPool()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.barrierSession.Config, s.statusSession.Config = options.Primary.Config, options.Primary.Config
 	return s

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/internal/base/blocker"
 	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
@@ -102,8 +103,10 @@ func (s *Session) prepareSnapshot(ctx context.Context) error {
 		if _, err := s.Conn.Exec(ctx, "ROLLBACK"); err != nil {
 			return err
 		}
+	} else {
+		s.hasSnapshot = true
+		go s.limitSnapshotAge(blocker.NewWait(ctx))
 	}
-	s.hasSnapshot = true
 	return waitUntilCurrent(ctx, s)
 }
 

@@ -116,5 +116,24 @@ func (r *Reader) restoreSlot(ctx context.Context, conn *pgx.Conn) error {
 	if r.sender.Generation < max(r.MinGeneration, 1) {
 		return nil
 	}
-	return spareslot.RestoreSlot(ctx, conn, r.getSlotName(), r.beginRequest.GetStart().GetPosition().Decode().LSN)
+	err := spareslot.RestoreSlot(ctx, conn, r.getSlotName(), r.beginRequest.GetStart().GetPosition().Decode().LSN)
+	if err != nil || !r.IsAttached || postgres.GetMajorVersion(conn.PgConn()) < 17 {
+		return err
+	}
+	return r.allowSynchronization(ctx, conn)
+}
+
+// allowSynchronization sets the slot's option failover, which a copy of the spare slot lacks.
+func (r *Reader) allowSynchronization(ctx context.Context, conn *pgx.Conn) error {
+	tag, err := conn.Exec(ctx, "SELECT FROM pg_replication_slots WHERE slot_name = $1 AND NOT failover AND invalidation_reason IS NULL",
+		r.getSlotName())
+	if err != nil || tag.RowsAffected() == 0 {
+		return err
+	}
+	replication, err := connectReplication(ctx, r.Config)
+	if err != nil {
+		return err
+	}
+	defer replication.Close(ctx)
+	return replication.Exec(ctx, "ALTER_REPLICATION_SLOT "+r.getSlotName()+" (FAILOVER true)").Close()
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/pgrekey/pgrekey/internal/base/blocker"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
@@ -74,6 +75,8 @@ type Method[Request, Response any] func(shufflepb.ShuffleClient, context.Context
 func CallAgent[Request, Response any](ctx context.Context, client *Client, shard string, method Method[Request, Response], request Request,
 ) (Response, error) {
 	var response Response
+	wait := blocker.NewWait(ctx)
+	defer wait.End()
 	for interval := minRetryInterval; ; interval = min(2*interval, maxRetryInterval) {
 		err := client.CallAgent(ctx, shard, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
 			response, err = method(shufflepb.NewShuffleClient(connection), ctx, request)
@@ -86,6 +89,7 @@ func CallAgent[Request, Response any](ctx context.Context, client *Client, shard
 		if reason.Code() == codes.FailedPrecondition {
 			return response, fmt.Errorf("shard %s refused the request (%s): %w", shard, reason.Message(), ErrStreamMismatch)
 		}
+		wait.RecordError(fmt.Errorf("a call to shard %s fails: %s", shard, reason.Message()))
 		if err := timeutil.Sleep(ctx, interval); err != nil {
 			return response, fmt.Errorf("shard %s is unavailable (%s): %w", shard, reason.Message(), err)
 		}

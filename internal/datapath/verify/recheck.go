@@ -77,10 +77,25 @@ func (v *Verifier) recheckRows(ctx context.Context, identities [][]byte, finding
 	group.SetLimit(maxParallelRechecks)
 	for owner, rows := range rowsByOwner {
 		for batch := range slices.Chunk(rows, maxRecheckRowCount) {
-			group.Go(func() error { return r.recheckBatch(ctx, owner, batch) })
+			group.Go(func() error { return r.recheckInParts(ctx, owner, batch) })
 		}
 	}
 	return group.Wait()
+}
+
+// recheckInParts divides rows after a timeout, because their size is unknown.
+func (r *recheck) recheckInParts(ctx context.Context, owner string, rows []unmatchedRow) error {
+	const partCount = 16
+	err := r.recheckBatch(ctx, owner, slices.Clone(rows))
+	if !errors.Is(err, context.DeadlineExceeded) || len(rows) == 1 {
+		return err
+	}
+	for part := range slices.Chunk(rows, max(len(rows)/partCount, 1)) {
+		if err := r.recheckInParts(ctx, owner, part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recheckBatch first reads rows without holding the stream, which settles all that are equal and are not being written.

@@ -3,6 +3,8 @@ package verify
 import (
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -13,6 +15,7 @@ import (
 // hash_record would equate unequal numerics.
 func formatRowHash(table *catalog.Table, relation string, verification *shardmap.Verification) string {
 	var fields []string
+	hasLargeField := false
 	for _, column := range verification.ListComparedColumns(table) {
 		operand := sqltext.QuoteIdentifier(column.Name)
 		switch {
@@ -21,9 +24,24 @@ func formatRowHash(table *catalog.Table, relation string, verification *shardmap
 		case column.IsGenerated && relation != table.FormatName(): // A parked row gets this value when it returns to the table.
 			operand = "(" + column.GenerationSQL + ")::" + column.TypeName
 		}
-		fields = append(fields, column.FormatCanonicalValue(operand))
+		field := column.FormatCanonicalValue(operand)
+		// A record is limited to 1 GB, and so is each value. At most one large value is therefore hashed with the others.
+		switch {
+		case column.BuiltInTypeOID == pgtype.TextOID || column.BuiltInTypeOID == pgtype.VarcharOID:
+			field = "hashtextextended(" + field + ` COLLATE "C", 0)`
+		case !column.IsToastable || column.BuiltInTypeOID == pgtype.NumericOID:
+		case hasLargeField:
+			field = formatRecordHash(field, verification)
+		default:
+			hasLargeField = true
+		}
+		fields = append(fields, field)
 	}
-	record := "record_send(ROW(" + strings.Join(fields, ", ") + "))"
+	return formatRecordHash(strings.Join(fields, ", "), verification)
+}
+
+func formatRecordHash(fieldList string, verification *shardmap.Verification) string {
+	record := "record_send(ROW(" + fieldList + "))"
 	if verification.OldestServerVersion >= 18 {
 		return "hashbyteaextended(" + record + ", 0)"
 	}

@@ -64,6 +64,12 @@ func (w *shardWorkers) getProgress() *moverpb.ShardProgress {
 			addError("applier", load.FetchError)
 		}
 	}
+	if sessionWait := w.sessionWait.Load(); sessionWait != nil {
+		progress.Errors = append(progress.Errors, *sessionWait)
+	}
+	for _, cause := range w.blockers.ListErrors() {
+		progress.Errors = append(progress.Errors, cause.Error())
+	}
 	if server := cmp.Or(w.backfillScan.server.Load(), w.verificationScan.server.Load()); server != nil {
 		progress.ScannedRole = server.GetRole()
 	}

@@ -2,11 +2,14 @@ package mover
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 const (
@@ -24,8 +27,8 @@ type worker struct {
 }
 
 type failure struct {
-	err  error
-	time time.Time
+	err        error
+	expiryTime time.Time
 }
 
 // startTask does nothing if the worker is running.
@@ -38,6 +41,7 @@ func (w *worker) startTask(ctx context.Context, logger *slog.Logger, run func(co
 	go func() {
 		defer close(w.stopped)
 		for interval := minRestartInterval; ; interval = min(2*interval, maxRestartInterval) {
+			startTime := time.Now()
 			err := run(ctx)
 			if ctx.Err() != nil {
 				return
@@ -48,12 +52,23 @@ func (w *worker) startTask(ctx context.Context, logger *slog.Logger, run func(co
 			} else if previous.Error() != err.Error() {
 				logger.Warn("restarting after another error", "error", err)
 			}
-			w.failure.Store(&failure{err: err, time: time.Now()})
+			w.recordFailure(err, time.Since(startTime))
 			if timeutil.Sleep(ctx, interval) != nil {
 				return
 			}
 		}
 	}()
+}
+
+// recordFailure follows an attempt that lasted for duration. If the rows or the schema have caused
+// the same error twice, it is reported for as long as the next attempt needs to reach it.
+func (w *worker) recordFailure(err error, duration time.Duration) {
+	retention := errorRetention
+	isReproducible := postgres.IsStatementError(err) || errors.Is(err, bulkread.ErrSnapshotTooOld)
+	if last := w.failure.Load(); isReproducible && last != nil && last.err.Error() == err.Error() {
+		retention += duration
+	}
+	w.failure.Store(&failure{err: err, expiryTime: time.Now().Add(retention)})
 }
 
 func (w *worker) stopTask() {
@@ -66,7 +81,7 @@ func (w *worker) stopTask() {
 
 // getError returns the worker's last error if it is recent.
 func (w *worker) getError() error {
-	if last := w.failure.Load(); last != nil && time.Since(last.time) < errorRetention {
+	if last := w.failure.Load(); last != nil && time.Now().Before(last.expiryTime) {
 		return last.err
 	}
 	return nil

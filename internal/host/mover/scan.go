@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -206,6 +207,9 @@ func (m *Mover) delegateScan(ctx context.Context, host string, request *moverpb.
 		return nil
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	case status.Code(err) == codes.DeadlineExceeded:
+		return fmt.Errorf("host %s: %s: %w", host, strings.TrimSuffix(status.Convert(err).Message(), ": "+context.DeadlineExceeded.Error()),
+			context.DeadlineExceeded)
 	case status.Code(err) == codes.FailedPrecondition:
 		return fmt.Errorf("%w (%s)", bulkread.ErrRewritten, status.Convert(err).Message())
 	}

@@ -84,7 +84,9 @@ func (d *watchdog) runHousekeeping(ctx context.Context) error {
 	}
 	slotStatus, err := reader.ReadSlotStatus(ctx, d.conn, d.primary.layoutID)
 	d.slotStatus.Store(slotStatus)
-	return errors.Join(err, d.terminateIdleBlockers(ctx))
+	sessionWait, waitErr := describeSessionWait(ctx, d.conn)
+	d.sessionWait.Store(sessionWait)
+	return errors.Join(err, waitErr, d.terminateIdleBlockers(ctx))
 }
 
 // terminateReplacedWorkers ends the sessions of an agent that has lost an attached shard.

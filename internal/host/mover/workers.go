@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/blocker"
 	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/cluster/moverpb"
 	"github.com/pgrekey/pgrekey/internal/datapath/applier"
@@ -50,6 +51,10 @@ type shardWorkers struct {
 	verification verificationKey
 
 	readerWorker, applierWorker, verifierWorker, watchdogWorker worker
+	// blockers has the errors that the workers retry without returning.
+	blockers blocker.Registry
+	// sessionWait is the last result of describeSessionWait.
+	sessionWait atomic.Pointer[string]
 
 	reader  atomic.Pointer[reader.Reader]
 	applier atomic.Pointer[applier.Applier]
@@ -84,18 +89,18 @@ func (w *shardWorkers) stopUnassigned(next assignment) {
 func (w *shardWorkers) startAssigned(ctx context.Context, next assignment, shardCount int, epoch int64) {
 	w.watchdogWorker.startTask(ctx, w.logger.With("worker", "watchdog"), w.runWatchdog)
 	if next.hasApplier {
-		w.applierWorker.startTask(ctx, w.logger.With("worker", "applier"), w.runApplier)
+		w.applierWorker.startTask(w.blockers.AttachTo(ctx, "applier"), w.logger.With("worker", "applier"), w.runApplier)
 	}
 	if next.hasVerifier {
 		w.verification = next.verification
-		w.verifierWorker.startTask(ctx, w.logger.With("worker", "verifier"), func(ctx context.Context) error {
+		w.verifierWorker.startTask(w.blockers.AttachTo(ctx, "verifier"), w.logger.With("worker", "verifier"), func(ctx context.Context) error {
 			return w.runVerifier(ctx, next.verification, epoch)
 		})
 	}
 	if next.hasReader {
 		w.minGeneration = next.minGeneration
 		w.lastDelivery.CompareAndSwap(nil, &delivery{time: time.Now()})
-		w.readerWorker.startTask(ctx, w.logger.With("worker", "reader"), func(ctx context.Context) error {
+		w.readerWorker.startTask(w.blockers.AttachTo(ctx, "reader"), w.logger.With("worker", "reader"), func(ctx context.Context) error {
 			return w.runReader(ctx, next.minGeneration, max(tailBudgetBytes/int64(shardCount), minTailBudgetBytes))
 		})
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
@@ -199,60 +198,10 @@ func (t *Table) FormatParkedName() string { return fmt.Sprintf("pgrekey.parked_%
 // FormatParkedDefinition returns the statements that create the table of FormatParkedName.
 func (t *Table) FormatParkedDefinition() string {
 	statements := fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA", t.FormatParkedName(), t.FormatColumnList(), t.QuotedName)
-	if !t.IsKeyless() {
-		statements += fmt.Sprintf(";\nCREATE INDEX ON %s (%s)", t.FormatParkedName(), sqltext.FormatColumnList("", t.PrimaryKey))
+	if columns := t.listParkedIndexColumns(); len(columns) > 0 {
+		statements += fmt.Sprintf(";\nCREATE INDEX ON %s (%s)", t.FormatParkedName(), sqltext.FormatColumnList("", columns))
 	}
 	return statements
-}
-
-// FormatIdentityCondition returns the SQL condition that selects the row of relation, which is the table or
-// its parked table, whose identity equals the parameters from $1. Of identical rows it selects one.
-func (t *Table) FormatIdentityCondition(relation string) string {
-	parameters := make([]string, len(t.Identity))
-	for identityIndex, columnIndex := range t.Identity {
-		// The row can violate a constraint of the column's domain.
-		parameters[identityIndex] = fmt.Sprint("$", identityIndex+1, "::", t.Columns[columnIndex].GetBaseTypeName())
-	}
-	condition := t.formatIdentityEquality("", parameters)
-	if !t.IsKeyless() {
-		return condition
-	}
-	return fmt.Sprintf("ctid = (SELECT ctid FROM ONLY %s WHERE %s LIMIT 1)", relation, condition)
-}
-
-// FormatIdentityJoin returns the SQL condition that the rows with the given table aliases have the same identity. The table is not keyless.
-func (t *Table) FormatIdentityJoin(leftAlias, rightAlias string) string {
-	operands := t.ListIdentityNames()
-	for identityIndex, name := range operands {
-		operands[identityIndex] = rightAlias + "." + sqltext.QuoteIdentifier(name)
-	}
-	return t.formatIdentityEquality(leftAlias+".", operands)
-}
-
-// formatIdentityEquality compares the identity of the row with qualifier to operands. Like AppendIdentity and the verification, it
-// keeps 1.0 and 1.00 apart, or 'Bob' and 'bob' of citext. The types' own operators, which not all have, let a statement use an index.
-func (t *Table) formatIdentityEquality(qualifier string, operands []string) string {
-	var terms, storedValues, otherValues []string
-	for identityIndex, columnIndex := range t.Identity {
-		column := &t.Columns[columnIndex]
-		name, operand := qualifier+sqltext.QuoteIdentifier(column.Name), operands[identityIndex]
-		switch {
-		case !t.IsKeyless() && !slices.Contains(t.PrimaryKey, column.Name):
-			// No index can serve this form. One on the shard keys would read a whole tenant for each row.
-			terms = append(terms, "("+column.FormatEquality(name, operand)+") IS TRUE")
-		case !t.IsKeyless() || column.KeyType != "":
-			terms = append(terms, column.FormatEquality(name, operand))
-		}
-		if cast := "::" + column.GetBaseTypeName(); !column.HasExactEquality() {
-			storedValues = append(storedValues, column.FormatCanonicalValue(name+cast))
-			otherValues = append(otherValues, column.FormatCanonicalValue(operand+cast))
-		}
-	}
-	if len(storedValues) > 0 {
-		terms = append(terms, fmt.Sprintf("record_send(ROW(%s)) = record_send(ROW(%s))",
-			strings.Join(storedValues, ", "), strings.Join(otherValues, ", ")))
-	}
-	return strings.Join(terms, " AND ")
 }
 
 // HasAmbiguousAddedValue reports whether the result of FillAddedValues can have other bytes than the later changes of that row.

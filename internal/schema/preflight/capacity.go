@@ -66,6 +66,7 @@ func (p *Plan) CheckCapacity(groups []*shardmap.Group, hosts map[string]HostCapa
 	p.Costs.Steps = p.estimateSteps(durations)
 	var findings report
 	findings.checkRetention(p.Costs.Sources, ignoresDiskSpace)
+	findings.checkSnapshotAges(p.Costs.Sources, p.Throttle.WithDefaults())
 	p.Warnings = slices.Concat(p.Warnings, findings.warnings)
 	neededBytes, hostsByDisk := map[string]float64{}, map[string][]string{}
 	var uncheckedHosts []string

@@ -46,6 +46,7 @@ type KeylessTableCost struct {
 func (p *Plan) addSourceCosts(sources []*source) {
 	for _, source := range sources {
 		source.cost.IsPrimaryRead, source.cost.WALBytesPerSecond = !source.reader.IsStandby, source.computeWALRate()
+		source.cost.TransactionsPerSecond = source.computeWriteRate()
 		p.Costs.Sources = append(p.Costs.Sources, source.cost)
 	}
 	for _, table := range p.Tables {
@@ -53,7 +54,8 @@ func (p *Plan) addSourceCosts(sources []*source) {
 			continue
 		}
 		cost := KeylessTableCost{Table: table.FormatName()}
-		for _, source := range sources {
+		for index, source := range sources {
+			p.Costs.Sources[index].KeylessBytes += source.tableSizes[cost.Table].DiskBytes
 			cost.MaxShardBytes = max(cost.MaxShardBytes, source.tableSizes[cost.Table].DiskBytes)
 		}
 		p.Costs.KeylessTables = append(p.Costs.KeylessTables, cost)

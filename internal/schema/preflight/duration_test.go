@@ -66,7 +66,7 @@ func TestPlan_EstimateDurations(t *testing.T) {
 	require.InDelta(t, 6.7, estimateDurations(t, 64, 40e12, 3e12, 192, 64, 40, shardmap.Throttle{}).TotalSeconds/hour, 0.1)
 	throttled := estimateDurations(t, 64, 40e12, 3e12, 192, 64, 30, shardmap.Throttle{MinRate: 50e6, MaxRate: 100e6})
 	require.InEpsilon(t, 3e12/100e6, throttled.CopySeconds, 0.001)
-	require.InEpsilon(t, 3e12/100e6+3e12/(16*50e6)-throttled.VerifySeconds, throttled.FloorSeconds-throttled.TotalSeconds, 0.001)
+	require.InEpsilon(t, 3e12/100e6, throttled.FloorSeconds-throttled.TotalSeconds, 0.001)
 }
 
 // The expected values are measured moves of journal/plan-estimates.md.

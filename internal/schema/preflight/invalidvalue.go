@@ -6,20 +6,15 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/pgrekey/pgrekey/internal/base/refusal"
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
-// parsedValueCount bounds the rows of one table in which checkStoredValues parses a column.
-const parsedValueCount = 1000
-
 // unreadableTypePattern matches the types of which PostgreSQL can store a value that their input function refuses.
 var unreadableTypePattern = regexp.MustCompile(`^(pg_catalog\.)?(xml|jsonpath|time(\(\d\))? with time zone)(\[\])?$`)
 
-// checkStoredValues refuses such a value, which no statement can store on another shard. Parsing all would take as long as the copy.
+// checkStoredValues refuses such a value, which no statement can store on another shard. During a move, a trigger refuses it.
 func (s *source) checkStoredValues(ctx context.Context) error {
 	for tableIndex := range s.tables {
 		table := &s.tables[tableIndex]
@@ -27,12 +22,8 @@ func (s *source) checkStoredValues(ctx context.Context) error {
 			if table.IsPartitioned || !unreadableTypePattern.MatchString(column.GetBaseTypeName()) {
 				continue
 			}
-			query := fmt.Sprintf("SELECT count(value::text::%s) FROM (SELECT %s::%[1]s FROM ONLY %[3]s LIMIT %d) AS sample (value)",
-				column.GetBaseTypeName(), sqltext.QuoteIdentifier(column.Name), table.FormatName(), parsedValueCount)
-			err := s.reader.RunQuery(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-				_, err := conn.Exec(ctx, query)
-				return err
-			})
+			parsedCount := fmt.Sprintf("num_nonnulls(%s::%s::text::%[2]s)", sqltext.QuoteIdentifier(column.Name), column.GetBaseTypeName())
+			_, _, err := s.reader.SumRows(ctx, table.FormatName(), parsedCount)
 			if code := postgres.GetSQLState(err); strings.HasPrefix(code, "22") || code == "42601" { // A data exception or a syntax error.
 				s.unsupported = append(s.unsupported, refusal.Problem{
 					Reason: fmt.Sprintf("column %q of table %s has a value that is not valid input for its type (%v)", column.Name, table.FormatName(), err),

@@ -25,6 +25,11 @@ type SourceCost struct {
 	RetentionMinutes *float64 `json:"retention_minutes"`
 	// ReleaseDelay is the time for which a slot retains the WAL that its stream has confirmed.
 	ReleaseDelay time.Duration `json:"release_delay_ns"`
+	// MaxSnapshotAge is the number of transactions after which a move releases a snapshot.
+	MaxSnapshotAge        float64 `json:"max_snapshot_transaction_count"`
+	TransactionsPerSecond float64 `json:"transactions_per_second"`
+	// KeylessBytes is the size of the tables that are copied in one snapshot.
+	KeylessBytes float64 `json:"keyless_bytes"`
 }
 
 // readRetention sets the fields of s.cost that the server's settings determine.
@@ -33,7 +38,8 @@ func (s *source) readRetention(ctx context.Context) error {
 	if postgres.GetMajorVersion(s.conn.PgConn()) < 16 {
 		s.cost.ReleaseDelay = 30 * time.Second
 	}
-	return s.conn.QueryRow(ctx, "SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size'))").Scan(&s.cost.RetentionBytes)
+	return s.conn.QueryRow(ctx, "SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size')), "+postgres.MaxSnapshotAgeSQL).
+		Scan(&s.cost.RetentionBytes, &s.cost.MaxSnapshotAge)
 }
 
 // SizeRetention replaces the retention of each source with its share of its host's disk, up to which an agent raises it.

@@ -70,6 +70,20 @@ FROM pg_publication
 WHERE puballtables OR (pubupdate OR pubdelete) AND oid IN (SELECT prpubid FROM pg_publication_rel WHERE prattrs IS NOT NULL)
 
 UNION ALL
+SELECT DISTINCT format('publication "%s" filters table %s by column "%s", which is not in its replica identity, '
+                       'so PostgreSQL would refuse the deletes of a move', pubname, formatted_name, filtered.attname),
+    'set publish = ''insert'' for the publication, since the table accepts no update or delete'
+FROM pg_publication JOIN pg_publication_rel ON prpubid = pg_publication.oid AND prqual IS NOT NULL AND prattrs IS NULL
+JOIN pg_depend ON (classid, objid, refobjid) = ('pg_publication_rel'::regclass, pg_publication_rel.oid, prrelid)
+JOIN pg_attribute AS filtered ON (filtered.attrelid, filtered.attnum) = (prrelid, refobjsubid)
+JOIN application_relation AS leaf ON leaf.oid = prrelid OR leaf.oid IN (SELECT relid FROM pg_partition_tree(prrelid))
+JOIN pg_attribute AS stored ON (stored.attrelid, stored.attname) = (leaf.oid, filtered.attname)
+-- The aggregate is NULL for a table without a unique index, which a move gives REPLICA IDENTITY FULL.
+WHERE (pubupdate OR pubdelete) AND relkind = 'r' AND relreplident <> 'f' AND NOT (
+    SELECT bool_or((indisreplident OR indisprimary AND relreplident = 'd') AND stored.attnum = ANY (indkey[0:indnkeyatts - 1]))
+    FROM pg_index WHERE indrelid = leaf.oid AND indisunique)
+
+UNION ALL
 SELECT reason, remedy FROM (VALUES
     (EXISTS (SELECT FROM pg_largeobject_metadata),
      'the database has large objects, which are not in the replication stream', 'store their data in bytea columns and remove them with lo_unlink'),

@@ -178,6 +178,7 @@ func (d *describer) addSettings(ctx context.Context) error {
 		return err
 	}
 	d.HiddenSettingNames = settings.HiddenNames
+	delete(settings.Defaults, introspect.CompressionSettingName)
 	for name, value := range settings.Defaults {
 		d.properties[propertyKey{"the database", "setting " + name}] = property{Value: value, Rule: chooseSettingRule(name)}
 	}

@@ -2,7 +2,6 @@ package exemption
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -17,9 +16,6 @@ const (
 	// replicaCondition is true in the sessions of an applier. It is spelled as PostgreSQL deparses it.
 	replicaCondition = "current_setting('session_replication_role'::text) = 'replica'::text"
 )
-
-// operationalClasses has the classes of the SQLSTATEs that do not depend on a row's values.
-var operationalClasses = []string{"08", "25", "28", "40", "53", "57", "58", "XX"}
 
 // constraint is a check or NOT NULL constraint of a table or a domain. pgrekey.exempted_constraint stores its JSON form.
 type constraint struct {
@@ -49,8 +45,7 @@ func canBeRaisedByConstraint(cause *pgconn.PgError) bool {
 	if strings.HasPrefix(cause.Code, "23") {
 		return cause.Code == codeCheckViolation || cause.Code == codeNotNullViolation
 	}
-	isOfClass := func(class string) bool { return strings.HasPrefix(cause.Code, class) }
-	return !postgres.IsLockTimeout(cause) && !slices.ContainsFunc(operationalClasses, isOfClass)
+	return postgres.IsStatementError(cause)
 }
 
 // canHaveRaised reports whether c explains cause. An error from inside a condition does not name its constraint.

@@ -25,11 +25,15 @@ var semanticSettingNames = strings.Fields(`array_nulls backslash_quote bytea_out
 	quote_all_identifiers restrict_nonsystem_relation_kind row_security search_path standard_conforming_strings statement_timeout
 	timezone timezone_abbreviations transaction_timeout transform_null_equals xmlbinary xmloption`)
 
+// CompressionSettingName decides which values fit into an index, so a new shard gets the source's value.
+// Shards may still differ in it, because an applier tries each method.
+const CompressionSettingName = "default_toast_compression"
+
 // Settings has what a new session of a database starts with. All names are in lower case.
 type Settings struct {
 	// Stored has the settings of ALTER ROLE and ALTER DATABASE. Of two with the same Role and Name, the later one applies.
 	Stored []StoredSetting
-	// Defaults has the values for a role without settings: those in Stored, and the server's semantic and custom ones.
+	// Defaults has the values for a role without settings: those in Stored, and the server's compression, semantic and custom ones.
 	Defaults map[string]string
 	// HiddenNames is empty if the configuration files are readable. Otherwise it has the evidence that Defaults is incomplete:
 	// the server's custom settings that were found by their names, and the settings that the administrator's own role overrides.
@@ -102,7 +106,7 @@ func (s *storedSettings) listNames() []string {
 	customNames := slices.DeleteFunc(slices.AppendSeq(slices.Clone(s.CustomNames), maps.Keys(s.fileValues)), func(name string) bool {
 		return !IsCustomSetting(name) || strings.HasPrefix(name, "pgrekey.") || slices.Contains(s.ServerNames, name)
 	})
-	return slices.Compact(slices.Sorted(slices.Values(append(customNames, semanticSettingNames...))))
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(customNames, semanticSettingNames, []string{CompressionSettingName}))))
 }
 
 // IsCustomSetting reports whether an application or an extension defines the setting called name. Its value can be a secret.

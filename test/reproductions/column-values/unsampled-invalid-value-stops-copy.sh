@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Trigger: after more rows than the plan parses, a client stores a jsonpath value whose output PostgreSQL cannot read back. WITHOUT_TRIGGER=1 stores '$.a'.
+# Trigger: after 1,000 other rows, a client stores a jsonpath value whose output PostgreSQL cannot read back. WITHOUT_TRIGGER=1 stores '$.a'.
 # Expected: the copy finishes, or the plan refuses. Actual: the copy fails on that value in every attempt.
 . "$(dirname "$0")/../lib.sh"
 path='(exists($.a)).type()'; [[ ! ${WITHOUT_TRIGGER:-} ]] || path='$.a'

@@ -14,7 +14,6 @@ run_on_new_standbys() { # SQL
     local dsn
     for dsn in $(get_cluster_status '.shards[] | select(.layout == "target") | .replicas[] | select(.role != "primary").dsn'); do run_sql "$1"; done
 }
-run_on_new_standbys "SELECT pg_wal_replay_pause()"
 moved_count=$(get_move_status .moved_range_count)
 dsn=$old_dsn run_sql "SELECT inet_server_port()"
 run_sql "INSERT INTO locks VALUES $row_values" "SELECT tenant_id FROM locks WHERE inet_server_port() = $result"
@@ -24,9 +23,15 @@ query_client writer "BEGIN; INSERT INTO locks VALUES $old_row_values" # It locks
 open_client slot_monitor "$(get_primary_dsns target)"
 open_client monitor "$old_dsn"
 "$PGREKEY" reshard cutover &>/dev/null &
-query_client monitor "DO \$\$ BEGIN
-    WHILE NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted) LOOP PERFORM pg_sleep(0.002); END LOOP;
-END \$\$"
+wait_for_cut_lock() { # EXISTS|NOT EXISTS
+    query_client monitor "DO \$\$ BEGIN
+        WHILE NOT ($1 (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)) LOOP PERFORM pg_sleep(0.002); END LOOP;
+    END \$\$"
+}
+wait_for_cut_lock EXISTS # The cutover's verification has ended, so it does not record the standbys as lagging.
+run_on_new_standbys "SELECT pg_wal_replay_pause()"
+wait_for_cut_lock "NOT EXISTS"
+wait_for_cut_lock EXISTS
 "$PGREKEY" reshard resync --source shard2_000 &>"$work_directory/resync.log" &
 query_client slot_monitor "DO \$\$ BEGIN
     WHILE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name LIKE 'pgrekey_move%_2' AND confirmed_flush_lsn IS NOT NULL AND NOT active)
