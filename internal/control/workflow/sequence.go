@@ -96,8 +96,8 @@ func (d *driver) recordSequences(ctx context.Context, cluster *sequence.Cluster)
 	if !canRecordSequences(cluster.Map) {
 		return nil
 	}
-	records, err := cluster.FindUnrecorded(ctx)
-	if err != nil || len(records) == 0 {
+	records, disjointNames, err := cluster.FindUnrecorded(ctx)
+	if err != nil || len(records)+len(disjointNames) == 0 {
 		return err
 	}
 	if err := cluster.DiscardOriginalValues(ctx, records); err != nil {
@@ -108,15 +108,17 @@ func (d *driver) recordSequences(ctx context.Context, cluster *sequence.Cluster)
 			return errSuperseded
 		}
 		kept := slices.DeleteFunc(slices.Clone(newest.Sequences), func(former shardmap.Sequence) bool {
-			return slices.ContainsFunc(records, func(record shardmap.Sequence) bool { return record.Name == former.Name })
+			return slices.Contains(disjointNames, former.Name) ||
+				slices.ContainsFunc(records, func(record shardmap.Sequence) bool { return record.Name == former.Name })
 		})
 		newest.Sequences = slices.Concat(kept, records)
 		return nil
 	})
-	if err == nil {
-		cluster.Map = updated
+	if err != nil {
+		return err
 	}
-	return err
+	cluster.Map = updated
+	return cluster.AcceptSequences(ctx, disjointNames)
 }
 
 // balanceSequences runs a sequence.Balancer until ctx ends. No client depends on it.

@@ -21,6 +21,16 @@ type Definitions struct {
 	TypeCode []TypeCode `json:"type_code"`
 	// OwnerLimits is by ImplicitCode.LimitedOwner.
 	OwnerLimits map[string]OwnerLimits `json:"owner_limits"`
+	// Objects is by unqualified name. Only routers read it.
+	Objects map[string]Object `json:"objects,omitempty"`
+}
+
+// Object stands for the tables, views, sequences and functions that have one name.
+type Object struct {
+	// Digest changes with anything that a router must know before it writes through the object.
+	Digest string `json:"digest"`
+	// ReachedSQL names the objects that such a write can use in turn.
+	ReachedSQL string `json:"reached_sql"`
 }
 
 // The values of TypeCode.CastContext for a cast that needs no syntax.
@@ -114,11 +124,13 @@ type Relation struct {
 	IsDefinerView bool `json:"is_definer_view"`
 }
 
-// GeneratedKey is a unique index for which Table.FindGeneratedColumn would return GeneratedColumn.
+// GeneratedKey is a unique or exclusion index. GeneratedColumn is what Table.FindGeneratedColumn would return, or empty.
 type GeneratedKey struct {
 	Name            string   `json:"name"`
 	Columns         []string `json:"columns"`
 	GeneratedColumn string   `json:"generated_column"`
+	// UsesOtherColumns is true if an expression, a predicate or an exclusion operator can read more than Columns.
+	UsesOtherColumns bool `json:"uses_other_columns,omitempty"`
 }
 
 // Function describes one overload of a function, procedure or aggregate that is not built in.

@@ -48,7 +48,7 @@ type Map struct {
 	Sequences []Sequence      `json:"sequences,omitempty"`
 	// SequenceShards has, for each sequence whose values overlapped between the attached shards, the shard with the highest position.
 	SequenceShards map[string]string `json:"sequence_shards,omitempty"`
-	// CheckedCode names the catalog.ImplicitCode that uses rows of sharded tables, and that a plan or a migration has accepted.
+	// CheckedCode has the name and digest of each catalog.ImplicitCode that depends on its shard, and that a plan or a migration has accepted.
 	// If it is nil, all code counts as accepted.
 	CheckedCode []string `json:"checked_code,omitzero"`
 	// Current is the layout that serves every range that has not moved.

@@ -66,10 +66,13 @@ type batch struct {
 	pendingMessages []pgwire.Message
 	// holdReleaseStep is the index of the step that ends a commitHold, or noStep.
 	holdReleaseStep int
+	// objectCheckStep is the index of the step whose result is objectToken, or noStep.
+	objectCheckStep int
+	objectToken     string
 }
 
 func newBatch() batch {
-	return batch{statementStep: noStep, effectCheckStep: noStep, holdReleaseStep: noStep}
+	return batch{statementStep: noStep, effectCheckStep: noStep, holdReleaseStep: noStep, objectCheckStep: noStep}
 }
 
 // markStatement counts the messages that were just queued as the step that the client sees.

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,22 +15,38 @@ import (
 )
 
 const (
-	// definitionsInterval is how long a view, function or policy that was changed without a router goes unnoticed.
-	definitionsInterval    = 5 * time.Second
-	definitionsReadTimeout = 5 * time.Second
-	definitionsRetryDelay  = 100 * time.Millisecond
+	// definitionsInterval is how long reads can miss a view, function or policy that was changed without a router. Writes never do.
+	definitionsInterval = 5 * time.Second
+	// definitionsReadTimeout doubles after each read that exceeds it, up to maxDefinitionsReadTimeout.
+	definitionsReadTimeout    = 5 * time.Second
+	maxDefinitionsReadTimeout = 80 * time.Second
+	// definitionsRetryDelay is also the time in which held writes can use a shard's definitions before another shard's replace them.
+	definitionsRetryDelay = 100 * time.Millisecond
 )
+
+// definitionsSource says where the planner's definitions come from.
+type definitionsSource struct {
+	shard, stamp string
+	timeout      time.Duration
+}
 
 // runDefinitionsRefresh keeps the planner's views and functions current. Only the first read delays clients.
 func (r *router) runDefinitionsRefresh(ctx context.Context) {
 	markLoaded := sync.OnceFunc(func() { close(r.hasDefinitions) })
+	source := &definitionsSource{timeout: definitionsReadTimeout}
 	for ctx.Err() == nil {
+		changedShard := r.changedShard.Swap(nil)
+		if changedShard != nil {
+			source.shard = *changedShard
+		}
 		state, replaced := r.View.WatchState()
-		if state.Map == nil || r.refreshDefinitions(ctx, state.Map.SchemaVersion) != nil {
+		if state.Map == nil || r.refreshDefinitions(ctx, state.Map.SchemaVersion, source) != nil {
 			_ = timeutil.Sleep(ctx, definitionsRetryDelay)
 			continue
 		}
-		markLoaded()
+		if markLoaded(); changedShard != nil {
+			_ = timeutil.Sleep(ctx, definitionsRetryDelay)
+		}
 		r.waitForSchemaChange(ctx, state.Map.SchemaVersion, replaced)
 	}
 }
@@ -57,6 +74,11 @@ func (r *router) requestDefinitions(shardVersion int64) {
 	if shardVersion > r.definitionsVersion.Load() {
 		r.requestDefinitionsRead()
 	}
+}
+
+func (r *router) requestDefinitionsOf(shard string) {
+	r.changedShard.Store(&shard)
+	r.requestDefinitionsRead()
 }
 
 func (r *router) requestDefinitionsRead() {
@@ -94,7 +116,7 @@ func (r *router) waitForSchema(ctx context.Context) {
 }
 
 // refreshDefinitions must follow the read of mapVersion. A new shard has that schema, but no version of its own.
-func (r *router) refreshDefinitions(ctx context.Context, mapVersion int64) (err error) {
+func (r *router) refreshDefinitions(ctx context.Context, mapVersion int64, source *definitionsSource) (err error) {
 	defer func() {
 		if err != nil {
 			r.Logger.Debug("cannot read the views and functions", "error", err)
@@ -106,22 +128,30 @@ func (r *router) refreshDefinitions(ctx context.Context, mapVersion int64) (err 
 			r.oidMaps.Delete(shard)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, definitionsReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, source.timeout)
 	defer cancel()
 	readTime := time.Now()
-	result, err := r.queryAsAdministrator(ctx, adminquery.Request{Kind: adminquery.KindDefinitions})
-	if err != nil {
+	if !slices.Contains(r.View.GetState().Map.ListShards(), source.shard) || r.pool.IsUnresponsive(source.shard) {
+		source.shard = ""
+	}
+	result, err := r.queryAsAdministrator(ctx, adminquery.Request{Kind: adminquery.KindDefinitions, Shard: source.shard, KnownStamp: source.stamp})
+	if source.shard = result.Shard; err != nil {
+		if ctx.Err() != nil {
+			source.timeout = min(2*source.timeout, maxDefinitionsReadTimeout)
+		}
 		return err
 	}
 	// The stored version must never exceed that of the planner's definitions. A shard that is about to commit has earlier ones.
 	version, previousVersion := max(mapVersion, result.SchemaVersion), r.definitionsVersion.Load()
 	r.definitionsVersion.Store(min(version, previousVersion))
-	if recovery.Run(r.Logger, "analysis of the definitions", func() { r.planner.SetDefinitions(result.Definitions) }) {
+	if result.Definitions != nil &&
+		recovery.Run(r.Logger, "analysis of the definitions", func() { r.planner.SetDefinitions(result.Definitions) }) {
 		return errors.New("the analysis of the definitions panicked")
 	}
 	if version != previousVersion {
 		r.oidMaps.Clear()
 	}
+	source.stamp = result.Stamp
 	r.definitionsVersion.Store(version)
 	r.definitionsReadTime.Store(readTime)
 	return nil

@@ -95,6 +95,9 @@ func (e *execution) selectMode(tx *transaction) (err error) {
 	if plan := e.portal.statement.plan; len(e.route.Targets) == 1 && (canCatchSignal(plan) || plan.NeedsDeferredWriteCheck()) {
 		e.deferCommit()
 	}
+	if tx.KeepsSnapshot() && e.getKind() == sqlroute.KindWrite && e.needsObjectAssertion(tx) { // reviewObjects must precede the commit.
+		e.deferCommit()
+	}
 	e.isBuffered = e.isStep || e.isPrefetch
 	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{
 		Kind: e.getKind(), Targets: e.route.Targets, IsLast: e.isLast, HasRowLimit: e.rowLimit > 0, WasHeld: e.wasHeld,

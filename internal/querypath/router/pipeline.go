@@ -148,7 +148,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	default:
 		err = x.runInLockOrder(e)
 	}
-	if err == nil {
+	if err = x.reviewObjects(e, err); err == nil {
 		err = e.conflicts.reviewSuccess(x.shards, e)
 	}
 	if err == nil {
@@ -198,6 +198,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	if hasOverrides {
 		queueOverridesEnd(p)
 	}
+	p.queueObjectAssertion(e)
 	p.endEntryReports()
 	e.keys.queueSelection(p, "")
 	e.conflicts.queueEpilogue(p)

@@ -118,7 +118,10 @@ type router struct {
 	definitionsReadTime atomic.Value
 	// definitionsRequests has an element if a shard has reported a later version, or a statement needs a new read.
 	definitionsRequests chan struct{}
-	schemaChange        atomic.Pointer[schemaChange]
+	// changedShard is the shard that has last reported other definitions, or nil.
+	changedShard atomic.Pointer[string]
+	objectChecks objectChecks
+	schemaChange atomic.Pointer[schemaChange]
 	// oidMaps has a *cachedOIDMap for each shard.
 	oidMaps    sync.Map
 	readQueues readQueues
@@ -229,6 +232,7 @@ func newRouter(ctx context.Context, options Options) *router {
 		renumberings:        renumberings{isLoaded: make(chan struct{})},
 		hasDefinitions:      make(chan struct{}),
 		definitionsRequests: make(chan struct{}, 1),
+		objectChecks:        newObjectChecks(),
 		sessions:            map[uint32]*session{},
 		pool: pool.New(ctx, pool.Options{
 			View: options.View, Logger: options.Logger,

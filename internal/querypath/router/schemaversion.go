@@ -14,8 +14,7 @@ import (
 )
 
 // A router learns of a migration after the shards. A statement that would be wrong under a later schema therefore runs
-// only if its shard has none. Any other write is checked only against the migrations that give it another generated key to search for.
-// So it continues on a router without controllers.
+// only if its shard has none. Any other write is checked only by objectdigest.go, so it continues on a router without controllers.
 // The router reads views and functions from the shards, but the columns of tables from the map.
 
 const schemaPortalName = "pgrekey_schema"
@@ -40,28 +39,22 @@ func (e *execution) needsSchemaAssertion(tx *transaction) bool {
 	return (plan.UsesDefinitions() || plan.ExpandsColumns(e.route)) && e.computeRoute == nil && tx.migration == nil && !e.isShardCopy()
 }
 
-func (e *execution) needsKeyAssertion(tx *transaction) bool {
-	return e.getKind() == sqlroute.KindWrite && e.computeRoute == nil && tx.migration == nil && !e.isShardCopy() &&
-		(len(e.shardMap.Current.Shards) > 1 || e.shardMap.Move != nil)
-}
-
 // canRefuseSchema reports whether a transaction needs a savepoint to repeat the statement after queueSchemaAssertion.
 func (b *batchSender) canRefuseSchema(e *execution) bool {
 	isOutdated := e.portal.statement.definitionsVersion != e.shardMap.SchemaVersion
-	return e.needsSchemaAssertion(b.transaction) && (e.shardMap.Migration != nil || isOutdated) ||
-		e.needsKeyAssertion(b.transaction) && (e.shardMap.IsSchemaChanging() || isOutdated)
+	return (e.shardMap.Migration != nil || isOutdated) && (e.needsSchemaAssertion(b.transaction) || e.needsObjectAssertion(b.transaction))
 }
 
 // queueSchemaAssertion belongs between the Bind of the statement, which waits for the locks of a migration, and its Execute.
 func (p *participant) queueSchemaAssertion(e *execution) {
-	sql, version := fence.KeyVersionAssertion, e.portal.statement.definitionsVersion
 	if e.needsSchemaAssertion(p.shards.transaction) {
-		sql = fence.SchemaVersionAssertion
-		version = e.getPlanVersion(p.shards.router.View.GetState().Map, e.portal.statement.plan.ExpandsColumns(e.route))
-	} else if !e.needsKeyAssertion(p.shards.transaction) {
-		return
+		version := e.getPlanVersion(p.shards.router.View.GetState().Map, e.portal.statement.plan.ExpandsColumns(e.route))
+		p.queueSchemaStep(fence.SchemaVersionAssertion, buildTextArguments(strconv.FormatInt(version, 10)))
 	}
-	arguments := buildTextArguments(strconv.FormatInt(version, 10))
+}
+
+// queueSchemaStep is queueStep that keeps the unnamed portal.
+func (p *participant) queueSchemaStep(sql string, arguments *pgwire.Arguments) {
 	p.connection.QueueBind(schemaPortalName, pool.Statement{SQL: sql}, arguments)
 	p.connection.QueueExecute(schemaPortalName, 0)
 	p.connection.QueueClosePortal(schemaPortalName)

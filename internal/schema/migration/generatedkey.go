@@ -3,7 +3,6 @@ package migration
 import (
 	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 	"github.com/pgrekey/pgrekey/internal/shard/keycompare"
-	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
 // isImplied reports whether the rows of earlier, which is nil for a new table, are known to satisfy index across the shards of layout.
@@ -66,18 +64,6 @@ func (m *Migration) hasRestartedSequence(d *difference, table *catalog.Table, co
 	return slices.Contains(m.restartedOIDs, d.next.shards[0].byName[table.FormatName()].Columns[columnName].SequenceOID)
 }
 
-// hasNewKeyCode reports whether the stored code of final can supply a generated key in a way that the code of initial cannot,
-// or makes a write read the time. Routers must then have its definitions before they write.
-func hasNewKeyCode(initial, final *state) bool {
-	before, after := initial.shards[0].schema.GetDefinitions(), final.shards[0].schema.GetDefinitions()
-	if reflect.DeepEqual(before.Functions, after.Functions) && reflect.DeepEqual(before.ImplicitCode, after.ImplicitCode) {
-		return false
-	}
-	isExisting := func(table *catalog.Table) bool { return initial.shards[0].byName[table.FormatName()] != nil }
-	return sqlroute.AddsCodeKey(final.schema.Tables, before, after, isExisting) ||
-		sqlroute.AddsTimeRead(final.schema.Tables, before, after, isExisting)
-}
-
 // checkGeneratedKeys refuses a new or rewritten generated key that existing rows on two shards violate.
 // It returns the statements that keep a shard from generating the values of those rows.
 func (m *Migration) checkGeneratedKeys(client Client, d *difference) (skipScript []string, err error) {
@@ -88,7 +74,6 @@ func (m *Migration) checkGeneratedKeys(client Client, d *difference) (skipScript
 			}
 			earlier := d.earlierTables[table.FormatName()]
 			isNew := !isImplied(layout, earlier, index) && !d.hasRenamedColumn(earlier, table, index)
-			m.hasAddedKey = m.hasAddedKey || isNew
 			if isNew || m.hasRewrittenColumn(d, earlier, table, table.ListKeyInputs(index)...) {
 				if err := compareGeneratedKey(client, layout.Shards, table, index, isNew); err != nil {
 					return nil, err

@@ -65,8 +65,6 @@ type Migration struct {
 	computedColumns []string
 	// restartedOIDs has the first shard's sequences that any statement so far has restarted. The inventories do not show that.
 	restartedOIDs []uint32
-	// hasAddedKey is true once an existing table has got a generated key that needs searches.
-	hasAddedKey bool
 }
 
 // ErrAborted means that the migration lost its record in the map, so that its transaction must roll back.

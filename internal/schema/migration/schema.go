@@ -39,6 +39,7 @@ func (d *difference) findPresent(earlierName string) *relation {
 func (d *difference) deriveSchema() ([]string, error) {
 	d.next.schema = &shardmap.Schema{}
 	d.deriveTables()
+	d.omitUncheckedIndexes()
 	d.markAssumedKeys()
 	d.markUncheckedKeys()
 	d.next.schema.CheckedCode = d.deriveCheckedCode(d.previous.schema.CheckedCode)
@@ -134,10 +135,36 @@ func (d *difference) deriveCheckedCode(checkedNames []string) []string {
 	listCode := func(s *state) []string {
 		return sqlroute.ListShardDependentCode(s.schema.Tables, s.shards[0].schema.GetDefinitions())
 	}
-	earlierNames := listCode(d.previous)
-	return slices.DeleteFunc(listCode(d.next), func(name string) bool {
-		return checkedNames != nil && slices.Contains(earlierNames, name) && !slices.Contains(checkedNames, name)
+	isUnchecked := map[string]bool{}
+	for _, identity := range listCode(d.previous) {
+		if checkedNames != nil && !slices.Contains(checkedNames, identity) {
+			isUnchecked[sqlroute.GetCodeName(identity)] = true
+		}
+	}
+	return slices.DeleteFunc(listCode(d.next), func(identity string) bool {
+		return isUnchecked[sqlroute.GetCodeName(identity)] && !slices.Contains(checkedNames, identity)
 	})
+}
+
+// omitUncheckedIndexes keeps the constraints out of the map that were created without a router, and that no router can enforce.
+func (d *difference) omitUncheckedIndexes() {
+	existed := map[[2]string]bool{}
+	for _, table := range d.previous.shards[0].tables {
+		for _, index := range table.UniqueIndexes {
+			existed[[2]string{table.Schema, index.Name}] = true
+		}
+	}
+	for position := range d.next.schema.Tables {
+		table := &d.next.schema.Tables[position]
+		earlier := d.earlierTables[table.FormatName()]
+		table.UniqueIndexes = slices.DeleteFunc(slices.Clone(table.UniqueIndexes), func(index catalog.UniqueIndex) bool {
+			isSame := func(other catalog.UniqueIndex) bool {
+				return other.Name == index.Name || slices.Equal(other.Expressions, index.Expressions)
+			}
+			return earlier != nil && existed[[2]string{earlier.Schema, index.Name}] && !slices.ContainsFunc(earlier.UniqueIndexes, isSame) &&
+				table.FindGeneratedColumn(&index) == nil && d.shardMap.NeedsKeyCheck(earlier, &index)
+		})
+	}
 }
 
 // deriveKeys returns the TableKeys of layout, which has the previous ones. A table keeps its key, and a partition has that of its root.

@@ -65,9 +65,6 @@ func appendGrants(statements []string) []string {
 // appendFinalStatements completes the last script of a shard, and moves its grants to the end.
 func (m *Migration) appendFinalStatements(statements []string, final *state) []string {
 	statements = slices.DeleteFunc(statements, func(statement string) bool { return statement == postgres.RestrictedGrantsSQL })
-	if m.hasAddedKey || hasNewKeyCode(m.states[0], final) {
-		statements = append(statements, fence.FormatKeyVersion(m.id))
-	}
 	statements = appendGrants(append(statements, fence.FormatSchemaVersion(m.id))) // A table can have a new owner.
 	isSameRelation := func(left, right *relation) bool { return left.OID == right.OID }
 	if m.shardMap.Move == nil && !maps.EqualFunc(m.states[0].shards[0].byName, final.shards[0].byName, isSameRelation) {

@@ -43,6 +43,8 @@ type Request struct {
 	Shard string `json:"shard"`
 	// MinTerm keeps a controller with a stale view from reading a primary that the router knows to be deposed.
 	MinTerm int64 `json:"min_term"`
+	// KnownStamp is the Result.Stamp of the definitions that the caller has.
+	KnownStamp string `json:"known_stamp,omitempty"`
 	// User is the role of KindVerifier.
 	User      string            `json:"user,omitempty"`
 	LockProbe lockprobe.Request `json:"lock_probe,omitzero"`
@@ -50,6 +52,9 @@ type Request struct {
 
 // Result is the response to a Request.
 type Result struct {
+	// Shard and Stamp identify the state of the catalogs. Definitions is nil if Stamp is the Request.KnownStamp.
+	Shard       string               `json:"shard,omitempty"`
+	Stamp       string               `json:"stamp,omitempty"`
 	Definitions *catalog.Definitions `json:"definitions,omitempty"`
 	// SchemaVersion is the ID of a migration that Definitions include.
 	SchemaVersion int64                   `json:"schema_version,omitempty"`
@@ -101,9 +106,7 @@ func (r Runner) RunQuery(ctx context.Context, request Request) (Result, error) {
 func (r Runner) readResult(ctx context.Context, conn *pgx.Conn, request Request) (result Result, err error) {
 	switch request.Kind {
 	case KindDefinitions:
-		if result.SchemaVersion, err = fence.ReadSchemaVersion(ctx, conn); err == nil {
-			result.Definitions, err = introspect.ReadDefinitions(ctx, conn)
-		}
+		return readChangedDefinitions(ctx, conn, request)
 	case KindColumnNumbers:
 		result.ColumnNumbers, err = introspect.ReadColumnNumbers(ctx, conn)
 	case KindRouterSecret:

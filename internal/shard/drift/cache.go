@@ -44,7 +44,7 @@ func NewCache() *Cache {
 // It reads the rows of materialized views on one of standbys.
 func (c *Cache) DescribeShard(ctx context.Context, conn *pgx.Conn, shard string, options Options, standbys shardconn.Standbys,
 ) (Shard, error) {
-	stamp, err := readStamp(ctx, conn)
+	stamp, err := ReadStamp(ctx, conn)
 	if err != nil {
 		return Shard{}, err
 	}
@@ -65,7 +65,8 @@ func (c *Cache) DescribeShard(ctx context.Context, conn *pgx.Conn, shard string,
 	return c.storeEntry(shard, cacheEntry{stamp, options, description}), nil
 }
 
-func readStamp(ctx context.Context, conn *pgx.Conn) (string, error) {
+// ReadStamp returns a text that changes with the catalogs, the configuration and the server.
+func ReadStamp(ctx context.Context, conn *pgx.Conn) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, stampTimeout)
 	defer cancel()
 	query := stampQuery

@@ -80,6 +80,7 @@ var definitions = []string{
 	keyspace.FunctionsSQL,
 	sequence.SchemaSQL,
 	directclient.SchemaSQL,
+	objectDigestSQL,
 	postgres.ProtectionSQL,
 }
 

@@ -32,8 +32,6 @@ const (
 	// SchemaVersionAssertion raises CodeFrozen with the table name SchemaStateTable if the session has seen a migration after $1.
 	// The error's detail is the version that the session has seen.
 	SchemaVersionAssertion = "SELECT pgrekey.assert_schema_version($1::bigint)"
-	// KeyVersionAssertion is SchemaVersionAssertion for only the migrations of FormatKeyVersion.
-	KeyVersionAssertion = SchemaVersionAssertion + " WHERE pgrekey.get_key_version() OPERATOR(pg_catalog.>) $1::bigint"
 	// SchemaStateTable identifies the error of SchemaVersionAssertion.
 	SchemaStateTable = "schema_state"
 )
@@ -61,11 +59,6 @@ func FormatSchemaVersion(version int64) string {
 	return fmt.Sprintf("UPDATE pgrekey.schema_state SET version = %d; SELECT pgrekey.publish_schema_version()", version)
 }
 
-// FormatKeyVersion returns the statement that precedes FormatSchemaVersion if a write under an earlier schema could store a duplicate key
-// or its shard's time.
-func FormatKeyVersion(version int64) string {
-	return fmt.Sprintf("UPDATE pgrekey.schema_state SET key_version = %d", version)
-}
 
 // FormatMinEpoch returns the statement of a script that makes a shard outside a move refuse routers with a map before epoch.
 func FormatMinEpoch(epoch int64) string {

@@ -3,17 +3,16 @@
 -- One row: the ID of the last migration that committed on this shard.
 CREATE TABLE IF NOT EXISTS pgrekey.schema_state (version bigint NOT NULL);
 INSERT INTO pgrekey.schema_state SELECT 0 WHERE NOT EXISTS (SELECT FROM pgrekey.schema_state);
--- The ID of the last one that added a generated key to a table, or a way for stored code to supply one or to read the time.
-ALTER TABLE pgrekey.schema_state ADD COLUMN IF NOT EXISTS key_version bigint NOT NULL DEFAULT 0;
+-- Format versions up to 4 had these two.
+DROP FUNCTION IF EXISTS pgrekey.get_key_version;
+ALTER TABLE pgrekey.schema_state DROP COLUMN IF EXISTS key_version;
 
--- Stores the versions of schema_state as constants of functions. A session reads those from the same
+-- Stores the version of schema_state as the constant of a function. A session reads that from the same
 -- state of the catalogs as the definitions of views and functions, whatever the snapshot of its transaction.
 CREATE OR REPLACE FUNCTION pgrekey.publish_schema_version() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     EXECUTE format('CREATE OR REPLACE FUNCTION pgrekey.get_catalog_version() RETURNS bigint LANGUAGE sql STABLE RETURN %s::bigint',
         (SELECT version FROM pgrekey.schema_state));
-    EXECUTE format('CREATE OR REPLACE FUNCTION pgrekey.get_key_version() RETURNS bigint LANGUAGE sql STABLE RETURN %s::bigint',
-        (SELECT key_version FROM pgrekey.schema_state));
 END $$;
 REVOKE EXECUTE ON FUNCTION pgrekey.publish_schema_version FROM PUBLIC;
 SELECT pgrekey.publish_schema_version();

@@ -8,13 +8,15 @@ SELECT json_build_object(
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
                 WHERE attrelid = relation.oid AND relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped),
             'generated_keys', (
-                SELECT json_agg(json_build_object('name', index_name, 'columns', names, 'generated_column', generated_names[1]) ORDER BY index_name)
+                SELECT json_agg(json_build_object('name', index_name, 'columns', names,
+                    'generated_column', CASE WHEN indisunique AND indimmediate THEN generated_names[1] END,
+                    'uses_other_columns', indexprs IS NOT NULL OR indpred IS NOT NULL OR indisexclusion) ORDER BY index_name)
                 FROM pg_index, LATERAL (SELECT relname FROM pg_class WHERE oid = indexrelid OFFSET 0) AS index_relation (index_name), LATERAL (
                     SELECT array_agg(attname ORDER BY attnum) AS names, array_agg(attname ORDER BY attnum) FILTER (WHERE attidentity <> ''
                         OR pg_get_expr(CASE WHEN attgenerated = '' THEN adbin END, 0) ~ (TABLE unique_default)) AS generated_names
                     FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
                     WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS index_keys
-                WHERE indrelid = relation.oid AND relkind = 'r' AND indisunique AND indimmediate AND indisvalid AND generated_names IS NOT NULL
+                WHERE indrelid = relation.oid AND relkind = 'r' AND (indisunique OR indisexclusion) AND indisvalid
                     AND NOT starts_with(index_name, 'pgrekey_')),
             'view_query', CASE relkind WHEN 'v' THEN pg_get_viewdef(relation.oid) END,
             'view_columns', (SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = relation.oid AND relkind = 'v'),
@@ -43,10 +45,13 @@ SELECT json_build_object(
             -- The functions are now, transaction_timestamp and statement_timestamp.
             -- Operations 0 to 8 are CURRENT_DATE to LOCALTIMESTAMP(n).
             'time_check_sql', (
-                SELECT string_agg(pg_get_expr(conbin, conrelid), '; ' ORDER BY conname) FROM pg_constraint
-                WHERE (conrelid = relation.oid OR contypid = ANY (ARRAY(
-                    SELECT atttypid FROM pg_attribute WHERE attrelid = relation.oid AND atttypid >= 16384)))
-                    AND conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [0-8] '),
+                SELECT string_agg(pg_get_expr(conbin, conrelid), '; ' ORDER BY conname) FROM (
+                    -- OFFSET keeps the pattern from being tested on every constraint for each relation.
+                    SELECT conname, conrelid, conbin FROM pg_constraint WHERE conrelid = relation.oid
+                    UNION ALL
+                    SELECT conname, conrelid, conbin FROM pg_constraint WHERE conrelid = 0 AND contypid = ANY (ARRAY(
+                        SELECT atttypid FROM pg_attribute WHERE attrelid = relation.oid AND atttypid >= 16384)) OFFSET 0) AS own_constraint
+                WHERE conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [0-8] '),
             'unreadable_columns', CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation.oid AND attacl IS NOT NULL)
                 OR EXISTS (SELECT FROM aclexplode(relacl) WHERE NOT has_table_privilege(grantee, relation.oid, 'SELECT')) THEN (
                 SELECT json_object_agg(rolname, ARRAY(

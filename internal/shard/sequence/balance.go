@@ -42,7 +42,9 @@ func (b *Balancer) BalanceSequences(ctx context.Context, cluster *Cluster) (name
 	}
 	hasCut := shardMap.Move != nil && shardMap.Move.EverMoved.CountRanges() > 0
 	isSkipped := func(sequence *shardmap.Sequence, states []*State) bool { // No record is replaced during a move.
-		return states == nil || shardMap.Move == nil && isRecordObsolete(sequence, states)
+		return states == nil || shardMap.Move == nil && slices.ContainsFunc(states, func(state *State) bool {
+			return isDirectlyCreated(state) && state.MaxValue < sequence.MaxValue
+		})
 	}
 	depths := map[string][]int{}
 	for _, sequence := range shardMap.Sequences {
@@ -51,7 +53,7 @@ func (b *Balancer) BalanceSequences(ctx context.Context, cluster *Cluster) (name
 		case areAllInterleaved(states) && !haveOverlap(&sequence, states):
 			depths[sequence.Name] = b.reviewUse(&sequence, states)
 		case hasCut || slices.ContainsFunc(states, isInterleaved) || isIntervalEnding(&sequence, states) || hasLeftClass(states),
-			haveSameValues(states):
+			needsFirstClasses(states):
 			depths[sequence.Name] = chooseEqualDepths(&sequence, len(states))
 		}
 		if depths[sequence.Name] != nil {

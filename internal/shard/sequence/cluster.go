@@ -47,7 +47,7 @@ const positionsQuery = `
 SELECT seqrelid, formatted_name, declared.stage, NOT pgrekey.is_sequence_aligned(seqrelid),
     seqmin, seqmax, seqstart, seqincrement, increment, seqcycle, last_value, is_called, least(original_value, 9223372036854775807)::bigint,
     original_value IS NOT NULL, ` + isAlteredSQL + `, coalesce(declared_start, seqstart), max_value,
-    seqrelid < 'pgrekey.altered_sequence'::regclass
+    seqrelid IN (SELECT sequence_oid::oid FROM pgrekey.accepted_sequence)
 FROM pg_sequence JOIN pgrekey.declared_sequence AS declared USING (seqrelid)
 JOIN (SELECT oid, formatted_name FROM application_relation WHERE relkind = 'S' OFFSET 0) AS named ON named.oid = seqrelid
 LEFT JOIN pgrekey.altered_sequence ON relation = seqrelid
@@ -65,7 +65,7 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (shardPositions, error) 
 			s := &State{}
 			err := row.Scan(&s.oid, &s.Name, &s.Stage, &s.hasLeftClass, &s.MinValue, &s.MaxValue, &s.StartValue, &s.Stride, &s.Increment,
 				&s.IsCyclic, &s.LastValue, &s.IsCalled, &s.originalValue, &s.hasOriginalValue, &s.isAltered, &s.declaredStartValue, &s.declaredMaxValue,
-				&s.predatesSchema)
+				&s.isAccepted)
 			if s.hasLeftClass {
 				s.Stage = StageInherited
 			}

@@ -243,7 +243,7 @@ func TestCluster_HandlesSequenceRecreatedShardByShard(t *testing.T) {
 		c := createInterleavedCluster(t)
 		recreateSequence(c, 3, "MAXVALUE 999999")
 		for _, updatesMap := range []bool{false, true} {
-			records, err := c.FindUnrecorded(t.Context())
+			records, _, err := c.FindUnrecorded(t.Context())
 			require.NoError(t, err)
 			require.Len(t, records, 1)
 			require.NoError(t, c.DiscardOriginalValues(t.Context(), records))

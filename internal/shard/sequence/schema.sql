@@ -21,6 +21,15 @@ ALTER TABLE pgrekey.altered_sequence ADD COLUMN IF NOT EXISTS declared_type oid;
 -- For an attached shard that only START keeps apart from another: the first value of that one. It binds while the stage is 'inherited'.
 CREATE TABLE IF NOT EXISTS pgrekey.sequence_interval (sequence_oid regclass PRIMARY KEY, end_value bigint NOT NULL);
 
+-- The sequences whose values the application's own scheme keeps apart, as an attachment, a plan or the leader has checked.
+-- A sequence that direct DDL has recreated has another OID, so neither this table nor altered_sequence has it.
+DO $$ BEGIN
+    IF pg_catalog.to_regclass('pgrekey.accepted_sequence') IS NULL THEN
+        CREATE TABLE pgrekey.accepted_sequence (sequence_oid regclass PRIMARY KEY);
+        INSERT INTO pgrekey.accepted_sequence SELECT seqrelid FROM pg_catalog.pg_sequence;
+    END IF;
+END $$;
+
 -- One row: the newest round of changes. It refuses those of earlier rounds.
 CREATE TABLE IF NOT EXISTS pgrekey.sequence_round (epoch bigint NOT NULL, round_number bigint NOT NULL);
 INSERT INTO pgrekey.sequence_round SELECT 0, 0 WHERE NOT EXISTS (SELECT FROM pgrekey.sequence_round);
@@ -75,6 +84,13 @@ RETURN NOT EXISTS (
     SELECT FROM pgrekey.altered_sequence JOIN pg_catalog.pg_sequence ON seqrelid = relation, pgrekey.read_sequence(seqrelid)
     WHERE relation = target AND stage = 'interleaved' AND seqincrement = applied_increment
         AND (mod(last_value::numeric - applied_remainder, seqincrement), mod(seqstart::numeric - applied_remainder, seqincrement)) <> (0, 0));
+
+-- Returns false if DDL without a router has created target or removed its class, so that another shard can issue its values.
+CREATE OR REPLACE FUNCTION pgrekey.has_own_values(target regclass) RETURNS boolean LANGUAGE sql
+RETURN coalesce(
+    (SELECT stage <> 'interleaved' OR seqincrement = applied_increment AND pgrekey.is_sequence_aligned(target)
+     FROM pgrekey.altered_sequence JOIN pg_catalog.pg_sequence ON seqrelid = relation WHERE relation = target AND stage <> 'inherited'),
+    EXISTS (SELECT FROM pgrekey.accepted_sequence WHERE sequence_oid = target));
 
 -- Waits for the transactions that have used target, and blocks nextval until the commit. ALTER SEQUENCE also
 -- makes a later setval transactional, and discards the values that sessions have cached. The function

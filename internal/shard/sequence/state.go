@@ -59,8 +59,8 @@ type State struct {
 	hasOriginalValue bool
 	// isAltered is as in alterableSequence.
 	isAltered bool
-	// predatesSchema is true if the sequence has a lower OID than pgrekey's tables. A restore can cause that, unlike a recreation.
-	predatesSchema bool
+	// isAccepted is true if pgrekey.accepted_sequence has the OID.
+	isAccepted bool
 	// declaredStartValue and declaredMaxValue are StartValue and MaxValue without pgrekey's changes.
 	declaredStartValue, declaredMaxValue int64
 }

@@ -28,51 +28,64 @@ type alterableSequence struct {
 
 // FindUnrecorded returns a record for each sequence that the map lacks and that issues the same values on every shard,
 // as after the same CREATE SEQUENCE on each. Once the map has the record, a Balancer gives the shards their classes.
-// A record with the same name is that of a dropped sequence, and must be replaced.
-func (c *Cluster) FindUnrecorded(ctx context.Context) (records []shardmap.Sequence, err error) {
+// disjointNames has the new sequences that need no classes, for AcceptSequences.
+// A record with any of these names is that of a dropped sequence, and must be removed.
+func (c *Cluster) FindUnrecorded(ctx context.Context) (records []shardmap.Sequence, disjointNames []string, err error) {
 	shards := c.Map.ListShards()
 	var alterable []alterableSequence
 	err = c.RunOnPrimaries(ctx, shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
 		alterable, err = introspect.QueryCatalog(ctx, conn, alterableQuery, pgx.RowToStructByPos[alterableSequence])
 		return err
 	})
-	var names []string
-	for _, sequence := range alterable { // An attachment has accepted the overlap of those in SequenceShards.
-		if c.Map.SequenceShards[sequence.Name] == "" && !slices.ContainsFunc(c.Map.Sequences, func(recorded shardmap.Sequence) bool {
+	alterable = slices.DeleteFunc(alterable, func(sequence alterableSequence) bool {
+		return slices.ContainsFunc(c.Map.Sequences, func(recorded shardmap.Sequence) bool {
 			return sequence.IsAltered && recorded.Name == sequence.Name && recorded.Increment == sequence.Increment
-		}) {
-			names = append(names, sequence.Name)
-		}
-	}
-	if err != nil || len(names) == 0 {
-		return nil, err
+		})
+	})
+	if err != nil || len(alterable) == 0 {
+		return nil, nil, err
 	}
 	all, err := c.readAllPositions(ctx, shards)
-	if err != nil || !slices.ContainsFunc(names, func(name string) bool {
-		return all[0][name] != nil && haveSameValues(listStates(all, &shardmap.Sequence{Name: name, Increment: all[0][name].Increment}))
-	}) {
-		return nil, err
-	}
-	var definitions []State
-	err = c.RunOnPrimaries(ctx, shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
-		definitions, err = readDefinitions(ctx, conn)
-		return err
-	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	overlapping := map[string][]*State{}
+	for _, sequence := range alterable {
+		switch states := listStates(all, &shardmap.Sequence{Name: sequence.Name, Increment: sequence.Increment}); {
+		case c.Map.SequenceShards[sequence.Name] != "" && !areAllDirectlyCreated(states): // An attachment has accepted the overlap.
+		case needsFirstClasses(states):
+			overlapping[sequence.Name] = states
+		case areAllDirectlyCreated(states):
+			disjointNames = append(disjointNames, sequence.Name)
+		}
+	}
+	if len(overlapping) > 0 {
+		err = c.RunOnPrimaries(ctx, shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string) (err error) {
+			records, err = buildRecords(ctx, conn, overlapping)
+			return err
+		})
+	}
+	return records, disjointNames, err
+}
+
+// buildRecords omits the sequences of statesByName that the shards cannot share.
+func buildRecords(ctx context.Context, conn *pgx.Conn, statesByName map[string][]*State) (records []shardmap.Sequence, err error) {
+	definitions, err := readDefinitions(ctx, conn)
 	for _, definition := range definitions {
-		states := listStates(all, &shardmap.Sequence{Name: definition.Name, Increment: definition.Increment})
-		if !slices.Contains(names, definition.Name) || definition.checkDefinition() != nil || !haveSameValues(states) {
+		states := statesByName[definition.Name]
+		if states == nil || definition.checkDefinition() != nil {
 			continue
 		}
 		definition.LastValue, definition.IsCalled = states[0].LastValue, states[0].IsCalled
+		for _, state := range states {
+			definition.MaxValue = min(definition.MaxValue, state.MaxValue)
+		}
 		record := definition.buildRecord()
-		if record.NextValue = findNextValue(&record, states); countShardValues(&record, len(shards)) >= minValueCount {
+		if record.NextValue = findNextValue(&record, states); countShardValues(&record, len(states)) >= minValueCount {
 			records = append(records, record)
 		}
 	}
-	return records, nil
+	return records, err
 }
 
 // DiscardOriginalValues makes RestoreSequences skip the sequences of records, which FindUnrecorded has returned.
@@ -88,21 +101,37 @@ func (c *Cluster) DiscardOriginalValues(ctx context.Context, records []shardmap.
 	})
 }
 
-// isRecordObsolete reports whether direct DDL has recreated the sequence of record with a lower MAXVALUE on some or all shards.
-// FindUnrecorded replaces record once every shard has the new sequence. With any other MAXVALUE, record still applies.
-func isRecordObsolete(record *shardmap.Sequence, states []*State) bool {
-	unalteredIndex := slices.IndexFunc(states, func(state *State) bool { return !state.isAltered && !state.predatesSchema })
-	if unalteredIndex < 0 || states[unalteredIndex].MaxValue >= record.MaxValue {
-		return false
-	}
-	newMaxValue := states[unalteredIndex].MaxValue
-	if !slices.ContainsFunc(states, func(state *State) bool { return state.isAltered }) {
+// isDirectlyCreated reports whether DDL without a router has created the sequence, so that a record of its name can be a dropped one's.
+func isDirectlyCreated(state *State) bool { return !state.isAltered && !state.isAccepted }
+
+func areAllDirectlyCreated(states []*State) bool {
+	return states != nil && !slices.ContainsFunc(states, func(state *State) bool { return !isDirectlyCreated(state) })
+}
+
+// needsFirstClasses reports whether the shards would issue the same values of a sequence that has no classes.
+func needsFirstClasses(states []*State) bool {
+	if !areAllDirectlyCreated(states) {
 		return haveSameValues(states)
 	}
-	// An interrupted assignClasses leaves no overlap with an interleaved shard.
-	// If it has raised a shard's MAXVALUE, newMaxValue can be the end of another shard's interval.
-	return slices.ContainsFunc(states, isInterleaved) && haveOverlap(record, states) && !slices.ContainsFunc(states, func(state *State) bool {
-		return isInterleaved(state) && (state.MaxValue == newMaxValue || state.MaxValue != state.declaredMaxValue)
+	for index, state := range states {
+		if slices.ContainsFunc(states[:index], func(other *State) bool {
+			return sharesValues(state, other) && state.findFirstValue() <= other.MaxValue && other.findFirstValue() <= state.MaxValue
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// AcceptSequences lets routers use the sequences called names under the application's own scheme.
+func (c *Cluster) AcceptSequences(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	return c.RunOnPrimaries(ctx, c.Map.Current.Shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		_, err := conn.Exec(ctx, `INSERT INTO pgrekey.accepted_sequence
+			SELECT to_regclass(name) FROM unnest($1::text[]) AS name WHERE to_regclass(name) IS NOT NULL ON CONFLICT DO NOTHING`, names)
+		return err
 	})
 }
 

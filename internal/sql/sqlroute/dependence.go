@@ -22,7 +22,7 @@ type schemaDependence struct {
 	unlistedKeys        []unlistedKey
 	writesUnknownColumn bool
 	// shardDependentCode has the code that the statement can run, and that uses the rows of sharded tables.
-	shardDependentCode []*CodeEffects
+	shardDependentCode []dependentCode
 	// sequenceTexts has the SQL of the views and functions that can name a sequence for nextval.
 	sequenceTexts [][]byte
 }

@@ -24,6 +24,7 @@ type query struct {
 	effects             Effects
 	dependence          schemaDependence
 	hasUnrepeatedLock   bool
+	objectDigests       *objectDigests
 	// writesReferenceTable implies that there are no references.
 	writesReferenceTable bool
 	// assignedColumns is nil unless the statement is an UPDATE or has ON CONFLICT DO UPDATE.
@@ -104,7 +105,8 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	a.hasLockingClause = a.hasLockingClause || a.effects.CanNotify() && a.writeCount == 0 && len(a.relations) > 0
 	p.ParameterCount, p.CommandTag = a.parameterCount, getCommandTag(statement)
 	p.query = &query{
-		sql: p.SQL, searchPath: searchPath, parameterCount: a.parameterCount, texts: new(atomic.Pointer[[]rewrittenText]), effects: a.effects,
+		objectDigests: &objectDigests{},
+		sql:           p.SQL, searchPath: searchPath, parameterCount: a.parameterCount, texts: new(atomic.Pointer[[]rewrittenText]), effects: a.effects,
 		readsReferenceTable: a.readsReferenceTable, hasLockingClause: a.hasLockingClause, callsNextval: a.callsNextval,
 		indexedWrites:   a.indexedWrites,
 		hasSequenceView: a.hasSequenceView, dependence: a.dependence,

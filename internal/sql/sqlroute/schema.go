@@ -69,6 +69,8 @@ type schema struct {
 	generatedKeys       map[string][]*generatedKey
 	isAssignedByTrigger map[*generatedKey]bool
 	unlistedKeys        map[string][]unlistedKey
+	objects             map[string]catalog.Object
+	rootNames           map[string][]string
 	referencingColumns  map[tableColumn][]tableColumn
 	locators            map[*catalog.Table][]locator
 	domainTimeDefaults  map[string]map[string]string
@@ -102,6 +104,7 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 		s.relationNames[name.name] = (isReference || !isListed) && named.table != nil && named.table.IsReference
 	}
 	s.overrides, s.compositeFields = definitions.Overrides, definitions.CompositeFields
+	s.objects, s.rootNames = definitions.Objects, mapRootNames(tables)
 	s.domainTimeDefaults = definitions.DomainTimeDefaults
 	s.locators = listLocators(tables, definitions.DeferrableForeignKeys)
 	s.getSchemaAfterWrite = sync.OnceValue(func() *schema { return newSchemaAfterWrite(tables, definitions) })

@@ -51,12 +51,7 @@ func (p *Plan) findSequenceShard(shardMap *shardmap.Map, request *Request) strin
 	if !p.query.callsNextval || len(shardMap.SequenceShards) == 0 {
 		return ""
 	}
-	isNamed := map[string]bool{}
-	for _, text := range slices.Concat([][]byte{[]byte(p.SQL)}, request.Values, p.query.dependence.sequenceTexts) {
-		for _, match := range sequenceNamePattern.FindAllSubmatch(text, -1) {
-			isNamed[string(match[1])+strings.ToLower(string(match[2]))] = true
-		}
-	}
+	isNamed := p.collectSequenceNames(request)
 	for _, name := range slices.Sorted(maps.Keys(shardMap.SequenceShards)) {
 		parts, _ := catalog.ParseQualifiedName(name) // The map has quoted both parts.
 		// A plan adds a sequence that has been made disjoint since.
@@ -65,6 +60,17 @@ func (p *Plan) findSequenceShard(shardMap *shardmap.Map, request *Request) strin
 		}
 	}
 	return ""
+}
+
+// collectSequenceNames returns the set of unqualified names that the statement can pass to nextval.
+func (p *Plan) collectSequenceNames(request *Request) map[string]bool {
+	isNamed := map[string]bool{}
+	for _, text := range slices.Concat([][]byte{[]byte(p.SQL)}, request.Values, p.query.dependence.sequenceTexts) {
+		for _, match := range sequenceNamePattern.FindAllSubmatch(text, -1) {
+			isNamed[string(match[1])+strings.ToLower(string(match[2]))] = true
+		}
+	}
+	return isNamed
 }
 
 // substituteSequenceView redirects a reference to a system view of sequences to its copy with the declared increments.

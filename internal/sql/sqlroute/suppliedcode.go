@@ -182,34 +182,3 @@ type codeKey struct {
 	id       string
 	isInsert bool
 }
-
-func (s *schema) collectCodeKeys(table *catalog.Table) map[codeKey]bool {
-	a, keys := &analyzer{schema: s}, map[codeKey]bool{}
-	a.addImplicitWrites(table)
-	for _, key := range a.suppliedKeys {
-		keys[codeKey{key.id, key.isInsert}] = true
-	}
-	for _, key := range s.generatedKeys[table.GetRootName()] {
-		if s.isAssignedByTrigger[key] {
-			keys[codeKey{key.id, true}] = true
-		}
-	}
-	return keys
-}
-
-// AddsCodeKey reports whether a write to one of tables for which isExisting is true can
-// supply a generated key through the code of after, but not through that of before.
-func AddsCodeKey(tables []catalog.Table, before, after *catalog.Definitions, isExisting func(*catalog.Table) bool) bool {
-	earlier, later := newSchema(tables, before), newSchema(tables, after)
-	for index := range tables {
-		if table := &tables[index]; table.Root == "" && isExisting(table) {
-			known := earlier.collectCodeKeys(table)
-			for key := range later.collectCodeKeys(table) {
-				if !known[key] {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}

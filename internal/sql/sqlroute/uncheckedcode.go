@@ -1,6 +1,9 @@
 package sqlroute
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -10,8 +13,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
-// DDL without a router can add a trigger or the like that no plan and no migration has checked. Most such code uses only
-// the rows of its statement's key, and works. A write is refused if it runs unchecked code that nothing ties to that key.
+// DDL without a router can add a trigger or the like that no plan and no migration has checked. A write is refused if it
+// runs such code, unless the result is the same on every shard.
 
 const uncheckedCodeHint = "Drop it, or rename it through a router, which checks it."
 
@@ -19,15 +22,33 @@ const uncheckedCodeHint = "Drop it, or rename it through a router, which checks 
 func ListShardDependentCode(tables []catalog.Table, definitions *catalog.Definitions) []string {
 	names := []string{}
 	for _, code := range AnalyzeImplicitCode(tables, definitions) {
-		if slices.ContainsFunc(code.Uses, isShardDependent) {
-			names = appendDistinct(names, code.Name)
+		if code.explainShardDependence() != "" {
+			names = appendDistinct(names, code.formatIdentity())
 		}
 	}
 	return names
 }
 
-// isShardDependent reports whether use silently omits the rows of other shards. The fence refuses a misplaced insert.
-func isShardDependent(use TableUse) bool { return !use.IsInsert && !use.Table.IsReference }
+// explainShardDependence returns why the result of the code can depend on its shard, or "". The fence refuses a misplaced insert.
+func (c *CodeEffects) explainShardDependence() string {
+	for _, use := range c.Uses {
+		if use.Table.IsReference && use.IsWrite {
+			return "would write only one copy of table " + use.Table.FormatName()
+		} else if !use.Table.IsReference && !use.IsInsert {
+			return "would use only one shard's rows of table " + use.Table.FormatName()
+		}
+	}
+	if c.CallsSetval() {
+		return "calls setval"
+	}
+	return c.UnsafeCause
+}
+
+// dependentCode is code for which explainShardDependence has a result.
+type dependentCode struct {
+	*CodeEffects
+	identity string
+}
 
 // inspectShardDependentCode records the code with such a use that node can run, if it is a write.
 func (a *analyzer) inspectShardDependentCode(node *pg.Node) {
@@ -39,8 +60,8 @@ func (a *analyzer) inspectShardDependentCode(node *pg.Node) {
 	for _, event := range events {
 		for _, fired := range a.schema.effects.ofEvent[event] {
 			// The planner checks a policy in each statement.
-			if code := fired.code; code != nil && code.Kind != "policy" && slices.ContainsFunc(code.Uses, isShardDependent) {
-				a.dependence.shardDependentCode = appendDistinct(a.dependence.shardDependentCode, code)
+			if code := fired.code; code != nil && code.Kind != "policy" && code.explainShardDependence() != "" {
+				a.dependence.shardDependentCode = appendDistinct(a.dependence.shardDependentCode, dependentCode{code, code.formatIdentity()})
 			}
 		}
 	}
@@ -56,26 +77,34 @@ func (q *query) checkShardDependentCode(shardMap *shardmap.Map) *Error {
 		layout = shardMap.Move.Target
 	}
 	for _, code := range q.dependence.shardDependentCode {
-		if len(layout.Shards) == 1 || shardMap.CheckedCode == nil || slices.Contains(shardMap.CheckedCode, code.Name) {
-			continue
-		}
-		position := slices.IndexFunc(shardMap.Tables, func(table catalog.Table) bool { return table.FormatName() == code.Table })
-		for _, use := range code.Uses {
-			if position >= 0 && isShardDependent(use) && !code.canBeColocated(layout, &shardMap.Tables[position], use.Table) {
-				return newRefusal(uncheckedCodeHint,
-					"%s %q of table %s was created or changed without a router, and would use only one shard's rows of table %s",
-					code.Kind, code.Name, code.Table, use.Table.FormatName())
-			}
+		if len(layout.Shards) > 1 && shardMap.CheckedCode != nil && !slices.Contains(shardMap.CheckedCode, code.identity) {
+			return newRefusal(uncheckedCodeHint, "%s %q of table %s was created or changed without a router, and %s",
+				code.Kind, code.Name, code.Table, code.explainShardDependence())
 		}
 	}
 	return nil
 }
 
-// canBeColocated reports whether the code of table names the key of used in layout, or a foreign key joins the two tables.
-func (c *CodeEffects) canBeColocated(layout *shardmap.Layout, table, used *catalog.Table) bool {
-	key, usedKey := layout.TableKeys[table.FormatName()].Columns, layout.TableKeys[used.FormatName()].Columns
-	if len(key) == 0 || len(usedKey) == 0 {
-		return !table.IsReference && len(key) == len(usedKey)
+// qualifierPattern matches what the major versions of PostgreSQL deparse differently.
+var qualifierPattern = regexp.MustCompile(`("[^"]*"|\w+)\.|[ ()]`)
+
+// formatIdentity returns the code's name and a digest of all SQL that it reaches. The time wrappers do not change it.
+func (c *CodeEffects) formatIdentity() string {
+	texts := make([]string, len(c.sources))
+	for position, source := range c.sources {
+		if texts[position] = timeReadPattern.ReplaceAllString(source.sql, ""); !source.resolvesNamesLate {
+			texts[position] = qualifierPattern.ReplaceAllString(texts[position], "")
+		}
+		texts[position] = strings.Join(strings.Fields(texts[position]), "")
 	}
-	return strings.Contains(c.Text, strings.ToLower(usedKey[0].Name)) || table.HasForeignKeyTo(used) || used.HasForeignKeyTo(table)
+	return fmt.Sprintf("%s %.8x", c.Name, sha256.Sum256(fmt.Appendf(nil, "%q", texts)))
+}
+
+// timeReadPattern matches a read of the time, and what maskTimeWrappers makes of its wrapper.
+var timeReadPattern = regexp.MustCompile(`clock_timestamp\(` + wrapperMarker + `\)|` + strings.Replace(wrappedReadPattern.String(), "^", "", 1) +
+	`|current_date`)
+
+// GetCodeName returns the name in an element of shardmap.Map.CheckedCode.
+func GetCodeName(identity string) string {
+	return identity[:max(strings.LastIndexByte(identity, ' '), 0)]
 }

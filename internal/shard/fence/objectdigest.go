@@ -1,0 +1,46 @@
+package fence
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed" // Required by go:embed.
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
+)
+
+// A write commits only if the triggers, unique indexes, defaults, policies, views and functions that it can reach are those
+// that its router planned for, and if each such sequence has the shard's own values. Event triggers need a superuser,
+// so the shard compares digests while it plans a prepared statement, which PostgreSQL repeats only after DDL or ANALYZE.
+// See journal/object-digests.md.
+
+//go:embed objectdigest.sql
+var objectDigestSQL string
+
+const (
+	// ObjectDigestTable is the table name of the CodeFrozen by which a shard reports another digest.
+	ObjectDigestTable = "object_digest"
+	// ConfirmObjectsSQL must succeed at READ COMMITTED once for each token. Its parameters are the digests and the token.
+	ConfirmObjectsSQL = "SELECT pgrekey.check_objects_once($1, pg_catalog.split_part($2, ' ', 1)::bigint)"
+)
+
+// FormatObjectAssertion returns the statement that raises CodeFrozen unless the shard has digests, a JSON object of
+// catalog.Object.Digest by name. It returns NULL, or above READ COMMITTED a token for ConfirmObjectsSQL.
+func FormatObjectAssertion(digests string) string {
+	sum := sha256.Sum256([]byte(digests))
+	return fmt.Sprintf("SELECT pgrekey.assert_objects(pg_catalog.concat('pgrekey_objects_%x_', "+
+		"pg_catalog.length(pg_catalog.current_setting('transaction_isolation'))), %s)", sum[:12], sqltext.QuoteLiteral(digests))
+}
+
+// ReadObjects returns the value of catalog.Definitions.Objects.
+func ReadObjects(ctx context.Context, conn *pgx.Conn) (objects map[string]catalog.Object, err error) {
+	err = conn.QueryRow(ctx, `SELECT coalesce(json_object_agg(object_name, json_build_object('digest', digest, 'reached_sql', reached_sql)), '{}')
+		FROM pgrekey.describe_objects(NULL)`).Scan(&objects)
+	if err != nil {
+		return nil, fmt.Errorf("read the digests of the objects: %w", err)
+	}
+	return objects, nil
+}
