@@ -45,10 +45,6 @@
   failures:
     - script: time/converted-now-is-time-of-each-shard
       verdict: "expected count of times 1,"
-- title: "False errors"
-  failures:
-    - script: transactions/two-phase-commit-runs-deferred-check-early
-      verdict: "expected count of lines 4, got ERROR P0001"
 - title: "A restore from before an upgrade"
   failures:
     - script: upgrade/restored-shard-of-earlier-release-is-not-upgraded

@@ -17,6 +17,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shard/drift"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/schemacopy"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
 
@@ -183,6 +184,9 @@ func closeUnpreparedTarget(ctx context.Context, conn *pgx.Conn, shardMap *shardm
 	var hasTables bool
 	err := conn.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL", shardMap.Tables[0].FormatName()).Scan(&hasTables)
 	if err != nil || !hasTables {
+		return err
+	}
+	if isInterrupted, err := schemacopy.IsInterrupted(ctx, conn); err != nil || isInterrupted {
 		return err
 	}
 	preparing := shardMap.WithMovedRanges(shardmap.NewRangeSet(shardMap.Move.Target.CountRanges()))

@@ -36,9 +36,11 @@ func PrepareShard(ctx context.Context, conn *pgx.Conn, schema *change.Schema, dd
 	if isPrepared, err := IsPrepared(ctx, conn); err != nil || isPrepared {
 		return err
 	}
+	if err := createParkedTables(ctx, conn, schema); err != nil {
+		return err
+	}
 	statements, tableNames := []string{schemaSQL}, []string{}
 	for _, table := range schema.Tables {
-		statements = append(statements, table.FormatParkedDefinition())
 		if rootName := table.GetRootName(); !slices.Contains(tableNames, rootName) {
 			tableNames = append(tableNames, rootName)
 		}
@@ -97,6 +99,5 @@ func RemoveState(ctx context.Context, conn *pgx.Conn, schema *change.Schema) err
 	if err := exemption.RestoreConstraints(ctx, conn); err != nil {
 		return err
 	}
-	_, err := conn.Exec(ctx, "DROP TABLE IF EXISTS "+strings.Join(tableNames, ", "))
-	return err
+	return dropTables(ctx, conn, tableNames)
 }

@@ -67,7 +67,8 @@ func (b *buffer) checkBarrierApplied(queues []*queue, barrier walpos.LSN, ranges
 			cause = fmt.Errorf("shard %s has not applied %d of its changes", destination, len(q.entries))
 			continue
 		case parkedIndex >= 0:
-			cause = fmt.Errorf("shard %s has rows of range %d that violate a unique index; `pgrekey reshard conflicts list` shows them",
+			cause = fmt.Errorf("shard %s has rows of range %d that violate a unique index or fail with the error in its agent's log; "+
+				"`pgrekey reshard conflicts list` shows them",
 				destination, q.state.GetParkedRanges()[parkedIndex])
 		default:
 			continue

@@ -72,6 +72,8 @@ type ImplicitCode struct {
 	// IsDeferrable is true for a trigger that can run at the commit.
 	IsDeferrable        bool `json:"is_deferrable"`
 	IsInitiallyDeferred bool `json:"is_initially_deferred"`
+	// HasImmediateNamesake is true if a deferrable, initially immediate constraint of the schema has the trigger's name.
+	HasImmediateNamesake bool `json:"has_immediate_namesake"`
 	// IsBeforeRow is true for a trigger that is BEFORE and FOR EACH ROW.
 	IsBeforeRow bool `json:"is_before_row"`
 	// ColumnList has the columns of a trigger's UPDATE OF.

@@ -95,8 +95,8 @@ func (e *execution) selectMode(tx *transaction) (err error) {
 	if plan := e.portal.statement.plan; len(e.route.Targets) == 1 && (canCatchSignal(plan) || plan.NeedsDeferredWriteCheck()) {
 		e.deferCommit()
 	}
-	if tx.KeepsSnapshot() && e.getKind() == sqlroute.KindWrite && e.needsObjectAssertion(tx) { // reviewObjects must precede the commit.
-		e.deferCommit()
+	if tx.KeepsSnapshot() && len(e.route.Targets) == 1 && e.getKind() == sqlroute.KindWrite && e.needsObjectAssertion(tx) {
+		e.deferCommit() // reviewObjects must precede the commit.
 	}
 	e.isBuffered = e.isStep || e.isPrefetch
 	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{

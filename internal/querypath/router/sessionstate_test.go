@@ -83,7 +83,7 @@ func TestRun_SessionStateStaysWithItsClient(t *testing.T) {
 		"CREATE TEMP TABLE scratch ()":          "to_regclass('scratch') IS NOT NULL",
 		"LISTEN events":                         "EXISTS (SELECT FROM pg_listening_channels())",
 		"DECLARE c CURSOR WITH HOLD FOR SELECT": "EXISTS (SELECT FROM pg_cursors WHERE is_holdable)",
-		"PREPARE p AS SELECT":                   "EXISTS (SELECT FROM pg_prepared_statements WHERE from_sql)",
+		"PREPARE p AS SELECT":                   "EXISTS (SELECT FROM pg_prepared_statements WHERE from_sql AND name !~ '^pgrekey_objects_')",
 		"SELECT setseed(0)":                     "random() = " + seededValue,
 	} {
 		check("INSERT INTO commands VALUES (:a, 1, '"+command+"')", "")

@@ -28,6 +28,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/maprestore"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/drift"
 	"github.com/pgrekey/pgrekey/internal/shard/mapcopy"
 )
@@ -89,32 +90,52 @@ func newRefusal(problems []refusal.Problem) error {
 // BeginMigration starts a migration for the role user. It waits up to timeout for another migration, a cut or a short phase to finish.
 // A refusal, here and in every method, is a *refusal.Error.
 func BeginMigration(ctx context.Context, cluster *Cluster, user string, timeout time.Duration) (*Migration, error) {
-	m := &Migration{cluster: cluster}
+	m, err := beginWithinTimeout(ctx, cluster, user, timeout)
+	if busy, isBusy := errors.AsType[BusyError](err); isBusy && errors.Is(busy.error, ErrAborted) { // What ended it can have used the timeout.
+		return beginWithinTimeout(ctx, cluster, user, timeout)
+	}
+	return m, err
+}
+
+func beginWithinTimeout(ctx context.Context, cluster *Cluster, user string, timeout time.Duration) (*Migration, error) {
 	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
+		m := &Migration{cluster: cluster}
 		err := m.storeRecord(waitCtx, user)
 		if err == nil {
-			break
+			failpoint.Reach("migration-recorded")
+			err = m.completeStart(ctx, waitCtx)
+		}
+		if err == nil {
+			return m, nil
 		}
 		m.Close(ctx)
 		if _, isBusy := errors.AsType[BusyError](err); !isBusy || timeutil.Sleep(waitCtx, pollInterval) != nil {
 			return nil, cmp.Or(context.Cause(ctx), err)
 		}
 	}
-	failpoint.Reach("migration-recorded")
+}
+
+// completeStart follows storeRecord. It returns a BusyError if a new migration can succeed, since no DDL has run yet.
+func (m *Migration) completeStart(ctx, waitCtx context.Context) error {
 	// DDL holds up the appliers, which would make a running cut time out.
-	_, err := cluster.View.WaitUntil(waitCtx, func(state *shardmap.State) bool {
+	_, err := m.cluster.View.WaitUntil(waitCtx, func(state *shardmap.State) bool {
 		return state.Map.Epoch >= m.id && state.Map.Move.GetCut() == nil
 	})
-	if err == nil {
-		err = m.readInitialState(ctx)
-	}
 	if err != nil {
-		m.Close(ctx)
-		return nil, err
+		return err
 	}
-	return m, nil
+	err = m.readInitialState(ctx)
+	// Only the record keeps the move in its phase. Without it, an abort can have removed the tables that the read uses.
+	if findMigration(m.cluster.View.GetState().Map, m.id) == nil ||
+		postgres.GetSQLState(err) != "" && errors.Is(m.updateRecord(ctx, func(*shardmap.Migration) {}), ErrAborted) {
+		return BusyError{ErrAborted}
+	}
+	if err != nil && slices.ContainsFunc(m.admins, (*pgx.Conn).IsClosed) {
+		return BusyError{err}
+	}
+	return err
 }
 
 // checkAllowed returns why no migration can begin under shardMap.

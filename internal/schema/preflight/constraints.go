@@ -108,6 +108,7 @@ func (c *constraintChecker) checkTables(tables []catalog.Table, definitions *cat
 		}
 	}
 	c.checkImplicitCode(tables, definitions)
+	c.checkConstraintNames(tables, definitions)
 }
 
 func (c *constraintChecker) checkUniqueness(table *catalog.Table, index *catalog.UniqueIndex) {

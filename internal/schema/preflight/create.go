@@ -74,6 +74,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 // checkMove runs every check of the inspected sources, and records the current keys and the sequences in plan.
 func (r *report) checkMove(shardMap *shardmap.Map, request Request, sources []*source, plan *Plan) (canSplitTenants bool) {
 	r.checkSources(sources)
+	r.checkTableCount(plan.Tables)
 	plan.CurrentTableKeys = listCurrentKeys(shardMap.Current, plan.Tables)
 	var published []publishedTable
 	for _, source := range sources {

@@ -75,6 +75,8 @@ func CheckSchema(shardMap *shardmap.Map, shards []*ShardSchema) []refusal.Proble
 	}
 	if shardMap.Move != nil {
 		findings.checkMovingTables(shardMap)
+		findings.checkTableCount(shardMap.Tables)
+		findings.checkAppliedCode(shardMap.Tables, shards[0].definitions)
 	}
 	var problems []refusal.Problem
 	for _, problem := range findings.problems {

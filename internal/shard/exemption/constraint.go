@@ -15,6 +15,9 @@ const (
 	codeCheckViolation   = "23514"
 	// replicaCondition is true in the sessions of an applier. It is spelled as PostgreSQL deparses it.
 	replicaCondition = "current_setting('session_replication_role'::text) = 'replica'::text"
+	// applierCall returns replicaCondition, but is IMMUTABLE. So the planner omits the original condition for an applier. Otherwise it would
+	// parse the bodies of its SQL functions, which can fail under the applier's search_path. Format versions up to 4 used replicaCondition.
+	applierCall = "pgrekey.is_applier_session()"
 )
 
 // constraint is a check or NOT NULL constraint of a table or a domain. pgrekey.exempted_constraint stores its JSON form.
@@ -51,7 +54,7 @@ func canBeRaisedByConstraint(cause *pgconn.PgError) bool {
 // canHaveRaised reports whether c explains cause. An error from inside a condition does not name its constraint.
 func (c *constraint) canHaveRaised(cause *pgconn.PgError) bool {
 	switch {
-	case strings.Contains(c.Condition, replicaCondition):
+	case strings.Contains(c.Condition, replicaCondition), strings.Contains(c.Condition, applierCall):
 		return false
 	case cause.Code == codeNotNullViolation:
 		return c.IsNotNull && c.ColumnName == cause.ColumnName
@@ -63,7 +66,7 @@ func (c *constraint) canHaveRaised(cause *pgconn.PgError) bool {
 
 // formatExemption returns the statements that replace c with a check that accepts every row of an applier.
 func (c *constraint) formatExemption() string {
-	return c.formatReplacement(c.Removal, fmt.Sprintf("CHECK (CASE WHEN %s THEN true ELSE %s END)", replicaCondition, c.Condition))
+	return c.formatReplacement(c.Removal, fmt.Sprintf("CHECK (CASE WHEN %s THEN true ELSE %s END)", applierCall, c.Condition))
 }
 
 // formatRestoration reverses formatExemption. A domain's NOT NULL remains a check, because SET NOT NULL would find the NULL.

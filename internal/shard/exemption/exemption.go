@@ -27,7 +27,10 @@ var candidatesTemplate string
 
 // schemaSQL can precede the fence, because a new shard gets its reference rows first.
 const schemaSQL = `CREATE SCHEMA IF NOT EXISTS pgrekey;
-CREATE TABLE IF NOT EXISTS pgrekey.exempted_constraint (constraint_oid oid PRIMARY KEY, original jsonb NOT NULL)`
+CREATE TABLE IF NOT EXISTS pgrekey.exempted_constraint (constraint_oid oid PRIMARY KEY, original jsonb NOT NULL);
+GRANT USAGE ON SCHEMA pgrekey TO PUBLIC;
+CREATE OR REPLACE FUNCTION ` + applierCall + ` RETURNS boolean LANGUAGE sql IMMUTABLE RETURN ` + replicaCondition + `;
+GRANT EXECUTE ON FUNCTION ` + applierCall + ` TO PUBLIC`
 
 // markValidatedSQL restores convalidated, which only a superuser can. VALIDATE would read every row and refuse the exempted one.
 const markValidatedSQL = `UPDATE pg_constraint SET convalidated = true

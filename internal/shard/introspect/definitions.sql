@@ -254,6 +254,8 @@ FROM (
                 kind = 'trigger' AND EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgdeferrable),
                 'is_initially_deferred', kind = 'trigger' AND EXISTS (
                     SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tginitdeferred),
+                'has_immediate_namesake', kind = 'trigger' AND EXISTS (
+                    SELECT FROM pg_constraint WHERE (conname, connamespace) = (name, relnamespace) AND condeferrable AND NOT condeferred),
                 'is_before_row', kind = 'trigger' AND EXISTS (
                     SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (relation_oid, name) AND tgtype & 3 = 3),
                 'column_list', (

@@ -31,8 +31,12 @@ SELECT json_build_object(
         SELECT FROM pg_trigger WHERE tgrelid = relation.oid AND tgtype & 3 = 3 AND tgfoid IN (SELECT oid FROM pg_proc WHERE proname = 'moddatetime')
     ) OR EXISTS (
         -- The pattern is that of pgrekey.check_time.
-        SELECT FROM pg_constraint WHERE conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [1-8] ' AND (conrelid = relation.oid
-            OR contypid = ANY (ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = relation.oid AND atttypid >= 16384)))
+        SELECT FROM (
+            SELECT conbin FROM pg_constraint WHERE conrelid = relation.oid
+            UNION ALL
+            SELECT conbin FROM pg_constraint WHERE conrelid = 0
+                AND contypid = ANY (ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = relation.oid AND atttypid >= 16384)) OFFSET 0
+        ) AS own_constraint WHERE conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [1-8] '
     ),
     'root', CASE WHEN relation.relispartition THEN (SELECT formatted_name FROM application_relation WHERE oid = pg_partition_root(relation.oid)) END,
     'columns', (

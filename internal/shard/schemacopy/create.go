@@ -11,7 +11,6 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
-	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 )
 
 // createPreamble has the settings that pg_dump's output assumes, and serializes concurrent callers.
@@ -32,19 +31,23 @@ var (
 )
 
 // CreateTables creates the roles and every object but those of schema.PostData in
-// the empty database on the server at targetAddress, in one transaction. It does
-// nothing if the database has an application relation, which after that transaction
-// means that an earlier call committed. On an attached server the roles must exist.
+// the empty database on the server at targetAddress, in transactions of
+// entriesPerBatch objects. It continues an interrupted call, and does nothing after a complete one.
+// On an attached server the roles must exist.
 func CreateTables(ctx context.Context, connector *postgres.Connector, targetAddress, database string, schema *Schema) error {
 	conn, err := connector.Connect(ctx, targetAddress, database)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
-	err = postgres.ExecuteDurably(conn.PgConn(), func() error {
-		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: pgx.ReadWrite},
-			func(pgx.Tx) error { return createObjects(ctx, conn, schema, connector.IsAttached()) })
-	})
+	for isComplete := false; !isComplete && err == nil; {
+		err = postgres.ExecuteDurably(conn.PgConn(), func() error {
+			return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: pgx.ReadWrite}, func(pgx.Tx) (err error) {
+				isComplete, err = createNextBatch(ctx, conn, schema, connector.IsAttached())
+				return err
+			})
+		})
+	}
 	if err != nil {
 		return fmt.Errorf("create the schema on %s: %w", targetAddress, err)
 	}
@@ -58,8 +61,10 @@ func TryCreation(ctx context.Context, conn *pgx.Conn, schema *Schema, inspect fu
 		return err
 	}
 	defer tx.Rollback(ctx) //nolint:errcheck // The server also rolls back if the connection has failed.
-	if err := createObjects(ctx, conn, schema, true); err != nil {
-		return err
+	for isComplete := false; !isComplete; {
+		if isComplete, err = createNextBatch(ctx, conn, schema, true); err != nil {
+			return err
+		}
 	}
 	for _, statement := range schema.PostData {
 		if err := conn.PgConn().Exec(ctx, statement.SQL).Close(); err != nil {
@@ -67,29 +72,6 @@ func TryCreation(ctx context.Context, conn *pgx.Conn, schema *Schema, inspect fu
 		}
 	}
 	return inspect()
-}
-
-func createObjects(ctx context.Context, conn *pgx.Conn, schema *Schema, isAttached bool) error {
-	if _, err := conn.Exec(ctx, createPreamble); err != nil {
-		return err
-	}
-	relations, err := introspect.QueryCatalog(ctx, conn, "SELECT formatted_name FROM application_relation LIMIT 1", pgx.RowTo[string])
-	if err != nil || len(relations) > 0 {
-		return err
-	}
-	var script string
-	if isAttached {
-		script = formatAttachedScript(schema.preData)
-	} else {
-		if err := createRoles(ctx, conn, schema); err != nil {
-			return err
-		}
-		script = formatAdministratorScript(schema.preData...)
-	}
-	if err := executeScript(ctx, conn, script); err != nil {
-		return err
-	}
-	return copySettings(ctx, conn, schema.settings)
 }
 
 // executeScript prefixes an error with the last value that script has selected, which formatAttachedScript makes the failed object.
