@@ -19,3 +19,5 @@ Code is accepted by its name, so a direct change of accepted code is missed. So 
 **Cost.** Outside a move, the leader lists the first shard's sequences once in a second. A migration analyzes the code twice more for each layout. Not measured.
 
 **Tests:** `directly-created-trigger-reads-one-shard` (passes by the refusal), `directly-created-trigger-stays-refused-until-checked` and `directly-created-sequence-repeats-values`.
+
+**Later.** [Object digests](object-digests.md) replaced this mechanism, and closed what was open.

@@ -19,3 +19,5 @@ Found by an independent tester (a model).
 **Wrong guess:** that a gathered write has no assertion. Its final statement has one, and `other-router-misses-new-trigger-in-gathered-write` passes on release 0.3.0.
 
 **Test:** `other-router-misses-new-trigger`, which passed 12 of 12 runs.
+
+**Later.** [Object digests](object-digests.md) replaced this mechanism, and closed what was open.

@@ -26,3 +26,5 @@ Tests: `TestCluster_HandlesSequenceRecreatedShardByShard`, which calls the balan
 A sequence counts as restored if its OID is below those of pgrekey's tables, which a wraparound can falsify. Comparing its bounds with the others' `START` failed, because a recreated one can look the same.
 
 **Still open.** If the dropped sequence had the application's own scheme, a new one can look like a shard's original interval or remainder. It then gets the old position and `MAXVALUE`: `recreated-sequence-gets-bounds-of-dropped-scheme` is an expected failure.
+
+**Later.** [Object digests](object-digests.md) replaced this mechanism, and closed what was open.

@@ -17,3 +17,5 @@ That read takes 21 ms instead of 19 with 10 tables, and 188 ms instead of 148 wi
 **Not covered.** An index that is added directly to existing columns goes unnoticed for up to 5 s (`directly-indexed-generated-key-is-not-checked`). Noticing it at once would take an event trigger, which needs a superuser, or a catalog query in each write.
 
 **Tests:** `directly-added-generated-key-is-not-checked` (passes by the refusal), `TestMigration_FollowsDirectlyAddedColumns`.
+
+**Later.** [Object digests](object-digests.md) replaced this mechanism, and closed what was open.

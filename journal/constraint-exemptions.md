@@ -32,3 +32,6 @@ So the applier finds such rows by bisection, and leaves them parked until the ne
 - That restoring the text restores the digest. `value IN ('a', 'b')` on a `varchar` can be deparsed differently after it is parsed again. So `pgrekey.digest_override` outlives the move.
 - That an override can stand for the digest of a whole domain or table. Later DDL on that object would make it stale, so each constraint now has its own digest.
 - That a new partition copies its parent's constraint. The copy is validated even if the parent's is not, and a migration was refused until the override covered both forms.
+
+**SQL functions.** The planner parses a SQL function's body to inline it, also in the unused branch of the exemption. So a body without schema names still failed in the applier, and its rows stayed parked
+(`search-path-check-in-new-table-blocks-cutover`). The exemption now calls an `IMMUTABLE` function, which removes that branch first. An index or a generated column cannot be exempted, so a migration during a move refuses such a function there.

@@ -12,7 +12,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
-	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 	"github.com/pgrekey/pgrekey/internal/shard/lockprobe"
 	"github.com/pgrekey/pgrekey/internal/shard/routerproof"

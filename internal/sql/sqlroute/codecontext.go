@@ -8,12 +8,13 @@ import (
 
 // This file says whether stored code depends on the session or the moment in which it runs.
 
-// CanFireAtCommit reports whether a deferrable trigger can cause an event of trigger.
+// CanFireAtCommit reports whether a deferrable trigger can cause an event of trigger, and trigger only reads.
+// The commit itself checks the mode of one that writes.
 func CanFireAtCommit(tables []catalog.Table, definitions *catalog.Definitions, trigger *catalog.ImplicitCode) bool {
 	index := newSchema(tables, definitions).effects
 	firesTrigger := func(event tableEvent) bool {
 		return slices.ContainsFunc(index.ofEvent[event], func(nested firedCode) bool {
-			return nested.code != nil && nested.code.Name == trigger.Name && nested.code.Table == trigger.Table
+			return nested.code != nil && nested.code.Name == trigger.Name && nested.code.Table == trigger.Table && !nested.code.canWrite()
 		})
 	}
 	for _, codes := range index.ofEvent {
