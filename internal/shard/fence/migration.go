@@ -59,7 +59,6 @@ func FormatSchemaVersion(version int64) string {
 	return fmt.Sprintf("UPDATE pgrekey.schema_state SET version = %d; SELECT pgrekey.publish_schema_version()", version)
 }
 
-
 // FormatMinEpoch returns the statement of a script that makes a shard outside a move refuse routers with a map before epoch.
 func FormatMinEpoch(epoch int64) string {
 	return fmt.Sprintf("UPDATE pgrekey.shard_state SET epoch = greatest(epoch, %d)", epoch)

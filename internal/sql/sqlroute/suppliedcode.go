@@ -176,9 +176,3 @@ func (a *analyzer) addCodeKeys(code *CodeEffects) {
 		}
 	}
 }
-
-// codeKey is a generated key that stored code can supply.
-type codeKey struct {
-	id       string
-	isInsert bool
-}

@@ -15,7 +15,7 @@ SQL
 assert_refused_after() { # DDL SQL...; SQL succeeds before DDL, and never after it
     run_sql "${@:2}"
     [[ ! ${WITHOUT_TRIGGER:-} ]] || return 0
-    run_on_layout current "SET ROLE app" "$1"
+    run_on_layout current "$1"
     try_sql "${@:2}" && result=success
     [[ $result =~ ^ERROR\ (0A000|40001) ]] || report_fault "a refusal after ${1:0:50}" "$result"
 }
@@ -26,7 +26,8 @@ assert_refused_after "CREATE TRIGGER count_all BEFORE INSERT ON events_1 FOR EAC
     "\\copy events (customer_id) FROM PROGRAM 'echo 1'"
 assert_refused_after "CREATE TRIGGER count_notes BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION count_all()" \
     "BEGIN ISOLATION LEVEL REPEATABLE READ" "INSERT INTO notes VALUES (1)" "COMMIT"
-assert_refused_after "CREATE POLICY few_users ON jobs USING ((SELECT count(*) FROM users) < 9); ALTER TABLE jobs ENABLE ROW LEVEL SECURITY" \
+assert_refused_after "CREATE POLICY few_users ON jobs USING ((SELECT count(*) FROM users) < 9); ALTER TABLE jobs ENABLE ROW LEVEL SECURITY,
+    FORCE ROW LEVEL SECURITY" \
     "INSERT INTO jobs VALUES (1)"
 
 run_sql "ALTER TABLE orders ADD note text"
