@@ -10,7 +10,7 @@ All times below are from one run on a shared, overloaded machine.
 | One script created all tables of a new shard: 0.48, 1.7 and 6.7 GB for 500, 1,000 and 2,000 partitions | Resumable transactions of 200 objects | Memory and locks no longer depend on the number of tables |
 | One transaction created or dropped all parked tables | Transactions of 100 tables | About 700 locks each |
 
-A move has at most 6,000 tables and partitions.
+A move has at most 6,000 tables and partitions. With 5,000 partitions and default settings, `cluster up` took 208 s, `start` from 1 to 2 shards 850 s, and `cutover` 45 s.
 
 **Still open.** A migration reads all catalogs while it holds its locks. That is linear now, but adding a partition beside 1,460 others still blocked the table's writes for 3.8 s.
 Reading only the changed objects needs a merge for each of six queries, and is not built. The trial creation on an attached new shard is still one transaction.

@@ -10,10 +10,11 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 )
 
-// resetSessionSQL is DISCARD ALL without the loss of the cached statements. Its result is the number of statements that SQL has prepared.
+// resetSessionSQL is DISCARD ALL without the loss of the cached statements. Its result is the number of statements that SQL has prepared,
+// other than those of fence/objectdigest.sql.
 const resetSessionSQL = resetSettingsSQL + "CLOSE ALL; UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; " +
 	"SELECT pg_catalog.count(*), pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed(%v) " +
-	"FROM pg_catalog.pg_prepared_statements WHERE from_sql"
+	"FROM pg_catalog.pg_prepared_statements WHERE from_sql AND NOT pg_catalog.starts_with(name, 'pgrekey_objects_')"
 
 // CustomSettings says which custom settings, such as app.tenant, a session must have defined. PostgreSQL defines one at its
 // first change, and nothing undefines it: from then on current_setting returns an empty string instead of NULL or an error.

@@ -76,7 +76,7 @@ func (x *executor) reviewObjects(e *execution, err error) error {
 			err = x.confirmObjectToken(e, p)
 			if transient, isFound := errors.AsType[*transientError](err); isFound {
 				refusal, _ = errors.AsType[*pgwire.Error](transient.cause)
-				p.connection.RequireReset() // Its prepared statement can lack a dependency.
+				p.connection.Interrupt() // Its prepared statement can lack a dependency, and a reset keeps it.
 			}
 			if p.isPinned() { // No error has aborted the statement's effects.
 				err = refuseRetry(err)
