@@ -12,34 +12,35 @@ import (
 )
 
 // revertedFixes brings back earlier bugs, and removes rules of the protocols. Each path is below internal/.
-var revertedFixes = []struct{ name, path, fixedCode, revertedCode, expectedViolation string }{
+// firstSeed only saves time: it is the first seed that failed, and the search continues from there.
+var revertedFixes = []struct{ name, path, fixedCode, revertedCode, expectedViolation, firstSeed string }{
 	{
 		"journal/bug-resolver-waits-after-failover.md", "shard/twophase/resolver.go",
-		"return group != nil && group.HasPrimary() &&", "return false && group.HasPrimary() &&", "slow write",
+		"return group != nil && group.HasPrimary() &&", "return false && group.HasPrimary() &&", "slow write", "823",
 	},
 	{
 		"journal/bug-no-election-during-rewind.md", "model/failover/decider.go",
-		"rewindingCount++", "", "no recovery",
+		"rewindingCount++", "", "no recovery", "12",
 	},
 	{
 		"journal/failover.md#old-disks", "model/failover/election.go",
-		"return (vote.IsCaughtUp || vote.HasRecordedDisk) &&", "return (vote.HasData() || vote.HasRecordedDisk) &&", "lost commit",
+		"return (vote.IsCaughtUp || vote.HasRecordedDisk) &&", "return (vote.HasData() || vote.HasRecordedDisk) &&", "lost commit", "6",
 	},
 	{
 		"slow detection of a silent primary", "model/failover/decider.go",
-		"silenceTimeout = 1500 * time.Millisecond", "silenceTimeout = 3 * time.Second", "slow write",
+		"silenceTimeout = 1500 * time.Millisecond", "silenceTimeout = 3 * time.Second", "slow write", "70",
 	},
 	{
 		"cut without the drain", "model/cutover/protocol.go",
-		"cluster.WaitForBarrier(ctx, shard, barrier,", "cluster.WaitForBarrier(ctx, shard, barrier/2,", "lost commit",
+		"cluster.WaitForBarrier(ctx, shard, barrier,", "cluster.WaitForBarrier(ctx, shard, barrier/2,", "lost commit", "1",
 	},
 	{
 		"cut that commits after a failed step", "model/cutover/protocol.go",
-		"decision = shardmap.DecisionAborted", "", "two homes",
+		"decision = shardmap.DecisionAborted", "", "two homes", "8",
 	},
 	{
 		"decision that is deleted while a participant is absent", "shard/twophase/collector.go",
-		"return preparedIDs[shard] == nil || ", "return ", "lost commit",
+		"return preparedIDs[shard] == nil || ", "return ", "lost commit", "44",
 	},
 }
 
@@ -62,7 +63,7 @@ func TestRun_FindsTheBugOfARevertedFix(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast",
-				"-run", "TestRun_KeepsThePromises", ".", "-workers", "1").CombinedOutput()
+				"-run", "TestRun_KeepsThePromises", ".", "-workers", "1", "-first-seed", fix.firstSeed).CombinedOutput()
 			require.Error(t, err, "no seed failed")
 			_, violation, _ := strings.Cut(string(output), "violation: ")
 			t.Log(violation)
