@@ -71,6 +71,7 @@ func TestDecisionPackages_ReachNoConnectionOrProcessAPI(t *testing.T) {
 	expected := []string{
 		"internal/base/auth -> crypto/tls", // tls.Config
 		"internal/base/auth -> net",        // net.IP
+		"internal/base/auth -> net/netip",  // netip.ParsePrefix
 		"internal/model/shardmap -> net",   // net.JoinHostPort
 	}
 	require.Equal(t, expected, graph.findImports(modulePrefix, "os", "net", "crypto/tls", "syscall", "golang.org/x/sys"))
