@@ -37,4 +37,10 @@ It proved `FROM invoices i, LATERAL (VALUES (i.tenant_id)) l WHERE l.column1 = i
 ## Not proved, although safe
 
 A condition outside a view or a subquery, a key that a function returns, a chain of equalities that mixes two rows with equal keys,
-and a table name that exists in two schemas. Each costs only the gradual cuts.
+`IS NOT DISTINCT FROM`, and a name that is both a table's and a view's. Each costs only the gradual cuts.
+
+## Review
+
+Checked by a model that did not write it. These ordinary spellings were unproved, and are now proved: `COALESCE(NEW, OLD)` and `CASE` of whole rows,
+a key from `to_jsonb(NEW)`, an `OR` whose operands all compare the key, `IN (subquery)`, `EXISTS`, `= ANY (ARRAY[...])`, and tables with one name in two schemas.
+The catalog query missed a trigger that was enabled on a partition and disabled on its parent.

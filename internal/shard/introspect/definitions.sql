@@ -205,7 +205,9 @@ FROM (
                     AND (classid = pg_type.tableoid OR relkind = 'c' OR refobjid = typarray))
             UNION ALL
             SELECT 'trigger', tgname, tgrelid, replace(substring(pg_get_triggerdef(oid) FROM ' FOR EACH .*'), ' EXECUTE FUNCTION ', ' ')
-            FROM pg_trigger WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^[!~]?pgrekey_'
+            FROM pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgname !~ '^[!~]?pgrekey_'
+                -- An enabled trigger of a partitioned table stands for those of its partitions.
+                AND (tgparentid = 0 OR (SELECT parent.tgenabled = 'D' FROM pg_trigger AS parent WHERE parent.oid = pg_trigger.tgparentid))
             UNION ALL
             SELECT 'rule', rulename, ev_class, substring(pg_get_ruledef(oid) FROM '\sON (?:INSERT|UPDATE|DELETE) (TO .*)')
             FROM pg_rewrite WHERE ev_type <> '1' AND ev_enabled <> 'D' AND ev_class >= 16384

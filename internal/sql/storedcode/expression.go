@@ -61,6 +61,9 @@ func (r *routine) resolveValue(current *scope, node *pg.Node) Value {
 		if target := typed.TypeCast.TypeName; target.Typmods == nil && target.ArrayBounds == nil {
 			operand := r.resolveValue(current, typed.TypeCast.Arg)
 			typeName := strings.Join(listNames(target.Names), ".")
+			if isJSONType(typeName) {
+				return Value{document: operand.document}
+			}
 			return Value{Row: operand.Row, Field: operand.Field, CastTypes: append(slices.Clip(operand.CastTypes), typeName)}
 		}
 	case *pg.Node_CoalesceExpr:
@@ -68,7 +71,7 @@ func (r *routine) resolveValue(current *scope, node *pg.Node) Value {
 	case *pg.Node_CaseExpr:
 		return r.resolveCase(current, typed.CaseExpr)
 	}
-	return Value{}
+	return r.resolveJSON(current, node)
 }
 
 // selectField returns a column of operand, or the whole row for the name "", which stands for *.
@@ -135,10 +138,19 @@ func (r *routine) resolveChoice(selector string, branches []Value) Value {
 		r.choices[selector] = row
 	}
 	field := strconv.Itoa(len(row.Versions[0].Fields))
+	var composites, documents []*tuple
 	for index, branch := range branches {
 		row.Versions[index].Fields[field] = branch
+		composites, documents = append(composites, branch.composite), append(documents, branch.document)
 	}
-	return Value{Row: row, Field: field}
+	choice := Value{Row: row, Field: field}
+	if !slices.Contains(composites, nil) {
+		choice.composite = uniteTuples(composites...)
+	}
+	if !slices.Contains(documents, nil) {
+		choice.document = uniteTuples(documents...)
+	}
+	return choice
 }
 
 // resolveCoalesce knows that the NOT NULL columns of NEW, or of OLD, are null together.
@@ -186,57 +198,6 @@ func (r *routine) resolveCase(current *scope, expression *pg.CaseExpr) Value {
 		conditions = nil
 	}
 	return r.resolveChoice(strings.Join(conditions, ","), branches)
-}
-
-// addCondition adds a WHERE or ON clause that filters the rows of accesses.
-func (r *routine) addCondition(current *scope, condition *pg.Node, accesses []*Access) {
-	r.addExpressions(current, condition)
-	syntax.WalkNodes(func(node *pg.Node) bool {
-		if comparison := node.GetAExpr(); comparison != nil {
-			r.addComparison(current, comparison, accesses)
-		}
-		return node.GetBoolExpr().GetBoolop() == pg.BoolExprType_AND_EXPR
-	}, condition)
-}
-
-// addComparison adds the equalities of left = right and of left IN (list), also between row constructors.
-func (r *routine) addComparison(current *scope, comparison *pg.A_Expr, accesses []*Access) {
-	alternatives := []*pg.Node{comparison.Rexpr}
-	switch schemaName, operator := splitName(listNames(comparison.Name)); {
-	case operator != "=" || schemaName != "" && schemaName != "pg_catalog":
-		return
-	case comparison.Kind == pg.A_Expr_Kind_AEXPR_IN:
-		alternatives = comparison.Rexpr.GetList().GetItems()
-	case comparison.Kind != pg.A_Expr_Kind_AEXPR_OP:
-		return
-	}
-	resolveOperand := func(operand *pg.Node) *tuple {
-		if row := operand.GetRowExpr(); row != nil {
-			return r.resolveTargets(current, row.Args)
-		}
-		return &tuple{names: []string{""}, values: []Value{r.resolveValue(current, operand)}}
-	}
-	var branches []*tuple
-	for _, alternative := range alternatives {
-		branches = append(branches, resolveOperand(alternative))
-	}
-	right := branches[0]
-	if len(branches) > 1 {
-		right = uniteTuples(branches...)
-	}
-	for index, left := range resolveOperand(comparison.Lexpr).values {
-		addEquality(left, right.getValue(index), accesses)
-	}
-}
-
-// addEquality records left = right for each side that is a column of one of accesses.
-func addEquality(left, right Value, accesses []*Access) {
-	for _, sides := range [][2]Value{{left, right}, {right, left}} {
-		if column, other := sides[0], sides[1]; column.Row != nil && other.Row != nil && slices.Contains(accesses, column.Row.Access) {
-			other.CastTypes = slices.Concat(other.CastTypes, column.CastTypes)
-			column.Row.Access.Equalities[column.Field] = append(column.Row.Access.Equalities[column.Field], other)
-		}
-	}
 }
 
 // resolveTargets returns the columns of a select list, a VALUES row or a row constructor.

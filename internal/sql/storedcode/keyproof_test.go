@@ -11,14 +11,17 @@ import (
 )
 
 const (
-	newKey      = "tenant_id = NEW.tenant_id AND account_id = NEW.account_id"
-	invoiceKey  = "i.tenant_id = NEW.tenant_id AND i.account_id = NEW.account_id"
-	equalKeys   = "l.tenant_id = i.tenant_id AND l.account_id = i.account_id"
-	useScalars  = "DELETE FROM totals WHERE tenant_id = t AND account_id = a;"
-	useRecord   = "DELETE FROM totals WHERE tenant_id = r.tenant_id AND account_id = r.account_id;"
-	clearTotals = "CREATE FUNCTION clear(t bigint, a text) RETURNS void LANGUAGE plpgsql AS 'BEGIN " + useScalars + " END';"
-	beforeRow   = "BEFORE INSERT OR UPDATE ON lines FOR EACH ROW"
-	afterInsert = "AFTER INSERT ON lines REFERENCING NEW TABLE AS added FOR EACH STATEMENT"
+	newKey        = "tenant_id = NEW.tenant_id AND account_id = NEW.account_id"
+	invoiceKey    = "i.tenant_id = NEW.tenant_id AND i.account_id = NEW.account_id"
+	equalKeys     = "l.tenant_id = i.tenant_id AND l.account_id = i.account_id"
+	useScalars    = "DELETE FROM totals WHERE tenant_id = t AND account_id = a;"
+	useRecord     = "DELETE FROM totals WHERE tenant_id = r.tenant_id AND account_id = r.account_id;"
+	clearTotals   = "CREATE FUNCTION clear(t bigint, a text) RETURNS void LANGUAGE plpgsql AS 'BEGIN " + useScalars + " END';"
+	oldKey        = "tenant_id = OLD.tenant_id AND account_id = OLD.account_id"
+	useDocument   = "INSERT INTO history (tenant_id, account_id) VALUES ((j ->> 'tenant_id')::bigint, j ->> 'account_id');"
+	otherInvoices = "CREATE SCHEMA other; CREATE TABLE other.invoices (operation text, LIKE invoices);"
+	beforeRow     = "BEFORE INSERT OR UPDATE ON lines FOR EACH ROW"
+	afterInsert   = "AFTER INSERT ON lines REFERENCING NEW TABLE AS added FOR EACH STATEMENT"
 
 	uncompared = "without comparing the whole new key"
 	uncopied   = "without the unmodified new key"
@@ -84,6 +87,19 @@ func TestFindUnprovedCode_Proves(t *testing.T) {
 		"transition table": formatTrigger(afterInsert, `BEGIN INSERT INTO history SELECT 'I', * FROM added;
 			UPDATE totals i SET total = l.sum FROM (SELECT tenant_id, account_id, sum(amount) FROM added GROUP BY 1, 2) l
 			WHERE `+equalKeys+"; RETURN NULL; END"),
+		"whole-row coalesce": formatRowTrigger("r record := coalesce(NEW, OLD);", useRecord),
+		"whole-row case":     formatRowTrigger("r lines;", "r := CASE WHEN TG_OP = 'DELETE' THEN OLD ELSE NEW END;"+useRecord),
+		"returned coalesce":  formatTrigger(beforeRow, "BEGIN INSERT INTO history SELECT TG_OP, NEW.*; RETURN coalesce(NEW, OLD); END"),
+		"audit from JSON": formatRowTrigger("new_row jsonb := to_jsonb(NEW); old_row jsonb; j jsonb;",
+			"old_row := CASE WHEN TG_OP = 'INSERT' THEN NULL ELSE row_to_json(OLD)::jsonb END; j := coalesce(new_row, old_row);"+useDocument),
+		"disjunction of keys": formatStatement("DELETE FROM invoices WHERE (id = NEW.invoice_id AND " + newKey + ") OR (" + oldKey + ")"),
+		"IN subquery": formatTrigger(afterInsert,
+			"BEGIN DELETE FROM totals WHERE (tenant_id, account_id) IN (SELECT DISTINCT tenant_id, account_id FROM added); RETURN NULL; END"),
+		"EXISTS": formatTrigger(afterInsert, "BEGIN DELETE FROM totals i WHERE EXISTS (SELECT 1 FROM added l WHERE "+equalKeys+"); RETURN NULL; END"),
+		"array": formatTrigger("AFTER UPDATE ON tenants FOR EACH ROW",
+			"BEGIN PERFORM FROM tenants WHERE id = ANY (ARRAY[OLD.id, NEW.id]); RETURN NULL; END"),
+		"tables with one name": otherInvoices + formatStatement("UPDATE invoices i SET total = "+
+			"(SELECT sum(amount) FROM lines l WHERE "+equalKeys+") WHERE "+newKey),
 		"before trigger": formatTrigger(beforeRow+" WHEN (NEW.amount > 0)",
 			"BEGIN SELECT total INTO NEW.amount FROM totals WHERE "+newKey+"; RETURN NEW; END"),
 		"rule":   "CREATE RULE tested AS ON UPDATE TO lines DO ALSO (DELETE FROM totals WHERE " + newKey + "; NOTIFY changed)",
@@ -148,6 +164,20 @@ func TestFindUnprovedCode_Explains(t *testing.T) {
 		"conflict on id": {formatStatement("INSERT INTO invoices VALUES (1, NEW.tenant_id, NEW.account_id) ON CONFLICT DO NOTHING"), "index invoices_pkey"},
 		"merge by source": {formatStatement("MERGE INTO totals USING invoices i ON totals.tenant_id = NEW.tenant_id AND totals.account_id = NEW.account_id AND " +
 			invoiceKey + " WHEN MATCHED THEN DELETE"), `reads table "public"."invoices"`},
+		"crossed disjunctions": {formatStatement("PERFORM FROM invoices WHERE (tenant_id = NEW.tenant_id OR tenant_id = OLD.tenant_id) " +
+			"AND (account_id = NEW.account_id OR account_id = OLD.account_id)"), uncompared},
+		"NOT IN":                       {formatStatement("PERFORM FROM invoices WHERE (tenant_id, account_id) NOT IN (SELECT NEW.tenant_id, NEW.account_id)"), uncompared},
+		"ALL":                          {formatStatement("PERFORM FROM invoices WHERE (tenant_id, account_id) = ALL (SELECT NEW.tenant_id, NEW.account_id LIMIT 0)"), uncompared},
+		"IN its own key":               {formatStatement("PERFORM FROM invoices WHERE (tenant_id, account_id) IN (SELECT tenant_id, account_id)"), uncompared},
+		"EXISTS of an aggregate":       {formatStatement("PERFORM FROM invoices i WHERE EXISTS (SELECT count(*) WHERE " + invoiceKey + ")"), uncompared},
+		"EXISTS with HAVING":           {formatStatement("PERFORM FROM invoices i WHERE EXISTS (SELECT WHERE " + invoiceKey + " HAVING true)"), uncompared},
+		"changed JSON":                 {formatRowTrigger("j jsonb := to_jsonb(NEW);", "j['tenant_id'] := '1';"+useDocument), uncopied},
+		"JSON of a column":             {formatRowTrigger("j jsonb;", "SELECT '{}', NEW.tenant_id, NEW.account_id INTO j;"+useDocument), uncopied},
+		"choice of another row":        {formatRowTrigger("other lines; r record;", "other.tenant_id := 1; r := coalesce(NEW, other);"+useRecord), uncompared},
+		"renamed tables with one name": {otherInvoices + formatStatement("PERFORM FROM invoices i (tenant_id, id) WHERE "+newKey), uncompared},
+		"trigger of one partition": {"CREATE TABLE parts (LIKE lines) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parts DEFAULT;" +
+			formatTrigger("AFTER INSERT ON parts FOR EACH ROW", "BEGIN PERFORM FROM invoices; RETURN NULL; END") +
+			"ALTER TABLE parts DISABLE TRIGGER tested; ALTER TABLE part ENABLE TRIGGER tested", uncompared},
 		"assigned key": {formatStatement("UPDATE totals SET tenant_id = 1 WHERE " + newKey), "assigns its new key"},
 		"handler":      {formatStatement("INSERT INTO history SELECT 'I', NEW.*; EXCEPTION WHEN unique_violation THEN NULL"), "exception handler"},
 		"shorter key":  {formatStatement("UPDATE tenants SET total = 1 WHERE id = NEW.tenant_id"), "different lengths"},

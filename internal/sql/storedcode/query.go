@@ -66,7 +66,7 @@ func (r *routine) addSelect(outer *scope, query *pg.SelectStmt) *tuple {
 		r.addUnknownCause("creates a table")
 	}
 	from := r.addFromList(&fromClause{scope: scope{outer: outer}}, query.FromClause)
-	r.addCondition(&from.scope, query.WhereClause, from.accesses)
+	equalities := r.addCondition(&from.scope, query.WhereClause, from.accesses)
 	r.addExpressions(&from.scope, slices.Concat(query.TargetList, query.ValuesLists, query.DistinctClause, query.GroupClause,
 		query.WindowClause, query.SortClause, []*pg.Node{query.HavingClause, query.LimitCount, query.LimitOffset})...)
 	var branches []*tuple
@@ -76,10 +76,12 @@ func (r *routine) addSelect(outer *scope, query *pg.SelectStmt) *tuple {
 	for _, row := range query.ValuesLists {
 		branches = append(branches, r.resolveTargets(outer, row.GetList().GetItems()))
 	}
+	result := r.resolveTargets(&from.scope, query.TargetList)
 	if branches != nil {
-		return uniteTuples(branches...)
+		result = uniteTuples(branches...)
 	}
-	return r.resolveTargets(&from.scope, query.TargetList)
+	r.subqueries[query] = subquery{result, equalities}
+	return result
 }
 
 // fromClause is a FROM clause or a part of one.
@@ -158,7 +160,7 @@ func (r *routine) addJoin(outer, lateral *scope, join *pg.JoinExpr) *fromClause 
 	for _, name := range listNames(join.UsingClause) {
 		leftColumn, _ := left.findColumn(name)
 		rightColumn, _ := right.findColumn(name)
-		addEquality(leftColumn, rightColumn, filtered)
+		recordEqualities(equateValues(leftColumn, rightColumn), filtered)
 		mergedColumns[name] = map[pg.JoinType]Value{
 			pg.JoinType_JOIN_INNER: leftColumn, pg.JoinType_JOIN_LEFT: leftColumn, pg.JoinType_JOIN_RIGHT: rightColumn,
 		}[join.Jointype]
@@ -188,8 +190,9 @@ func (r *routine) addRelation(outer *scope, name *pg.RangeVar, event catalog.Eve
 	r.useCount++
 	var accesses []*Access
 	var candidates []*tuple
+	equalities := map[string][]Value{} // A condition holds for whichever table search_path selects.
 	for _, table := range r.findTables(name.Schemaname, name.Relname) {
-		access := &Access{Table: table, Event: event, Location: r.location, Equalities: map[string][]Value{}}
+		access := &Access{Table: table, Event: event, Location: r.location, Equalities: equalities}
 		accesses, candidates = append(accesses, access), append(candidates, newTableTuple(table, &Row{Access: access}))
 	}
 	r.summary.Accesses = append(r.summary.Accesses, accesses...)
@@ -203,7 +206,9 @@ func (r *routine) addRelation(outer *scope, name *pg.RangeVar, event catalog.Eve
 	if candidates == nil {
 		r.summary.OtherRelations = append(r.summary.OtherRelations, name.Relname)
 	}
-	if len(candidates) != 1 {
+	if len(accesses) > 1 && len(candidates) == len(accesses) && event != catalog.EventInsert {
+		candidates = []*tuple{intersectColumns(candidates)}
+	} else if len(candidates) != 1 {
 		candidates = []*tuple{{isOpen: true}}
 	}
 	item := newFromItem(outer, name.Relname, name.Alias, candidates[0])

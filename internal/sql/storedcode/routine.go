@@ -40,12 +40,14 @@ type routine struct {
 	useCount int
 	// choices has the rows of resolveChoice by selector.
 	choices map[string]*Row
+	// subqueries has the last result of addSelect for each query.
+	subqueries map[*pg.SelectStmt]subquery
 }
 
 func (s *summarizer) newRoutine(location string) *routine {
 	return &routine{
 		summarizer: s, location: location, variables: map[string]*variable{},
-		locals: &Row{FieldTypes: map[string][]string{}}, choices: map[string]*Row{},
+		locals: &Row{FieldTypes: map[string][]string{}}, choices: map[string]*Row{}, subqueries: map[*pg.SelectStmt]subquery{},
 	}
 }
 

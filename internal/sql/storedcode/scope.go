@@ -18,6 +18,8 @@ type tuple struct {
 	isOpen bool
 	// variableRow is set for a variable, and has its fields whether or not names lists them.
 	variableRow *Row
+	// unorderedColumns has, by name, further columns whose indexes are unknown.
+	unorderedColumns map[string]Value
 }
 
 // newTableTuple returns the columns of table as fields of row. They are unknown if table is nil.
@@ -56,6 +58,9 @@ func (t *tuple) findColumn(name string) (value Value, isListed bool) {
 	if index := slices.Index(t.names, name); index >= 0 {
 		return t.values[index], true
 	}
+	if column, isFound := t.unorderedColumns[name]; isFound {
+		return column, true
+	}
 	return Value{Row: t.variableRow, Field: name}, false
 }
 
@@ -72,8 +77,21 @@ func (t *tuple) renameColumns(names []string) *tuple {
 	for index, name := range slices.Concat(names, t.names[min(len(names), len(t.names)):]) {
 		renamed.addColumn(name, t.getValue(index))
 	}
-	renamed.isOpen = t.isOpen
+	if renamed.isOpen = t.isOpen; len(names) == 0 {
+		renamed.unorderedColumns = t.unorderedColumns
+	}
 	return renamed
+}
+
+// intersectColumns returns the columns of the first of candidates whose names all the others have.
+func intersectColumns(candidates []*tuple) *tuple {
+	common := &tuple{isOpen: true, unorderedColumns: map[string]Value{}}
+	for index, name := range candidates[0].names {
+		if !slices.ContainsFunc(candidates, func(other *tuple) bool { return !slices.Contains(other.names, name) }) {
+			common.unorderedColumns[name] = candidates[0].values[index]
+		}
+	}
+	return common
 }
 
 // uniteTuples returns a result whose rows come from any of branches. The first has its names.

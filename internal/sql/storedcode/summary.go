@@ -77,6 +77,8 @@ type Value struct {
 	CastTypes []string
 	// composite is set if the result can be a whole row.
 	composite *tuple
+	// document is set if the result is a JSON object or null. It has the members that are named after the columns of Summary.Table, in their order.
+	document *tuple
 }
 
 // Row is a group of fields whose values belong together. It is an input row, a row of Access, or else any one of Versions.

@@ -55,6 +55,8 @@ func (r *routine) declareVariable(name, typeName string) *variable {
 func (v *variable) assignValue(version *Version, value Value) {
 	version.Fields[v.name] = value
 	switch source := value.composite; {
+	case isJSONType(v.typeName):
+		v.fields.variableRow.assignTuple(value.document)
 	case strings.EqualFold(v.typeName, recordTypeName):
 		v.fields.variableRow.assignTuple(source)
 	case source != nil && !v.fields.isOpen: // A row type gets its fields by index.
@@ -98,5 +100,9 @@ func (r *routine) findVariable(name string) (value Value, isFound bool) {
 	if found == nil {
 		return Value{}, false
 	}
-	return Value{Row: r.locals, Field: found.name, composite: found.fields}, true
+	value = Value{Row: r.locals, Field: found.name, composite: found.fields}
+	if isJSONType(found.typeName) {
+		value.document = newTableTuple(r.summary.Table, found.fields.variableRow)
+	}
+	return value, true
 }
