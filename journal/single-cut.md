@@ -31,3 +31,8 @@ Completing the cutover instead would move tenants that the operator has not chos
 
 **A wrong guess.** One layout owning all ranges does not remove every filter: a write on a set of ranges locks each row's range through one, which reads the new key.
 The differential test found `42501` there. Such a statement now locks the whole shard if its role cannot read the key, which delays no cut that has all ranges.
+
+**Review.** Checked by a model that did not write it. The proof assumes that the shard owns the key of `NEW`. That was false in a `BEFORE UPDATE` trigger if the statement assigned a key of another shard:
+proved code found a follower row and skipped the update, so the fence's `AFTER` trigger never ran. Outside a move it found no row, with the same effect.
+Treating every such trigger as unproved would cost gradual cuts and leave the second case. So a table with a `BEFORE UPDATE` row trigger gets one more, which checks the assigned key first.
+It adds no statement, and runs only for an update that names a key column. Its CPU time was not measured.

@@ -46,6 +46,8 @@ failover/replace-host-loses-commit-of-replaced-standby: ["the successor got no v
 failover/swapped-attached-address-answers-from-other-shard: ["reaches shard"]
 failover/wildcard-on-standby-stops-commits-after-switchover: ["would count the stream of a move as a standby"]
 gathered-statements/gathered-write-evaluates-volatile-view-twice: ["a volatile function in this condition"]
+key-updates/trigger-skips-key-update-for-follower-row: ["would leave a row on the wrong shard"]
+key-updates/trigger-skips-key-update-without-rows-of-other-shard: ["would leave a row on the wrong shard"]
 map-recovery/stale-map-catches-up-while-shards-are-down: ["map is out of date"]
 migrations/alter-type-using-cast-erases-values: ["can run SQL that the router cannot route"]
 migrations/alter-type-using-function-erases-values: ["can run SQL that the router cannot route"]

@@ -26,7 +26,7 @@ func completeColumns(storedTables, presentTables []catalog.Table) []catalog.Tabl
 		presentTable := presentByName[table.FormatName()]
 		table.Columns, table.HasTimeWriter = slices.Clone(table.Columns), presentTable.HasTimeWriter
 		table.HasUnloggedRows = presentTable.HasUnloggedRows
-		table.HasInsertCode = presentTable.HasInsertCode
+		table.HasInsertCode, table.HasBeforeUpdateTrigger = presentTable.HasInsertCode, presentTable.HasBeforeUpdateTrigger
 		table.ForeignKeys = slices.Clone(table.ForeignKeys)
 		for index := range table.ForeignKeys {
 			foreignKey := &table.ForeignKeys[index]

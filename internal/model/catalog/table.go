@@ -25,6 +25,8 @@ type Table struct {
 	HasUnloggedRows bool `json:"has_unlogged_rows,omitempty"`
 	// HasInsertCode is true if the table has a trigger or a rule for INSERT.
 	HasInsertCode bool `json:"has_insert_code,omitempty"`
+	// HasBeforeUpdateTrigger is true if the table has a trigger BEFORE UPDATE FOR EACH ROW.
+	HasBeforeUpdateTrigger bool `json:"has_before_update_trigger,omitempty"`
 	// HasTimeWriter is true if the table has a trigger that calls moddatetime, or a check that reads the time.
 	HasTimeWriter bool `json:"has_time_writer,omitempty"`
 	// Columns is in attribute order and omits dropped columns.

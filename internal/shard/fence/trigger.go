@@ -74,6 +74,7 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	statements = append(statements, formatMovedRowTrigger(table, rowTriggerName, "AFTER", function))
 
 	statements = append(statements, i.formatFollowerCode(table), i.formatTextTrigger(table), i.formatKeySearchFunction(table))
+	statements = append(statements, i.formatAssignedKeyTrigger(table))
 
 	identity := table.ListIdentityColumns(i.listKeys(name)...)
 	hasToastableColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsToastable })
@@ -94,22 +95,12 @@ func (i *installer) listKeys(tableName string) []keyspace.Key {
 	return []keyspace.Key{i.shardMap.Current.TableKeys[tableName], i.rangeLayout.TableKeys[tableName]}
 }
 
-// formatRowCheck returns the body of the row trigger function. It checks that a
-// new key belongs on the shard and, in a move, locks the ranges of the old and the new row.
+// formatRowCheck returns the body of the row trigger function.
 func (i *installer) formatRowCheck(table *catalog.Table) string {
 	name := table.FormatName()
-	isKeyUnchanged := "true"
-	for _, key := range i.listKeys(name) {
-		for _, column := range key.Columns {
-			isKeyUnchanged += fmt.Sprintf(" AND NEW.%s IS NOT DISTINCT FROM OLD.%[1]s", sqltext.QuoteIdentifier(column.Name))
-		}
-	}
-	var admission, lockOldRange, lockNewRange string
+	var admission string
 	if i.rangeLayout != nil {
 		admission = admitClient
-		lockOldRange = formatRangeLock(i.formatRowRange(name, "OLD."), sqltext.QuoteLiteral(CodeNotOwner))
-		lockNewRange = formatRangeLock(i.formatRowRange(name, "NEW."),
-			fmt.Sprintf("CASE TG_OP WHEN 'INSERT' THEN '%s' ELSE '%s' END", CodeNotOwner, CodeMisplacedRow)) + recordRangeEntry
 	}
 	return fmt.Sprintf(`
 DECLARE
@@ -118,21 +109,44 @@ DECLARE
 BEGIN
     %s
     %s
-    IF TG_OP <> 'INSERT' THEN
+    %s
+    RETURN NULL;
+END`, admission, i.formatRangeChecks(table)+i.formatSentinelChecks(table)+formatKeyReports(table)+i.formatDeparture(name),
+		i.formatOwnershipCheck(name, "NULL"))
+}
+
+// formatUnchangedKey returns the condition that NEW has the keys of OLD.
+func (i *installer) formatUnchangedKey(tableName string) string {
+	condition := "true"
+	for _, key := range i.listKeys(tableName) {
+		for _, column := range key.Columns {
+			condition += fmt.Sprintf(" AND NEW.%s IS NOT DISTINCT FROM OLD.%[1]s", sqltext.QuoteIdentifier(column.Name))
+		}
+	}
+	return condition
+}
+
+// formatOwnershipCheck returns the statements that check that a changed key belongs
+// on the shard and, in a move, lock the ranges of the old and the new row. They return result unless the key has changed.
+func (i *installer) formatOwnershipCheck(tableName, result string) string {
+	var lockOldRange, lockNewRange string
+	if i.rangeLayout != nil {
+		lockOldRange = formatRangeLock(i.formatRowRange(tableName, "OLD."), sqltext.QuoteLiteral(CodeNotOwner))
+		lockNewRange = formatRangeLock(i.formatRowRange(tableName, "NEW."),
+			fmt.Sprintf("CASE TG_OP WHEN 'INSERT' THEN '%s' ELSE '%s' END", CodeNotOwner, CodeMisplacedRow)) + recordRangeEntry
+	}
+	return fmt.Sprintf(`IF TG_OP <> 'INSERT' THEN
         %s
         IF TG_OP = 'DELETE' OR (%s) THEN
-            RETURN NULL;
+            RETURN %s;
         END IF;
     END IF;
     IF NOT %s THEN
         PERFORM pgrekey.raise_refusal('%s',
             pg_catalog.format('the shard key of the new row of table %%s.%%s belongs to another shard', TG_TABLE_SCHEMA, TG_TABLE_NAME));
     END IF;
-    %s
-    RETURN NULL;
-END`, admission, i.formatRangeChecks(table)+i.formatSentinelChecks(table)+formatKeyReports(table)+i.formatDeparture(name),
-		lockOldRange, isKeyUnchanged,
-		fencesql.FormatPlacementCondition(i.ownLayout, i.shard, name, "NEW."), CodeMisplacedRow, lockNewRange)
+    %s`, lockOldRange, i.formatUnchangedKey(tableName), result,
+		fencesql.FormatPlacementCondition(i.ownLayout, i.shard, tableName, "NEW."), CodeMisplacedRow, lockNewRange)
 }
 
 // formatRangeLock returns the statements that run the write protocol for the SQL expression rowRange, unless the assertion has.

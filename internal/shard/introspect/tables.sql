@@ -26,6 +26,7 @@ SELECT json_build_object(
         FROM pg_class WHERE relkind = 'f' OR relkind = 'r' AND relpersistence = 'u')),
     'has_insert_code', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation.oid AND ev_type = '3') OR EXISTS (
         SELECT FROM pg_trigger WHERE tgrelid = relation.oid AND tgtype & 4 <> 0 AND NOT tgisinternal AND tgname !~ '^[!~]?pgrekey_'),
+    'has_before_update_trigger', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation.oid AND tgtype & 19 = 19 AND tgname !~ '^[!~]?pgrekey_'),
     'has_time_writer', EXISTS (
         -- Type 3 is BEFORE and FOR EACH ROW.
         SELECT FROM pg_trigger WHERE tgrelid = relation.oid AND tgtype & 3 = 3 AND tgfoid IN (SELECT oid FROM pg_proc WHERE proname = 'moddatetime')
