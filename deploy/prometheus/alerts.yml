@@ -26,6 +26,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.shard }} has no primary. See `pgrekey cluster status`, and restore its replicas."
+      - alert: PgrekeyRestoredShardNotRepaired
+        expr: max by (job, shard) (pgrekey_shard_repairing) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.shard }} was restored and does not serve yet. `pgrekey cluster status` names what its repair waits for."
+      - alert: PgrekeyPartialTransactions
+        expr: max by (job, shard) (pgrekey_shard_inconsistent) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The restore of {{ $labels.shard }} has left partial transactions. `pgrekey cluster status` lists them."
       - alert: PgrekeyDiskNearReserve
         expr: pgrekey_disk_free_bytes < 2 * pgrekey_disk_reserve_bytes
         for: 1m

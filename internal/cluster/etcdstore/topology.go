@@ -99,12 +99,17 @@ func (s *Store) CreateGroups(ctx context.Context, layout *shardmap.Layout) error
 	}
 }
 
-// PutGroup adds or replaces an attached group. The term of a replaced group increases, and it keeps IsRestored.
+// PutGroup adds or replaces an attached group. The term of a replaced group increases, and it keeps Restore and the incarnation.
 func (s *Store) PutGroup(ctx context.Context, group *shardmap.Group) error {
 	_, err := updateValue(ctx, s, groupPrefix+group.Name, func(stored *shardmap.Group) error {
-		term, isRestored := max(stored.Term+1, group.Term), stored.IsRestored || group.IsRestored
+		previous := *stored
 		*stored = *group
-		stored.Term, stored.IsRestored = term, isRestored
+		stored.Term, stored.Restore = max(previous.Term+1, group.Term), previous.Restore
+		stored.IsRestored, stored.NeedsRepair = previous.IsRestored || group.IsRestored, previous.NeedsRepair || group.NeedsRepair
+		if previous.Attachment != nil && group.Attachment != nil {
+			stored.Attachment = new(*group.Attachment)
+			stored.Attachment.Incarnation = previous.Attachment.Incarnation
+		}
 		return nil
 	})
 	return err

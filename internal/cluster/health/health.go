@@ -24,6 +24,10 @@ const (
 	// StateNoQuorum means that commits wait for a standby.
 	StateNoQuorum  ShardState = "no_quorum"
 	StateNoPrimary ShardState = "no_primary"
+	// StateRepairing means that the shard was restored, and serves only after its repair.
+	StateRepairing ShardState = "repairing"
+	// StateInconsistent means that the shard serves, but its restore has left partial transactions.
+	StateInconsistent ShardState = "inconsistent"
 )
 
 // Observation is the result of one round of probes.
@@ -46,6 +50,9 @@ type Shard struct {
 	Timeline uint32 `json:"timeline"`
 	// SilentStandbys has the FormatServerName of each standby that does not answer.
 	SilentStandbys []string `json:"silent_standbys,omitempty"`
+	// RepairError and PartialCommits are those of shardmap.Restore. Only a Report has them.
+	RepairError    string                   `json:"repair_error,omitempty"`
+	PartialCommits []shardmap.PartialCommit `json:"partial_transactions,omitempty"`
 }
 
 // Node is the health of one process.

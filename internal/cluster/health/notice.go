@@ -28,6 +28,8 @@ func (r *Report) listNotices(now time.Time) []Notice {
 	return slices.DeleteFunc([]Notice{
 		{Text: r.describeShards(StateNoPrimary, "has no primary", now), IsOutage: true},
 		{Text: r.describeShards(StateNoQuorum, "lacks the standbys that its commits need", now), IsOutage: true},
+		{Text: r.describeShards(StateRepairing, "was restored, and serves after its repair", now), IsOutage: true},
+		{Text: r.describePartialCommits()},
 		{Text: r.describeShards(StateDegraded, "lacks a standby", now)},
 		{Text: r.describeNodes()},
 		{Text: r.describeRecentEvents(now)},
@@ -60,6 +62,9 @@ func (r *Report) describeShards(state ShardState, predicate string, now time.Tim
 		}
 		if len(shard.SilentStandbys) > 0 {
 			text += ", with no answer from " + english.WordSeries(shard.SilentStandbys, "and")
+		}
+		if shard.RepairError != "" && state == StateRepairing {
+			text += ", which waits: " + shard.RepairError
 		}
 		texts = append(texts, text)
 	}

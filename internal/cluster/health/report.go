@@ -74,6 +74,9 @@ func BuildReport(state *shardmap.State, observation *Observation, events []Event
 			shard.State, shard.StateTime, shard.SilentStandbys = observed.State, observed.StateTime, observed.SilentStandbys
 			report.Shards[index] = shard
 		}
+		if group := state.Groups[shard.Name]; group != nil {
+			report.Shards[index].applyRestore(&group.Restore)
+		}
 	}
 	report.Notices = report.listNotices(now)
 	if state.Map.IsDetached {

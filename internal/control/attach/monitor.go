@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
@@ -21,7 +22,9 @@ import (
 // None of these durations affects safety: the read lease fences a deposed primary, and the term a replaced agent.
 const (
 	serverProbeInterval = 200 * time.Millisecond
-	probeTimeout        = 2 * time.Second
+	// primaryRetryInterval applies to a primary without a connection, because the routers wait for its next probe.
+	primaryRetryInterval = 20 * time.Millisecond
+	probeTimeout         = 2 * time.Second
 	// connectionLifetime lets the probes follow a DNS name or a virtual address to another server.
 	connectionLifetime = 5 * time.Second
 	agentProbeInterval = 500 * time.Millisecond
@@ -39,10 +42,12 @@ type GroupStore interface {
 // Monitor records the failovers of attached shards, and reassigns the shards of an absent agent. The leading controller runs it.
 type Monitor struct {
 	Store      GroupStore
+	Records    eventlog.Store
 	View       *shardmap.View
 	Connector  *postgres.Connector
 	ProbeAgent func(ctx context.Context, host *shardmap.Host) error
 	Logger     *slog.Logger
+	history    walHistory
 	// warnedTerms has, by address, the last term in which mustRecord has logged that it waits for other standbys.
 	warnedTerms sync.Map
 	// lastProbes has the last probe, by address.
@@ -70,6 +75,8 @@ func (m *Monitor) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { m.monitorAgents(ctx) })
+	m.history.loadPositions(ctx, m.Records)
+	tasks.Go(func() { m.history.storePositions(ctx, m.Records, m.View) })
 	cancels := map[server]context.CancelFunc{}
 	_, _ = m.View.WaitUntil(ctx, func(state *shardmap.State) bool { // It returns when ctx ends.
 		obsolete := maps.Clone(cancels)
@@ -100,7 +107,7 @@ func (m *Monitor) monitorServer(ctx context.Context, s server, database string) 
 	connConfig.RuntimeParams["application_name"], connConfig.ConnectTimeout = "pgrekey_probe", probeTimeout
 	var forkedTimeline uint32
 	var previous probe
-	for ok := true; ok; ok = timeutil.Sleep(ctx, serverProbeInterval) == nil {
+	for ok := true; ok; ok = timeutil.Sleep(ctx, m.chooseRetryInterval(s)) == nil {
 		conn, err := pgx.ConnectConfig(ctx, connConfig)
 		if err != nil {
 			continue
@@ -110,6 +117,13 @@ func (m *Monitor) monitorServer(ctx context.Context, s server, database string) 
 		}
 		_ = conn.Close(ctx) // The connection has no transaction.
 	}
+}
+
+func (m *Monitor) chooseRetryInterval(s server) time.Duration {
+	if address, _ := m.View.GetState().FindPrimaryAddress(s.shard); address == s.address {
+		return primaryRetryInterval
+	}
+	return serverProbeInterval
 }
 
 func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, forkedTimeline *uint32, previous *probe) error {
@@ -122,18 +136,29 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	if err != nil || seen == nil {
 		return err
 	}
-	if err := m.recordRestore(ctx, seen, s.address, previous, &result); err != nil {
-		return err
+	if result.LastReceivedTimeline = result.ReceivedTimeline; result.Incarnation == previous.Incarnation {
+		result.LastReceivedTimeline = cmp.Or(result.ReceivedTimeline, previous.LastReceivedTimeline)
 	}
 	*previous = result
+	m.history.recordProbe(seen, &result)
 	m.lastProbes.Store(s.address, result)
 	if err := m.storeUnlistedStandbyCount(ctx, seen, s.address, &result); err != nil {
 		return err
 	}
 	*forkedTimeline = cmp.Or(*forkedTimeline, seen.Attachment.ForkedTimelines[s.address])
-	if !m.mustRecord(ctx, seen, s.address, &result, forkedTimeline) {
-		return m.storeForkedTimeline(ctx, seen, s.address, *forkedTimeline)
+	switch attachment := seen.Attachment; {
+	case m.mustRecord(ctx, seen, s.address, &result, forkedTimeline):
+		return m.recordPrimary(ctx, seen, s, &result)
+	case s.address == attachment.Addresses[seen.PrimaryIndex] && result.SystemID == attachment.SystemID &&
+		result.Timeline == attachment.Timeline && result.Incarnation != attachment.Incarnation:
+		return m.recordRestart(ctx, seen, &result)
 	}
+	return m.storeForkedTimeline(ctx, seen, s.address, *forkedTimeline)
+}
+
+// recordPrimary follows mustRecord.
+func (m *Monitor) recordPrimary(ctx context.Context, seen *shardmap.Group, s server, result *probe) error {
+	lacksWAL := m.history.lacksWAL(seen, result)
 	group, err := m.Store.UpdateGroup(ctx, s.shard, func(group *shardmap.Group) error {
 		if group.Term != seen.Term || !slices.Contains(group.Attachment.Addresses, s.address) ||
 			group.Attachment.ForkedTimelines[s.address] != seen.Attachment.ForkedTimelines[s.address] {
@@ -141,8 +166,11 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 		}
 		attachment := group.Attachment
 		if result.Timeline != attachment.Timeline || s.address != attachment.Addresses[group.PrimaryIndex] {
-			group.IsRestored = group.IsRestored || attachment.CanLoseCommits(result.WasStandby)
+			lacksWAL = lacksWAL || attachment.CanLoseCommits(result.WasStandby)
 			attachment.UnlistedStandbyCount = result.countUnlistedStandbys(m.listStandbyNames(attachment, s.address))
+		}
+		if attachment.Incarnation = result.Incarnation; lacksWAL {
+			group.MarkRestored()
 		}
 		group.Term, group.PrimaryIndex, attachment.Timeline = group.Term+1, slices.Index(attachment.Addresses, s.address), result.Timeline
 		attachment.SynchronousStandbyCount = result.computeRequiredStandbyCount(attachment)
@@ -150,24 +178,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	})
 	if err == nil {
 		m.Logger.Info("the primary of an attached shard changed", "shard", s.shard, "address", s.address,
-			"timeline", result.Timeline, "term", group.Term)
-	}
-	return err
-}
-
-// recordRestore sets Group.IsRestored if the server at address is the primary, and its WAL is shorter in result than in previous.
-// That is the only sign of a backup that starts without a new timeline.
-func (m *Monitor) recordRestore(ctx context.Context, seen *shardmap.Group, address string, previous, result *probe) error {
-	if address != seen.Attachment.Addresses[seen.PrimaryIndex] || result.SystemID != previous.SystemID ||
-		result.Timeline != previous.Timeline || result.FlushedWALBytes >= previous.FlushedWALBytes {
-		return nil
-	}
-	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
-		group.Term, group.IsRestored = group.Term+1, true
-		return nil
-	})
-	if err == nil {
-		m.Logger.Warn("the primary of an attached shard has lost flushed WAL, as after a restore", "shard", seen.Name, "address", address)
+			"timeline", result.Timeline, "term", group.Term, "can_lack_commits", lacksWAL)
 	}
 	return err
 }

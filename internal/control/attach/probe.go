@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // probeQuery returns the fields of probe.
-const probeQuery = `WITH walsender AS MATERIALIZED (SELECT application_name, backend_start, reply_time, sync_state FROM pg_stat_replication)
+const probeQuery = `WITH walsender AS MATERIALIZED (SELECT application_name, backend_start, reply_time, sync_state, flush_lsn
+	FROM pg_stat_replication)
 SELECT system_identifier::text, pg_postmaster_start_time(),
 	CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
 	current_setting('synchronous_standby_names'), current_setting('wal_level'), current_setting('max_prepared_transactions')::integer,
@@ -24,7 +27,11 @@ SELECT system_identifier::text, pg_postmaster_start_time(),
 	ARRAY(SELECT split_part(application_name, ' ', 1) FROM walsender WHERE sync_state <> 'async' AND application_name IS NOT NULL),
 	coalesce(CASE WHEN pg_is_in_recovery() THEN (SELECT coalesce(substring(conninfo FROM ' application_name=([^ ]{1,63})'),
 		substring(conninfo FROM ' fallback_application_name=([^ ]{1,63})')) FROM pg_stat_wal_receiver) END, ''),
-	coalesce((SELECT received_tli FROM pg_stat_wal_receiver), 0)::bigint, coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint
+	coalesce((SELECT received_tli FROM pg_stat_wal_receiver), 0)::bigint, coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint,
+	` + shardmap.IncarnationSQL + `::text,
+	(SELECT coalesce(max(flush_lsn) - '0/0', 0) FROM walsender WHERE sync_state <> 'async')::bigint,
+	(coalesce(pg_last_wal_replay_lsn(), (pg_control_checkpoint()).checkpoint_lsn) - '0/0')::bigint,
+	coalesce((pg_last_wal_replay_lsn() - '0/0') % pg_size_bytes(current_setting('wal_segment_size')) = 0, false)
 FROM pg_control_system()`
 
 var (
@@ -59,6 +66,16 @@ type probe struct {
 	// ReceivedTimeline is the timeline of the server's WAL receiver, or 0 without one. ReceivedWALBytes is its flush position.
 	ReceivedTimeline uint32
 	ReceivedWALBytes int64
+	// Incarnation is shardmap.Attachment.Incarnation.
+	Incarnation string
+	// ReplicatedWALBytes is the highest flush position of a primary's synchronous and potential standbys.
+	ReplicatedWALBytes int64
+	// RecoveredWALBytes is the end of the server's recovery, or the position of its last checkpoint if it started without one.
+	RecoveredWALBytes int64
+	// HasRecoveredWholeSegments is true if that recovery ended at the end of a WAL segment.
+	HasRecoveredWholeSegments bool
+	// LastReceivedTimeline is the last ReceivedTimeline other than 0 that a Monitor has seen of Incarnation.
+	LastReceivedTimeline uint32 `db:"-"`
 }
 
 func readProbe(ctx context.Context, conn *pgx.Conn) (probe, error) {

@@ -292,7 +292,9 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 		}
 		group.Attachment.AgentHost = previous.AgentHost
 		copyForkedTimelines(group, previous)
-		group.IsRestored = a.canLackCommits(ctx, group, stored.Groups[group.Name])
+		if a.canLackCommits(ctx, group, stored.Groups[group.Name]) {
+			group.MarkRestored()
+		}
 	}
 	if err := a.updateTargetPasswords(ctx, stored); err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 func (c *controller) createMonitor() *attach.Monitor {
 	return &attach.Monitor{
-		Store: c.store, View: c.view, Connector: c.connector, Logger: c.logger,
+		Store: c.store, Records: c.store, View: c.view, Connector: c.connector, Logger: c.logger,
 		ProbeAgent: func(ctx context.Context, host *shardmap.Host) error {
 			connection, err := c.dialer.GetConnection(host.FormatAgentAddress())
 			if err == nil {

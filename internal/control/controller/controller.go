@@ -114,6 +114,7 @@ func (c *controller) runLeaderTasks(ctx context.Context, monitor *failoverMonito
 	tasks.Go(func() { c.createWorkflow().Run(ctx) })
 	tasks.Go(func() { monitor.runAsLeader(ctx) })
 	tasks.Go(func() { c.createMonitor().Run(ctx) })
+	tasks.Go(func() { c.createRepairer().Run(ctx) })
 	tasks.Go(func() { c.monitorHealth(ctx) })
 	tasks.Wait()
 	c.logger.Info("stopped leading")

@@ -10,9 +10,11 @@ import (
 )
 
 var (
-	leaderMetric     = monitoring.NewGauge("controller_leader", "1 on the leading controller.")
-	hasPrimaryMetric = monitoring.NewGauge("shard_has_primary", "0 while the shard elects a primary.", "shard")
-	termMetric       = monitoring.NewGauge("shard_term", "Rises with each failover of the shard.", "shard")
+	leaderMetric       = monitoring.NewGauge("controller_leader", "1 on the leading controller.")
+	hasPrimaryMetric   = monitoring.NewGauge("shard_has_primary", "0 while the shard elects a primary.", "shard")
+	termMetric         = monitoring.NewGauge("shard_term", "Rises with each failover of the shard.", "shard")
+	repairingMetric    = monitoring.NewGauge("shard_repairing", "1 while a restored shard waits for its repair.", "shard")
+	inconsistentMetric = monitoring.NewGauge("shard_inconsistent", "1 while a restored shard has unacknowledged partial transactions.", "shard")
 
 	phaseMetric         = monitoring.NewGauge("move_phase", "1 for the phase of the running or the last move.", "phase")
 	blockedMetric       = monitoring.NewGauge("move_blocked", "1 while the move waits for something; `pgrekey reshard status` names it.")
@@ -69,6 +71,8 @@ func collectShardMetrics(scrape monitoring.Scrape, state *shardmap.State) {
 	for shard, group := range state.Groups {
 		if group.LayoutID == state.Map.Current.ID || state.Map.Move.IsFencedByRange() && group.LayoutID == state.Map.Move.Target.ID {
 			scrape.AddBool(hasPrimaryMetric, group.HasPrimary(), shard)
+			scrape.AddBool(repairingMetric, group.NeedsRepair, shard)
+			scrape.AddBool(inconsistentMetric, len(group.PartialCommits) > 0, shard)
 			scrape.Add(termMetric, float64(group.Term), shard)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/clusterstatus"
 	"github.com/pgrekey/pgrekey/internal/model/failover"
 	"github.com/pgrekey/pgrekey/internal/model/replicastep"
@@ -171,12 +172,14 @@ func (r *replica) discardReaddressedServer() error {
 
 // recordRestore precedes the start of a data directory, and so the election that would adopt its timeline.
 func (r *replica) recordRestore(ctx context.Context, group *shardmap.Group) error {
-	if r.supervisor.server.postmaster != nil || group.IsRestored || group.TimelineStart.Timeline == 0 {
+	if r.supervisor.server.postmaster != nil {
 		return nil
 	}
 	directory := r.files.getDataDirectory()
-	if timeline, hasReadArchive := directory.FindLastTimeline(), directory.HasReadArchive(); timeline > group.LastTimeline || hasReadArchive {
-		return r.self.updateGroup(ctx, failover.RecordRestore(timeline, hasReadArchive))
+	isOnlyReplica := len(group.Replicas) == 1 && r.self.member == group.GetPrimary() // Its agent takes no base backup.
+	isBackup := directory.HasReadArchive() || isOnlyReplica && fileutil.IsPresent(r.instance.GetDataPath("backup_label"))
+	if timeline := directory.FindLastTimeline(); failover.IsUnrecordedRestore(group, timeline, isBackup) {
+		return r.self.updateGroup(ctx, failover.RecordRestore(timeline, isBackup))
 	}
 	return nil
 }

@@ -111,6 +111,9 @@ func nameWinner(term int64, replicaIndex int) Step {
 // PublishWinner ends the election after the winner has been promoted.
 func PublishWinner(term int64) Step {
 	return newStep(term, func(group *shardmap.Group) {
+		if canWinnerLackCommits(group) {
+			group.MarkRestored()
+		}
 		group.PrimaryIndex = *group.Election.WinnerIndex
 		group.TimelineStart = shardmap.WALPosition{Timeline: group.LastTimeline, LSN: group.Election.Votes[group.PrimaryIndex].Position.LSN}
 		group.ParentEnd = group.Election.Votes[group.PrimaryIndex].GetReceivedEnd()

@@ -134,15 +134,3 @@ func getPreferredIndex(group *shardmap.Group) int {
 func isPlanned(group *shardmap.Group) bool {
 	return group.Switchover != nil && group.Switchover.Failure == ""
 }
-
-// RecordRestore sets Group.IsRestored if a replica has a timeline that no election has assigned, as a recovery from the WAL archive creates.
-// If the archive lacks a history file, that reuses an assigned timeline, and only hasReadArchive shows it. It applies in any term.
-func RecordRestore(timeline uint32, hasReadArchive bool) Step {
-	return func(group *shardmap.Group) error {
-		if group.IsRestored || group.TimelineStart.Timeline == 0 || timeline <= group.LastTimeline && !hasReadArchive {
-			return ErrObsolete
-		}
-		group.IsRestored = true
-		return nil
-	}
-}

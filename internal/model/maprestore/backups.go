@@ -30,7 +30,8 @@ func RestoreBackupGroups(state *shardmap.State, inventories map[string]*Inventor
 			layoutID, _ := shardmap.ParseLayoutID(shard)
 			group := &shardmap.Group{
 				Name: shard, LayoutID: layoutID, Term: 1, TimelineStart: shardmap.WALPosition{Timeline: backup.Timeline},
-				LastTimeline: backup.Timeline, IsRestored: true, MaxConnectionCount: backup.MaxConnectionCount,
+				LastTimeline: backup.Timeline, MaxConnectionCount: backup.MaxConnectionCount,
+				Restore: shardmap.Restore{IsRestored: true, NeedsRepair: true},
 			}
 			for _, inventory := range inventories { // An agent refuses a group of another origin than its record.
 				if recorded := inventory.Instances[shard].Group; recorded != nil {

@@ -34,13 +34,15 @@ type Copy struct {
 	IsTentative bool `json:"is_tentative,omitempty"`
 }
 
-// GroupCopy identifies a group. Only Term and IsRestored are set for a managed one.
+// GroupCopy identifies a group. Only Term, IsRestored and NeedsRepair are set for a managed one.
 type GroupCopy struct {
 	Term       int64    `json:"term"`
 	SystemID   string   `json:"system_id,omitempty"`
 	Timeline   uint32   `json:"timeline,omitempty"`
 	Addresses  []string `json:"addresses,omitempty"`
 	IsRestored bool     `json:"is_restored,omitempty"`
+	// NeedsRepair is also true while the group has partial commits, which another repair finds again.
+	NeedsRepair bool `json:"needs_repair,omitempty"`
 }
 
 // NewCopy returns the copy of shardMap with the groups and the settings of state. It shares their contents.
@@ -60,7 +62,7 @@ func NewCopy(state *shardmap.State, shardMap *shardmap.Map) *Copy {
 		created.Map.Move.AttachedGroups = nil
 	}
 	for _, group := range groups {
-		copied := GroupCopy{Term: group.Term, IsRestored: group.IsRestored}
+		copied := GroupCopy{Term: group.Term, IsRestored: group.IsRestored, NeedsRepair: group.NeedsRepair || len(group.PartialCommits) > 0}
 		if attachment := group.Attachment; attachment != nil {
 			copied.SystemID, copied.Timeline, copied.Addresses = attachment.SystemID, attachment.Timeline, attachment.Addresses
 		}
@@ -80,7 +82,8 @@ func (c *Copy) GetVersion() int64 {
 // IsEquivalent reports whether a restore from other, which may be nil, is as good as one from c.
 func (c *Copy) IsEquivalent(other *Copy) bool {
 	hasSameServers := func(a, b GroupCopy) bool {
-		return a.SystemID == b.SystemID && a.Timeline == b.Timeline && slices.Equal(a.Addresses, b.Addresses) && a.IsRestored == b.IsRestored
+		return a.SystemID == b.SystemID && a.Timeline == b.Timeline && slices.Equal(a.Addresses, b.Addresses) &&
+			a.IsRestored == b.IsRestored && a.NeedsRepair == b.NeedsRepair
 	}
 	return other != nil && maps.EqualFunc(c.Groups, other.Groups, hasSameServers) &&
 		reflect.DeepEqual(omitVolatileFields(*c.Map), omitVolatileFields(*other.Map))

@@ -100,8 +100,10 @@ func (c *Copy) RestoreAttachedGroup(shard string, inspected shardmap.Group) (*sh
 			shard, attachment.Timeline, stored.Timeline, stored.Addresses)
 	}
 	inspected.Name, inspected.Term = shard, stored.Term+CounterIncrement
-	inspected.IsRestored = stored.IsRestored ||
-		stored.Timeline != 0 && attachment.Timeline > stored.Timeline && attachment.CanLoseCommits(attachment.WasStandby)
+	inspected.IsRestored, inspected.NeedsRepair = stored.IsRestored, stored.NeedsRepair
+	if stored.Timeline != 0 && attachment.Timeline > stored.Timeline && attachment.CanLoseCommits(attachment.WasStandby) {
+		inspected.MarkRestored()
+	}
 	inspected.LayoutID, _ = shardmap.ParseLayoutID(shard)
 	return &inspected, nil
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 )
 
+// IncarnationSQL is an expression whose text differs after each start of a server.
+const IncarnationSQL = "EXTRACT(epoch FROM pg_catalog.pg_postmaster_start_time())"
+
 // Attachment describes the servers of an attached shard, which have their own failover.
 type Attachment struct {
 	// Addresses has the host:port of every server that can be the primary. Group.PrimaryIndex indexes it.
@@ -18,6 +21,8 @@ type Attachment struct {
 	SystemID string `json:"system_id"`
 	// Timeline is that of the primary. Only a server on a higher timeline replaces it.
 	Timeline uint32 `json:"timeline"`
+	// Incarnation is the IncarnationSQL of the primary whose WAL the leader has checked. Routers use no other, unless it is empty.
+	Incarnation string `json:"incarnation,omitempty"`
 	// ForkedTimelines has, by address, the timeline of each server that was promoted beside a primary that kept committing.
 	// It lacks commits while it is on that timeline. Only the leader reads the field, so a change does not increase Group.Term.
 	ForkedTimelines map[string]uint32 `json:"forked_timelines,omitempty"`

@@ -62,9 +62,7 @@ type Group struct {
 	ParentEnd WALPosition `json:"parent_end,omitzero"`
 	// LastTimeline is the highest timeline that any replica was ever told to create.
 	LastTimeline uint32 `json:"last_timeline"`
-	// IsRestored is true after a restore from a backup, or a failover that can have lost commits.
-	// The shard can then lack the lookup entries of other shards' rows.
-	IsRestored bool `json:"is_restored,omitempty"`
+	Restore
 	// MaxConnectionCount is the default max_connections of all replicas, whatever their machines. It is 0 in a group of release 0.1.
 	MaxConnectionCount int64 `json:"max_connection_count,omitempty"`
 	// Libraries has those that every replica preloads besides the ones in its host's settings.

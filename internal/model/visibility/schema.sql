@@ -26,6 +26,9 @@ CREATE TABLE IF NOT EXISTS pgrekey.commit_summary (
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000, vacuum_truncate = false, toast_tuple_target = 8160);
 INSERT INTO pgrekey.commit_summary SELECT 0, '0', '{}', '{}', '{}', '{}', 0 WHERE NOT EXISTS (SELECT FROM pgrekey.commit_summary);
 
+-- The residues of partial transactions that the operator has acknowledged after a restore.
+CREATE TABLE IF NOT EXISTS pgrekey.cancelled_residue (residue bigint PRIMARY KEY);
+
 -- The ID of the last transaction that began to commit a write to a reference table. A sequence, so that it is visible before the commit.
 CREATE SEQUENCE IF NOT EXISTS pgrekey.reference_writer;
 

@@ -21,8 +21,7 @@ import (
 
 const (
 	// heartbeatSQL returns the server's incarnation. Only a commit that wrote WAL waits for the standbys.
-	heartbeatSQL = "SELECT EXTRACT(epoch FROM pg_catalog.pg_postmaster_start_time()), pg_catalog.pg_logical_emit_message(true, " +
-		"'pgrekey_lease', '')"
+	heartbeatSQL = "SELECT " + shardmap.IncarnationSQL + ", pg_catalog.pg_logical_emit_message(true, 'pgrekey_lease', '')"
 	// heartbeatInterval leaves two thirds of the lease for the next heartbeat to commit.
 	heartbeatInterval = shardmap.ReadLeaseDuration / 3
 	// heartbeatRetryDelay follows a failed heartbeat.
@@ -113,6 +112,9 @@ func (c *Connection) sendHeartbeat() error {
 	sendTime := readClock()
 	values, err := c.queryWithTimeout(heartbeatSQL)
 	if err != nil {
+		return c.markLost(err)
+	}
+	if err := c.checkIncarnation(values[0]); err != nil {
 		return c.markLost(err)
 	}
 	c.lease = c.owner.server.extendLease(values[0], sendTime+shardmap.ReadLeaseDuration)

@@ -34,6 +34,9 @@ func findPrimary(state *shardmap.State, shard string) (primary, error) {
 	if group.Election != nil {
 		return primary{}, fmt.Errorf("shard %s is electing a primary in term %d", shard, group.Term)
 	}
+	if group.NeedsRepair {
+		return primary{}, fmt.Errorf("shard %s was restored, and serves once the leading controller has repaired it; see `pgrekey cluster status`", shard)
+	}
 	if attachment := group.Attachment; attachment != nil {
 		// The term also increases when another agent takes over, which must not end the sessions.
 		return primary{

@@ -42,3 +42,14 @@ func (c *Connection) checkAttachedShardName() error {
 	}
 	return nil
 }
+
+// checkIncarnation fails if the server of an attached shard has started since the leader checked it, because it can be a restored backup.
+func (c *Connection) checkIncarnation(incarnation string) error {
+	server := c.owner.server
+	group := server.pool.options.View.GetState().Groups[server.shard]
+	if group == nil || group.Attachment == nil || group.Attachment.Incarnation == "" ||
+		group.Attachment.Incarnation == incarnation && !group.NeedsRepair {
+		return nil
+	}
+	return fmt.Errorf("server %s of shard %s has restarted, and the leading controller has not ruled out a restore yet", server.address, server.shard)
+}

@@ -8,6 +8,8 @@ const maxLabeledShardCount = 24;
 /** @type {Record<string, [color: string, label: string]>} */
 const shardStates = {
   no_primary: [colors.error, "no primary"],
+  repairing: [colors.write, "repairing"],
+  inconsistent: [colors.write, "partial transactions"],
   no_quorum: [colors.write, "commits wait"],
   degraded: [colors.cutting, "lacks a standby"],
   healthy: [colors.read, "healthy"],

@@ -1,0 +1,132 @@
+package attach
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// A server loses commits only by a start or a promotion, and routers use only the shardmap.Attachment.Incarnation that the leader has recorded.
+// So the leader compares the end of each recovery with the WAL that the shard is known to have had. See journal/restore-repair.md.
+
+const (
+	positionStoreInterval = time.Second
+	// walPageBytes divides every flush position that is inside a record. A recovery can end before such a position without a loss.
+	walPageBytes = 8192
+)
+
+// positionLog passes the positions to the next leader. They are not in the groups, whose every change reaches all nodes.
+var positionLog = eventlog.NewLog[map[string]knownPosition]("wal_positions", 1)
+
+// knownPosition has the highest ends of WAL records that probes have found flushed while Incarnation was the primary of a shard.
+type knownPosition struct {
+	Incarnation  string `json:"incarnation"`
+	SystemID     string `json:"system_id"`
+	Timeline     uint32 `json:"timeline"`
+	PrimaryBytes int64  `json:"primary_bytes"`
+	StandbyBytes int64  `json:"standby_bytes"`
+}
+
+// walHistory has the knownPosition of each attached shard.
+type walHistory struct {
+	mutex     sync.Mutex
+	positions map[string]knownPosition
+}
+
+// loadPositions retries until ctx ends.
+func (h *walHistory) loadPositions(ctx context.Context, store eventlog.Store) {
+	h.positions = map[string]knownPosition{}
+	for {
+		records, err := positionLog.ListRecords(ctx, store, 1)
+		if len(records) > 0 {
+			maps.Copy(h.positions, records[0])
+		}
+		if err == nil || timeutil.Sleep(ctx, serverProbeInterval) != nil {
+			return
+		}
+	}
+}
+
+// storePositions returns when ctx ends.
+func (h *walHistory) storePositions(ctx context.Context, store eventlog.Store, view *shardmap.View) {
+	var stored map[string]knownPosition
+	for timeutil.Sleep(ctx, positionStoreInterval) == nil {
+		groups := view.GetState().Groups
+		h.mutex.Lock()
+		maps.DeleteFunc(h.positions, func(shard string, _ knownPosition) bool { return groups[shard] == nil })
+		positions := maps.Clone(h.positions)
+		h.mutex.Unlock()
+		if !maps.Equal(positions, stored) && positionLog.PutRecord(ctx, store, 0, positions) == nil {
+			stored = positions
+		}
+	}
+}
+
+// recordProbe raises the position of group by result, the probe of any of its servers.
+func (h *walHistory) recordProbe(group *shardmap.Group, result *probe) {
+	attachment := group.Attachment
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	position := h.positions[group.Name]
+	isPrimary := result.Timeline != 0 && result.Incarnation == attachment.Incarnation
+	if isPrimary && position.Incarnation != result.Incarnation {
+		position = knownPosition{Incarnation: result.Incarnation, SystemID: result.SystemID, Timeline: result.Timeline}
+	}
+	if isPrimary {
+		position.PrimaryBytes = raisePosition(position.PrimaryBytes, result.FlushedWALBytes)
+		position.StandbyBytes = raisePosition(position.StandbyBytes, result.ReplicatedWALBytes)
+	} else if result.SystemID == position.SystemID && result.Timeline == 0 && result.LastReceivedTimeline == position.Timeline {
+		position.StandbyBytes = raisePosition(position.StandbyBytes, result.ReceivedWALBytes)
+	}
+	h.positions[group.Name] = position
+}
+
+func raisePosition(knownBytes, flushedBytes int64) int64 {
+	if flushedBytes%walPageBytes == 0 {
+		return knownBytes
+	}
+	return max(knownBytes, flushedBytes)
+}
+
+// lacksWAL reports whether result, a primary that group does not record yet, can lack acknowledged commits.
+func (h *walHistory) lacksWAL(group *shardmap.Group, result *probe) bool {
+	if recorded := group.Attachment.Incarnation; recorded == "" || recorded == result.Incarnation {
+		return false
+	}
+	h.mutex.Lock()
+	position := h.positions[group.Name]
+	h.mutex.Unlock()
+	if position.SystemID != "" && position.SystemID != result.SystemID { // `cluster attach` has accepted a pg_upgrade.
+		return false
+	}
+	requiredBytes := position.StandbyBytes
+	if result.Timeline == position.Timeline {
+		requiredBytes = max(requiredBytes, position.PrimaryBytes)
+	}
+	// The WAL of a base backup or an archive ends with a segment. That also shows the loss of commits after the last probe.
+	return result.RecoveredWALBytes < requiredBytes || result.HasRecoveredWholeSegments && result.LastReceivedTimeline == 0
+}
+
+// recordRestart lets the routers use result, which is the recorded primary of seen after a start on the same timeline.
+func (m *Monitor) recordRestart(ctx context.Context, seen *shardmap.Group, result *probe) error {
+	lacksWAL := m.history.lacksWAL(seen, result)
+	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
+		if group.Term != seen.Term || group.Attachment.Incarnation != seen.Attachment.Incarnation {
+			return errUnchanged
+		}
+		if group.Attachment.Incarnation = result.Incarnation; lacksWAL {
+			group.Term++
+			group.MarkRestored()
+		}
+		return nil
+	})
+	if err == nil && lacksWAL {
+		m.Logger.Warn("the primary of an attached shard has lost flushed WAL, as after a restore", "shard", seen.Name)
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+// Package restore repairs a shard that has lost acknowledged commits, as in a restore from a backup. The leading controller runs it.
+//
+// Whatever detects such a loss calls shardmap.Restore.MarkRestored before a router can use the server, which closes the shard.
+// The repair makes it agree with the other shards wherever they still have the lost information, and records the transactions
+// of which they have only a part. Every step is idempotent. See journal/restore-repair.md.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/datapath/verify"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/sequence"
+	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
+	"github.com/pgrekey/pgrekey/internal/shard/twophase"
+)
+
+const (
+	retryInterval = 250 * time.Millisecond
+	storeTimeout  = 2 * time.Second
+)
+
+var errUnchanged = errors.New("the group is unchanged")
+
+// GroupStore changes a group by compare-and-set.
+type GroupStore interface {
+	UpdateGroup(ctx context.Context, name string, update func(*shardmap.Group) error) (*shardmap.Group, error)
+}
+
+// Repairer repairs and reopens the shards with shardmap.Restore.NeedsRepair.
+type Repairer struct {
+	Store     GroupStore
+	Primaries *shardconn.Primaries
+	Logger    *slog.Logger
+}
+
+// repair is one attempt for all closed shards.
+type repair struct {
+	*Repairer
+	shardMap *shardmap.Map
+	// owners has the shards that serve rows. Only their data matters: a follower's is verified before it serves.
+	owners []string
+	// restoredOwners has those of owners that are closed.
+	restoredOwners []string
+}
+
+// Run returns when ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	for {
+		state, err := r.Primaries.View.WaitUntil(ctx, func(state *shardmap.State) bool { return len(listClosedShards(state)) > 0 })
+		if err != nil {
+			return
+		}
+		shards := listClosedShards(state)
+		partialCommits, err := r.repairShards(ctx, state.Map, shards)
+		for _, shard := range shards {
+			r.storeOutcome(ctx, state.Groups[shard], partialCommits[shard], err)
+		}
+		if timeutil.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+	}
+}
+
+// listClosedShards returns nothing while the map cannot guide a repair.
+func listClosedShards(state *shardmap.State) []string {
+	if shardMap := state.Map; shardMap == nil || shardMap.IsDetached || shardMap.IsUnconfirmed || shardMap.StaleReason != "" || shardMap.NeedsUpgrade() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(state.Map.ListShards()), func(shard string) bool {
+		return state.Groups[shard] == nil || !state.Groups[shard].NeedsRepair
+	})
+}
+
+func listOwners(shardMap *shardmap.Map) []string {
+	if !shardMap.Move.IsFencedByRange() {
+		return shardMap.GetServingLayout().Shards
+	}
+	return slices.DeleteFunc(slices.Clone(shardMap.ListShards()), func(shard string) bool {
+		return shardMap.Move.GetOwnedRanges(shard).CountRanges() == 0
+	})
+}
+
+// repairShards returns the partial commits of each of shards.
+func (r *Repairer) repairShards(ctx context.Context, shardMap *shardmap.Map, shards []string) (map[string][]shardmap.PartialCommit, error) {
+	attempt := &repair{Repairer: r, shardMap: shardMap, owners: listOwners(shardMap)}
+	attempt.restoredOwners = slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return !slices.Contains(attempt.owners, shard) })
+	if err := r.Primaries.RunOnShards(ctx, shards, attempt.upgradeShard); err != nil || len(attempt.restoredOwners) == 0 {
+		return nil, err
+	}
+	// No transaction with a closed shard can begin to commit, so the tags of its pairs are final afterwards.
+	err := r.Primaries.RunOnShards(ctx, attempt.owners, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		return twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := attempt.copyReferenceTables(ctx); err != nil {
+		return nil, err
+	}
+	sequences := &sequence.Cluster{Map: shardMap, RunOnPrimaries: r.Primaries.RunOnShards, MaxLockTimeout: sequence.RequiredLockTimeout}
+	if err := sequences.SkipStoredValues(ctx, attempt.owners); err != nil {
+		return nil, err
+	}
+	return attempt.findPartialCommits(ctx)
+}
+
+// copyReferenceTables copies those of the first intact owner, or of the first owner if all are restored.
+func (r *repair) copyReferenceTables(ctx context.Context) error {
+	candidates := r.owners
+	if move := r.shardMap.Move; move.IsFencedByRange() { // The shard that orders the reference writes has each of them first.
+		candidates = append([]string{move.ChooseOwner(move.Target.FindLeaderRange(), r.shardMap.Current.Shards[0])}, candidates...)
+	}
+	source := candidates[max(slices.IndexFunc(candidates, func(shard string) bool { return !slices.Contains(r.restoredOwners, shard) }), 0)]
+	return r.Primaries.RunOnShards(ctx, []string{source}, func(ctx context.Context, sourceConn *pgx.Conn, _ string) error {
+		for _, shard := range slices.DeleteFunc(slices.Clone(r.restoredOwners), func(shard string) bool { return shard == source }) {
+			err := r.Primaries.RunOnShards(ctx, []string{shard}, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+				keyCount, err := verify.RepairReferenceTables(ctx, sourceConn, conn, r.shardMap.Tables)
+				if keyCount > 0 {
+					r.Logger.Warn("replaced the reference rows of a restored shard", "shard", shard, "source", source, "key_count", keyCount)
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// storeOutcome reopens the shard of seen, or stores repairErr. After a failure to store it, Run repeats the repair.
+func (r *Repairer) storeOutcome(ctx context.Context, seen *shardmap.Group, partialCommits []shardmap.PartialCommit, repairErr error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	_, err := r.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
+		switch {
+		case !group.NeedsRepair, group.Term != seen.Term, repairErr != nil && repairErr.Error() == group.RepairError:
+			return errUnchanged
+		case repairErr != nil:
+			group.RepairError = repairErr.Error()
+		default:
+			group.Restore = shardmap.Restore{IsRestored: true, PartialCommits: partialCommits}
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+	case repairErr != nil:
+		r.Logger.Warn("the repair of a restored shard is waiting", "shard", seen.Name, "error", repairErr)
+	case len(partialCommits) > 0:
+		r.Logger.Error("reopened a restored shard with partial transactions", "shard", seen.Name, "partial_commits", fmt.Sprint(partialCommits))
+	default:
+		r.Logger.Info("repaired and reopened a restored shard", "shard", seen.Name)
+	}
+}

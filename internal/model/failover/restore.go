@@ -1,0 +1,46 @@
+package failover
+
+import (
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// IsUnrecordedRestore reports whether a stopped replica whose last timeline is timeline was restored, and group does not say so yet.
+// A recovery from the WAL archive creates a timeline that no election has assigned. If the archive lacks a history file,
+// it reuses an assigned one, and only isBackup shows it.
+func IsUnrecordedRestore(group *shardmap.Group, timeline uint32, isBackup bool) bool {
+	isRecorded := group.IsRestored
+	if len(group.Replicas) == 1 {
+		isRecorded = group.NeedsRepair && timeline <= group.LastTimeline
+	}
+	return !isRecorded && group.TimelineStart.Timeline != 0 && (timeline > group.LastTimeline || isBackup)
+}
+
+// RecordRestore records what IsUnrecordedRestore reports. It applies in any term.
+// A group with standbys needs a repair only if that replica wins an election.
+func RecordRestore(timeline uint32, isBackup bool) Step {
+	return func(group *shardmap.Group) error {
+		if !IsUnrecordedRestore(group, timeline, isBackup) {
+			return ErrObsolete
+		}
+		if group.IsRestored = true; len(group.Replicas) == 1 {
+			group.MarkRestored()
+			group.LastTimeline = max(group.LastTimeline, timeline)
+		}
+		return nil
+	}
+}
+
+// canWinnerLackCommits reports whether the winner's data did not come from an elected primary, or is the only copy and can be an old one.
+func canWinnerLackCommits(group *shardmap.Group) bool {
+	election := group.Election
+	winner := election.Votes[*election.WinnerIndex]
+	if winner.HasForeignWAL || election.BackupIndex != nil && *election.BackupIndex == *election.WinnerIndex {
+		return true
+	}
+	isOnlyCopy := !slices.ContainsFunc(election.Votes, func(vote *shardmap.Vote) bool {
+		return vote != winner && (vote == nil || vote.HasData() || vote.IsRewinding)
+	})
+	return isOnlyCopy && !hasProvenDisk(winner) && len(group.DiskIDs) > 1 // With one recorded disk, no standby has ever had data.
+}
