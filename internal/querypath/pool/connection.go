@@ -68,6 +68,9 @@ type Connection struct {
 	isClosed    atomic.Bool
 	// lacksPostmasterCheck is true if the session's statements cannot detect the death of the postmaster.
 	lacksPostmasterCheck bool
+	// logReport is the last size of the server's log that the session has reported since logSizeSQL set logSizeSetting, or nil.
+	logReport  *logReport
+	logSizeSQL string
 	// onNotification is nil unless the connection is that of a Listener.
 	onNotification func(pgproto3.NotificationResponse)
 
@@ -242,6 +245,10 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 			}
 			c.Parameters[parameter.Name] = parameter.Value
 		case pgwire.TypeNoticeResponse:
+			if pgwire.FindNoticeField(message, pgwire.FieldCode) == codeLogSize {
+				c.recordLogSize(pgwire.FindNoticeField(message, pgwire.FieldMessage))
+				continue
+			}
 			if pgwire.FindNoticeField(message, pgwire.FieldRoutine) != postgres.ReplicationWaitRoutine {
 				return message, nil
 			}

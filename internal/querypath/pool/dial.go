@@ -67,6 +67,9 @@ func (c *Connection) startSession() error {
 		// Makes Interrupt, or the router's exit, end a running statement and release its locks.
 		"client_connection_check_interval": "100ms",
 	}
+	if c.owner.server.hasSynchronousFailover {
+		parameters[logSizeSetting] = strconv.Itoa(unknownLogSize)
+	}
 	if c.IsAttached() { // By default, the idle transaction of a router that has lost power would keep its locks for two hours.
 		parameters["tcp_keepalives_idle"], parameters["tcp_keepalives_interval"], parameters["tcp_keepalives_count"] = "10", "2", "5"
 		parameters["tcp_user_timeout"] = strconv.FormatInt(unacknowledgedTimeout.Milliseconds(), 10)

@@ -43,10 +43,13 @@ type lease struct {
 }
 
 // ConfirmLease returns nil if every answer that the connection has received so far came from the
-// shard's current primary, and showed no commit that the postmaster's death exposed. An error wraps ErrUnavailable.
+// shard's current primary, and showed no commit that a signal or the postmaster's death exposed. An error wraps ErrUnavailable.
 func (c *Connection) ConfirmLease(ctx context.Context) error {
 	if c.lacksPostmasterCheck {
 		return c.ConfirmByHeartbeat(ctx)
+	}
+	if err := c.waitForLoggedCommits(ctx); err != nil {
+		return err
 	}
 	return c.RequireLease(ctx)
 }

@@ -298,7 +298,7 @@ func (c *Connection) Release() {
 	if c.needsSync && c.isReady() {
 		c.sendLateSync()
 	}
-	if c.status == StatusIdle && !c.needsReset || c.isBusy || c.isClosed.Load() {
+	if c.status == StatusIdle && !c.needsReset && !c.canStoreLogSize() || c.isBusy || c.isClosed.Load() {
 		c.returnToPool()
 		return
 	}
@@ -316,6 +316,9 @@ func (c *Connection) restoreSession() {
 	}
 	if c.needsReset {
 		c.resetSession()
+	}
+	if c.canStoreLogSize() {
+		c.storeLogSize()
 	}
 }
 

@@ -23,6 +23,8 @@ type primary struct {
 	login auth.Login
 	// mayLackPostmasterCheck is true for an attached shard whose failover must lose no commit that a client has read.
 	mayLackPostmasterCheck bool
+	// hasSynchronousFailover is true for any shard whose failover must lose no such commit.
+	hasSynchronousFailover bool
 }
 
 func findPrimary(state *shardmap.State, shard string) (primary, error) {
@@ -41,10 +43,10 @@ func findPrimary(state *shardmap.State, shard string) (primary, error) {
 		// The term also increases when another agent takes over, which must not end the sessions.
 		return primary{
 			shard: shard, address: address, term: int64(attachment.Timeline), login: attachment.Login,
-			mayLackPostmasterCheck: !attachment.AllowsAsynchronousFailover,
+			mayLackPostmasterCheck: !attachment.AllowsAsynchronousFailover, hasSynchronousFailover: !attachment.AllowsAsynchronousFailover,
 		}, nil
 	}
-	return primary{shard: shard, address: address, term: group.Term}, nil
+	return primary{shard: shard, address: address, term: group.Term, hasSynchronousFailover: group.CountSynchronousStandbys() > 0}, nil
 }
 
 // server has the connections and the lease of one primary.
@@ -61,6 +63,7 @@ type server struct {
 	lease atomic.Pointer[lease]
 	// revocationTime is the readClock of the last revokeLease. It requires mutex.
 	revocationTime time.Duration
+	lastLogReport  atomic.Pointer[logReport]
 	// drainState changes only under Pool.mutex.
 	drainState atomic.Int32
 	// lastUseTime is a value of readClock.

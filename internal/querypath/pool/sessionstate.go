@@ -12,7 +12,7 @@ import (
 
 // resetSessionSQL is DISCARD ALL without the loss of the cached statements. Its result is the number of statements that SQL has prepared,
 // other than those of fence/objectdigest.sql.
-const resetSessionSQL = resetSettingsSQL + "CLOSE ALL; UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; " +
+const resetSessionSQL = resetSettingsSQL + "%sCLOSE ALL; UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; " +
 	"SELECT pg_catalog.count(*), pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed(%v) " +
 	"FROM pg_catalog.pg_prepared_statements WHERE from_sql AND NOT pg_catalog.starts_with(name, 'pgrekey_objects_')"
 
@@ -35,7 +35,7 @@ func (c *Connection) RequireReset() { c.needsReset = true }
 
 // resetSession closes the connection if it cannot restore its state.
 func (c *Connection) resetSession() {
-	values, err := c.queryWithTimeout(fmt.Sprintf(resetSessionSQL, rand.Float64()))
+	values, err := c.queryWithTimeout(fmt.Sprintf(resetSessionSQL, c.logSizeSQL, rand.Float64()))
 	if err != nil || values[0] != "0" {
 		c.Interrupt()
 	}
@@ -162,7 +162,7 @@ func (c *Connection) applySettings(settingsSQL string) error {
 	if c.settingsSQL != settingsSQL {
 		c.ForgetUndefinedSettings(func(name string) bool { return strings.Contains(settingsSQL, name) })
 		// The statements form one transaction, so a failure changes no value.
-		if _, err := c.queryWithTimeout(resetSettingsSQL + settingsSQL); err != nil {
+		if _, err := c.queryWithTimeout(resetSettingsSQL + c.logSizeSQL + settingsSQL); err != nil {
 			return err
 		}
 		c.settingsSQL = settingsSQL

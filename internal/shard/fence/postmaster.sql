@@ -20,6 +20,15 @@ BEGIN
     RETURN format('/proc/%s/exe', split_part(pg_read_file('postmaster.pid', 0, 20, true), E'\n', 1));
 END $$;
 
+-- Returns true, and sends the size of the server's log, or 0 if a warning would not change it at once. A pipe has the size 0.
+CREATE OR REPLACE FUNCTION pgrekey.report_log_size() RETURNS boolean
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RAISE INFO '%', CASE WHEN current_setting('log_destination') ~* 'stderr' AND current_setting('log_min_messages') IN ('notice', 'warning')
+        THEN coalesce((pg_stat_file('/proc/self/fd/2', true)).size, 0) ELSE 0 END USING ERRCODE = 'PR041';
+    RETURN true;
+END $$;
+
 -- Returns true, or raises if the postmaster has exited or is shutting down. It runs for every
 -- statement, so it qualifies each name and uses no operator, instead of setting search_path.
 CREATE OR REPLACE FUNCTION pgrekey.assert_postmaster_alive() RETURNS boolean
@@ -29,7 +38,10 @@ BEGIN
         RETURN true;
     ELSIF (pg_catalog.pg_stat_file(pgrekey.find_postmaster_path(), true)).size IS NOT NULL
           AND pg_catalog.textne(pg_catalog.pg_read_file('postmaster.pid', -9, 8, true), 'stopping') THEN
-        RETURN true;
+        -- pool/serverlog.go says why. The path is the backend's standard error.
+        RETURN pg_catalog.current_setting('pgrekey.log_size', true) IS NULL
+            OR pg_catalog.texteq(pg_catalog.current_setting('pgrekey.log_size'), (pg_catalog.pg_stat_file('/proc/self/fd/2', true)).size::pg_catalog.text)
+            OR pgrekey.report_log_size();
     END IF;
     RAISE EXCEPTION 'the postmaster of this shard has exited or is shutting down' USING ERRCODE = 'PR001';
 END $$;
