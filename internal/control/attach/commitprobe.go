@@ -2,8 +2,12 @@ package attach
 
 import (
 	"context"
+	"errors"
+	"net"
+	"syscall"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
@@ -31,6 +35,19 @@ func canCommitThroughStandbys(ctx context.Context, connector *postgres.Connector
 	}
 	_, err = fence.EmitBarrier(ctx, conn)
 	return err == nil
+}
+
+// waitForLeaseExpiry returns when no router can read from the former primary at address, whose successor was a primary at promotedTime.
+// A server that refuses connections answers no read either, so a failover after a crash does not wait.
+func waitForLeaseExpiry(ctx context.Context, address string, promotedTime time.Time) error {
+	expiryTime := promotedTime.Add(shardmap.ReadLeaseDuration)
+	socket, err := (&net.Dialer{Deadline: expiryTime}).DialContext(ctx, "tcp", address)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return nil
+	} else if err == nil {
+		_ = socket.Close() // Nothing was sent.
+	}
+	return timeutil.Sleep(ctx, time.Until(expiryTime))
 }
 
 // CanCommit reports whether the primary of group commits through its synchronous standbys.

@@ -227,7 +227,9 @@ func (i *Inspector) findPrimary(ctx context.Context, group *shardmap.Group) (pri
 					"which a move can make of any transaction with several keys; set it to 100 and restart the server", addresses[index])
 		}
 	}
-	group.Attachment.UnlistedStandbyCount = primary.countUnlistedStandbys(slices.Delete(standbyNames, group.PrimaryIndex, group.PrimaryIndex+1))
+	standbyNames = slices.Delete(standbyNames, group.PrimaryIndex, group.PrimaryIndex+1)
+	group.Attachment.UnlistedStandbyCount = primary.countUnlistedStandbys(standbyNames)
+	group.Attachment.UnlistedNames = primary.describeUnlistedNames(shardmap.UnlistedNames{}, standbyNames)
 	return primary, nil
 }
 

@@ -52,6 +52,8 @@ type Monitor struct {
 	warnedTerms sync.Map
 	// lastProbes has the last probe, by address.
 	lastProbes sync.Map
+	// probeTimes has the probeTimes of each address.
+	probeTimes sync.Map
 	// pendingDecreases has a pendingDecrease, by the address of a primary.
 	pendingDecreases sync.Map
 }
@@ -108,8 +110,10 @@ func (m *Monitor) monitorServer(ctx context.Context, s server, database string) 
 	var forkedTimeline uint32
 	var previous probe
 	for ok := true; ok; ok = timeutil.Sleep(ctx, m.chooseRetryInterval(s)) == nil {
+		startTime := time.Now()
 		conn, err := pgx.ConnectConfig(ctx, connConfig)
 		if err != nil {
+			m.recordProbeTime(s.address, startTime, err)
 			continue
 		}
 		for deadline := time.Now().Add(connectionLifetime); m.probeServer(ctx, conn, s, &forkedTimeline, &previous) == nil && time.Now().Before(deadline); {
@@ -131,7 +135,9 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	defer cancel()
 	readCtx, cancelRead := context.WithTimeout(ctx, probeTimeout)
 	defer cancelRead()
+	startTime := time.Now()
 	result, err := readProbe(readCtx, conn)
+	m.recordProbeTime(s.address, startTime, err)
 	seen := m.View.GetState().Groups[s.shard]
 	if err != nil || seen == nil {
 		return err
@@ -146,8 +152,13 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 		return err
 	}
 	*forkedTimeline = cmp.Or(*forkedTimeline, seen.Attachment.ForkedTimelines[s.address])
-	switch attachment := seen.Attachment; {
+	switch attachment, answerTime := seen.Attachment, time.Now(); {
 	case m.mustRecord(ctx, seen, s.address, &result, forkedTimeline):
+		if formerAddress := attachment.Addresses[seen.PrimaryIndex]; formerAddress != s.address {
+			if err := waitForLeaseExpiry(ctx, formerAddress, answerTime); err != nil {
+				return err
+			}
+		}
 		return m.recordPrimary(ctx, seen, s, &result)
 	case s.address == attachment.Addresses[seen.PrimaryIndex] && result.SystemID == attachment.SystemID &&
 		result.Timeline == attachment.Timeline && result.Incarnation != attachment.Incarnation:
@@ -234,26 +245,31 @@ func (m *Monitor) confirmDecrease(seen *shardmap.Group, address string, result *
 	})
 }
 
-// storeUnlistedStandbyCount updates Attachment.UnlistedStandbyCount if the server at address is the primary.
+// storeUnlistedStandbyCount updates Attachment.UnlistedStandbyCount and Attachment.UnlistedNames if the server at address is the primary.
 func (m *Monitor) storeUnlistedStandbyCount(ctx context.Context, seen *shardmap.Group, address string, result *probe) error {
 	if address != seen.Attachment.Addresses[seen.PrimaryIndex] {
 		return nil
 	}
-	standbyCount := result.countUnlistedStandbys(m.listStandbyNames(seen.Attachment, address))
+	listedNames, knownNames := m.listStandbyNames(seen.Attachment, address), seen.Attachment.UnlistedNames
+	standbyCount, names := result.countUnlistedStandbys(listedNames), knownNames
+	if result.SystemID == seen.Attachment.SystemID && result.Timeline == seen.Attachment.Timeline {
+		names = result.describeUnlistedNames(knownNames, listedNames)
+	}
+	hasSameNames := slices.Equal(names.SeenNames, knownNames.SeenNames) && names.SurplusCount == knownNames.SurplusCount
 	canDecrease := m.confirmDecrease(seen, address, result, standbyCount)
-	if !canDecrease && standbyCount <= seen.Attachment.UnlistedStandbyCount {
+	if !canDecrease && standbyCount <= seen.Attachment.UnlistedStandbyCount && hasSameNames {
 		return nil
 	}
 	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
 		if group.Term != seen.Term {
 			return errUnchanged
 		}
-		if canDecrease || standbyCount > group.Attachment.UnlistedStandbyCount {
+		if group.Attachment.UnlistedNames = names; canDecrease || standbyCount > group.Attachment.UnlistedStandbyCount {
 			group.Attachment.UnlistedStandbyCount = standbyCount
 		}
 		return nil
 	})
-	if err == nil {
+	if err == nil && (canDecrease || standbyCount > seen.Attachment.UnlistedStandbyCount) {
 		m.Logger.Info("the number of synchronous standbys that the DSN omits has changed", "shard", seen.Name, "standby_count", standbyCount)
 	}
 	return err
@@ -322,13 +338,14 @@ func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address
 		return true
 	}
 	unproven := m.listUnprovenStandbys(ctx, group, address, result.Timeline)
-	if len(unproven)+attachment.UnlistedStandbyCount < attachment.SynchronousStandbyCount {
+	unlistedCount := m.countPossibleUnlistedStandbys(group)
+	if len(unproven)+unlistedCount < attachment.SynchronousStandbyCount {
 		return true
 	}
 	if loggedTerm, _ := m.warnedTerms.Swap(address, group.Term); loggedTerm != group.Term {
 		m.Logger.Warn("a promoted server can lack commits that other standbys have acknowledged; start the primary, make those standbys "+
 			"follow the promoted server, or accept the loss with `pgrekey cluster attach`", "shard", group.Name, "address", address,
-			"standbys", unproven, "unlisted_standby_count", attachment.UnlistedStandbyCount)
+			"standbys", unproven, "unlisted_standby_count", unlistedCount)
 	}
 	return false
 }

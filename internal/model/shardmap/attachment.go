@@ -32,10 +32,20 @@ type Attachment struct {
 	// It decreases once every listed standby has the commits that a removed one can have acknowledged.
 	// Only the leader reads the field, so a change does not increase Group.Term.
 	UnlistedStandbyCount int `json:"unlisted_standby_count,omitempty"`
+	// UnlistedNames is also read only by the leader.
+	UnlistedNames UnlistedNames `json:"unlisted_names,omitzero"`
 	// WasStandby is true if the primary has requested WAL from another server since its start. Only an inspection sets it.
 	WasStandby bool `json:"-"`
 	// AgentHost is the Host.Name of the agent that runs the shard's reader and applier.
 	AgentHost string `json:"agent_host"`
+}
+
+// UnlistedNames describes the names in a primary's synchronous_standby_names that no server of Attachment.Addresses has.
+type UnlistedNames struct {
+	// SeenNames has those under which a standby has ever been connected.
+	SeenNames []string `json:"seen_names,omitempty"`
+	// SurplusCount is the number of names minus that of the addresses, or 0.
+	SurplusCount int `json:"surplus_count,omitempty"`
 }
 
 // ServerSet is the operator's description of existing servers, one Attachment for each shard of a layout.

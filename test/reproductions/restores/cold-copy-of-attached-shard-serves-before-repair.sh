@@ -5,24 +5,19 @@
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/standbys.bash"
 rate_query="SELECT rate FROM invoices, currencies WHERE customer_id = 1"
-wait_for_probe() { # returns when the leader has begun another probe of server 1
-    dsn=${admin_dsns[1]} run_sql "SELECT now()"
-    dsn=${admin_dsns[1]} wait_until 20 is_sql_true "SELECT count(*) > 0 FROM pg_stat_activity
-        WHERE application_name = 'pgrekey_probe' AND query LIKE 'WITH walsender%' AND query_start > '$result'" || fail_setup "the leader does not probe"
-}
 start_server 0; start_server 1
 attach_flags+=(--reference-table currencies)
 attach_servers 0 1 <<<"CREATE TABLE invoices (customer_id bigint PRIMARY KEY); CREATE TABLE currencies (code text PRIMARY KEY, rate integer)"
 run_sql "INSERT INTO invoices VALUES (1), (2)" "INSERT INTO currencies VALUES ('EUR', 1)"
 for mode in immediate fast; do
-    wait_for_probe; stop_server 1 $mode
+    wait_for_probes 1; stop_server 1 $mode
     [[ $mode != fast ]] || cp -a "$(get_data_directory 1)" "$work_directory/copy"
     start_stopped_server 1
     wait_until 20 try_sql "$rate_query" || report_fault "an answer after a restart" "$result"
 done
 ! grep -rqs --include='*.log' 'as after a restore' "$PGREKEY_DATA_DIR" || report_fault "no repair after a restart" "a repair"
 run_sql "UPDATE currencies SET rate = 2"
-wait_for_probe; wait_for_probe
+wait_for_probes 1
 for pid in $(get_cluster_status '.controllers[].pid'); do suspend_process "$pid"; done
 stop_server 1 immediate
 rm -rf "$(get_data_directory 1)"; mv "$work_directory/copy" "$(get_data_directory 1)"
