@@ -70,10 +70,8 @@ func (m *Member) Start(ctx context.Context) error {
 		case <-time.After(retryDelay):
 		}
 	}
-	if m.mayLackChanges {
-		if err := m.store.markMapUnconfirmed(ctx); err != nil {
-			return err
-		}
+	if err := m.consumeOverrideMarker(ctx); err != nil {
+		return err
 	}
 	m.hasHadLeader.Store(true)
 	m.isJoining.Store(false)
@@ -111,7 +109,11 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 		self, others := m.GetStatus(), m.fetchOtherStatuses(ctx, client)
 		switch mode := ChooseStartMode(self, others, isDiskTrusted); mode {
 		case StartFromDisk, StartAlone:
-			m.mayLackChanges = mode == StartAlone || ChooseStartMode(self, others, false) != StartFromDisk
+			if mode == StartAlone || ChooseStartMode(self, others, false) != StartFromDisk {
+				if err := fileutil.WriteDurably(m.getNodePath(overrideMarkerName), nil); err != nil {
+					return err
+				}
+			}
 			m.logger.Info("starting etcd from its disk", "mode", mode, "log_term", m.logEnd.Term, "log_index", m.logEnd.Index)
 			return m.startServer(m.node.Controllers, mode)
 		case StartNewCluster:

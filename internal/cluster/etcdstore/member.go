@@ -45,8 +45,6 @@ type Member struct {
 	logEnd           LogPosition
 	hasUnreadableLog bool
 	hasRecordedDisk  bool
-	// mayLackChanges is true if only the operator's override let the member start from its disk.
-	mayLackChanges bool
 	// server is nil until the member has started.
 	server       atomic.Pointer[embed.Etcd]
 	clientServer atomic.Pointer[grpc.Server]

@@ -3,20 +3,36 @@ package etcdstore
 import (
 	"context"
 	"errors"
+	"os"
 
+	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 var errMarkNotRequired = errors.New("the map needs no confirmation")
 
+// overrideMarkerName is a file that exists from before a start that only the operator's override permits, until the map is marked.
+// After a crash in between, the next start needs no override.
+const overrideMarkerName = "may_lack_changes"
+
+func (m *Member) consumeOverrideMarker(ctx context.Context) error {
+	if !fileutil.IsPresent(m.getNodePath(overrideMarkerName)) {
+		return nil
+	}
+	if err := m.store.markMapUnconfirmed(ctx); err != nil {
+		return err
+	}
+	return os.Remove(m.getNodePath(overrideMarkerName))
+}
+
 // markMapUnconfirmed sets Map.IsUnconfirmed, and retries until ctx ends. It follows a start that can have lost committed changes.
 func (s *Store) markMapUnconfirmed(ctx context.Context) error {
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, membershipTimeout)
 		_, err := s.UpdateMap(attemptCtx, func(shardMap *shardmap.Map) error {
-			// The shards of a detached map have no fence, and those of an earlier format have none that can be read.
-			if shardMap.Current == nil || shardMap.IsUnconfirmed || shardMap.StaleReason != "" || shardMap.IsDetached || shardMap.NeedsUpgrade() {
+			// The shards of a detached map have no fence.
+			if shardMap.Current == nil || shardMap.IsUnconfirmed || shardMap.StaleReason != "" || shardMap.IsDetached {
 				return errMarkNotRequired
 			}
 			shardMap.IsUnconfirmed = true

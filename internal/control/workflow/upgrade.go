@@ -86,6 +86,8 @@ func (d *driver) updateOutdatedMap(ctx context.Context, update func(*shardmap.Ma
 	return d.UpdateMap(ctx, func(newest *shardmap.Map) error {
 		if !newest.NeedsUpgrade() {
 			return errUnchanged
+		} else if err := checkNotStale(newest); err != nil {
+			return err
 		}
 		return update(newest)
 	})

@@ -130,7 +130,7 @@ func (d *detacher) ensureStandby(ctx context.Context, group *shardmap.Group) err
 		if err := errors.Join(d.supervisor.killServer(), d.files.checkShard()); err != nil {
 			return err
 		}
-		if isMarked, err := d.files.markForeignWAL(); err != nil {
+		if isMarked, err := d.files.markForeignWAL(d.disk.hasRecordedDisk(group)); err != nil {
 			return err
 		} else if isMarked {
 			d.logger.Warn("the data ran as a primary without an election, or is of another cluster; a base backup replaces it " +

@@ -39,9 +39,10 @@ const startMarkerFormatVersion = 3
 // Such data has no record of postgres --single. An agent rewrites the configuration of a primary as soon as it adopts it.
 func (d *dataFiles) isCopyFromBeforeUpgrade() bool {
 	content, _ := os.ReadFile(d.instance.GetDataPath("postgresql.conf")) // A missing file shows nothing.
-	if !outdatedNamesPattern.Match(content) {
-		return false
-	}
+	return outdatedNamesPattern.Match(content) && d.isClusterUpgraded()
+}
+
+func (d *dataFiles) isClusterUpgraded() bool {
 	shardMap := d.view.GetState().Map
 	return shardMap != nil && shardMap.FormatVersion >= startMarkerFormatVersion
 }
@@ -61,7 +62,8 @@ func (d *dataFiles) hasForeignWAL() bool {
 }
 
 // markForeignWAL inspects the data of a stopped instance, and reports whether it has newly found foreign WAL.
-func (d *dataFiles) markForeignWAL() (bool, error) {
+// hasRecordedDisk proves that the data is no copy.
+func (d *dataFiles) markForeignWAL(hasRecordedDisk bool) (bool, error) {
 	origin, err := d.getDataDirectory().ReadOrigin()
 	if err != nil || d.hasForeignWAL() {
 		return false, nil //nolint:nilerr // PostgreSQL does not start without a valid control file, and reports why.
@@ -72,7 +74,9 @@ func (d *dataFiles) markForeignWAL() (bool, error) {
 	isOtherSystem := len(recordedID) > 0 && string(recordedID) != strconv.FormatUint(origin.SystemID, 10)
 	wasStartedByHand := bytes.Contains(lastOptions, []byte("postgres")) && !bytes.Contains(lastOptions, []byte("--cluster_name=")) ||
 		bytes.Contains(lastOptions, []byte(postgres.StartMarkerArgument)) && !origin.HasWALLogHints && !d.hasMarker(withoutHintsMarker)
-	wasUnelectedPrimary := origin.WasPrimary && (wasStartedByHand || !d.hasMarker(promotedMarker) || d.isCopyFromBeforeUpgrade())
+	// A postmaster that a release before 0.3 started has no marker that postgres --single would reset.
+	isUncheckableCopy := !hasRecordedDisk && d.isClusterUpgraded() && !origin.HasWALLogHints && !d.hasMarker(withoutHintsMarker)
+	wasUnelectedPrimary := origin.WasPrimary && (wasStartedByHand || isUncheckableCopy || !d.hasMarker(promotedMarker) || d.isCopyFromBeforeUpgrade())
 	if !isOtherSystem && !wasUnelectedPrimary {
 		return false, d.setMarker(withoutHintsMarker, origin.WasPrimary && !origin.HasWALLogHints)
 	}

@@ -18,7 +18,7 @@ func TestDataFiles_MarkForeignWAL(t *testing.T) {
 	files := &dataFiles{shard: "shard1_000", instance: server.Instance}
 	requireForeignWAL := func(isExpected bool, description string) {
 		t.Helper()
-		_, err := files.markForeignWAL()
+		_, err := files.markForeignWAL(true)
 		require.NoError(t, err)
 		require.Equal(t, isExpected, files.hasForeignWAL(), description)
 		require.NoError(t, files.adoptWAL())
@@ -58,7 +58,7 @@ func TestDataFiles_MarkForeignWAL_InterruptedStartAfterUpgrade(t *testing.T) {
 	requireForeignWAL := func(isExpected bool, lastArgument, description string) {
 		t.Helper()
 		require.NoError(t, instance.WriteDataFile("postmaster.opts", `/usr/bin/postgres "--cluster_name=shard" `+lastArgument))
-		isMarked, err := files.markForeignWAL()
+		isMarked, err := files.markForeignWAL(true)
 		require.NoError(t, err)
 		require.Equal(t, isExpected, isMarked, description)
 	}

@@ -4,8 +4,11 @@
 # The hosts return, and the operator aborts the move that the status shows, and cleans up. WITHOUT_TRIGGER=1 runs no such commands.
 # Expected: the writes after the retirement, or an error. Actual: the old map is never noticed, abort reopens the retired shard,
 # the router serves its old rows, and cleanup deletes the only copy of the later writes.
+# shellcheck disable=SC2154 # lib.sh and deployment.bash assign the variables.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/deployment.bash"
+new_binary=$PGREKEY
+[[ ! ${NEEDS_UPGRADE:-} ]] || PGREKEY=${PGREKEY_RELEASED:?must name the binary of release 0.1.0}
 start_deployment --replicas 1 <<'SQL'
 CREATE TABLE invoices (customer_id bigint, tenant_id bigint, amount int, PRIMARY KEY (customer_id, tenant_id));
 INSERT INTO invoices SELECT n, n, 0 FROM generate_series(1, 100) n;
@@ -19,8 +22,18 @@ lost_epoch=$(get_cluster_status .epoch)
 stop_nodes controller0 controller1 host0 host1 host2 router0
 kill_postmasters
 rm -rf "$nodes_directory"/controller[01]
+PGREKEY=$new_binary
 start_nodes controller0 controller1
+if [[ ${IS_KILLED:-} ]]; then # etcd's first write to its log removes the other members, after which no start needs the flag.
+    wal_paths=("$nodes_directory"/controller2/etcd/member/wal/*.wal)
+    touch -d '1 minute ago' "${wal_paths[-1]}" "$work_directory/start_time"
+fi
 start_node controller2 --force-new-cluster
+if [[ ${IS_KILLED:-} ]]; then
+    deadline=$((SECONDS + 30))
+    until [[ ${wal_paths[-1]} -nt $work_directory/start_time ]]; do ((SECONDS < deadline)) || fail_setup "etcd did not start"; done
+    { kill -KILL "${node_pids[controller2]}"; wait "${node_pids[controller2]}"; } &>/dev/null || true
+fi
 wait_until 30 restart_and_check_controllers || fail_setup "the controllers did not start"
 command_count=0
 while [[ ! ${WITHOUT_TRIGGER:-} ]] && (($(get_cluster_status .epoch) < lost_epoch)); do

@@ -13,11 +13,15 @@ directory=$(PGREKEY=$PGREKEY_RELEASED get_replica_field primary data_directory) 
 mapfile -t directories < <(PGREKEY=$PGREKEY_RELEASED get_cluster_status '.shards[0].replicas[].data_directory')
 database=${primary_dsn##*/} database=${database%%\?*}
 run_sql "INSERT INTO invoices VALUES (1)"
-cp -a "$directory" "$work_directory/old_copy"
-rm "$work_directory/old_copy/postmaster.pid"
+copy_primary() { cp -a "$directory" "$work_directory/old_copy"; rm "$work_directory/old_copy/postmaster.pid"; }
+[[ ${COPIES_AFTER_UPGRADE:-} ]] || copy_primary
 stop_nodes router0 controller0 controller1 controller2 host0 host1 host2
 start_all_nodes
 wait_until_cluster_ready
+if [[ ${COPIES_AFTER_UPGRADE:-} ]]; then
+    wait_until 30 try_sql "SELECT FROM invoices" || fail_setup "SELECT after the upgrade: $result"
+    copy_primary
+fi
 wait_until 30 try_sql "INSERT INTO invoices VALUES (2) ON CONFLICT DO NOTHING" || fail_setup "INSERT after the upgrade: $result"
 stop_hosts
 for path in "${directories[@]}"; do touch "$path/PG_VERSION"; done # A reboot changes each disk ID.
