@@ -15,10 +15,10 @@ import (
 
 func newClusterAcknowledgeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "acknowledge", Short: "Remove a restored shard's partial transactions from the status, once you have corrected their rows", Args: cobra.NoArgs,
+		Use: "acknowledge", Short: "Remove a shard's partial transactions and its archive gap from the status", Args: cobra.NoArgs,
 	}
 	cluster := addClientFlags(command)
-	shard := command.Flags().String("shard", "", "name of the restored shard")
+	shard := command.Flags().String("shard", "", "name of the shard")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *shard == "" {
 			return errors.New("--shard is required; `pgrekey cluster status` names the shards with partial transactions")
@@ -26,11 +26,11 @@ func newClusterAcknowledgeCommand() *cobra.Command {
 		return cluster.runInSession(command.Context(), func(ctx context.Context, session *bootstrap.Session) error {
 			return session.RunAudited(ctx, "cluster acknowledge --shard "+*shard, func() error {
 				primaries := &shardconn.Primaries{View: session.View, Connector: session.Connector}
-				partialCommits, err := restore.AcknowledgePartialCommits(ctx, session.GetStore(), primaries, *shard)
+				partialCommits, err := restore.AcknowledgeLosses(ctx, session.GetStore(), primaries, *shard)
 				if err != nil {
 					return err
 				}
-				text := "Shard " + *shard + " has no partial transactions."
+				text := "The status of " + *shard + " has no partial transaction and no archive gap now."
 				if len(partialCommits) > 0 {
 					text = "Acknowledged the partial transactions of " + *shard + " " + health.FormatPartialCommits(partialCommits) + "."
 				}

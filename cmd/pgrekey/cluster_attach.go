@@ -59,6 +59,13 @@ func newClusterAttachCommand() *cobra.Command {
 				for _, warning := range warnings {
 					command.PrintErrln("warning:", warning)
 				}
+				if err != nil {
+					return err
+				}
+				state, err := session.GetStore().LoadState(ctx)
+				if err == nil {
+					command.PrintErr(state.DescribeAttachedRows())
+				}
 				return err
 			})
 		}

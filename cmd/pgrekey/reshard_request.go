@@ -44,6 +44,11 @@ func newRetireCommand(newCommand reshardFactory) *cobra.Command {
 	request := &shardmap.Request{Command: shardmap.CommandRetire}
 	command := newCommand("retire", "Verify, stop the streams and close the old shards",
 		func(ctx context.Context, r *reshardInvocation) error {
+			report, err := r.client.GetHealth(ctx)
+			if err != nil {
+				return err
+			}
+			fmt.Fprint(r.stderr, report.AttachedRows)
 			if !isConfirmed {
 				if err := r.confirmAction(ctx, "After retirement the move cannot be rolled back. Retire the old layout?"); err != nil {
 					return err

@@ -37,6 +37,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The restore of {{ $labels.shard }} has left partial transactions. `pgrekey cluster status` lists them."
+      - alert: PgrekeyArchiveGap
+        expr: max by (job, shard) (pgrekey_shard_archive_gap) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The WAL archive of {{ $labels.shard }} can have a gap. Take a base backup of its primary."
       - alert: PgrekeyDiskNearReserve
         expr: pgrekey_disk_free_bytes < 2 * pgrekey_disk_reserve_bytes
         for: 1m

@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -108,6 +109,7 @@ func (s *Store) PutGroup(ctx context.Context, group *shardmap.Group) error {
 		stored.IsRestored, stored.NeedsRepair = previous.IsRestored || group.IsRestored, previous.NeedsRepair || group.NeedsRepair
 		if previous.Attachment != nil && group.Attachment != nil {
 			stored.Attachment = new(*group.Attachment)
+			stored.Attachment.RowSummary = cmp.Or(group.Attachment.RowSummary, previous.Attachment.RowSummary)
 			stored.Attachment.Incarnation = previous.Attachment.Incarnation
 		}
 		return nil

@@ -50,7 +50,8 @@ type Shard struct {
 	Timeline uint32 `json:"timeline"`
 	// SilentStandbys has the FormatServerName of each standby that does not answer.
 	SilentStandbys []string `json:"silent_standbys,omitempty"`
-	// RepairError and PartialCommits are those of shardmap.Restore. Only a Report has them.
+	// The remaining fields are those of the group. Only a Report has them.
+	HasArchiveGap  bool                     `json:"has_archive_gap,omitempty"`
 	RepairError    string                   `json:"repair_error,omitempty"`
 	PartialCommits []shardmap.PartialCommit `json:"partial_transactions,omitempty"`
 }

@@ -30,6 +30,7 @@ func (r *Report) listNotices(now time.Time) []Notice {
 		{Text: r.describeShards(StateNoQuorum, "lacks the standbys that its commits need", now), IsOutage: true},
 		{Text: r.describeShards(StateRepairing, "was restored, and serves after its repair", now), IsOutage: true},
 		{Text: r.describePartialCommits()},
+		{Text: r.describeArchiveGaps()},
 		{Text: r.describeShards(StateDegraded, "lacks a standby", now)},
 		{Text: r.describeNodes()},
 		{Text: r.describeRecentEvents(now)},

@@ -27,6 +27,8 @@ type Report struct {
 	KeyColumns []string `json:"key_columns"`
 	// Observation has StateUnknown and no nodes, unless a recent one exists.
 	Observation
+	// AttachedRows is the result of shardmap.State.DescribeAttachedRows.
+	AttachedRows string `json:"attached_rows,omitempty"`
 	// Events is newest first.
 	Events []Event `json:"events"`
 	// Notices is in descending order of severity, and empty for a cluster that has been healthy for an hour.
@@ -75,10 +77,10 @@ func BuildReport(state *shardmap.State, observation *Observation, events []Event
 			report.Shards[index] = shard
 		}
 		if group := state.Groups[shard.Name]; group != nil {
-			report.Shards[index].applyRestore(&group.Restore)
+			report.Shards[index].applyRestore(group)
 		}
 	}
-	report.Notices = report.listNotices(now)
+	report.Notices, report.AttachedRows = report.listNotices(now), state.DescribeAttachedRows()
 	if state.Map.IsDetached {
 		report.Notices = []Notice{{Text: "the shards are detached"}}
 	} else if !isCurrent {

@@ -7,12 +7,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
-// applyRestore adds restore, which is that of the shard's group, to a shard of a Report.
-func (s *Shard) applyRestore(restore *shardmap.Restore) {
-	s.RepairError, s.PartialCommits = restore.RepairError, restore.PartialCommits
+// applyRestore adds what group says about restores to a shard of a Report.
+func (s *Shard) applyRestore(group *shardmap.Group) {
+	s.RepairError, s.PartialCommits, s.HasArchiveGap = group.RepairError, group.PartialCommits, group.HasArchiveGap
 	switch {
 	case s.State == StateNoPrimary, s.State == StateNoQuorum:
-	case restore.NeedsRepair:
+	case group.NeedsRepair:
 		s.State = StateRepairing
 	case len(s.PartialCommits) > 0:
 		s.State = StateInconsistent
@@ -47,4 +47,14 @@ func (r *Report) describePartialCommits() string {
 		return ""
 	}
 	return joinTexts(texts) + "; correct their rows, and run `pgrekey cluster acknowledge`"
+}
+
+func (r *Report) describeArchiveGaps() string {
+	var texts []string
+	for _, shard := range r.Shards {
+		if shard.HasArchiveGap {
+			texts = append(texts, "the WAL archive of "+shard.Name+" can have a gap, so take a base backup of its primary")
+		}
+	}
+	return joinTexts(texts)
 }

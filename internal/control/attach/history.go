@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -101,18 +103,24 @@ func (h *walHistory) lacksWAL(group *shardmap.Group, result *probe) bool {
 	h.mutex.Lock()
 	position := h.positions[group.Name]
 	h.mutex.Unlock()
-	if position.SystemID != "" && position.SystemID != result.SystemID { // `cluster attach` has accepted a pg_upgrade.
-		return false
-	}
 	requiredBytes := position.StandbyBytes
-	if result.Timeline == position.Timeline {
+	if result.Timeline <= position.Timeline { // Without a promotion, the server must have all its own WAL.
 		requiredBytes = max(requiredBytes, position.PrimaryBytes)
 	}
 	// The WAL of a base backup or an archive ends with a segment. That also shows the loss of commits after the last probe.
 	return result.RecoveredWALBytes < requiredBytes || result.HasRecoveredWholeSegments && result.LastReceivedTimeline == 0
 }
 
-// recordRestart lets the routers use result, which is the recorded primary of seen after a start on the same timeline.
+// continuesShard reports whether result, the probe on conn, is a primary of group on its timeline or after a pg_upgrade.
+func (m *Monitor) continuesShard(ctx context.Context, conn *pgx.Conn, group *shardmap.Group, result *probe) bool {
+	if result.Timeline == 0 || result.SystemID == group.Attachment.SystemID {
+		return result.Timeline == group.Attachment.Timeline
+	}
+	var shard string
+	return conn.QueryRow(ctx, "SELECT pgrekey.get_shard_name()").Scan(&shard) == nil && shard == group.Name
+}
+
+// recordRestart lets the routers use result, which is the recorded primary of seen after a start without a promotion.
 func (m *Monitor) recordRestart(ctx context.Context, seen *shardmap.Group, result *probe) error {
 	lacksWAL := m.history.lacksWAL(seen, result)
 	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {

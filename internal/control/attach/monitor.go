@@ -160,8 +160,8 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 			}
 		}
 		return m.recordPrimary(ctx, seen, s, &result)
-	case s.address == attachment.Addresses[seen.PrimaryIndex] && result.SystemID == attachment.SystemID &&
-		result.Timeline == attachment.Timeline && result.Incarnation != attachment.Incarnation:
+	case s.address == attachment.Addresses[seen.PrimaryIndex] && result.Incarnation != attachment.Incarnation &&
+		m.continuesShard(ctx, conn, seen, &result):
 		return m.recordRestart(ctx, seen, &result)
 	}
 	return m.storeForkedTimeline(ctx, seen, s.address, *forkedTimeline)
@@ -251,7 +251,7 @@ func (m *Monitor) storeUnlistedStandbyCount(ctx context.Context, seen *shardmap.
 		return nil
 	}
 	listedNames, knownNames := m.listStandbyNames(seen.Attachment, address), seen.Attachment.UnlistedNames
-	standbyCount, names := result.countUnlistedStandbys(listedNames), knownNames
+	standbyCount, names := max(result.countUnlistedStandbys(listedNames), m.countUnseenStandbys(seen)), knownNames
 	if result.SystemID == seen.Attachment.SystemID && result.Timeline == seen.Attachment.Timeline {
 		names = result.describeUnlistedNames(knownNames, listedNames)
 	}
@@ -302,7 +302,7 @@ func (m *Monitor) storeForkedTimeline(ctx context.Context, seen *shardmap.Group,
 // forkedTimeline is 0, or the server's timeline if the primary has committed since the server's promotion. It then lacks commits for good.
 func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address string, result *probe, forkedTimeline *uint32) bool {
 	attachment, database := group.Attachment, m.View.GetState().Settings.Database
-	index := slices.Index(attachment.Addresses, address)
+	index, unseenCount := slices.Index(attachment.Addresses, address), m.countUnseenStandbys(group)
 	if result.Timeline != *forkedTimeline || index == group.PrimaryIndex {
 		*forkedTimeline = 0
 	}
@@ -338,7 +338,7 @@ func (m *Monitor) mustRecord(ctx context.Context, group *shardmap.Group, address
 		return true
 	}
 	unproven := m.listUnprovenStandbys(ctx, group, address, result.Timeline)
-	unlistedCount := m.countPossibleUnlistedStandbys(group)
+	unlistedCount := max(attachment.UnlistedStandbyCount, len(attachment.UnlistedNames.SeenNames), unseenCount, m.countUnseenStandbys(group))
 	if len(unproven)+unlistedCount < attachment.SynchronousStandbyCount {
 		return true
 	}

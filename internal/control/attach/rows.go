@@ -2,6 +2,7 @@ package attach
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -14,11 +15,11 @@ import (
 )
 
 // CheckRows reads the key of every row of reader, and records a problem for each table with rows that layout assigns to another shard.
-// If isBucketCountImplied, it also records one if the keys suggest that the file omits shards.
+// If isBucketCountImplied, it also records one if the keys suggest that the file omits shards. It returns a shardmap.Attachment.RowSummary.
 func (i *Inspector) CheckRows(
 	ctx context.Context, reader *shardconn.Reader, layout *shardmap.Layout, shard string, isBucketCountImplied bool,
-) error {
-	detector := &omissionDetector{}
+) (string, error) {
+	detector, summary := &omissionDetector{}, &rowSummary{}
 	if isBucketCountImplied {
 		detector = newOmissionDetector()
 	}
@@ -31,20 +32,21 @@ func (i *Inspector) CheckRows(
 		}
 		err := shardconn.ErrRewritten
 		for errors.Is(err, shardconn.ErrRewritten) {
-			check.misplacedCount = 0
+			check.misplacedCount, check.summary = 0, rowSummary{}
 			err = reader.ScanTable(ctx, tableName, check.readChunk)
 		}
 		if err != nil {
-			return fmt.Errorf("read the keys of table %s: %w", tableName, err)
+			return "", fmt.Errorf("read the keys of table %s: %w", tableName, err)
 		}
 		i.reportMisplacedRows(check)
+		summary.addRows(check.summary.rowCount, check.summary.minKey, check.summary.maxKey)
 	}
 	if factor, shardCount := detector.findFactor(), len(layout.Shards); factor != 0 {
 		i.addProblem(shard, fmt.Sprintf("all %d keys are also in one bucket of %d, so the %d listed shards seem to be only a part of them",
 			detector.keyCount, factor*shardCount, shardCount),
 			"list every shard; if the list is complete, state the shard index of each bucket in `buckets`")
 	}
-	return nil
+	return summary.formatText(), nil
 }
 
 // maxDistinctKeyCount bounds the memory of a placementCheck. An omissionDetector needs far fewer keys.
@@ -59,6 +61,7 @@ type placementCheck struct {
 	detector     *omissionDetector
 	distinctKeys map[string]bool
 
+	summary        rowSummary
 	misplacedCount int64
 	// exampleValue is the SQL literal of a key that belongs on exampleOwner.
 	exampleValue, exampleOwner string
@@ -76,9 +79,12 @@ func (c *placementCheck) readChunk(ctx context.Context, conn *pgx.Conn, conditio
 		c.formatOperand(), c.tableName, condition)
 	rows, _ := conn.Query(ctx, query, pgx.QueryResultFormats{pgx.BinaryFormatCode, pgx.TextFormatCode, pgx.BinaryFormatCode})
 	defer rows.Close()
-	var misplacedCount, rowCount int64
+	var misplacedCount int64
+	var summary rowSummary
 	for rows.Next() {
-		encoded := rows.RawValues()[0]
+		encoded, literal := rows.RawValues()[0], rows.RawValues()[1]
+		rowCount := int64(binary.BigEndian.Uint64(rows.RawValues()[2])) //nolint:gosec // A bigint.
+		summary.addRows(rowCount)
 		hash, err := c.column.HashBinary(encoded)
 		if err != nil {
 			return err
@@ -87,17 +93,16 @@ func (c *placementCheck) readChunk(ctx context.Context, conn *pgx.Conn, conditio
 			if len(c.distinctKeys) < maxDistinctKeyCount {
 				c.distinctKeys[string(encoded)] = true
 			}
+			summary.addRows(0, literal)
 			c.detector.addKey(c.column, encoded, len(c.distinctKeys))
 		}
 		if owner := c.layout.Shards[c.layout.FindShardIndex(keyspace.ID(hash))]; owner != c.shard { //nolint:gosec // A bucket number.
-			if err := rows.Scan(nil, &c.exampleValue, &rowCount); err != nil {
-				return err
-			}
-			misplacedCount, c.exampleOwner = misplacedCount+rowCount, owner
+			misplacedCount, c.exampleValue, c.exampleOwner = misplacedCount+rowCount, string(literal), owner
 		}
 	}
 	if rows.Err() == nil { // A failed chunk is read again.
 		c.misplacedCount += misplacedCount
+		c.summary.addRows(summary.rowCount, summary.minKey, summary.maxKey)
 	}
 	return rows.Err()
 }

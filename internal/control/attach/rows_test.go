@@ -46,7 +46,8 @@ func TestInspector_CheckRows_FindsOmittedShards(t *testing.T) {
 					fencesql.FormatPlacementCondition(placed, shard, tables[0].FormatName(), "")+" UNION ALL SELECT NULL")
 			require.NoError(t, err)
 			inspector := attach.NewInspector(server.Connector, postgrestest.Database)
-			require.NoError(t, inspector.CheckRows(t.Context(), reader, createLayout(test.listedCount), shard, true))
+			_, err = inspector.CheckRows(t.Context(), reader, createLayout(test.listedCount), shard, true)
+			require.NoError(t, err)
 			if test.reportedCount == 0 {
 				require.NoError(t, inspector.GetRefusal(), "%s %v", function, test)
 			} else {

@@ -40,29 +40,37 @@ func (p *probe) describeUnlistedNames(known shardmap.UnlistedNames, listedNames 
 	return shardmap.UnlistedNames{SeenNames: slices.Compact(names), SurplusCount: max(len(configuredNames)-len(listedNames)-1, 0)}
 }
 
-// probeTimes has the start of the last successful probe of a server, and that of the first failed one since.
-type probeTimes struct{ successTime, failureTime time.Time }
-
-func (m *Monitor) recordProbeTime(address string, startTime time.Time, err error) {
-	stored, _ := m.probeTimes.Load(address)
-	if times, _ := stored.(probeTimes); err == nil {
-		m.probeTimes.Store(address, probeTimes{successTime: startTime})
-	} else if times.failureTime.IsZero() {
-		m.probeTimes.Store(address, probeTimes{successTime: times.successTime, failureTime: startTime})
-	}
+// probeTimes describes the last probes of a server.
+type probeTimes struct {
+	successTime time.Time
+	// hasGap is true if over maxProbeGap passed between the last two successes, or between the last one and the first failure.
+	hasGap, hasFailed bool
 }
 
-// countPossibleUnlistedStandbys returns how many standbys outside the DSN can have acknowledged the last commits of the primary of group.
-func (m *Monitor) countPossibleUnlistedStandbys(group *shardmap.Group) int {
-	attachment := group.Attachment
-	standbyCount := max(attachment.UnlistedStandbyCount, len(attachment.UnlistedNames.SeenNames))
-	stored, _ := m.probeTimes.Load(attachment.Addresses[group.PrimaryIndex])
+func (m *Monitor) getProbeTimes(address string) probeTimes {
+	stored, _ := m.probeTimes.LoadOrStore(address, probeTimes{hasGap: true})
 	times, _ := stored.(probeTimes)
-	if times.failureTime.IsZero() {
-		times.failureTime = time.Now()
+	return times
+}
+
+func (m *Monitor) recordProbeTime(address string, startTime time.Time, err error) {
+	times := m.getProbeTimes(address)
+	gap := time.Since(times.successTime)
+	if err == nil {
+		times = probeTimes{successTime: startTime, hasGap: gap > maxProbeGap}
+	} else if !times.hasFailed {
+		if time.Since(startTime) >= probeTimeout { // The server has been silent meanwhile.
+			gap -= probeTimeout
+		}
+		times.hasGap, times.hasFailed = times.hasGap || gap > maxProbeGap, true
 	}
-	if times.failureTime.Sub(times.successTime) > maxProbeGap {
-		return max(standbyCount, attachment.UnlistedNames.SurplusCount)
+	m.probeTimes.Store(address, times)
+}
+
+// countUnseenStandbys returns how many standbys outside the DSN can have acknowledged commits between the last probes of the primary of group.
+func (m *Monitor) countUnseenStandbys(group *shardmap.Group) int {
+	if m.getProbeTimes(group.Attachment.Addresses[group.PrimaryIndex]).hasGap {
+		return group.Attachment.UnlistedNames.SurplusCount
 	}
-	return standbyCount
+	return 0
 }

@@ -215,7 +215,8 @@ func (a *attachment) checkRows(ctx context.Context, conn *pgx.Conn, shardIndex i
 		return err
 	}
 	defer reader.Close(ctx)
-	return a.inspector.CheckRows(ctx, reader, a.state.Map.Current, group.Name, isBucketCountImplied)
+	group.Attachment.RowSummary, err = a.inspector.CheckRows(ctx, reader, a.state.Map.Current, group.Name, isBucketCountImplied)
+	return err
 }
 
 func (a *attachment) storeState(ctx context.Context) error {

@@ -13,6 +13,7 @@ var (
 	leaderMetric       = monitoring.NewGauge("controller_leader", "1 on the leading controller.")
 	hasPrimaryMetric   = monitoring.NewGauge("shard_has_primary", "0 while the shard elects a primary.", "shard")
 	termMetric         = monitoring.NewGauge("shard_term", "Rises with each failover of the shard.", "shard")
+	archiveGapMetric   = monitoring.NewGauge("shard_archive_gap", "1 from a failover that lost unarchived WAL until a base backup.", "shard")
 	repairingMetric    = monitoring.NewGauge("shard_repairing", "1 while a restored shard waits for its repair.", "shard")
 	inconsistentMetric = monitoring.NewGauge("shard_inconsistent", "1 while a restored shard has unacknowledged partial transactions.", "shard")
 
@@ -73,6 +74,7 @@ func collectShardMetrics(scrape monitoring.Scrape, state *shardmap.State) {
 			scrape.AddBool(hasPrimaryMetric, group.HasPrimary(), shard)
 			scrape.AddBool(repairingMetric, group.NeedsRepair, shard)
 			scrape.AddBool(inconsistentMetric, len(group.PartialCommits) > 0, shard)
+			scrape.AddBool(archiveGapMetric, group.HasArchiveGap, shard)
 			scrape.Add(termMetric, float64(group.Term), shard)
 		}
 	}

@@ -68,9 +68,9 @@ func (r *repair) readTags(ctx context.Context) (map[pair]*visibility.PairTags, e
 	})
 }
 
-// AcknowledgePartialCommits removes the partial commits of shard from the status, and returns them.
+// AcknowledgeLosses removes the archive gap and the partial commits of shard from the status, and returns the latter.
 // It cancels their residues on the shard, so that neither a router nor a later repair finds them again.
-func AcknowledgePartialCommits(ctx context.Context, store GroupStore, primaries *shardconn.Primaries, shard string,
+func AcknowledgeLosses(ctx context.Context, store GroupStore, primaries *shardconn.Primaries, shard string,
 ) ([]shardmap.PartialCommit, error) {
 	state := primaries.View.GetState()
 	seen, err := state.FindGroup(shard)
@@ -90,6 +90,7 @@ func AcknowledgePartialCommits(ctx context.Context, store GroupStore, primaries 
 		return nil, err
 	}
 	_, err = store.UpdateGroup(ctx, shard, func(group *shardmap.Group) error {
+		group.HasArchiveGap = group.HasArchiveGap && group.Term != seen.Term
 		group.PartialCommits = slices.DeleteFunc(group.PartialCommits, func(stored shardmap.PartialCommit) bool {
 			return slices.ContainsFunc(seen.PartialCommits, func(partial shardmap.PartialCommit) bool { return partial.Residue == stored.Residue })
 		})

@@ -3,10 +3,10 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,8 +26,6 @@ const (
 	archiveCheckTimeout  = time.Second
 	archiveSlotSuffix    = "_archive"
 	archiveStatusPrefix  = "pg_wal/archive_status/"
-	// archiveErrorFileName is a file in the data directory. Base backups and pg_rewind omit files with its prefix.
-	archiveErrorFileName = "pgsql_tmp.archive_stderr"
 
 	// firstPendingQuery returns the name and the start of the primary's first unarchived segment.
 	// The position is read before the directory, so a segment that ends meanwhile is not missed.
@@ -40,23 +38,16 @@ const (
 		FROM pg_replication_slots WHERE slot_name = $1`
 )
 
-// formatArchiveCommand returns the archive_command of shard for the operator's command.
-//
-// The archive may already have a file whose .ready file is not empty, and `test ! -f` refuses that with status 1 and no message.
-// Only that failure is ignored. Any other is retried, because ignoring it would leave a gap in the archive.
-func formatArchiveCommand(shard, command string) string {
-	return fmt.Sprintf("export PGREKEY_SHARD=%[1]s; test -s %[2]s%%f.ready && exec 3>&2 2>%[3]s && "+
-		"trap 'test $? = 1 && test ! -s %[3]s && exit 0; cat %[3]s >&3' EXIT; %[4]s", shard, archiveStatusPrefix, archiveErrorFileName, command)
-}
-
 // walArchive keeps the archive of one instance complete across failovers.
 type walArchive struct {
 	instance  *postgres.Instance
 	shard     string
 	slotName  string
 	isEnabled bool
+	// isConfigured is true if the cluster's configuration enables the archive, and not only ALTER SYSTEM.
+	isConfigured bool
 	// command is the operator's archive_command, or "" if the instance does not archive by one.
-	command   string
+	command   atomic.Value
 	checkTime time.Time
 	// firstPending is replicastep.ArchiveBounds.FirstPending.
 	firstPending string
@@ -72,17 +63,23 @@ type walArchive struct {
 
 func newWALArchive(instance *postgres.Instance, shard string, settings map[string]string) *walArchive {
 	archive := &walArchive{instance: instance, shard: shard, slotName: shard + archiveSlotSuffix}
+	var command string
 	for name, value := range settings {
 		if strings.EqualFold(name, "archive_mode") {
 			archive.isEnabled = !slices.Contains([]string{"off", "false", "no", "0"}, strings.ToLower(value))
 		} else if strings.EqualFold(name, "archive_command") {
-			archive.command = value
+			command = value
 		}
 	}
-	if !archive.isEnabled {
-		archive.command = ""
+	if archive.isConfigured = archive.isEnabled && command != ""; archive.isConfigured {
+		archive.command.Store(command)
 	}
 	return archive
+}
+
+func (a *walArchive) getCommand() string {
+	command, _ := a.command.Load().(string)
+	return command
 }
 
 // isDue reports whether runCheck has work, at most once in archiveCheckInterval for each attachment, which is nil on a primary.
@@ -91,7 +88,7 @@ func (a *walArchive) isDue(attachment *replicastep.Attachment) bool {
 		return false
 	}
 	a.checkTime, a.isCopying, a.checkedAttachment = time.Now(), false, attachment
-	return a.isEnabled || fileutil.IsPresent(a.instance.GetDataPath("pg_replslot", a.slotName))
+	return a.isEnabled || fileutil.IsPresent(a.instance.GetDataPath("pg_replslot", a.slotName)) || len(a.listOverrides()) > 0
 }
 
 // retainPending advances the slot of standby to the first segment that its primary has not archived.
@@ -156,7 +153,7 @@ func (a *walArchive) setStatus(name string, isInherited bool) error {
 // markReadyFilesInherited precedes the start of a single replica, which can have crashed between archive_command and the rename to .done.
 func (a *walArchive) markReadyFilesInherited() error {
 	directory := a.instance.GetDataPath(archiveStatusPrefix)
-	if a.command == "" || !fileutil.IsPresent(directory) {
+	if a.getCommand() == "" || !fileutil.IsPresent(directory) {
 		return nil
 	}
 	entries, err := os.ReadDir(directory)
@@ -195,8 +192,14 @@ func (a *walArchive) runCheck(ctx context.Context, ownConfig, primaryConfig *pgx
 		return err
 	}
 	defer conn.Close(checkCtx)
+	if err := a.resolveOverrides(checkCtx, conn); err != nil {
+		return err
+	}
 	if !a.isEnabled {
 		return a.dropSlot(checkCtx, conn)
+	}
+	if err := a.instance.WriteDataFile(duplicateScriptFileName, formatDuplicateScript(a.getCommand())); err != nil {
+		return err
 	}
 	if primaryConfig == nil {
 		// A primary keeps the slot too, because as a standby it would delete its unarchived segments before it could create one.

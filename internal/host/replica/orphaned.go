@@ -44,7 +44,7 @@ func (a *walArchive) getOrphanPath(names ...string) string {
 
 // linkOrphans durably links the segments called names, whose paths in the data directory begin with prefix. It skips missing ones.
 func (a *walArchive) linkOrphans(prefix string, names []string) error {
-	if a.command == "" || len(names) == 0 {
+	if a.getCommand() == "" || len(names) == 0 {
 		return nil
 	}
 	if err := os.MkdirAll(a.getOrphanPath(), 0o700); err != nil {
@@ -61,7 +61,7 @@ func (a *walArchive) linkOrphans(prefix string, names []string) error {
 
 // keepReadySegments precedes the start of a former primary as a standby, whose restart points delete unarchived segments.
 func (a *walArchive) keepReadySegments() error {
-	if a.command == "" {
+	if a.getCommand() == "" {
 		return nil
 	}
 	entries, err := os.ReadDir(a.instance.GetDataPath(archiveStatusPrefix))
@@ -135,7 +135,10 @@ func (a *walArchive) archiveOrphans(ctx context.Context, logger *slog.Logger) {
 }
 
 func (a *walArchive) archiveOrphan(ctx context.Context, name string, logger *slog.Logger) error {
-	if a.command == "" {
+	if a.getCommand() == "" {
+		if len(a.listOverrides()) > 0 {
+			return errors.New("the archive_command of ALTER SYSTEM is not in effect")
+		}
 		return os.Remove(a.getOrphanPath(name)) // The operator has ended the archiving.
 	}
 	// pg_rewind truncates and rewrites the files of pg_wal in place, so the command gets a private copy.
@@ -185,22 +188,31 @@ func (a *walArchive) writeOrphanCopy(name string, content []byte) error {
 
 // runArchiveCommand does what PostgreSQL's archiver does for the segment called name, at path relative to the data directory.
 func (a *walArchive) runArchiveCommand(ctx context.Context, name, path string) error {
+	errorOutput, err := a.runScript(ctx, strings.NewReplacer("%%", "%", "%f", name, "%p", path).Replace(a.getCommand()))
+	if exitError, isExitError := errors.AsType[*exec.ExitError](err); isExitError && exitError.ExitCode() == 1 && len(errorOutput) == 0 {
+		errorOutput, err = a.runScript(ctx, formatDuplicateScript(a.getCommand()), path, name)
+	}
+	if err != nil {
+		return fmt.Errorf("archive_command for %s: %w: %s", name, err, bytes.TrimSpace(errorOutput))
+	}
+	return nil
+}
+
+// runScript runs a shell script in the data directory, as its owner.
+func (a *walArchive) runScript(ctx context.Context, script string, arguments ...string) (errorOutput []byte, err error) {
 	command, err := a.instance.CreateCommand(ctx, "postgres")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// The script changes the directory itself, because command.Directory can name an inherited descriptor.
 	command.Path, command.Args = "/bin/sh", []string{"sh"}
 	command.Env = append(command.Env, "PGREKEY_SHARD="+a.shard)
-	var errorOutput bytes.Buffer
-	command.Stderr, command.WaitDelay = &errorOutput, time.Second
-	script := strings.NewReplacer("%%", "%", "%f", name, "%p", path).Replace(a.command)
-	err = command.RunWithArguments("-c", `cd -P "$1" || exit 2; shift; `+script, "sh", filepath.Join(command.Directory, postgres.DataDirectoryName))
-	exitError, isExitError := errors.AsType[*exec.ExitError](err)
-	if isDuplicate := isExitError && exitError.ExitCode() == 1 && errorOutput.Len() == 0; err != nil && !isDuplicate { // See formatArchiveCommand.
-		return fmt.Errorf("archive_command for %s: %w: %s", name, err, bytes.TrimSpace(errorOutput.Bytes()))
-	}
-	return nil
+	var buffer bytes.Buffer
+	command.Stderr, command.WaitDelay = &buffer, time.Second
+	err = command.RunWithArguments(append([]string{
+		"-c", `cd -P "$1" || exit 2; shift; ` + script, "sh", filepath.Join(command.Directory, postgres.DataDirectoryName),
+	}, arguments...)...)
+	return buffer.Bytes(), err
 }
 
 // isIntactSegment reports whether content has the size of a segment, and begins at the position that name states.

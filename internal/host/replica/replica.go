@@ -112,7 +112,8 @@ func (r *replica) checkArchive(ctx context.Context, group *shardmap.Group) {
 	if r.self.index != group.PrimaryIndex {
 		primaryConfig = r.self.buildConnConfig(group.GetPrimary())
 	}
-	if err := r.archive.runCheck(ctx, r.self.buildConnConfig(r.self.member), primaryConfig, group.TimelineStart.Timeline); err != nil {
+	err := r.archive.runCheck(ctx, r.self.buildConnConfig(r.self.member), primaryConfig, group.TimelineStart.Timeline)
+	if err := errors.Join(err, r.clearArchiveGap(ctx, group)); err != nil {
 		r.logger.Warn("cannot check the WAL archive; retrying", "error", err)
 	}
 }

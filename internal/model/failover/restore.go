@@ -44,3 +44,8 @@ func canWinnerLackCommits(group *shardmap.Group) bool {
 	})
 	return isOnlyCopy && !hasProvenDisk(winner) && len(group.DiskIDs) > 1 // With one recorded disk, no standby has ever had data.
 }
+
+// RecordArchiveGap sets Group.HasArchiveGap.
+func RecordArchiveGap(term int64, hasGap bool) Step {
+	return newStep(term, func(group *shardmap.Group) { group.HasArchiveGap = hasGap })
+}

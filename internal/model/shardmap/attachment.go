@@ -34,6 +34,8 @@ type Attachment struct {
 	UnlistedStandbyCount int `json:"unlisted_standby_count,omitempty"`
 	// UnlistedNames is also read only by the leader.
 	UnlistedNames UnlistedNames `json:"unlisted_names,omitzero"`
+	// RowSummary has the row count and the key bounds that the attachment found. It is empty for the target of a move.
+	RowSummary string `json:"row_summary,omitempty"`
 	// WasStandby is true if the primary has requested WAL from another server since its start. Only an inspection sets it.
 	WasStandby bool `json:"-"`
 	// AgentHost is the Host.Name of the agent that runs the shard's reader and applier.
@@ -108,4 +110,17 @@ func (m *Map) FindRole(name string) *auth.Role {
 		return nil
 	}
 	return &m.Roles[index]
+}
+
+// DescribeAttachedRows returns lines with the RowSummary of each current shard, or "". Only the operator can tell whether a shard is missing.
+func (s *State) DescribeAttachedRows() (text string) {
+	for _, shard := range s.Map.Current.Shards {
+		if group := s.Groups[shard]; group != nil && group.Attachment != nil && group.Attachment.RowSummary != "" {
+			text += "  " + shard + " on " + s.FormatPrimaryAddress(group) + ": " + group.Attachment.RowSummary + "\n"
+		}
+	}
+	if text == "" {
+		return ""
+	}
+	return "The attachment found these rows. A move omits those of any other server:\n" + text
 }

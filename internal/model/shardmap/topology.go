@@ -63,6 +63,8 @@ type Group struct {
 	// LastTimeline is the highest timeline that any replica was ever told to create.
 	LastTimeline uint32 `json:"last_timeline"`
 	Restore
+	// HasArchiveGap is true from a failover to a replica that lacked unarchived WAL until the next base backup.
+	HasArchiveGap bool `json:"has_archive_gap,omitempty"`
 	// MaxConnectionCount is the default max_connections of all replicas, whatever their machines. It is 0 in a group of release 0.1.
 	MaxConnectionCount int64 `json:"max_connection_count,omitempty"`
 	// Libraries has those that every replica preloads besides the ones in its host's settings.

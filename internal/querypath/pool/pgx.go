@@ -69,8 +69,12 @@ func (c *Connection) RunWithPgx(ctx context.Context, onNotice func(*pgconn.Notic
 		isDialed = true
 		return stream, nil
 	}
-	if onNotice != nil {
-		config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { onNotice(notice) }
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		if notice.Code == codeLogSize {
+			c.recordLogSize(notice.Message)
+		} else if onNotice != nil {
+			onNotice(notice)
+		}
 	}
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {

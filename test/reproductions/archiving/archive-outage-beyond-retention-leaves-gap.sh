@@ -7,9 +7,9 @@
 archive=$work_directory/wal backup=$work_directory/server_restore/data retention=8MB row_count=13
 [[ ! ${WITHOUT_TRIGGER:-} ]] || retention=1GB
 install -d -m 777 "$archive" "${backup%/*}"
+archive_command="test ! -f $archive/%f && cp %p $archive/%f.\$\$ && sync $archive/%f.\$\$ && mv $archive/%f.\$\$ $archive/%f"
 start_cluster --shards 1 --replicas 3 --postgres-setting archive_mode=on --postgres-setting wal_keep_size=4MB \
-    --postgres-setting max_slot_wal_keep_size=$retention --postgres-setting \
-    "archive_command=test ! -f $archive/%f && cp %p $archive/%f.\$\$ && sync $archive/%f.\$\$ && mv $archive/%f.\$\$ $archive/%f" \
+    --postgres-setting max_slot_wal_keep_size=$retention --postgres-setting "archive_command=$archive_command" \
     <<<"CREATE TABLE invoices (customer_id bigint PRIMARY KEY)"
 is_archived() { run_on_layout current "SELECT pg_reload_conf() AND NOT EXISTS (SELECT FROM pg_ls_archive_statusdir() WHERE name ~ 'ready')"; [[ $result == t ]]; }
 insert_row() { run_sql "INSERT INTO invoices VALUES ($1)"; run_on_layout current "SELECT pg_switch_wal()"; } # CUSTOMER_ID
@@ -46,4 +46,14 @@ run_server_program pg_ctl start -D "$backup" -l "${backup%/*}/recovery.log" \
     -o "-h 127.0.0.1 -p $port -c archive_mode=off -c restore_command='cp $archive/%f %p'" >/dev/null
 dsn=$(get_primary_dsns current | sed -E "s#@[^/]*/#@127.0.0.1:$port/#")
 wait_until 20 is_sql_true "SELECT NOT pg_is_in_recovery()" || fail_setup "the restore did not end: $result"
+if [[ ${IS_PRIMARY_LOST:-} ]] && ! is_sql_true "SELECT count(*) = $row_count FROM invoices"; then
+    has_gap_notice() { run_pgrekey cluster status; [[ $result == *'archive of shard1_000 can have a gap'* ]]; }
+    lacks_gap_notice() { ! has_gap_notice; }
+    has_gap_notice || report_fault "all rows, or the gap in the status" "$(tail -n 3 <<<"$result")"
+    segment_paths=("$archive"/????????????????????????)
+    ! grep -q "${segment_paths[-1]##*/}" "${backup%/*}/recovery.log" || report_fault "a failure of the manual's check of the restore" "a success"
+    run_server_program pg_basebackup --dbname "$(get_primary_dsns current)" --pgdata "${backup%/*}/later" --checkpoint fast
+    wait_until 20 lacks_gap_notice || report_fault "no gap in the status after a base backup" "$(tail -n 3 <<<"$result")"
+    exit_with 0 "the gap was reported"
+fi
 assert_sql "row count after the restore" $row_count "SELECT count(*) FROM invoices"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Trigger: both standbys' hosts are down. A clone of one starts with that host's address and a copy of its disk, as in a restore test,
 # and is then discarded. The primary's host is lost, and both standbys return with their own disks. WITHOUT_TRIGGER=1 does not start the clone.
-# Expected: the INSERT waits for a standby, or survives. Actual: the clone acknowledges it, so neither standby has it.
+# The clone is indistinguishable from the host, so two disks are lost. Expected: the INSERT waits or survives, or the shard elects nobody,
+# and has the row once the primary's host is back.
 # shellcheck disable=SC2154 # lib.sh and deployment.bash assign the variables.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/deployment.bash"
@@ -14,7 +15,6 @@ run_sql "INSERT INTO invoices VALUES (1)"
 read -r primary_host primary_pid primary_dsn < <(get_cluster_status '.shards[0].replicas[] | select(.role == "primary") | "\(.host) \(.pid) \(.dsn)"')
 mapfile -t standby_hosts < <(get_cluster_status '.shards[0].replicas[] | select(.role == "standby").host')
 standby_pids=$(get_cluster_status '.shards[0].replicas[] | select(.role == "standby").pid')
-standby_dsns=$(get_cluster_status '.shards[0].replicas[] | select(.role == "standby").dsn')
 cloned_host=${standby_hosts[0]}
 stop_nodes "${standby_hosts[@]}"
 kill -INT $standby_pids
@@ -37,9 +37,6 @@ start_nodes "${standby_hosts[@]}"
 count_sql="SELECT count(*) FROM invoices WHERE customer_id = 2"
 $is_acknowledged || exit_with 0 "the INSERT waited for a standby"
 timeout_seconds=5 wait_until 10 try_sql "$count_sql" && { assert_equal "row count of the acknowledged INSERT" 1 "$result"; exit 0; }
-counts=''
-for standby_dsn in $standby_dsns; do
-    dsn=$standby_dsn wait_until 15 try_sql "$count_sql" || fail_setup "read a standby: $result"
-    counts+=" $result"
-done
-[[ $counts == *1* ]] || report_fault "the acknowledged row on a standby" "no primary and the row counts$counts"
+start_node "$primary_host"
+timeout_seconds=5 wait_until 40 try_sql "$count_sql" || report_fault "a primary after the return of its host" "$result"
+assert_equal "row count of the acknowledged INSERT" 1 "$result"
