@@ -28,3 +28,5 @@ that position can be inside a record, so an ordinary failover would sometimes lo
 and if a promoted server restarts before a controller has seen it. Not measured.
 
 **Tests:** `backup-without-new-timeline-hides-rows-of-intact-shard`, `restored-attached-shard-hides-rows-of-intact-shard`, `asynchronous-failover-hides-rows-of-intact-shard`, which also checks that a synchronous failover keeps the index.
+
+[The repair of restored shards](restore-repair.md) later closed the cases under "Not fixed".

@@ -13,3 +13,6 @@ Voting as an empty disk was rejected, because the standby can have the only othe
 **Limit, found by reading.** A recycled segment has old WAL instead of zeros, and is kept. Emptying that standby's data directory then lets the election finish.
 
 **Test.** `unfinished-first-segment-blocks-election`, which builds that state instead of losing power.
+
+**Second fix.** A standby two timelines behind has no segment of the parent, so the comparison now uses the nearest ancestor that has one (`standby-two-timelines-behind`).
+A page counts as unwritten by its address instead of by zeros, which removes the limit above (`recycled-first-segment-blocks-election`). `wal_recycle = off` was rejected, because every segment would be zero-filled.

@@ -42,6 +42,18 @@ pgBackRest 2.45 was tried once on version 15, with `--stanza=$PGREKEY_SHARD --pg
 
 ## Left as it is
 
-- A command that fails for an inherited segment with status 1 and no message leaves a gap. One that reports an identical duplicate as an error stops the archiver, as after a crash of PostgreSQL.
+- A command that reports an identical duplicate as an error stops the archiver, as after a crash of PostgreSQL.
 - A primary that is killed during `cp` leaves a truncated file, which `test ! -f` never replaces. The manual's command renames the file for that reason.
-- A command that is set by `ALTER SYSTEM` gets none of this.
+
+## Silent failures and other settings
+
+A command that exited with status 1 and no message in an outage left a gap (`silent-archive-failure-leaves-gap`).
+
+| Option | Decision |
+|---|---|
+| Require success for a duplicate | The manual's own command would stop the archiver after each failover |
+| Recognize `test ! -f` and check that path | Misses scripts and remote archives, which the manual permitted |
+| **Store the same content under a new name, then repeat the file** | Chosen. It costs one `.probe` file for each duplicate. An outage that ends before the probe and starts again right after it is still missed |
+
+A setting from `ALTER SYSTEM` is reset if the configuration has a command. Resetting it otherwise would end a working backup, so the agent then adopts the command.
+`archive_library` is refused in the configuration, because no agent can call it for an orphaned segment. One from `ALTER SYSTEM` without a configured command gets only the standbys' retention.

@@ -1,0 +1,38 @@
+# What no software can fix
+
+Each proof gives two histories with equal inputs and different right answers, or a resource that does not exist. A model wrote them. `docs/guarantees.md` states each as an assumption.
+
+**An omitted shard.** Take two range shards with the bound 100, and the same two beside a third server with the keys from 200, without a sequence. The file and every byte of the listed servers are equal.
+Refusing both refuses every complete list. So `attach` and `retire` show what was found (`attach-accepts-omitted-shard-without-sequence`).
+
+**A clone of a host.** A host that reboots onto a migrated disk and a clone with its address, disk and credentials send the same messages. The first must acknowledge commits again, or a reboot would need an operator.
+A commit is then on the primary and the clone, and losing both loses two disks. The original's disk ID is no longer the recorded one, so the election waits for the primary (`clone-with-host-address-acknowledges-commits`).
+
+**A lost primary in an archive outage.** WAL grows without a bound while the archive is down, and the disks are finite. So either writes stop or some WAL has fewer copies than a loss needs.
+Stopping would turn an outage of the backups into one of the application, although no commit is at risk. An operator who prefers that can raise `max_slot_wal_keep_size` up to the disks.
+The gap is reported until a base backup (`archive-outage-beyond-retention-and-lost-primary-leave-gap`). `recovery_target_lsn` would make the restore fail too, but it stops at the start of the newest segment and loses its commits.
+
+**Commits that a restore lacks.** A write to one shard is only on its replicas and in its archive. If all replicas are lost before it is archived, no copy exists.
+Archiving before each acknowledgement only adds a fourth replica. What other shards still know is [repaired or listed](restore-repair.md) (`partial-transaction-is-listed-until-acknowledged`).
+
+**A restore without a trace.** Snapshot every disk of a shard, commit a write, and restore the snapshots before any other node has stored something about that write. All stored state then equals that of a power loss at the snapshot.
+Only a durable write outside the shard for each commit would differ. This proves less than the assumption says: on managed shards, older snapshots could be found by probed positions as on attached ones, and that is not built.
+
+**A refused restore of the map.** After a cut, a write is acknowledged once the new shard has it, and reaches the old shard later. With the new shard lost, the old one is equal whether or not such a write exists.
+Serving it could return a stale row. A synchronous reverse stream would avoid that, but only by making the old shard a further replica in every commit (`restore-is-refused-without-owning-shards`).
+
+**A drill with its own quorum.** A listed standby is promoted and commits through a standby, and the primary does not answer the leader. The primary can be dead, or cut off and committing through another standby.
+The leader receives the same messages, and must follow in the first case. If it has seen later WAL, it repairs the shard (`promotion-of-lagging-standby-is-not-repaired`).
+
+**A standby that no leader has seen.** With `ANY 1 (x, b)` and the listed standby `b`, `x` is either the primary's own name or an omitted standby that connected while no controller led.
+Once the primary is down, the listed servers answer alike, and the first case is the ordinary failover of two servers. Routers' heartbeats could narrow this, but not close it, because they too can be lost.
+
+**A cut during an outage.** After the owners have closed a range, the decision is a write to etcd. Without a majority, an owner cannot tell a committed decision, after which the followers accept writes, from a lost one.
+Serving in the first case is a stale read. Letting the shards decide only moves the majority to them: no atomic commit is non-blocking under partitions. Without a primary, nobody has the range's current rows (`cut-holds-reads-without-controller-majority`).
+
+**A failover that needs a rewind.** Of three replicas, one is lost and one has diverged. A commit that is acknowledged with one valid copy does not survive the next loss, so writes wait for the rewind, whose duration grows with the divergence
+(`power-loss-before-former-primary-caught-up`). The election's own wait of 5 s for the absent replica is not proved necessary.
+
+**A password change.** A SCRAM login needs the client key, which the verifier does not reveal and which a router learns only from a client's login. After a change, the old key is refused.
+Logging in as a privileged role and switching would let the application's code switch back. So the session ends (`password-change-breaks-open-sessions`).
+On managed shards, certificate logins for routers would be a real fix, at the price that a router can be every role. This proof covers only shards whose logins need passwords.
