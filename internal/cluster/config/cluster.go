@@ -171,11 +171,12 @@ func (c *Cluster) validateConfig() error {
 		errs = append(errs, login.Validate())
 	}
 	for name := range c.Postgres.Settings {
-		if !settingNamePattern.MatchString(name) {
+		switch {
+		case !settingNamePattern.MatchString(name):
 			errs = append(errs, fmt.Errorf("%q is not the name of a PostgreSQL setting", name))
-		} else if slices.Contains(managedSettings, strings.ToLower(name)) {
+		case slices.Contains(managedSettings, strings.ToLower(name)):
 			errs = append(errs, fmt.Errorf("the PostgreSQL setting %s is managed by pgrekey; remove it", name))
-		} else if strings.EqualFold(name, "archive_library") && c.Postgres.Settings[name] != "" {
+		case strings.EqualFold(name, "archive_library") && c.Postgres.Settings[name] != "":
 			errs = append(errs, errors.New("the PostgreSQL setting archive_library is refused, because a failover could leave a gap "+
 				"in its archive; set archive_command instead"))
 		}

@@ -24,14 +24,10 @@ kill_postmasters
 rm -rf "$nodes_directory"/controller[01]
 PGREKEY=$new_binary
 start_nodes controller0 controller1
-if [[ ${IS_KILLED:-} ]]; then # etcd's first write to its log removes the other members, after which no start needs the flag.
-    wal_paths=("$nodes_directory"/controller2/etcd/member/wal/*.wal)
-    touch -d '1 minute ago' "${wal_paths[-1]}" "$work_directory/start_time"
-fi
 start_node controller2 --force-new-cluster
-if [[ ${IS_KILLED:-} ]]; then
+if [[ ${IS_KILLED:-} ]]; then # When its client port opens, etcd has removed the other members, so the next start needs no flag.
     deadline=$((SECONDS + 30))
-    until [[ ${wal_paths[-1]} -nt $work_directory/start_time ]]; do ((SECONDS < deadline)) || fail_setup "etcd did not start"; done
+    until { : <>"/dev/tcp/$network.12/12501"; } 2>/dev/null; do ((SECONDS < deadline)) || fail_setup "etcd did not start"; done
     { kill -KILL "${node_pids[controller2]}"; wait "${node_pids[controller2]}"; } &>/dev/null || true
 fi
 wait_until 30 restart_and_check_controllers || fail_setup "the controllers did not start"
