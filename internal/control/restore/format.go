@@ -40,12 +40,8 @@ func (r *repair) upgradeShard(ctx context.Context, conn *pgx.Conn, shard string)
 	if err != nil {
 		return err
 	}
-	triggers, err := fence.ListApplicationTriggers(ctx, conn)
-	if err != nil {
-		return err
-	}
 	err = fence.RunExclusively(ctx, conn, earlierMap.Epoch, func() error {
-		return upgrade.ConvertShard(ctx, conn, &earlierMap, shard, limits, triggers)
+		return upgrade.ConvertShard(ctx, conn, &earlierMap, shard, limits)
 	})
 	if err != nil {
 		return fmt.Errorf("upgrade format version %d: %w", version, err)
