@@ -34,3 +34,6 @@ The leader clears the field when every shard of one layout has shown no later ep
 **Cost.** After those two commands, no command or cut proceeds until a layout answers. Not measured.
 
 **Test:** `stale-map-catches-up-while-shards-are-down`, which passes by the refusal of `abort`.
+
+**Later fix.** A file records the override before etcd starts, and a map of an earlier format is marked too (`stale-map-of-first-release-catches-up`).
+A killed start has no test. A script that killed the controller and restarted it without the flag never got all controllers back within 30 s, for an unknown reason.

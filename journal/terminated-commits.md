@@ -24,3 +24,5 @@ Measured on PostgreSQL 18 with three replicas, on a shared machine with a load o
 | `assert_postmaster_alive`, three runs of 50,000 calls | 17 to 21 µs | 31 to 47 µs |
 | pgbench point read through a router, two runs of 3 s | 0.82, 0.83 ms | 0.83, 0.75 ms |
 | Heartbeats during about 7,200 reads | 11, 9 | 13, 9 |
+
+One call on `/proc/POSTMASTER/fd/2` could replace both and remove that cost. It is not built: an exiting postmaster makes it fail with `42501`, which routers would have to retry.

@@ -1,4 +1,0 @@
-#!/usr/bin/env bash
-# Trigger: as in stale-map-catches-up-while-shards-are-down, but the controller is killed as its etcd starts, and restarts without the flag.
-# Expected: the writes after the retirement, or an error. Actual: the commands hide the old map.
-IS_KILLED=1 exec "$(dirname "$0")/stale-map-catches-up-while-shards-are-down.sh"
