@@ -21,6 +21,9 @@ The planner estimates one row for both indexes, and takes the smaller one. Only 
 `UPDATE` has no `ORDER BY`, so the statement finds the `ctid` in a subquery. For 100,000 updates in PL/pgSQL on a shared machine, that took 0.71, 0.71 and 0.71 s of CPU instead of 0.66, 0.48 and 0.51 s.
 So a follower pays about 2 µs more for each update or delete by a composite key. Single-column keys and the application's statements are unchanged.
 
+The first version of that subquery, which those numbers measure, had `LIMIT 1`. That was wrong: the parked table can have two copies of a row,
+and the unchanged one returned to the table, as a stale or a deleted row. The subquery now returns an array.
+
 An index that has the last column and omits another key column can still win, if the planner estimates one row for it too.
 
 ## Tables without a key

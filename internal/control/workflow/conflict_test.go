@@ -160,3 +160,19 @@ func TestWorkflow_LaggingFollowerRowIsNotAConflict(t *testing.T) {
 		f.requireLayoutsEqualOracle()
 	})
 }
+
+func TestWorkflow_ChangesEveryParkedCopyOfARow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE coupons (customer_id int, tenant_id int, code int,
+		PRIMARY KEY (customer_id, tenant_id), UNIQUE (tenant_id, code))`)
+	f.startMove()
+	f.waitUntilStreaming()
+	for shardIndex, shard := range f.layouts[0][:2] {
+		f.executeSQL(f.conns[shard], fmt.Sprintf("INSERT INTO coupons VALUES (%d, 7, -1), (%[1]d, 8, -1)", f.findCustomer(shardIndex)))
+	}
+	require.Len(t, f.listConflicts(), 2)
+	// A resumed backfill can deliver a row twice, and the parked table has no unique index.
+	f.corruptLayout(1, "INSERT INTO pgrekey.parked_0 TABLE pgrekey.parked_0")
+	f.writeToOldShards("UPDATE coupons SET code = customer_id WHERE tenant_id = 7; DELETE FROM coupons WHERE tenant_id = 8")
+	f.runRequest(shardmap.CommandVerify, 0)
+}

@@ -59,7 +59,8 @@ func (t *Table) listParkedIndexColumns() []string {
 }
 
 // FormatIdentityCondition returns the SQL condition that selects the row of relation, which is the table or
-// its parked table, whose identity equals the parameters from $1. Of identical rows it selects one.
+// its parked table, whose identity equals the parameters from $1. Of identical rows without a key it selects one.
+// Of a row with a key it selects every copy, because a resumed backfill can leave several in the parked table.
 func (t *Table) FormatIdentityCondition(relation string) string {
 	return t.FormatIndexedCondition(relation, "")
 }
@@ -73,10 +74,13 @@ func (t *Table) FormatIndexedCondition(relation, indexTerms string) string {
 		parameters[identityIndex] = fmt.Sprint("$", identityIndex+1, "::", t.Columns[columnIndex].GetBaseTypeName())
 	}
 	condition, order := t.formatLookup("", parameters, indexTerms)
-	if !t.IsKeyless() && order == "" {
-		return condition
+	switch query := fmt.Sprintf("SELECT ctid FROM ONLY %s WHERE %s%s", relation, condition, order); {
+	case t.IsKeyless():
+		return "ctid = (" + query + " LIMIT 1)"
+	case order != "":
+		return "ctid = ANY (ARRAY(" + query + "))"
 	}
-	return fmt.Sprintf("ctid = (SELECT ctid FROM ONLY %s WHERE %s%s LIMIT 1)", relation, condition, order)
+	return condition
 }
 
 // FormatExistenceCondition returns the SQL condition that the table has a row with the identity of the row called alias.
