@@ -14,8 +14,12 @@ The result belongs to one request. A pause ends it, and it expires after 10 minu
 A verification that is still running continues over a pause. Otherwise a daily pause would keep a throttled one from ever finishing.
 
 The first verification needs every shard. Later ones reuse the rollback's selection of ranges, so an absent new shard still delays only its own ranges.
+A single cut always verifies all ranges together. Two partial verifications take equally long, so beyond 10 minutes each result could expire before the other existed.
 
 **Cost.** One scan of all shards for each cutover command, and no overlap with the copy: that had saved 3 to 4 of 11 s for 362 MB ([verification-behind-the-copy.md](verification-behind-the-copy.md)).
 The verification behind the copy is deleted, so the appliers no longer record every change during the copy.
 
 **What remains.** A change that a stream loses between a row's digest and its cut. No scan can close that interval while the range takes writes.
+
+Checked by a model that did not write it: that holds for an uninterrupted verification. The time of a pause in a running verification is not such a limit but a choice.
+A restart at `resume` would remove it at the cost of the progress, and the scan for a newer `xmin` would remove it at a lower cost.

@@ -26,7 +26,8 @@ func (d *driver) verifyForCutover(ctx context.Context, shardMap *shardmap.Map) e
 		newest.Move.RecordCutoverVerification(running.Ranges, running.StartTime, time.Now())
 	}
 	switch {
-	case !shardMap.Move.IsVerified:
+	// A single cut needs one result for all ranges. Of two partial results, each could expire during the other's verification.
+	case !shardMap.Move.IsVerified || shardMap.Move.NeedsSingleCut():
 		return d.verifyRanges(ctx, shardMap, nil, onMatch)
 	case running != nil:
 		return d.verifyAvailableRanges(ctx, shardMap, running.Ranges, onMatch)

@@ -35,3 +35,25 @@ func TestCutover_FindsAChangeThatTheStreamHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestCutover_VerifiesAllRangesOfASingleCutTogether(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(200))
+	f.startMove()
+	f.runRequest(shardmap.CommandVerify, 0)
+	shardMap, err := f.store.UpdateMap(t.Context(), func(shardMap *shardmap.Map) error {
+		shardMap.Move.SingleCutReasons = []string{"a trigger reads follower rows"}
+		return nil
+	})
+	require.NoError(t, err)
+	absentShard := f.layouts[1][0]
+	f.stopAgent[absentShard]()
+	f.submitRequest(shardmap.CommandCutover, 100)
+	require.True(t, f.store.view.WaitWithTimeout(t.Context(), waitTimeout, func(state *shardmap.State) bool {
+		return state.Map.GetVerification() != nil
+	}))
+	require.Equal(t, shardMap.Move.Target.ListAllRanges(), f.getMap().GetVerification().Ranges.ListRanges())
+	f.startAgent(absentShard)
+	require.Empty(t, f.waitForRequest())
+	require.True(t, f.getMap().Move.IsFullyMoved())
+}
