@@ -112,6 +112,7 @@ func TestChecker_FailsWhenAChangeIsDropped(t *testing.T) {
 	f := startLoadedFixture(t)
 	f.runScript("start --wait; verify; sleep 1s")
 	f.waitUntilFollowersMatch(tempcluster.LayoutTarget)
+	f.runScript("cutover") // Its verification would find an earlier loss before the checker does.
 
 	target := f.connectPrimaries(tempcluster.LayoutTarget)[:1]
 	// A dropped change leaves no trace in the stream. Without an applier's origin, the stream would reveal these writes.
@@ -122,7 +123,6 @@ func TestChecker_FailsWhenAChangeIsDropped(t *testing.T) {
 		WHERE id = (SELECT max(id) FROM public.invoices WHERE id < 0 AND version = 2 AND status = 'sent')`
 	require.EqualValues(t, 1, f.corruptShards(target, undoInsert))
 	require.EqualValues(t, 1, f.corruptShards(target, undoUpdate))
-	f.runScript("cutover")
 
 	report := f.checkData(f.listPrimaryDSNs(tempcluster.LayoutTarget))
 	require.Equal(t, []checker.ViolationKind{checker.LostRow, checker.StaleRow}, report.ListViolationKinds(), report.String())
