@@ -23,6 +23,8 @@ The leader retries a lost primary every 20 ms. The cost is that a restarted atta
 The first version also required the recorded system identifier, which stopped a shard after `pg_upgrade`. The stored shard name now decides there.
 
 The same positions check that a failover promotes the standby with the most WAL.
+The first version also compared a restarted primary with its standbys' positions. A standby has the end of the shutdown checkpoint, and the primary reports its start,
+so a clean restart counted as a restore (`clean-restart-of-attached-primary-counts-as-restore`). Without a promotion, only the primary's own probed position counts.
 
 ## Detection on managed shards
 

@@ -104,8 +104,10 @@ func (h *walHistory) lacksWAL(group *shardmap.Group, result *probe) bool {
 	position := h.positions[group.Name]
 	h.mutex.Unlock()
 	requiredBytes := position.StandbyBytes
-	if result.Timeline <= position.Timeline { // Without a promotion, the server must have all its own WAL.
-		requiredBytes = max(requiredBytes, position.PrimaryBytes)
+	if result.Timeline <= position.Timeline {
+		// Without a promotion, the server must have all its own WAL. StandbyBytes can exceed RecoveredWALBytes without a loss,
+		// because a standby also receives the shutdown checkpoint and the WAL of the new incarnation.
+		requiredBytes = position.PrimaryBytes
 	}
 	// The WAL of a base backup or an archive ends with a segment. That also shows the loss of commits after the last probe.
 	return result.RecoveredWALBytes < requiredBytes || result.HasRecoveredWholeSegments && result.LastReceivedTimeline == 0
