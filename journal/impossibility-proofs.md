@@ -36,3 +36,16 @@ Serving in the first case is a stale read. Letting the shards decide only moves 
 **A password change.** A SCRAM login needs the client key, which the verifier does not reveal and which a router learns only from a client's login. After a change, the old key is refused.
 Logging in as a privileged role and switching would let the application's code switch back. So the session ends (`password-change-breaks-open-sessions`).
 On managed shards, certificate logins for routers would be a real fix, at the price that a router can be every role. This proof covers only shards whose logins need passwords.
+
+## Verdicts
+
+The proofs were checked by a model that did not write them, by reading alone.
+
+| Proof | Verdict |
+|---|---|
+| Omitted shard, clone, archive outage, commits that a restore lacks, refused restore of the map, drill with its own quorum | They hold. |
+| A standby that no leader has seen | It holds for today's inputs. Asking for each server's standby name at `cluster attach` would decide the case. |
+| A cut during an outage | It holds for the ranges that are already closed. |
+| A restore without a trace | It holds only for a snapshot that is newer than everything that other nodes know. Older snapshots of all replicas of a managed shard are detectable, so they are a known issue. |
+| A failover that needs a rewind | It holds only for the rewind. The election's wait is 5 of the 8 to 9 s, so the script keeps its limit of 3 s and remains a known issue. |
+| A password change | It holds for attached shards. On managed shards it is a choice against routers that can be every role, so it is a known issue. |

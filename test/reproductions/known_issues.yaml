@@ -18,3 +18,8 @@
     - script: follower-rows/repeated-parking-starves-cut
       verdict: "expected the cutover to finish under load,"
       is_intermittent: true
+- title: "A failover that needs a rewind"
+  failures:
+    - script: failover/power-loss-before-former-primary-caught-up
+      verdict: "expected a write within 3000 ms"
+      is_intermittent: true
