@@ -29,7 +29,15 @@ So such a single write gets a separate commit. Deferring that of a write on seve
 
 The 28 µs are probably the PL/pgSQL call, its subtransaction and the parse of `EXECUTE`. Binding the prepared statement by its name would avoid them, but is not built.
 
-**Not covered.**
+**False refusals**, found by a model that did not write the check. Each made an ordinary write fail with `40001` after 10 s.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The router took a trigger's `EXECUTE FUNCTION` for dynamic SQL, so each write to a table with a trigger depended on every object | The trigger's text omits those words | `write-with-trigger-depends-on-every-object` |
+| Version 18 quotes names such as `json` and `json_object`, and version 15 does not | Digests ignore quotes around a lower-case word | `object-digests-differ-between-versions` |
+| A single shard accepted a directly created sequence only after the new shards had their tables | `start` accepts it before it records the move | `start-from-one-shard-holds-writes-with-new-sequence` |
+
+**Not covered.** A model that did not write the check found the first three fixable, so they are known issues.
 
 - Reads assert nothing, so a router still compares a hash of one shard's catalogs every 5 s. It reads the definitions only if that has changed.
 - A deferred trigger's function that is replaced between the transaction's last write and its commit, and the derived statements of a row move.

@@ -14,6 +14,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
+	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
 const (
@@ -31,6 +32,20 @@ const (
 
 func (d *driver) openSequences(shardMap *shardmap.Map) *sequence.Cluster {
 	return &sequence.Cluster{Map: shardMap, RunOnPrimaries: d.runOnPrimaries, MaxLockTimeout: sequence.RequiredLockTimeout}
+}
+
+// acceptSequencesOfSingleShard precedes the record of a move. From then on writes check their sequences,
+// but recordSequences has accepted none on a single shard.
+func (w *Workflow) acceptSequencesOfSingleShard(ctx context.Context, state *shardmap.State, sequences []shardmap.Sequence) error {
+	if len(state.Map.Current.Shards) > 1 {
+		return nil
+	}
+	group, err := state.FindGroup(state.Map.Current.Shards[0])
+	if err != nil {
+		return err
+	}
+	cluster := &sequence.Cluster{Map: state.Map, RunOnPrimaries: shardconn.NewFixedPrimaries(w.Connector, state, state.Map.Database).RunOnShards}
+	return w.Shuffle.View.RunInTerms(ctx, []*shardmap.Group{group}, func(ctx context.Context) error { return cluster.AcceptPlanned(ctx, sequences) })
 }
 
 // prepareSequences precedes the cut of batch. It leaves only the newest values for advanceSequences, which holds writes.

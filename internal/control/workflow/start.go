@@ -122,6 +122,9 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 		return nil, nil
 	}
 	plan, err := w.CreatePlan(ctx, request)
+	if err == nil {
+		err = w.acceptSequencesOfSingleShard(ctx, state, plan.Sequences)
+	}
 	if err != nil {
 		return nil, err
 	}

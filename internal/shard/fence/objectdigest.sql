@@ -20,7 +20,9 @@ BEGIN
             SELECT ''
             UNION ALL
             SELECT CASE WHEN tgisinternal THEN concat_ws(' ', tgfoid, coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid::regclass))
-                ELSE concat_ws(' ', tgtype, tgdeferrable, tginitdeferred, regexp_replace(pg_get_triggerdef(oid), '^.*? (BEFORE|AFTER|INSTEAD) ', '')) END
+                -- A router takes the word EXECUTE for dynamic SQL, which reaches every object.
+                ELSE concat_ws(' ', tgtype, tgdeferrable, tginitdeferred,
+                    replace(regexp_replace(pg_get_triggerdef(oid), '^.*? (BEFORE|AFTER|INSTEAD) ', ''), ' EXECUTE FUNCTION ', ' ')) END
             FROM pg_trigger WHERE tgrelid = relation_oid AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^[!~]?pgrekey_'
                 -- These functions implement CASCADE, SET NULL and SET DEFAULT.
                 AND (NOT tgisinternal OR tgfoid IN (1646, 1647, 1650, 1651, 1652, 1653))
@@ -52,9 +54,10 @@ BEGIN
         FROM pg_proc WHERE (object_names IS NULL OR proname = ANY (object_names)) AND prolang NOT IN (12, 13) -- Internal and C.
             AND pronamespace::regnamespace::text !~ '^(pg_|(pgrekey|pgrekey_override|information_schema)$)'
     )
-    -- Version 15 qualifies more columns of a view than later versions do.
-    SELECT root_name, left(encode(sha256(convert_to(string_agg(DISTINCT CASE WHEN sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))'
-            THEN regexp_replace(sql, '("[^"]*"|\w+)\.', '', 'g') ELSE sql END COLLATE "C", E'\n;'), 'UTF8')), 'hex'), 16) COLLATE "default",
+    -- Version 15 qualifies more columns of a view than later versions do, and those quote more keywords, such as json.
+    SELECT root_name, left(encode(sha256(convert_to(string_agg(DISTINCT regexp_replace(
+            CASE WHEN sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))' THEN regexp_replace(sql, '("[^"]*"|\w+)\.', '', 'g') ELSE sql END,
+            '"([a-z_]+)"', '\1', 'g') COLLATE "C", E'\n;'), 'UTF8')), 'hex'), 16) COLLATE "default",
         string_agg(DISTINCT sql, E'\n;') COLLATE "default",
         array_remove(array_agg(DISTINCT relation_oid), NULL), array_remove(array_agg(DISTINCT function_oid), NULL)
     FROM part GROUP BY root_name;

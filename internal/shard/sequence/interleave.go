@@ -42,11 +42,7 @@ func chooseMissingDepths(sequence *shardmap.Sequence, states []*State) []int {
 // IncludeNewShards gives the new shards of a move their classes of the sequences that are interleaved already.
 // The others keep the application's own scheme until the first cut.
 func (c *Cluster) IncludeNewShards(ctx context.Context) error {
-	var checkedNames []string
-	for _, sequence := range c.Map.Sequences {
-		checkedNames = append(checkedNames, sequence.Name)
-	}
-	if err := c.AcceptSequences(ctx, checkedNames); err != nil {
+	if err := c.AcceptPlanned(ctx, c.Map.Sequences); err != nil {
 		return err
 	}
 	return c.assignClasses(ctx, func(sequence *shardmap.Sequence, states []*State) []int {

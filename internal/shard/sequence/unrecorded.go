@@ -142,3 +142,12 @@ func haveSameValues(states []*State) bool {
 			state.MaxValue != states[0].MaxValue || !sharesValues(state, states[0])
 	})
 }
+
+// AcceptPlanned is AcceptSequences for the sequences that a plan has checked.
+func (c *Cluster) AcceptPlanned(ctx context.Context, sequences []shardmap.Sequence) error {
+	names := make([]string, len(sequences))
+	for index, sequence := range sequences {
+		names[index] = sequence.Name
+	}
+	return c.AcceptSequences(ctx, names)
+}

@@ -86,7 +86,7 @@ func (q *query) checkShardDependentCode(shardMap *shardmap.Map) *Error {
 }
 
 // qualifierPattern matches what the major versions of PostgreSQL deparse differently.
-var qualifierPattern = regexp.MustCompile(`("[^"]*"|\w+)\.|[ ()]`)
+var qualifierPattern = regexp.MustCompile(`("[^"]*"|\w+)\.|[ ()"]`)
 
 // formatIdentity returns the code's name and a digest of all SQL that it reaches. The time wrappers do not change it.
 func (c *CodeEffects) formatIdentity() string {
