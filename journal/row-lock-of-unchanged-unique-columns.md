@@ -13,4 +13,9 @@ An ORM assigns every column, so during a move it took `FOR UPDATE`. Two transact
 Unchanged values need no further round trip, but a savepoint inside a transaction. A changed value needs a second attempt, and the shard logs the first one's error.
 
 **Not covered.** The triggers still strengthen the lock for stored code, direct clients, reference tables, updates through a view or in `WITH`, `MERGE`, computed values such as `lower($1)`,
-tables with rules, and columns in a trigger's `UPDATE OF`.
+tables with rules, and columns in a trigger's `UPDATE OF` or arguments.
+
+**Wrong at first.** Only triggers that write a table were inspected, so an `UPDATE OF` trigger that changed or checked `NEW` was skipped, or fired for another column.
+`char(2)[]` without its modifier means `char(1)[]`, so `{DE}` equaled `{DK}` and the assignment was lost.
+
+**Remaining difference.** The comparison casts explicitly, so an unchanged value without an assignment cast, as in `id = '1'::text`, succeeds instead of raising `42804`.

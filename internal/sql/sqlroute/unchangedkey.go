@@ -16,7 +16,7 @@ import (
 // An ORM assigns every column. So the first attempt omits the assignments of unique columns, and fails if one would change a row.
 
 // unboundedTypeNames has the types whose SQL name without a modifier means a length of 1.
-var unboundedTypeNames = map[string]string{"character": `"bpchar"`, "bit": `"bit"`}
+var unboundedTypeNames = map[string]string{"character": `"bpchar"`, "character[]": `"bpchar"[]`, "bit": `"bit"`, "bit[]": `"bit"[]`}
 
 // listOmittableColumns returns the unique columns of table whose assignments the first attempt of update can omit. update may be nil.
 func (s *schema) listOmittableColumns(update *pg.UpdateStmt, table *catalog.Table) (names []string) {
@@ -41,9 +41,9 @@ func (s *schema) listOmittableColumns(update *pg.UpdateStmt, table *catalog.Tabl
 		return s.referencingColumns[tableColumn{table.GetRootName(), column.Name}] != nil
 	})
 	omitsAll := len(names) == len(update.TargetList)
-	seesAssignment := slices.ContainsFunc(s.implicitCode[table.GetRootName()], func(code CodeEffects) bool {
-		return slices.ContainsFunc(code.ColumnList, func(name string) bool {
-			return omitsAll || slices.Contains(names, name) || !isAssignable(table.FindColumn(name))
+	seesAssignment := slices.ContainsFunc(s.effects.ofEvent[tableEvent{table.GetRootName(), catalog.EventUpdate}], func(fired firedCode) bool {
+		return fired.code != nil && slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
+			return (omitsAll || slices.Contains(names, column.Name) || !isAssignable(&column)) && fired.code.canTestAssignment(column.Name)
 		})
 	})
 	// Without a column in WHERE, the added comparison would also apply the policies for SELECT.
@@ -52,6 +52,13 @@ func (s *schema) listOmittableColumns(update *pg.UpdateStmt, table *catalog.Tabl
 		return nil
 	}
 	return names
+}
+
+// canTestAssignment reports whether the code is a trigger that has columnName in UPDATE OF or in its arguments.
+// A compiled function, such as tsvector_update_trigger, can test whether the statement assigns a column.
+func (c *CodeEffects) canTestAssignment(columnName string) bool {
+	argument := "'" + strings.ReplaceAll(columnName, "'", "''") + "'" // As pg_get_triggerdef quotes it.
+	return slices.Contains(c.ColumnList, columnName) || c.Kind == "trigger" && strings.Contains(c.SQL, argument)
 }
 
 // isUniqueColumn reports whether a foreign key could refer to the column called name.
