@@ -120,9 +120,11 @@ func wrapTimeCast(previous token, sql string) (original, wrapper string) {
 func wrapTimeCasts(body string) string {
 	var wrapped strings.Builder
 	var position expressionTracker
-	tokens, copiedLength := lexer{sql: body}, 0
+	tokens, copiedLength, canNameColumns := lexer{sql: body}, 0, false
 	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
-		previous, isInQuery := position.previous, position.level.isInQuery ||
+		// A conflict target must equal its index's expression, and DDL would store the wrapper.
+		canNameColumns = (canNameColumns || current.isWord("conflict", "create", "alter")) && !current.isSymbol(";")
+		previous, isInQuery := position.previous, canNameColumns || position.level.isInQuery ||
 			slices.ContainsFunc(position.outerLevels, func(level clauseState) bool { return level.isInQuery })
 		if position.addToken(current) && current.start >= copiedLength && (!isInQuery || variableCastPattern.MatchString(body[current.start:])) {
 			if original, wrapper := wrapTimeCast(previous, body[current.start:]); original != "" {
