@@ -72,7 +72,7 @@ func AnalyzeImplicitCode(tables []catalog.Table, definitions *catalog.Definition
 	}
 	effects := make([]CodeEffects, len(definitions.ImplicitCode))
 	for position, code := range definitions.ImplicitCode {
-		effects[position] = *index.analyzeSQL(reachedSQL{sql: maskTimeWrappers(code.SQL)})
+		effects[position] = *index.analyzeSQL(reachedSQL{sql: maskTimeWrappers(code.SQL), storedSQL: code.SQL})
 		effects[position].ImplicitCode = code
 	}
 	linkBeforeTriggers(effects)
@@ -95,6 +95,8 @@ type reachedSQL struct {
 	functionName, sql string
 	scalarArguments   []string
 	resolvesNamesLate bool
+	// storedSQL is sql before maskTimeWrappers.
+	storedSQL string
 }
 
 type codeScanner struct {
@@ -106,7 +108,7 @@ type codeScanner struct {
 }
 
 func (s *codeScanner) enqueueSQL(reached reachedSQL) {
-	reached.sql = maskTimeWrappers(reached.sql)
+	reached.sql, reached.storedSQL = maskTimeWrappers(reached.sql), reached.sql
 	if !s.isQueued[reached.sql] {
 		s.isQueued[reached.sql], s.queue = true, append(s.queue, reached)
 	}
@@ -179,7 +181,9 @@ func (s *codeScanner) followCalls(name string, isCall bool) {
 		switch {
 		case !isCall && !function.TakesRow:
 		case function.Language == "sql", function.Language == "plpgsql":
-			s.enqueueSQL(reachedSQL{name, function.Body, function.ScalarArguments, function.ResolvesNamesLate})
+			s.enqueueSQL(reachedSQL{
+				functionName: name, sql: function.Body, scalarArguments: function.ScalarArguments, resolvesNamesLate: function.ResolvesNamesLate,
+			})
 			s.effects.hasOwnSearchPath = s.effects.hasOwnSearchPath || function.HasOwnSearchPath
 		case isCompiled && function.IsImmutable,
 			slices.Contains(storedcode.SelfContainedExtensions, function.Extension), slices.Contains(storedcode.RowOnlyExtensions, function.Extension):

@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -88,11 +89,11 @@ func (q *query) checkShardDependentCode(shardMap *shardmap.Map) *Error {
 // qualifierPattern matches what the major versions of PostgreSQL deparse differently.
 var qualifierPattern = regexp.MustCompile(`("[^"]*"|\w+)\.|[ ()"]`)
 
-// formatIdentity returns the code's name and a digest of all SQL that it reaches. The time wrappers do not change it.
+// formatIdentity returns the code's name and a digest of all SQL that it reaches. No wrapper changes it.
 func (c *CodeEffects) formatIdentity() string {
 	texts := make([]string, len(c.sources))
 	for position, source := range c.sources {
-		if texts[position] = timeReadPattern.ReplaceAllString(source.sql, ""); !source.resolvesNamesLate {
+		if texts[position] = timeReadPattern.ReplaceAllString(fencesql.RemoveTimeWrappers(source.storedSQL), ""); !source.resolvesNamesLate {
 			texts[position] = qualifierPattern.ReplaceAllString(texts[position], "")
 		}
 		texts[position] = strings.Join(strings.Fields(texts[position]), "")
@@ -100,9 +101,8 @@ func (c *CodeEffects) formatIdentity() string {
 	return fmt.Sprintf("%s %.8x", c.Name, sha256.Sum256(fmt.Appendf(nil, "%q", texts)))
 }
 
-// timeReadPattern matches a read of the time, and what maskTimeWrappers makes of its wrapper.
-var timeReadPattern = regexp.MustCompile(`clock_timestamp\(` + wrapperMarker + `\)|` + strings.Replace(wrappedReadPattern.String(), "^", "", 1) +
-	`|current_date`)
+// timeReadPattern matches a read of the time. The digests in stored maps omit those, but not the reads of the transaction ID.
+var timeReadPattern = regexp.MustCompile(strings.NewReplacer("^", "", "|"+idFunctionText, "").Replace(wrappedReadPattern.String()) + `|current_date`)
 
 // GetCodeName returns the name in an element of shardmap.Map.CheckedCode.
 func GetCodeName(identity string) string {
