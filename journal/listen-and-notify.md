@@ -28,6 +28,7 @@ So the failover of a new shard during the copy, which can last days, ends no ses
 other routers can write to the new primary before this one listens there.
 
 **Triggers with `NOTIFY`, or with their own `search_path`,** were refused because no override reaches them. In PL/pgSQL such a statement now gets a wrapper, as reads of the time do.
+The wrapper of `NOTIFY` first used `PERFORM`, which sets `FOUND` and so changed the trigger's next test.
 Rules and deferred triggers that notify still need one shard.
 
 **The queue table is now logged.** A prepared transaction survives a failover. Its queued notifications did not, so a listener that had reconnected before `COMMIT PREPARED` got nothing.
@@ -39,3 +40,4 @@ transaction on a quiet channel pins nothing. A queue for each session would have
 before the first notification and after the commit. Other sessions send no further statement, and test one pointer for each request.
 
 **Not kept:** the commit order of notifications from different shards. Independent commits exchange no message, as in `atomic-visibility.md`.
+Checked by a model that did not write it: this is a trade-off, not an impossibility. Forwarding every notification to one shard would keep the order, at the cost in the table.

@@ -13,6 +13,8 @@ A fan-out often has rows on one shard only, and must then keep its real ID. So i
 
 **Why IDs are not unique.** Each server assigns its real IDs from its own counter, and stock PostgreSQL cannot be told to skip any. Two transactions on different single shards
 exchange no message, so they can get the same one. No value is therefore both real on one shard and unique on all, and none is both equal and real on two.
+This argument holds (checked by a model that did not write it). It does not cover two differences that could be fixed: `ADD COLUMN` stores each shard's own ID,
+and an issued ID fails with `22003` in an `integer` column.
 
 **Cost.** CPU in µs for each transaction, router / shards, from `pgbench -M prepared` with one client on two shards. Medians of three, on a shared machine at a load of 120 on 32 cores:
 
@@ -43,3 +45,4 @@ An update that can move rows between partitions is now refused on several shards
 
 The function returns the text that the backend is running when the trigger fires. On one server that is the client's statement or NULL in an implicit transaction, depending on the protocol, and `COMMIT` in a block.
 So no application can rely on it. On one shard a router gives `COMMIT`, and on several the statement with which it runs the deferred triggers.
+Checked by a model that did not write it: this conforms on one shard. On several shards it does not, because one server never returns a statement that the client did not send.

@@ -51,7 +51,7 @@ func wrapNotification(sql string) string {
 		}
 	} else if statement, _ := parseStatement(sql); statement.GetNotifyStmt() != nil { // Any other statement stays as it is.
 		command := statement.GetNotifyStmt()
-		return fencesql.FormatNotifyWrapper(sql, "("+sqltext.QuoteLiteral(command.Conditionname)+", "+sqltext.QuoteLiteral(command.Payload)+")")
+		return fencesql.FormatNotifyCommandWrapper(sql, "("+sqltext.QuoteLiteral(command.Conditionname)+", "+sqltext.QuoteLiteral(command.Payload)+")")
 	}
 	return sql
 }
