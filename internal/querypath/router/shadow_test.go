@@ -58,7 +58,7 @@ func TestRun_ShadowReportPredictsTheRefusals(t *testing.T) {
 			"RETURNING (SELECT code FROM codes WHERE customer_id = 1 AND tenant_id = 1)", shadow.EffectKeyChangeRefused},
 		{formatTransfer("SERIALIZABLE", first, first), ""},
 		{"SET LOCAL ROLE " + columnRole + "; UPDATE items SET total = 1 WHERE id = 1", shadow.EffectFanOut},
-		{"SET LOCAL ROLE " + columnRole + "; SELECT id FROM items WHERE id = 1", shadow.EffectRefusedDuringMove},
+		{"SET LOCAL ROLE " + columnRole + "; SELECT id FROM items WHERE id = 1", shadow.EffectFanOut}, // Its grant makes the move cut all ranges at once.
 	}
 	collector := traffic.Collector{Credentials: c.servers[0].Credentials, ListRouters: func(context.Context) ([]shardmap.Router, error) {
 		return []shardmap.Router{{AdminAddress: listener.Addr().String()}}, nil
@@ -93,14 +93,11 @@ func TestRun_ShadowReportPredictsTheRefusals(t *testing.T) {
 	_, err = rpc.CallJSON[shadow.Report](t.Context(), client, http.MethodPost, listener.Addr().String(), shadow.Path, c.target)
 	require.Error(t, err, "the listener requires the client certificate")
 
-	c.startMove()
-	c.freezeTenant(tenantIDs[0]).commitCut()
-	clerkIndex := len(scenarios) - 1
-	requireCode(t, "42501", tryExecute(t, conn, scenarios[clerkIndex].sql, pgx.QueryExecModeSimpleProtocol))
-	for _, tenantID := range tenantIDs[1:] {
+	c.startSingleCutMove()
+	for _, tenantID := range tenantIDs {
 		c.freezeTenant(tenantID).commitCut()
 	}
-	for _, scenario := range scenarios[:clerkIndex] {
+	for _, scenario := range scenarios {
 		if err := tryExecute(t, conn, scenario.sql, pgx.QueryExecModeSimpleProtocol); scenario.effect == shadow.EffectRefused {
 			requireCode(t, "0A000", err)
 			executeSQL(t, conn, "ROLLBACK")
