@@ -119,14 +119,20 @@ func (a *analyzer) usesKeyInput(condition *pg.Node, read *relation, index *catal
 
 // formatKeyHash returns the SQL of the hash of the key of read in index, or "" unless each of its inputs is visible in level and isUsable.
 func (a *analyzer) formatKeyHash(level *scope, read *relation, index *catalog.UniqueIndex, isUsable func(*term) bool) string {
+	// The reading role can lack EXECUTE on a function of the index.
+	if containsCall(func(call *pg.FuncCall) bool { return a.schema.findUserFunction(call) != nil },
+		a.parseExpression("ROW("+index.FormatExpressionList()+", "+index.FormatConflictScope()+")")) {
+		return ""
+	}
 	var inputs []string
 	names := read.table.ListIndexInputs(index)
 	for position, column := range read.table.Columns {
 		if !slices.Contains(names, column.Name) {
 			continue
 		}
-		sql := level.formatReference(&read.terms[position])
-		if sql == "" || !isUsable(&read.terms[position]) || a.schema.isRestrictedColumn(read.table, column.Name) {
+		input := &read.terms[position]
+		sql := level.formatReference(input)
+		if sql == "" || !isUsable(input) || a.schema.isRestrictedColumn(read.table, column.Name) || level.isRestrictedInView(input) {
 			return ""
 		}
 		inputs = append(inputs, sql+" AS "+sqltext.QuoteIdentifier(column.Name))
