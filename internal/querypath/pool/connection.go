@@ -234,6 +234,9 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 		} else if err != nil {
 			return nil, c.markLost(err)
 		}
+		if c.hasUnreadSync && c.skipLateSyncReply(message) {
+			continue
+		}
 		switch message.GetType() {
 		case pgwire.TypeBindComplete, pgwire.TypeCloseComplete:
 		case pgwire.TypeParseComplete:
@@ -264,10 +267,6 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 			}
 			return message, nil
 		case pgwire.TypeReadyForQuery:
-			if c.hasUnreadSync {
-				c.hasUnreadSync = false
-				continue
-			}
 			c.finishBatch(message.GetBody()[0])
 			return message, nil
 		default:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // SendWithoutSync is Send, but the batch's transaction and its portals last until the next batch or Release.
@@ -33,4 +34,19 @@ func (c *Connection) readLateSync() bool {
 	c.hasUnreadSync = false
 	message, err := c.reader.ReadMessage()
 	return err == nil && message.GetType() == pgwire.TypeReadyForQuery
+}
+
+// skipLateSyncReply reports whether message is a part of that reply which concerns only the earlier holder.
+// The server runs the next batch also after an error in that commit, so the error must not become that batch's result.
+func (c *Connection) skipLateSyncReply(message pgwire.Message) bool {
+	switch message.GetType() {
+	case pgwire.TypeReadyForQuery:
+		c.hasUnreadSync = false
+		return true
+	case pgwire.TypeErrorResponse:
+		return !pgwire.DecodeError(message).IsFatal()
+	case pgwire.TypeNoticeResponse:
+		return pgwire.FindNoticeField(message, pgwire.FieldRoutine) != postgres.ReplicationWaitRoutine
+	}
+	return false
 }
