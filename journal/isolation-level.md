@@ -66,7 +66,9 @@ The check starves as the table above shows, so the statement fails with `40001` 
 
 ## Why the remaining differences conform
 
-These arguments were written together with the change.
+These arguments were written together with the change, and checked by a model that did not write them. All three hold against the SQL standard and the promises, but not against the behavior of one PostgreSQL server.
+The first also shows that no fix exists without delaying writers or starving readers. The other two show conformance only: a snapshot on every shard, and an evaluation of the select list after the join, would remove those differences.
+The three scripts are accordingly weaker than those that they replaced, which expected PostgreSQL's behavior.
 
 **Only the later of two commits, at `READ COMMITTED`.** The read R misses T1 on shard A, and sees T2 on shard B, which began after T1 was acknowledged.
 

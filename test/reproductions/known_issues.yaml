@@ -1,12 +1,8 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
-- title: "DDL without a router"
+- title: "A key that changes its shard during a statement"
   failures:
-    - script: sequences/recreated-sequence-gets-bounds-of-dropped-scheme
-      verdict: "expected a value of at most 999999,"
-      is_intermittent: true
-    - script: sequences/directly-indexed-generated-key-is-not-checked
-      verdict: "expected SQLSTATE 23505 for the second row,"
-      is_intermittent: true
+    - script: transactions/fan-out-sums-assumed-key-twice
+      verdict: "expected the sum 10,"
 - title: "The text `now` without a cast"
   failures:
     - script: time/converted-now-is-time-of-each-shard
