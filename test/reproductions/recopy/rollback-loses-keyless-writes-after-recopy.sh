@@ -3,6 +3,7 @@
 # A client then inserts 200 rows into a table without a primary key, and the operator runs `reshard rollback`.
 # Expected: all rows survive. Actual: the rollback succeeds without those of the range that the cut moved.
 # WITHOUT_TRIGGER=1 gives the table a primary key.
+# Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
 start_cluster --shards 1 --replicas 3 <<<"CREATE TABLE locks (customer_id bigint, tenant_id bigint, PRIMARY KEY (customer_id, tenant_id));
     CREATE TABLE events (customer_id bigint, tenant_id bigint ${WITHOUT_TRIGGER:+, PRIMARY KEY (customer_id, tenant_id)})"

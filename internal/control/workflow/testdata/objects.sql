@@ -57,7 +57,7 @@ CREATE INDEX ON "Billing ""EU"""."Order" USING brin (customer_id);
 CREATE UNIQUE INDEX ON "Billing ""EU"""."Order" (upper("E-Mail") COLLATE "POSIX" DESC) INCLUDE (total) WHERE total < 1000;
 INSERT INTO "Billing ""EU"""."Order" ("E-Mail", path, state, customer_id, tenant_id, total, tags, area, address, period)
 SELECT 'User' || n, 'a.b', 'open', n, n % 5, 0, '{a}', '(0,0),(1,1)', '10.0.0.1', '[1,2)' FROM generate_series(1, 40) AS n;
-GRANT SELECT (total), UPDATE (total) ON "Billing ""EU"""."Order" TO auditors;
+GRANT SELECT (tenant_id, total), UPDATE (total) ON "Billing ""EU"""."Order" TO auditors;
 ALTER TABLE "Billing ""EU"""."Order" ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own_tenant ON "Billing ""EU"""."Order" TO auditors USING (tenant_id = 1);
 CREATE VIEW totals AS SELECT 1 AS one WHERE EXISTS (SELECT FROM typed);
