@@ -124,6 +124,9 @@ func (i *Inspector) checkSource(ctx context.Context, conn *pgx.Conn, state *shar
 		if err := i.checkNoOtherMove(ctx, conn, group.Name); err != nil {
 			return err
 		}
+		if err := i.CheckDirectLogins(ctx, conn, group.Name, roles); err != nil {
+			return err
+		}
 		probes, errs := i.probeServers(ctx, group)
 		for index, server := range probes {
 			if errs[index] == nil {

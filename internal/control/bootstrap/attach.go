@@ -297,6 +297,9 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 			group.MarkRestored()
 		}
 	}
+	if err := a.checkRemovedRoles(ctx, stored); err != nil {
+		return err
+	}
 	if err := a.updateTargetPasswords(ctx, stored); err != nil {
 		return err
 	}

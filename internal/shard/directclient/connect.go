@@ -48,22 +48,25 @@ func restoreConnect(ctx context.Context, conn *pgx.Conn) error {
 
 // changePrivileges runs the statements that query returns, in its transaction.
 func changePrivileges(ctx context.Context, conn *pgx.Conn, query string, arguments ...any) error {
-	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		// No upgrade converts a shard that an earlier release has retired.
-		if isPresent, err := hasSchema(ctx, conn); err != nil {
-			return err
-		} else if !isPresent {
-			if _, err := tx.Exec(ctx, SchemaSQL); err != nil {
-				return err
-			}
-		}
-		rows, _ := tx.Query(ctx, query, arguments...)
-		statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
-		if err == nil {
-			_, err = tx.Exec(ctx, strings.Join(statements, ";"))
-		}
+	return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return executePrivilegeChanges(ctx, conn, query, arguments...) })
+}
+
+// executePrivilegeChanges is changePrivileges in the open transaction of conn.
+func executePrivilegeChanges(ctx context.Context, conn *pgx.Conn, query string, arguments ...any) error {
+	// No upgrade converts a shard that an earlier release has retired.
+	if isPresent, err := hasSchema(ctx, conn); err != nil {
 		return err
-	})
+	} else if !isPresent {
+		if _, err := conn.Exec(ctx, SchemaSQL); err != nil {
+			return err
+		}
+	}
+	rows, _ := conn.Query(ctx, query, arguments...)
+	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err == nil {
+		_, err = conn.Exec(ctx, strings.Join(statements, ";"))
+	}
+	return err
 }
 
 // hasSchema reports whether SchemaSQL has run in the database of conn.

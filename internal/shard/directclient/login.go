@@ -20,6 +20,9 @@ import (
 
 const (
 	codeInsufficientPrivilege = "42501"
+	denialClause              = "SET " + postgres.DenialSetting + " = " + postgres.DenialValue
+	// canUseRowsCondition selects the rows of rolesQuery whose logins prevent the first cut.
+	canUseRowsCondition = "can_log_in AND can_use_rows"
 	// lockKeys identifies the advisory lock that serializes the denial and the admission.
 	lockKeys = "1380339270, 0"
 )
@@ -38,24 +41,23 @@ var (
 // DenyLogins denies the direct logins to the primary of the administrator's conn, unless the shard has left the move of shardMap.
 // It returns an error with the remedy if a role that can use the application's rows remains admitted.
 func DenyLogins(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (isDenied bool, err error) {
-	const clause = "SET " + postgres.DenialSetting + " = " + postgres.DenialValue
 	err = runWhileFenceMatches(ctx, conn, fmt.Sprint("range_layout_id IS NOT NULL AND epoch <= ", shardMap.Epoch), func() error {
 		isDenied = true
 		names, err := listRoles(ctx, conn, shardMap, "can_log_in")
 		if err != nil {
 			return err
 		}
-		if names, err = alterRoles(ctx, conn, shardMap, names, clause); err != nil || len(names) == 0 {
+		if names, err = alterRoles(ctx, conn, shardMap, names, denialClause); err != nil || len(names) == 0 {
 			return err
 		}
 		if err := revokeConnect(ctx, conn, names); err != nil {
 			return fmt.Errorf("revoke CONNECT from the roles %s: %w", strings.Join(names, ", "), err)
 		}
-		if names, err = listRoles(ctx, conn, shardMap, "can_log_in AND can_use_rows"); err != nil || len(names) == 0 {
+		if names, err = listRoles(ctx, conn, shardMap, canUseRowsCondition); err != nil || len(names) == 0 {
 			return err
 		}
 		return fmt.Errorf("role %s could read outdated rows without a router, and role %s may not deny its login; as a superuser, run %s",
-			strings.Join(names, ", "), conn.Config().User, formatAlterRoles(conn, names, clause))
+			strings.Join(names, ", "), conn.Config().User, formatAlterRoles(conn, names, denialClause))
 	})
 	return isDenied && err == nil, err
 }
@@ -126,10 +128,7 @@ func formatAlterRoles(conn *pgx.Conn, names []string, clause string) string {
 func alterRoles(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, names []string, clause string) (unchanged []string, err error) {
 	for _, name := range names {
 		statement := formatAlterRoles(conn, []string{name}, clause)
-		_, err := conn.Exec(ctx, "SET LOCAL ROLE "+sqltext.QuoteIdentifier(name)+"; "+statement)
-		if postgres.GetSQLState(err) == codeInsufficientPrivilege {
-			_, err = conn.Exec(ctx, statement)
-		}
+		err := alterRole(name, statement, func(sql string) error { return conn.PgConn().Exec(ctx, sql).Close() })
 		if role := shardMap.FindRole(name); postgres.GetSQLState(err) == codeInsufficientPrivilege {
 			if role == nil {
 				unchanged = append(unchanged, name)
@@ -142,6 +141,15 @@ func alterRoles(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, nam
 		}
 	}
 	return unchanged, nil
+}
+
+// alterRole calls executeSQL for statement as the role called name, and without that privilege as the administrator.
+func alterRole(name, statement string, executeSQL func(sql string) error) error {
+	err := executeSQL("SET LOCAL ROLE " + sqltext.QuoteIdentifier(name) + "; " + statement)
+	if postgres.GetSQLState(err) == codeInsufficientPrivilege {
+		return executeSQL(statement)
+	}
+	return err
 }
 
 func executeAsRole(ctx context.Context, config *pgx.ConnConfig, role *auth.Role, statement string) error {
