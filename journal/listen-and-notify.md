@@ -41,3 +41,7 @@ before the first notification and after the commit. Other sessions send no furth
 
 **Not kept:** the commit order of notifications from different shards. Independent commits exchange no message, as in `atomic-visibility.md`.
 Checked by a model that did not write it: this is a trade-off, not an impossibility. Forwarding every notification to one shard would keep the order, at the cost in the table.
+
+
+The table of gaps was checked against `querypath/listen`, by reading only, by a model that did not write it, which found no silent gap.
+The missing order is a choice of cost, not an impossibility: forwarding to one shard would keep it. It would also allow merging the equal notifications of a transaction on two shards.

@@ -43,3 +43,7 @@ it writes nothing, it uses only built-in functions that ignore the caller's righ
 | Logins to attached shards that serve | Only their operator can change `pg_hba.conf`. A router presents the role's password and startup parameters, which the role's holder can present too | Deny mistakes from the first cut on |
 | The secret of the WAL markers | The shard computes each marker, so it must store that secret, and `pg_read_all_data` with `BYPASSRLS` reads every table and function body. A secret that routers supply would work only where a router sent the write | That secret authorizes nothing else. A forged marker hides only its own transaction's writes, which a verification reports |
 | A function that its owner replaces on a shard during a move | An owner may always replace its function, and only a superuser's event trigger could prevent that. Running each table's rows as its owner would need one session for each owner, and so split the applied transactions | Managed shards deny the login by default, and the next cut reports the DDL |
+
+These proofs were checked, by reading only, by a model that did not write them. The first and the third hold. The second holds while pgrekey keeps that state in sequences.
+The last two hold only for attached shards, where pgrekey has no superuser. On a managed shard, a `SECURITY DEFINER` function could read the secret from a file for each marker,
+and an event trigger could refuse the replacement of a function. Neither is built, so for a role that `postgres.direct_logins` admits, these two cases are unfixed, not impossible.
