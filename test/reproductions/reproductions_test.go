@@ -104,7 +104,7 @@ func runScripts(t *testing.T, names []string, jobCount int, environment []string
 }
 
 func TestReproductions(t *testing.T) {
-	runSelectedScripts(t, false, max(runtime.GOMAXPROCS(0)*3/4, 1))
+	runSelectedScripts(t, false, max(runtime.GOMAXPROCS(0)/2, 1))
 }
 
 // TestTimedReproductions needs cores that no other test uses.

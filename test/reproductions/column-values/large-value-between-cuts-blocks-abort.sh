@@ -4,6 +4,7 @@
 # it has read a complete message, so it terminates the session in every Bind that takes over 1 s. Needs python3.
 # Promise: guarantee 5 (until retire, abort restores the old layout with every acknowledged write).
 # Expected: `reshard abort` finishes, as it does for the same write and link after a complete cutover. Actual: it waits forever.
+# Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
 value_megabytes=${VALUE_MEGABYTES:-200} bytes_per_second=${BYTES_PER_SECOND:-125000000} cutover_flags=(--tenant 1)
 [[ ${WITHOUT_TRIGGER:-} ]] && cutover_flags=()

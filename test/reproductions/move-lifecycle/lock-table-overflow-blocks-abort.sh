@@ -2,6 +2,7 @@
 # Trigger: attached shards have one partition for each 6.3 entries of their lock table. The application can lock all partitions at once.
 # Promise: abort "works in every phase" (docs/resharding.md), and guarantee 5.
 # Expected: abort finishes, or the plan refuses the move. Actual: the move stays in `aborting` with "out of shared memory" (53200).
+# Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/production.bash"
 start_servers_with_small_lock_table

@@ -3,6 +3,7 @@
 # Slots and replication origins belong to a server, and both moves use the same names, so each drops the other's slots and ends its sessions.
 # Expected: the second `attach` or `start` is refused, or the first cluster's `abort` finishes within 40 s.
 # Needs 1.5 GB. Actual: both are accepted, both copy their sources again and again, and `abort` does not finish. WITHOUT_TRIGGER=1 starts no second move.
+# Checks a time limit.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/common.bash"
 second_directory=$work_directory/second
