@@ -17,11 +17,13 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
 // During a move the router samples its statements. Once the new shards have their indexes and statistics, it has the idle
 // connections of each layout that can gain ranges parse and plan them in each form that a cut can give them. It never executes one.
+// It does execute the object assertion of a write, whose first execution on a backend queries the catalog twice.
 
 const (
 	warmUpInterval = 200 * time.Millisecond
@@ -59,6 +61,8 @@ type statementSample struct {
 	request        sqlroute.Request
 	// statement lacks SQL, which depends on the route.
 	statement pool.Statement
+	// objectDigests is empty unless the statement needs an object assertion.
+	objectDigests string
 	// forms has the steps for the shards of a layout, by layout ID.
 	forms map[int][]pool.WarmUpStep
 }
@@ -92,6 +96,9 @@ func (o *trafficObserver) sampleStatement(e *execution) {
 	}
 	for _, value := range request.Values {
 		sample.request.Values = append(sample.request.Values, bytes.Clone(value))
+	}
+	if e.needsObjectAssertion(o.transaction) {
+		sample.objectDigests = e.formatObjectDigests()
 	}
 	sample.executionCount.Store(1)
 	if _, isFound := samples.LoadOrStore(key, sample); !isFound {
@@ -210,14 +217,19 @@ func listWarmUpSteps(shardMap *shardmap.Map, layout *shardmap.Layout, samples []
 		}
 		request := pool.Request{User: sample.key.user, SettingsSQL: sample.key.settingsSQL}
 		if steps[request] == nil {
-			steps[request] = []pool.WarmUpStep{{
-				Statement: pool.Statement{SQL: warmUpSQL, IsSingleUse: true}, Arguments: &pgwire.Arguments{}, BindCount: 1,
-				IsExecuted: true,
-			}}
+			steps[request] = []pool.WarmUpStep{newExecutedStep(pool.Statement{SQL: warmUpSQL, IsSingleUse: true})}
+		}
+		if sample.objectDigests != "" && len(sample.forms[layout.ID]) > 0 { // The pool skips duplicate steps.
+			assertion := pool.Statement{SQL: fence.FormatObjectAssertion(sample.objectDigests)}
+			steps[request] = append(steps[request], newExecutedStep(assertion))
 		}
 		steps[request] = append(steps[request], sample.forms[layout.ID]...)
 	}
 	return steps
+}
+
+func newExecutedStep(statement pool.Statement) pool.WarmUpStep {
+	return pool.WarmUpStep{Statement: statement, Arguments: &pgwire.Arguments{}, BindCount: 1, IsExecuted: true}
 }
 
 func (r *router) warmUpLayout(ctx context.Context, layout *shardmap.Layout, steps map[pool.Request][]pool.WarmUpStep) {

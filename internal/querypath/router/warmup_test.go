@@ -8,7 +8,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
 )
 
-// TestRun_PlansStatementsBeforeCut also checks that the warm-up executes nothing, and parses under the session's settings.
+// TestRun_PlansStatementsBeforeCut also checks that the warm-up executes no sample, and parses under the session's settings.
 func TestRun_PlansStatementsBeforeCut(t *testing.T) {
 	t.Parallel()
 	const ticketSQL = `INSERT INTO items (id, customer_id, tenant_id, body)
@@ -30,5 +30,8 @@ func TestRun_PlansStatementsBeforeCut(t *testing.T) {
 	// The first execution on the new shard is the seventh Bind of its connection.
 	require.Equal(t, []int{7},
 		queryColumn[int](t, conn, "SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE statement LIKE 'INSERT%'"))
+	// The warm-up and the INSERT have each executed the object assertion once.
+	require.Equal(t, []int{2},
+		queryColumn[int](t, conn, "SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE name LIKE 'pgrekey_objects_%'"))
 	require.Equal(t, []string{"2"}, queryColumn[string](t, conn, "SELECT body FROM items WHERE customer_id = 2 AND tenant_id = $1", tenantID))
 }
