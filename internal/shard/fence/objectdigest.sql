@@ -36,10 +36,11 @@ BEGIN
             SELECT (SELECT concat(quote_ident(attname || ' default'), ' ', pg_get_expr(adbin, 0)) FROM pg_attribute WHERE (attrelid, attnum) = (adrelid, adnum))
             FROM pg_attrdef WHERE adrelid = relation_oid AND adbin::text ~ ':funcformat 0 |SQLVALUEFUNCTION|:funcformat 3 ' AND adbin::text !~ '[{]VAR '
             UNION ALL
-            -- The user's functions in checks and generated columns.
+            -- The user's functions in checks and generated columns. Package exemption adds pgrekey.is_applier_session on some shards only.
             SELECT call[1]::regproc || '()' FROM regexp_matches(concat(
                 ARRAY(SELECT conbin::text FROM pg_constraint WHERE conrelid = relation_oid AND conislocal),
                 ARRAY(SELECT adbin::text FROM pg_attrdef WHERE adrelid = relation_oid)), ':funcid (\d{5,})', 'g') AS call
+            WHERE call[1]::regproc::text !~ '^pgrekey[.]'
             UNION ALL
             SELECT objid::regclass::text FROM pg_depend
             WHERE (refclassid, refobjid, classid, deptype) = ('pg_class'::regclass, relation_oid, 'pg_class'::regclass, 'i') AND refobjsubid > 0
