@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // drainRetryInterval is the pause after a transaction that found nothing to drain.
@@ -14,6 +16,7 @@ type catchUpStep int
 
 const (
 	stepWait catchUpStep = iota
+	stepWaitForMigration
 	stepRunStatement
 	stepDrain
 	// stepDrainAndStream lets a stream with an empty inbox start its streaming stage.
@@ -26,6 +29,8 @@ type catchUpState struct {
 	pending                    []pendingStatement
 	// isDrained is true if the inbox was empty at some time since the last copy, index build or failed statement.
 	isDrained bool
+	// hasMigration is true while the map has a migration. It would take the objects of a pending statement for effects of its own DDL.
+	hasMigration bool
 }
 
 // chooseStep orders the work of a new shard: indexes, inbox, other statements, inbox again.
@@ -37,6 +42,8 @@ func (s catchUpState) chooseStep() catchUpStep {
 		return stepDrainAndStream
 	case s.drainingCount < s.sourceCount:
 		return stepWait
+	case s.hasMigration:
+		return stepWaitForMigration
 	case s.pending[0].IsIndex, s.isDrained:
 		return stepRunStatement
 	case s.pending[0].LookupScan != nil: // A change could move a row to a block that the scan has passed.
@@ -73,6 +80,7 @@ func (c *catchUp) runStep(ctx context.Context) error {
 	state := catchUpState{
 		sourceCount: len(c.Schema.PeerLayout.Shards), drainingCount: len(draining),
 		pending: c.builder.listPendingStatements(), isDrained: generationSum == c.drainedGenerationSum,
+		hasMigration: c.Shuffle.View.GetState().Map.Migration != nil,
 	}
 	step := state.chooseStep()
 	switch step {
@@ -81,6 +89,8 @@ func (c *catchUp) runStep(ctx context.Context) error {
 		case <-recordChanged:
 		case <-ctx.Done():
 		}
+	case stepWaitForMigration:
+		_, _ = c.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool { return state.Map.Migration == nil }) // The caller checks ctx.
 	case stepRunStatement:
 		needsChanges, err := c.builder.runStatements(ctx, state.pending)
 		if err != nil {

@@ -18,6 +18,7 @@ func TestCatchUpState_ChooseStep(t *testing.T) {
 		"no complete copy":                        {catchUpState{}, stepWait},
 		"an index needs every copy":               {catchUpState{drainingCount: 1, pending: index}, stepWait},
 		"an index precedes the drain":             {catchUpState{drainingCount: 2, pending: index}, stepRunStatement},
+		"an index waits for a migration":          {catchUpState{drainingCount: 2, pending: index, hasMigration: true}, stepWaitForMigration},
 		"a foreign key follows the drain":         {catchUpState{drainingCount: 2, pending: other}, stepDrain},
 		"the inbox was empty":                     {catchUpState{drainingCount: 2, pending: other, isDrained: true}, stepRunStatement},
 		"a restart does not drain during a scan":  {catchUpState{drainingCount: 2, pending: scan}, stepRunStatement},

@@ -132,7 +132,10 @@ func (m *Migration) completeStart(ctx, waitCtx context.Context) error {
 		postgres.GetSQLState(err) != "" && errors.Is(m.updateRecord(ctx, func(*shardmap.Migration) {}), ErrAborted) {
 		return BusyError{ErrAborted}
 	}
-	if err != nil && slices.ContainsFunc(m.admins, (*pgx.Conn).IsClosed) {
+	// The first shard that answers with one of these cancels the other reads, which closes their connections.
+	_, isRefusal := errors.AsType[*refusal.Error](err)
+	_, isStage := errors.AsType[StageError](err)
+	if err != nil && !isRefusal && !isStage && slices.ContainsFunc(m.admins, (*pgx.Conn).IsClosed) {
 		return BusyError{err}
 	}
 	return err

@@ -92,7 +92,7 @@ func checkCopyStage(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map,
 }
 
 // explainRefusal replaces a refusal with a StageError if the index builds have begun since Begin.
-// checkIncompleteShards cannot tell their indexes from effects of the DDL.
+// checkIncompleteShards cannot tell their indexes from effects of the DDL. Only an applier whose view lacks the migration begins them.
 func (m *Migration) explainRefusal(ctx context.Context, err error) error {
 	if _, isRefusal := errors.AsType[*refusal.Error](err); !isRefusal || !isCopying(m.shardMap) {
 		return err
