@@ -25,6 +25,9 @@ const faultScript = "start --wait; cutover --percent 50; rollback; cutover; reti
 
 const singleCutScript = "start --wait; verify; cutover; sleep 3s; rollback; sleep 3s; cutover; sleep 3s; rollback; sleep 3s; cutover"
 
+// unchangedScript includes 10 s between cuts, before `retire` and after it.
+const unchangedScript = "start --wait; verify; cutover --percent 50; sleep 10s; cutover; sleep 10s; retire --yes; sleep 10s"
+
 // preset is the defaults that one subcommand selects.
 type preset struct {
 	name                           string
@@ -37,6 +40,7 @@ type preset struct {
 }
 
 const (
+	presetUnchanged = "unchanged"
 	presetSeparate  = "separate"
 	presetOutages   = "outages"
 	presetSingleCut = "single-cut"
@@ -44,6 +48,7 @@ const (
 
 var presets = []preset{
 	{"peer", 4, 8, 2, 1000, 5000, workload.ShapeRandomText, []string{"run", peer.Name}, false},
+	{presetUnchanged, 4, 16, 1.44, 2000, 10_000, workload.ShapeApplication, []string{unchangedScript}, false},
 	{"hot", 4, 16, 2, 11_000 + 3*2750, 10_000, workload.ShapeText, []string{"move"}, false},
 	{"local", 16, 64, 5, 900, 4500, workload.ShapeText, []string{"move"}, false},
 	{"wide", 64, 256, 1, 900, 4500, workload.ShapeText, []string{"move"}, false},
@@ -100,6 +105,9 @@ func (p preset) formatDescription() string {
 	if p.name == presetSingleCut {
 		description += " and multi-shard transactions, by cuts of all ranges"
 	}
+	if p.name == presetUnchanged {
+		description += " that know only the old key"
+	}
 	if p.name == presetOutages {
 		description += " into which you inject faults"
 	}
@@ -123,6 +131,8 @@ func (o *options) addDataFlags(command *cobra.Command, defaults preset) {
 	}
 	flags.Float64Var(&o.load.PartialKeyShare, "partial-key-share", partialKeyShare,
 		"share of the statements with only the old key, and again with only the new key and with none")
+	flags.BoolVar(&o.load.IsOldKeyOnly, "old-key-only", defaults.name == presetUnchanged, "remove the new key from every WHERE clause")
+	flags.BoolVar(&dataset.HasSmallCustomers, "small-customers", defaults.name == presetUnchanged, "give each customer 2 invoices instead of 32")
 	flags.BoolVar(&o.load.OmitsWhales, "no-whales", false, "remove the whales' requests from both rates")
 	flags.IntVar(&o.load.ConnectionCount, "connections", 0, "connections to each router for reads, and again for writes (default: by rate)")
 }

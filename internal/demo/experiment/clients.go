@@ -17,6 +17,8 @@ type Load struct {
 	WriteRate, ReadRate, TransferRate float64
 	// PartialKeyShare is each of the three shares of statements that lack a key.
 	PartialKeyShare float64
+	// IsOldKeyOnly removes the new key from every WHERE clause.
+	IsOldKeyOnly    bool
 	OmitsWhales     bool
 	ConnectionCount int
 	// IsDirect restricts the requests to the old shard at ShardIndex, whose primary DSN names.
@@ -35,7 +37,7 @@ func (l Load) BuildConfig(dataset *workload.Dataset) workload.Config {
 	config := workload.Config{
 		DSNs: []string{l.DSN}, WriteRate: l.WriteRate, ReadRate: l.ReadRate, TransferRate: l.TransferRate,
 		OldKeyShare: l.PartialKeyShare, NewKeyShare: l.PartialKeyShare, NoKeyShare: l.PartialKeyShare,
-		OmitsWhales: l.OmitsWhales, ConnectionCount: l.ConnectionCount,
+		IsOldKeyOnly: l.IsOldKeyOnly, OmitsWhales: l.OmitsWhales, ConnectionCount: l.ConnectionCount,
 	}
 	if l.IsDirect {
 		config.AcceptKey = func(key history.Key) bool { return dataset.FindShardIndex(key.CustomerID) == l.ShardIndex }

@@ -49,11 +49,11 @@ type Move struct {
 	Before measure.Interval `json:"before"`
 	After  measure.Interval `json:"after"`
 	// During excludes the phase provisioning.
-	During      measure.Interval `json:"during"`
-	WorstWindow checker.Latency  `json:"worst_window"`
-	// Phases and Stalls cover all steps.
-	Phases []Phase         `json:"phases"`
-	Stalls []measure.Stall `json:"stalls"`
+	During measure.Interval `json:"during"`
+	// WorstWindow, Phases and Stalls cover all steps.
+	WorstWindow checker.Latency `json:"worst_window"`
+	Phases      []Phase         `json:"phases"`
+	Stalls      []measure.Stall `json:"stalls"`
 	// MachineRoles has the old replica of each host.
 	MachineRoles map[string]string `json:"machine_roles"`
 
@@ -79,9 +79,10 @@ func (m *Move) measurePhases(sampler *measure.Sampler, statuses *statusLog, chan
 		m.ProvisioningSeconds = m.Phases[index].Seconds
 		m.clockTime, m.Seconds = changes[index+1].Time, m.Seconds-m.ProvisioningSeconds
 	}
-	m.During, m.Stalls = sampler.MeasureInterval(m.clockTime, endTime), sampler.FindStalls(changes[0].Time, changes[len(changes)-1].Time)
+	firstTime, lastTime := changes[0].Time, changes[len(changes)-1].Time
+	m.During, m.Stalls = sampler.MeasureInterval(m.clockTime, endTime), sampler.FindStalls(firstTime, lastTime)
 	windows := []checker.Latency{m.During.Latency}
-	for windowTime := m.clockTime; windowTime+int64(latencyWindow) <= endTime; windowTime += int64(time.Second) {
+	for windowTime := firstTime; windowTime+int64(latencyWindow) <= lastTime; windowTime += int64(time.Second) {
 		windows = append(windows, sampler.MeasureInterval(windowTime, windowTime+int64(latencyWindow)).Latency)
 	}
 	m.WorstWindow = checker.FindWorstWindows(windows)

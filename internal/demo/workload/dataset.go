@@ -20,12 +20,15 @@ const (
 )
 
 // A block is a run of consecutive ids that belongs to one tenant. It interleaves
-// two accounts and two customers, so that the rows of one list query are on
+// two accounts and several customers, so that the rows of one list query are on
 // several shards of the other layout. A stripe is a run of blocks, of which each
 // whale owns one. A whale is a tenant with a single customer.
 const (
 	blockRowCount = 64
 	whaleCount    = 3
+	// A customer has rows in both accounts of its block.
+	defaultBlockCustomerCount = 2
+	maxBlockCustomerCount     = blockRowCount / 2
 	// defaultOrdinaryBlockCount is the number of other tenants' blocks in a stripe.
 	defaultOrdinaryBlockCount = 47
 	maxTenantCount            = 1000 // Without the whales.
@@ -47,6 +50,7 @@ type Dataset struct {
 	shape              Shape
 	stripeCount        int64
 	ordinaryBlockCount int64
+	blockCustomerCount int64
 	tenantCount        int64
 	layout             *shardmap.Layout
 	hashKey            func(customerID int64) uint64
@@ -66,6 +70,8 @@ type DatasetOptions struct {
 	ShardCount int
 	// LargestShardFactor is the approximate size of the whales' shard relative to each other one. 0 gives each whale 2% of the rows.
 	LargestShardFactor float64
+	// HasSmallCustomers gives each customer but the whales 2 invoices instead of 32.
+	HasSmallCustomers bool
 	// IsAttached places the rows by keyspace.FunctionPartitionHash, instead of as the first layout of a managed cluster.
 	IsAttached bool
 }
@@ -76,26 +82,19 @@ func (o DatasetOptions) CreateDataset() (*Dataset, error) {
 	if err != nil {
 		return nil, err
 	}
-	ordinaryBlockCount := int64(defaultOrdinaryBlockCount)
-	if o.LargestShardFactor != 0 {
-		if o.LargestShardFactor <= 1 {
-			return nil, fmt.Errorf("the factor of the largest shard is %g; it must be above 1", o.LargestShardFactor)
-		}
-		ordinaryBlockCount = int64(math.Ceil(whaleCount * float64(o.ShardCount) / (o.LargestShardFactor - 1)))
-	}
 	if o.IsAttached {
 		function, err := keyspace.NewFunction(keyspace.FunctionPartitionHash, keyspace.TypeInteger, o.ShardCount, "", nil)
 		if err != nil {
 			return nil, err
 		}
-		return newDataset(o.Shape, o.ByteCount, ordinaryBlockCount, buildBucketLayout(function), function.HashInteger)
+		return o.createForLayout(buildBucketLayout(function), function.HashInteger)
 	}
-	return newDataset(o.Shape, o.ByteCount, ordinaryBlockCount, layout, keyspace.HashInteger)
+	return o.createForLayout(layout, keyspace.HashInteger)
 }
 
 // NewAttachedDataset is NewDataset for old shards that have the buckets of function, one each.
 func NewAttachedDataset(shape Shape, byteCount int64, function *keyspace.Function) (*Dataset, error) {
-	return newDataset(shape, byteCount, defaultOrdinaryBlockCount, buildBucketLayout(function), function.HashInteger)
+	return DatasetOptions{Shape: shape, ByteCount: byteCount}.createForLayout(buildBucketLayout(function), function.HashInteger)
 }
 
 func buildBucketLayout(function *keyspace.Function) *shardmap.Layout {
@@ -106,18 +105,30 @@ func buildBucketLayout(function *keyspace.Function) *shardmap.Layout {
 	return layout
 }
 
-func newDataset(shape Shape, byteCount, ordinaryBlockCount int64, layout *shardmap.Layout, hashKey func(int64) uint64) (*Dataset, error) {
-	if err := shape.Validate(); err != nil {
+func (o DatasetOptions) createForLayout(layout *shardmap.Layout, hashKey func(int64) uint64) (*Dataset, error) {
+	if err := o.Shape.Validate(); err != nil {
 		return nil, err
 	}
-	if byteCount <= 0 {
-		return nil, fmt.Errorf("the size of the dataset is %d bytes; it must be positive", byteCount)
+	if o.ByteCount <= 0 {
+		return nil, fmt.Errorf("the size of the dataset is %d bytes; it must be positive", o.ByteCount)
 	}
-	d := &Dataset{shape: shape, ordinaryBlockCount: ordinaryBlockCount, layout: layout, hashKey: hashKey}
-	stripeBytes := d.countStripeBlocks() * blockRowCount * shape.GetRowBytes()
-	d.stripeCount = (byteCount + stripeBytes - 1) / stripeBytes
-	d.tenantCount = min(maxTenantCount, d.stripeCount*ordinaryBlockCount)
-	customerID := 2 * d.stripeCount * d.countStripeBlocks() // The highest ordinary customer.
+	d := &Dataset{
+		shape: o.Shape, ordinaryBlockCount: defaultOrdinaryBlockCount, blockCustomerCount: defaultBlockCustomerCount,
+		layout: layout, hashKey: hashKey,
+	}
+	if o.LargestShardFactor != 0 {
+		if o.LargestShardFactor <= 1 {
+			return nil, fmt.Errorf("the factor of the largest shard is %g; it must be above 1", o.LargestShardFactor)
+		}
+		d.ordinaryBlockCount = int64(math.Ceil(whaleCount * float64(o.ShardCount) / (o.LargestShardFactor - 1)))
+	}
+	if o.HasSmallCustomers {
+		d.blockCustomerCount = maxBlockCustomerCount
+	}
+	stripeBytes := d.countStripeBlocks() * blockRowCount * o.Shape.GetRowBytes()
+	d.stripeCount = (o.ByteCount + stripeBytes - 1) / stripeBytes
+	d.tenantCount = min(maxTenantCount, d.stripeCount*d.ordinaryBlockCount)
+	customerID := d.blockCustomerCount * d.stripeCount * d.countStripeBlocks() // The highest ordinary customer.
 	for whaleIndex := range d.whaleCustomers {
 		customerID = d.FindCustomer(0, customerID+1)
 		d.whaleCustomers[whaleIndex] = customerID
@@ -147,7 +158,9 @@ func (d *Dataset) CountRows() int64 { return d.stripeCount * d.countStripeBlocks
 func (d *Dataset) GetKey(id int64) history.Key {
 	rowIndex := id + d.CountRows()
 	block := rowIndex / blockRowCount
-	key := history.Key{Number: id, ID: id, AccountID: 2*block + rowIndex%2 + 1, CustomerID: 2*block + rowIndex/2%2 + 1}
+	key := history.Key{
+		Number: id, ID: id, AccountID: 2*block + rowIndex%2 + 1, CustomerID: d.blockCustomerCount*block + rowIndex/2%d.blockCustomerCount + 1,
+	}
 	if offset := block % d.countStripeBlocks(); offset < whaleCount {
 		key.TenantID, key.CustomerID = offset+1, d.whaleCustomers[offset]
 	} else {

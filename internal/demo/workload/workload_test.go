@@ -127,6 +127,21 @@ func TestCheck_PartitionsFindWhatOneCheckerFinds(t *testing.T) {
 	}
 }
 
+func TestDatasetOptions_CreateDataset_SmallCustomers(t *testing.T) {
+	t.Parallel()
+	dataset, err := workload.DatasetOptions{Shape: workload.ShapeApplication, ByteCount: 1, ShardCount: 4, HasSmallCustomers: true}.CreateDataset()
+	require.NoError(t, err)
+	rowCounts := map[int64]int{}
+	for id := -dataset.CountRows(); id < 0; id++ {
+		rowCounts[dataset.GetKey(id).CustomerID]++
+	}
+	customerCounts := map[int]int{}
+	for _, rowCount := range rowCounts {
+		customerCounts[rowCount]++
+	}
+	require.Equal(t, map[int]int{2: 47 * 32, 64: 3}, customerCounts, "the number of customers, by their row count")
+}
+
 func TestDatasetOptions_CreateDataset(t *testing.T) {
 	t.Parallel()
 	dataset, err := workload.DatasetOptions{Shape: workload.ShapeText, ByteCount: 1e9, ShardCount: 4, LargestShardFactor: 5}.CreateDataset()
