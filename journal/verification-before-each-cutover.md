@@ -11,7 +11,9 @@ The next update overwrote the last correct version through the reverse stream, a
 | **Each cutover verifies its pending ranges anew** | Chosen. |
 
 The result belongs to one request. A pause ends it, and it expires after 10 minutes or its own duration, whichever is longer, because a cutover can wait for a direct client or a duplicate for days.
-A verification that is still running continues over a pause. Otherwise a daily pause would keep a throttled one from ever finishing.
+A pause also ends a cutover's running verification, and a cutover does not adopt a `verify` that was paused.
+The first version kept the digests, so that a daily pause could not keep a throttled verification from finishing. A change that was lost during the pause was then cut (`paused-verification-accepts-lost-change`).
+The price is the progress. A lower `--max-rate` keeps it, and the scan for a newer `xmin` would make the repetition cheaper.
 
 The first verification needs every shard. Later ones reuse the rollback's selection of ranges, so an absent new shard still delays only its own ranges.
 A single cut always verifies all ranges together. Two partial verifications take equally long, so beyond 10 minutes each result could expire before the other existed.
@@ -21,5 +23,4 @@ The verification behind the copy is deleted, so the appliers no longer record ev
 
 **What remains.** A change that a stream loses between a row's digest and its cut. No scan can close that interval while the range takes writes.
 
-Checked by a model that did not write it: that holds for an uninterrupted verification. The time of a pause in a running verification is not such a limit but a choice.
-A restart at `resume` would remove it at the cost of the progress, and the scan for a newer `xmin` would remove it at a lower cost.
+Checked by a model that did not write it: that holds for an uninterrupted verification, which is why a pause now ends it.

@@ -138,7 +138,7 @@ func (w *Workflow) SetPaused(ctx context.Context, seenEpoch int64, isPaused bool
 		case shardMap.Move.IsPaused == isPaused:
 			return errUnchanged
 		}
-		shardMap.Move.IsPaused, shardMap.Move.CutoverVerification = isPaused, nil
+		shardMap.SetPaused(isPaused)
 		return nil
 	})
 }

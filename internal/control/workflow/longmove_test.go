@@ -36,10 +36,10 @@ func (f *migrationFixture) runAdditiveMigrations(round int) {
 		number("INSERT INTO tags_# VALUES (-@, @, @, 'new')"), number("INSERT INTO clicks_# VALUES (@, @), (@, @)"))
 }
 
-// runWithoutNewVerification requires that a cutover to percent begins no verification but that with runningID.
-func (f *fixture) runWithoutNewVerification(percent int, runningID int64) {
+// runWithoutNewVerification requires that another `verify` begins no verification but that with runningID.
+func (f *fixture) runWithoutNewVerification(runningID int64) {
 	f.t.Helper()
-	f.submitRequest(shardmap.CommandCutover, percent)
+	f.submitRequest(shardmap.CommandVerify, 0)
 	f.setThrottle(shardmap.Throttle{MinRate: shardmap.UnlimitedRate})
 	require.True(f.t, f.store.view.WaitWithTimeout(f.t.Context(), waitTimeout, func(state *shardmap.State) bool {
 		running := state.Map.GetVerification()
@@ -84,7 +84,8 @@ func TestVerification_OutlastsMigrationsAPauseAndAnotherCommand(t *testing.T) {
 	f.setPaused(false)
 	f.run("ALTER TABLE notes ADD later integer DEFAULT 4")
 	require.Equal(t, shardmap.StepScan, f.getMap().GetVerification().Step)
-	f.runWithoutNewVerification(25, id)
+	f.runWithoutNewVerification(id)
+	f.runWithValidVerification(25)
 
 	// Neither a migration nor the exemption of a constraint voids the result.
 	f.runAdditiveMigrations(2)

@@ -24,3 +24,27 @@ func TestMove_ListCuttableRanges(t *testing.T) {
 	move.Request.ID++
 	require.Empty(t, move.ListCuttableRanges(later))
 }
+
+func TestMap_SetPaused_KeepsDigestsOnlyForOtherCommandsThanCutover(t *testing.T) {
+	t.Parallel()
+	const verify, cutover = shardmap.CommandVerify, shardmap.CommandCutover
+	for _, test := range []struct {
+		first, second    shardmap.Command
+		isPaused, isKept bool
+	}{
+		{verify, cutover, false, true},
+		{verify, verify, true, true},
+		{verify, cutover, true, false},
+		{cutover, cutover, true, false},
+	} {
+		shardMap := &shardmap.Map{Move: &shardmap.Move{
+			Phase: shardmap.PhaseStreaming, Request: &shardmap.Request{ID: 1, Command: test.first}, Verification: &shardmap.Verification{RequestID: 1},
+		}}
+		if test.isPaused {
+			shardMap.SetPaused(true)
+			shardMap.SetPaused(false)
+		}
+		shardMap.ReplaceRequest(&shardmap.Request{ID: 2, Command: test.second})
+		require.Equal(t, test.isKept, shardMap.GetVerification() != nil, test)
+	}
+}

@@ -30,6 +30,8 @@ type Verification struct {
 	Step          VerificationStep `json:"step"`
 	// IsForRollback is true if a rollback or an abort began it. It can omit shards and checks, so its result serves no other command.
 	IsForRollback bool `json:"is_for_rollback,omitempty"`
+	// WasPaused is true if it has continued after a pause. Its digests can then be of any age, so its result permits no cut.
+	WasPaused bool `json:"was_paused,omitempty"`
 	// OmittedShards has new shards that did not answer, and to which none of Ranges is assigned. Reference tables are then not compared.
 	OmittedShards []string `json:"omitted_shards,omitempty"`
 	// AddedColumnCounts is the result of Map.CountAddedColumns at the beginning, and from StepCompare on at the start of that step.
@@ -94,12 +96,24 @@ func (m *Map) ReplaceRequest(request *Request) {
 		request.Command == CommandRetire && !request.SkipVerification
 	switch running := m.GetVerification(); {
 	case running == nil || !needsVerification:
-	case running.IsForRollback:
+	case running.IsForRollback, running.WasPaused && request.Command == CommandCutover:
 		m.Move.Verification = nil
 	default:
 		running.RequestID = request.ID
 	}
 	m.Move.Request, m.Move.BlockedReason = request, ""
+}
+
+// SetPaused pauses or resumes the move. A stream can lose a change during the pause, so no earlier digest permits a later cut.
+func (m *Map) SetPaused(isPaused bool) {
+	m.Move.IsPaused, m.Move.CutoverVerification = isPaused, nil
+	switch running := m.GetVerification(); {
+	case running == nil:
+	case m.Move.Request.Command == CommandCutover:
+		m.Move.Verification = nil
+	default:
+		running.WasPaused = true
+	}
 }
 
 // AdvanceVerification begins the next step of the running verification, which has one.
