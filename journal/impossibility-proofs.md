@@ -35,7 +35,8 @@ Serving in the first case is a stale read. Letting the shards decide only moves 
 
 **A password change.** A SCRAM login needs the client key, which the verifier does not reveal and which a router learns only from a client's login. After a change, the old key is refused.
 Logging in as a privileged role and switching would let the application's code switch back. So the session ends (`password-change-breaks-open-sessions`).
-On managed shards, certificate logins for routers would be a real fix, at the price that a router can be every role. This proof covers only shards whose logins need passwords.
+This proof covers only attached shards, whose logins need passwords. On managed shards, certificate logins for routers would be a fix, at the price that a router can be every role.
+That is not built, so the script runs on managed shards, requires that the session continues, and is a known issue.
 
 ## Verdicts
 

@@ -19,3 +19,7 @@
     - script: failover/power-loss-before-former-primary-caught-up
       verdict: "expected a write within 3000 ms"
       is_intermittent: true
+- title: "A password change"
+  failures:
+    - script: privileges/password-change-breaks-open-sessions
+      verdict: "expected the session to continue,"
