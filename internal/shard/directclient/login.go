@@ -32,6 +32,10 @@ var (
 	//
 	//go:embed schema.sql
 	SchemaSQL string
+	// DDLGuardSQL is part of the schema pgrekey.
+	//
+	//go:embed ddlguard.sql
+	DDLGuardSQL string
 	//go:embed roles.sql
 	rolesTemplate string
 	rolesQuery    = strings.NewReplacer(":denial_entry", postgres.DenialEntry, ":restricted_role", postgres.RestrictedRole).

@@ -116,6 +116,7 @@ WITH RECURSIVE role AS MATERIALIZED (
     SELECT tableoid, oid, NULL, NULL, NULL, NULL, extnamespace::regnamespace::text FROM pg_extension
     UNION ALL
     SELECT tableoid, oid, NULL, evtowner, NULL, NULL, ROW(evtevent, evtfoid::regprocedure, evtenabled, evttags)::text FROM pg_event_trigger
+    WHERE evtname !~ '^pgrekey_'
     UNION ALL
     SELECT tableoid, oid, NULL, fdwowner, 'F', fdwacl, ROW(fdwhandler::regproc, fdwvalidator::regproc)::text FROM pg_foreign_data_wrapper
     UNION ALL

@@ -80,6 +80,7 @@ var definitions = []string{
 	keyspace.FunctionsSQL,
 	sequence.SchemaSQL,
 	directclient.SchemaSQL,
+	directclient.DDLGuardSQL,
 	objectDigestSQL,
 	postgres.ProtectionSQL,
 }

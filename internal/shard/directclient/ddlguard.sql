@@ -1,0 +1,40 @@
+-- On a managed shard, only a superuser or a client with the cluster's certificate, such as a router, may change the schema.
+-- So no owner replaces code that a plan has inspected, and no read misses such a change. See journal/object-digests.md.
+CREATE OR REPLACE FUNCTION pgrekey.refuse_direct_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    has_certificate boolean;
+BEGIN
+    IF tg_tag IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO') THEN
+        -- Only the end of the command shows whether the table is temporary.
+        IF tg_event = 'ddl_command_start' THEN
+            RETURN;
+        ELSIF NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp') THEN
+            RETURN;
+        END IF;
+    -- These commands give no table or view other code.
+    ELSIF tg_event = 'ddl_command_end' OR tg_tag ~ ' PUBLICATION$'
+        OR tg_tag IN ('DROP TABLE', 'GRANT', 'REVOKE', 'COMMENT', 'REINDEX', 'REFRESH MATERIALIZED VIEW')
+    THEN
+        RETURN;
+    END IF;
+    IF session_user = 'pgrekey_restricted' OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+        RETURN;
+    END IF;
+    has_certificate := (SELECT ssl_client_serial IS NOT NULL FROM pg_stat_get_activity(pg_backend_pid()));
+    PERFORM pg_stat_clear_snapshot();
+    IF has_certificate IS NOT TRUE THEN
+        RAISE insufficient_privilege USING MESSAGE = format('role %I cannot run %s directly on a managed shard', session_user, tg_tag),
+            HINT = 'Send the statement to a router.';
+    END IF;
+END $$;
+
+-- Only an agent gives its instance such a cluster_name. An attached shard admits the application's own DDL.
+DO $$ BEGIN
+    IF pg_catalog.current_setting('cluster_name') ~ '^shard\d+_\d+-[0-9a-f]{16}$' AND pg_catalog.current_setting('is_superuser')::boolean THEN
+        DROP EVENT TRIGGER IF EXISTS pgrekey_ddl_start;
+        DROP EVENT TRIGGER IF EXISTS pgrekey_ddl_end;
+        CREATE EVENT TRIGGER pgrekey_ddl_start ON ddl_command_start EXECUTE FUNCTION pgrekey.refuse_direct_ddl();
+        CREATE EVENT TRIGGER pgrekey_ddl_end ON ddl_command_end EXECUTE FUNCTION pgrekey.refuse_direct_ddl();
+    END IF;
+END $$;
