@@ -137,11 +137,12 @@ func TestListeners_RefuseInvalidCredentials(t *testing.T) {
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password = "" }), "28P01")
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password = otherCredentials.ApplicationPassword }), "28P01")
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.User = "unknown" }), "28P01")
-			err := logIn(func(login *pgconn.Config) { login.Password, login.TLSConfig = "", withOtherCertificate })
-			require.Error(t, err)
-			if name != "PostgreSQL" { // A shard ends the TLS handshake before it asks for a password.
-				require.ErrorContains(t, err, "28P01")
+			expectedError := "28P01"
+			if name == "PostgreSQL" { // A shard ends the TLS handshake before it asks for a password, so the right one fails too.
+				expectedError = "tls: unknown certificate authority"
+				require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.TLSConfig = withOtherCertificate }), expectedError)
 			}
+			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password, login.TLSConfig = "", withOtherCertificate }), expectedError)
 		})
 	}
 }

@@ -31,6 +31,8 @@ CREATE TABLE IF NOT EXISTS pgrekey.cancelled_residue (residue bigint PRIMARY KEY
 
 -- The ID of the last transaction that began to commit a write to a reference table. A sequence, so that it is visible before the commit.
 CREATE SEQUENCE IF NOT EXISTS pgrekey.reference_writer;
+-- Every step exceeds the maximum, so the nextval of a member of pg_write_all_data cannot change the value. Routers refuse setval.
+ALTER SEQUENCE pgrekey.reference_writer INCREMENT 9223372036854775807;
 
 GRANT SELECT ON pgrekey.commit_tag, pgrekey.commit_summary, pgrekey.reference_writer TO PUBLIC;
 

@@ -24,6 +24,8 @@ END $$;
 
 -- The newest layout whose shards have caught up with the leader. A sequence, so that an old snapshot sees it change.
 CREATE SEQUENCE IF NOT EXISTS pgrekey.reference_copy_layout MINVALUE 0;
+-- As for pgrekey.reference_writer, nextval cannot change the value.
+ALTER SEQUENCE pgrekey.reference_copy_layout INCREMENT 9223372036854775807 MAXVALUE 2147483647;
 GRANT SELECT ON pgrekey.reference_copy_layout TO PUBLIC;
 
 -- On the leader: the old and new rows of the writes that have omitted the new shards. The lock makes change_id follow the commits.

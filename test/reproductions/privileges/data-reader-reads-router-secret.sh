@@ -12,7 +12,8 @@ run_sql "SELECT string_agg(format('SELECT %I::text FROM pgrekey.%I', column_name
 run_sql "$result"
 [[ $result ]] || fail_setup "the role can read no secret and no verifier"
 for value in $result; do
-    for proof in "encode(sha256(convert_to('$value' || pg_backend_pid(), 'UTF8')), 'hex')" "substr('$value', 2)"; do
-        ! try_sql "BEGIN" "SELECT pgrekey.authorize_row_move($proof, false)" || report_fault "an error for the proof $proof" success
+    for proof in "'x' || encode(sha256(convert_to('$value' || pg_backend_pid(), 'UTF8')), 'hex')" "'x' || translate('$value', '\\x-', '')"; do
+        try_sql "BEGIN" "SELECT pgrekey.authorize_row_move($proof, false)" && result=success
+        [[ $result == 'ERROR 42501: only a pgrekey router can'* ]] || report_fault "SQLSTATE 42501 for the proof $proof" "$result"
     done
 done
