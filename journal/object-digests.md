@@ -37,11 +37,32 @@ The 28 µs are probably the PL/pgSQL call, its subtransaction and the parse of `
 | Version 18 quotes names such as `json` and `json_object`, and version 15 does not | Digests ignore quotes around a lower-case word | `object-digests-differ-between-versions` |
 | A single shard accepted a directly created sequence only after the new shards had their tables | `start` accepts it before it records the move | `start-from-one-shard-holds-writes-with-new-sequence` |
 
-**Not covered.** A model that did not write the check found the first three fixable, so they are known issues.
+**Later gaps.** A model that did not write the check found these fixable.
 
-- Reads assert nothing, so a router still compares a hash of one shard's catalogs every 5 s. It reads the definitions only if that has changed.
-- A deferred trigger's function that is replaced between the transaction's last write and its commit, and the derived statements of a row move.
-- A new overload of a reached function invalidates no plan, and a view's digest ignores qualifiers, which version 15 deparses differently. The 5 s comparison finds both.
+| Gap | Fix | Test |
+|---|---|---|
+| A read missed a changed view or function for 5 s | A read that names one has the assertion too, between its Bind and its Execute | `read-misses-direct-ddl` |
+| A new overload invalidates no plan | Each execution counts the rows of `pg_proc` with the name of each user's function that the statement reaches, other than a trigger's | The same |
+| A view's digest ignored qualifiers, which version 15 deparses differently | A suffix has the major version and a digest of the whole text. Only shards of that version compare it; two versions serve only during a move, which detects direct DDL by itself | The same |
+| A deferred trigger's function was replaced between the write and its commit | The commit runs the deferred triggers, and repeats the assertions of the writes that could queue one, in the same round trip | `deferred-function-is-replaced-before-commit` |
+| An owner replaced an inspected function | An event trigger of managed shards refuses the DDL of direct clients that are not superusers | `admitted-owner-replaces-inspected-function` |
+| A direct trigger that compares the shard key was refused | Outside a move, the prover of stored code accepts it | `directly-created-trigger-stays-refused-until-checked` |
+
+Statements on tables alone, with built-in functions and immediate triggers, got no new step. A read of a view or function got the assertion, which was not timed there but costs a write 28 µs.
+In a loop inside one backend, as the minimum of 200 rounds on a machine with a load above 100, the assertion took 7 µs without a function and 17 µs with one.
+The first version counted the overloads of built-in names too, in one query with an array. That took 27 µs, for nearly every write, and was dropped.
+
+| Rejected option | Why |
+|---|---|
+| An event trigger raises a version that the fence asserts | Not built. Attached shards have no superuser, so the digests would remain as a second mechanism. Direct DDL reaches the shards one by one, so a router would need a version for each shard, in a new parameter of every read |
+| The event trigger also refuses superusers | It would forbid an administrator's repairs, and a superuser can disable it |
+| Recognize a router by `register_routed_session` | Any role can call it. The client certificate cannot be forged |
+
+**Not covered.** The first three are fixable, so they are known issues.
+
+- A read of tables alone asserts nothing, so a router still compares a hash of one shard's catalogs every 5 s. An `IMMUTABLE` call with the table's digest, inside the statement, would cost nothing with a generic plan, but runs for each custom plan. It is not built.
+- A new function with the name of a built-in one, on a connection that has already checked the statement's objects. The 5 s comparison finds it.
+- A function that is replaced while the commit runs, if the deferred triggers cannot run before the assertion: in an autocommit write whose triggers only read, or with code that sets constraint modes or reads `current_query()`.
 - While two shards have different definitions of one table, the router alternates between them, and that table's writes wait about 0.1 to 0.2 s.
 
 **Tests:** `warm-connection-misses-direct-ddl`, `other-router-misses-new-policy`, `directly-indexed-generated-key-is-not-checked`, `recreated-sequence-gets-bounds-of-dropped-scheme`.

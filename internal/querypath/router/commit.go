@@ -112,10 +112,14 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	p.beginBatch()
 	p.queueCommand(disableTimeoutSQL)
 	p.commitsWrite, p.seesLaterCommits = true, true
-	runsTriggers := p.hasDeferredCommitSetting || p.needsDeferredWriteCheck
+	assertions := p.listDeferredAssertions()
+	runsTriggers := p.hasDeferredCommitSetting || p.needsDeferredWriteCheck || assertions != nil && !p.deferredAssertions.needsPlainCommit
 	if runsTriggers { // The guard restores the setting, and a returned row must fail the transaction before it commits.
 		p.statementStep = p.stepCount
 		p.queueSingleUseCommand(p.shards.transaction.formatDeferredTriggerRun())
+	}
+	for _, assertion := range assertions {
+		p.queueCommand(assertion)
 	}
 	if p.queuesNotifications {
 		p.queueCommand(twophase.SendOwnNotificationsSQL)
@@ -166,6 +170,9 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	coordinator, commit := tx.Pinned[0].shard, twophase.NewTransaction(participants)
 	tx.Pinned[0].watchCoordinator()
 	addTags(commit, c.router.View.GetState().Map, tx.Pinned, proofs)
+	for _, p := range tx.Pinned {
+		commit.AddChecks(p.shard, p.listDeferredAssertions())
+	}
 	prepareTime := time.Now()
 	if err := commit.Prepare(c.listCommitPrologue(), c.router.finishedCommits.takeCommits(coordinator)); err != nil {
 		for _, p := range tx.Pinned {

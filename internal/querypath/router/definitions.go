@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// definitionsInterval is how long reads can miss a view, function or policy that was changed without a router. Writes never do.
+	// definitionsInterval is how long a statement without an object assertion can miss a policy that was changed without a router.
 	definitionsInterval = 5 * time.Second
 	// definitionsReadTimeout doubles after each read that exceeds it, up to maxDefinitionsReadTimeout.
 	definitionsReadTimeout    = 5 * time.Second

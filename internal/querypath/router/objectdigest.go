@@ -11,7 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
-// The router's side of fence/objectdigest.go. The assertion follows the statement in its round trip, so it sees
+// The router's side of fence/objectdigest.go. A write's assertion follows the statement in its round trip, so it sees
 // every definition that the statement has run, also one that DDL replaced while the statement waited for a lock.
 
 const (
@@ -35,8 +35,14 @@ func newObjectChecks() (checks objectChecks) {
 }
 
 func (e *execution) needsObjectAssertion(tx *transaction) bool {
-	return (e.getKind() == sqlroute.KindWrite || e.portal.statement.plan.ReadsSequence()) && e.computeRoute == nil && tx.migration == nil &&
+	plan := e.portal.statement.plan
+	return (e.getKind() == sqlroute.KindWrite || plan.ReadsSequence() || plan.UsesDefinitions()) && e.computeRoute == nil && tx.migration == nil &&
 		(len(e.shardMap.Current.Shards) > 1 || e.shardMap.Move != nil)
+}
+
+// assertsObjectsFirst reports whether the assertion precedes the statement's Execute, because no error can withdraw the rows that a read has sent.
+func (e *execution) assertsObjectsFirst() bool {
+	return e.getKind() != sqlroute.KindWrite && !e.portal.statement.plan.ReadsSequence() && !e.isShardCopy()
 }
 
 func (e *execution) formatObjectDigests() string {
@@ -44,8 +50,9 @@ func (e *execution) formatObjectDigests() string {
 	return e.portal.statement.plan.FormatObjectDigests(&request)
 }
 
-func (p *participant) queueObjectAssertion(e *execution) {
-	if !e.needsObjectAssertion(p.shards.transaction) {
+// queueObjectAssertion is called before and after the statement's Execute, and queues the assertion in at most one of the calls.
+func (p *participant) queueObjectAssertion(e *execution, isBeforeExecute bool) {
+	if !e.needsObjectAssertion(p.shards.transaction) || e.assertsObjectsFirst() != isBeforeExecute {
 		return
 	}
 	assertions, digests := p.shards.router.objectChecks.assertions, e.formatObjectDigests()
@@ -76,7 +83,9 @@ func (x *executor) reviewObjects(e *execution, err error) error {
 			err = x.confirmObjectToken(e, p)
 			if transient, isFound := errors.AsType[*transientError](err); isFound {
 				refusal, _ = errors.AsType[*pgwire.Error](transient.cause)
-				p.connection.Interrupt() // Its prepared statement can lack a dependency, and a reset keeps it.
+				if p.connection != nil {
+					p.connection.Interrupt() // Its prepared statement can lack a dependency, and a reset keeps it.
+				}
 			}
 			if p.isPinned() { // No error has aborted the statement's effects.
 				err = refuseRetry(err)
@@ -86,7 +95,38 @@ func (x *executor) reviewObjects(e *execution, err error) error {
 			x.router.requestDefinitionsOf(p.shard)
 		}
 	}
+	if plan := e.portal.statement.plan; err == nil && plan.CanQueueDeferredCode() && e.needsObjectAssertion(x.transaction) {
+		for _, p := range e.participants {
+			p.deferredAssertions.addAssertion(e.formatObjectDigests(), p.objectToken, plan.NeedsPlainCommit())
+		}
+	}
 	return err
+}
+
+// deferredAssertions has the assertions of the writes whose deferrable triggers can run at the commit.
+// The commit repeats them after those triggers, because DDL can replace a function that no lock protects.
+type deferredAssertions struct {
+	// tokens has the latest result of each assertion, by its digests.
+	tokens map[string]string
+	// needsPlainCommit is true if the triggers cannot run before the commit, so that the assertions precede them.
+	needsPlainCommit bool
+}
+
+func (d *deferredAssertions) addAssertion(digests, token string, needsPlainCommit bool) {
+	if d.tokens == nil {
+		d.tokens = map[string]string{}
+	}
+	d.tokens[digests], d.needsPlainCommit = token, d.needsPlainCommit || needsPlainCommit
+}
+
+// listDeferredAssertions returns none for a migration, whose own DDL can have changed the objects.
+func (p *participant) listDeferredAssertions() (statements []string) {
+	if p.shards.transaction.migration == nil {
+		for digests, token := range p.deferredAssertions.tokens {
+			statements = append(statements, fence.FormatRepeatedObjectAssertion(digests, token))
+		}
+	}
+	return statements
 }
 
 // confirmObjectToken uses the pool's reserve, because the session already holds a connection.

@@ -55,6 +55,7 @@ type participant struct {
 	deferredModes                             sqlroute.DeferredModes
 	// hasDeferredCommitSetting is true if the commit can run a trigger that changes synchronous_commit.
 	hasDeferredCommitSetting bool
+	deferredAssertions       deferredAssertions
 	relocationRole
 	notifierRole
 	// savepointCount is the number of retry savepoints so far.

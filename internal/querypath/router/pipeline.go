@@ -198,7 +198,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	if hasOverrides {
 		queueOverridesEnd(p)
 	}
-	p.queueObjectAssertion(e)
+	p.queueObjectAssertion(e, false)
 	p.endEntryReports()
 	e.keys.queueSelection(p, "")
 	e.conflicts.queueEpilogue(p)

@@ -147,6 +147,7 @@ func (b *batchSender) queueStatement(e *execution, p *participant, target *sqlro
 	arguments.Reset()
 	p.queueHoldRelease()
 	p.queueSchemaAssertion(e)
+	p.queueObjectAssertion(e, true)
 	if p.hidesDescription = !e.needsDescription || len(e.participants) > 1; !p.hidesDescription || e.portal.canReturnOIDs() {
 		p.connection.QueueDescribe(pgwire.ObjectPortal, portalName)
 	}

@@ -30,9 +30,18 @@ const (
 // FormatObjectAssertion returns the statement that raises CodeFrozen unless the shard has digests, a JSON object of
 // catalog.Object.Digest by name. It returns NULL, or above READ COMMITTED a token for ConfirmObjectsSQL.
 func FormatObjectAssertion(digests string) string {
+	return "SELECT pgrekey.assert_objects(" + formatObjectArguments(digests) + ")"
+}
+
+// FormatRepeatedObjectAssertion returns the statement that raises 40001 unless the assertion of digests still returns token.
+func FormatRepeatedObjectAssertion(digests, token string) string {
+	return "SELECT pgrekey.assert_same_objects(" + formatObjectArguments(digests) + ", " + sqltext.QuoteLiteral(token) + ")"
+}
+
+func formatObjectArguments(digests string) string {
 	sum := sha256.Sum256([]byte(digests))
-	return fmt.Sprintf("SELECT pgrekey.assert_objects(pg_catalog.concat('pgrekey_objects_%x_', "+
-		"pg_catalog.length(pg_catalog.current_setting('transaction_isolation'))), %s)", sum[:12], sqltext.QuoteLiteral(digests))
+	return fmt.Sprintf("pg_catalog.concat('pgrekey_objects_%x_', pg_catalog.length(pg_catalog.current_setting('transaction_isolation'))), %s",
+		sum[:12], sqltext.QuoteLiteral(digests))
 }
 
 // ReadObjects returns the value of catalog.Definitions.Objects.

@@ -1,5 +1,9 @@
 -- The shard's side of objectdigest.go.
 
+-- Precedes the part of a digest that only shards with this major version share.
+CREATE OR REPLACE FUNCTION pgrekey.format_version_tag() RETURNS text LANGUAGE sql STABLE
+RETURN pg_catalog.format(' %s:', pg_catalog.current_setting('server_version_num')::integer / 10000);
+
 -- Returns each unqualified name of object_names that exists, or every name if that is null, with the text of all that the name makes a write run.
 -- The text has no OID, so it is equal on shards with equal schemas. A partition belongs to its root, and adds only what it does not inherit.
 CREATE OR REPLACE FUNCTION pgrekey.describe_objects(object_names name[])
@@ -56,9 +60,12 @@ BEGIN
             AND pronamespace::regnamespace::text !~ '^(pg_|(pgrekey|pgrekey_override|information_schema)$)'
     )
     -- Version 15 qualifies more columns of a view than later versions do, and those quote more keywords, such as json.
+    -- So the digest omits the qualifiers, and a suffix with the major version covers them for the shards of that version.
     SELECT root_name, left(encode(sha256(convert_to(string_agg(DISTINCT regexp_replace(
             CASE WHEN sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))' THEN regexp_replace(sql, '("[^"]*"|\w+)\.', '', 'g') ELSE sql END,
-            '"([a-z_]+)"', '\1', 'g') COLLATE "C", E'\n;'), 'UTF8')), 'hex'), 16) COLLATE "default",
+            '"([a-z_]+)"', '\1', 'g') COLLATE "C", E'\n;'), 'UTF8')), 'hex'), 16) COLLATE "default"
+            || coalesce(pgrekey.format_version_tag() || left(encode(sha256(convert_to(string_agg(DISTINCT sql COLLATE "C", E'\n;')
+                FILTER (WHERE sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))'), 'UTF8')), 'hex'), 16), '') COLLATE "default",
         string_agg(DISTINCT sql, E'\n;') COLLATE "default",
         array_remove(array_agg(DISTINCT relation_oid), NULL), array_remove(array_agg(DISTINCT function_oid), NULL)
     FROM part GROUP BY root_name;
@@ -74,6 +81,8 @@ DECLARE
     object_names name[] := ARRAY(SELECT jsonb_object_keys(digests));
     object_name name;
     present_digests jsonb := '{}';
+    expected_digest text;
+    present_digest text;
     sequence_oid regclass;
 BEGIN
     relation_oids := '{}'; function_oids := '{}';
@@ -85,7 +94,11 @@ BEGIN
         RETURN;
     END IF;
     FOREACH object_name IN ARRAY object_names LOOP
-        IF digests ->> object_name <> coalesce(present_digests ->> object_name, '') THEN
+        expected_digest := digests ->> object_name; present_digest := coalesce(present_digests ->> object_name, '');
+        IF strpos(expected_digest, pgrekey.format_version_tag()) = 0 THEN
+            expected_digest := split_part(expected_digest, ' ', 1); present_digest := split_part(present_digest, ' ', 1);
+        END IF;
+        IF expected_digest <> present_digest THEN
             RAISE EXCEPTION 'the router lacks the present definition of "%"', object_name USING ERRCODE = 'PR002', TABLE = 'object_digest';
         END IF;
     END LOOP;
@@ -108,6 +121,12 @@ BEGIN
     RETURN CASE WHEN current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN watched_hash || ' ' || gen_random_uuid() END;
 END $$;
 
+-- SECURITY DEFINER, because an operator can revoke pg_proc from PUBLIC. Qualified names replace a SET clause, which each call would pay for.
+CREATE OR REPLACE FUNCTION pgrekey.count_overloads(function_name name) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+BEGIN
+    RETURN (SELECT pg_catalog.count(*) FROM pg_catalog.pg_proc WHERE proname OPERATOR(pg_catalog.=) function_name);
+END $$;
+
 -- Prepares a statement whose plan is a constant, and which DDL on any object of digests invalidates. Its unreferenced WITH query
 -- is never planned, so it needs no lock and no privilege. A function that no call can name unambiguously is compared in each execution.
 -- It must never execute a prepared statement, because the caller can have replaced that.
@@ -120,6 +139,10 @@ DECLARE
     conditions text := 'true';
 BEGIN
     FOR routine IN SELECT * FROM pg_proc WHERE oid = ANY (watched.function_oids) LOOP
+        -- A new function invalidates no plan, so each execution counts the overloads. A trigger refers to its function by the OID.
+        IF routine.prorettype <> 'trigger'::regtype THEN
+            conditions := format('%s AND pgrekey.count_overloads(%L) = %s', conditions, routine.proname, pgrekey.count_overloads(routine.proname));
+        END IF;
         IF routine.prokind = 'f' AND routine.provariadic = 0 AND has_schema_privilege(routine.pronamespace, 'USAGE')
             AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (routine.proargtypes) AND typtype = 'p')
             AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = routine.proname AND oid <> routine.oid AND pronargdefaults > 0)
@@ -156,4 +179,15 @@ BEGIN
         PERFORM pgrekey.prepare_object_check(statement_name, digests);
     END LOOP;
     RAISE EXCEPTION 'DDL keeps changing the objects that the statement uses' USING ERRCODE = 'PR002';
+END $$;
+
+-- Repeats an assertion that has returned token, which is empty for NULL. A new token means that the check was planned again.
+CREATE OR REPLACE FUNCTION pgrekey.assert_same_objects(statement_name text, digests jsonb, token text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF coalesce(pgrekey.assert_objects(statement_name, digests), '') <> token THEN
+        RAISE SQLSTATE 'PR002';
+    END IF;
+EXCEPTION WHEN SQLSTATE 'PR002' THEN
+    RAISE serialization_failure USING MESSAGE = 'DDL has changed an object that a deferred trigger of the transaction can use';
 END $$;

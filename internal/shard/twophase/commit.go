@@ -58,9 +58,11 @@ type Transaction struct {
 	Label string
 	// LastStatements has, by shard, a statement that ends step 1. It may be set before Prepare.
 	LastStatements map[string]string
-	coordinator    Participant
-	participants   []Participant
-	id             string
+	// checks has the statements of AddChecks, by shard.
+	checks       map[string][]string
+	coordinator  Participant
+	participants []Participant
+	id           string
 }
 
 // NewTransaction returns the transaction of at least two participants, of which the first is the coordinator.
@@ -68,6 +70,17 @@ func NewTransaction(participants []Participant) *Transaction {
 	secret := rand.Text()
 	digest := sha256.Sum256([]byte(secret))
 	return &Transaction{Secret: secret, coordinator: participants[0], participants: participants[1:], id: fmt.Sprintf("%x", digest[:16])}
+}
+
+// AddChecks makes shard run statements after the prologue of Prepare.
+func (t *Transaction) AddChecks(shard string, statements []string) {
+	if len(statements) == 0 {
+		return
+	}
+	if t.checks == nil {
+		t.checks = map[string][]string{}
+	}
+	t.checks[shard] = statements
 }
 
 func (t *Transaction) formatName(shard string) string {
@@ -89,10 +102,11 @@ func (t *Transaction) Prepare(prologue, finishedSecrets []string) error {
 	}
 	record := fmt.Sprintf("SELECT pgrekey.record_decision('%s', %s, %s)", t.Secret, formatArray(shards), formatArray(finishedSecrets))
 	listStatements := func(shard string) []string {
+		statements := append(slices.Clip(prologue), t.checks[shard]...)
 		if last, isSet := t.LastStatements[shard]; isSet {
-			return append(slices.Clip(prologue), last)
+			return append(statements, last)
 		}
-		return prologue
+		return statements
 	}
 	t.coordinator.Send(append([]string{record}, listStatements(t.coordinator.GetShard())...)...)
 	_, err := runOnAll(t.participants, "", listStatements)

@@ -23,6 +23,8 @@ type schemaDependence struct {
 	writesUnknownColumn bool
 	// shardDependentCode has the code that the statement can run, and that uses the rows of sharded tables.
 	shardDependentCode []dependentCode
+	// hasDeferrableCode is true if the statement can queue a deferrable trigger.
+	hasDeferrableCode bool
 	// sequenceTexts has the SQL of the views and functions that can name a sequence for nextval.
 	sequenceTexts [][]byte
 }
@@ -50,6 +52,11 @@ func (a *analyzer) inspectSchemaDependence(node *pg.Node) {
 
 // UsesDefinitions reports whether the plan is right only under the planner's definitions of views and functions.
 func (p *Plan) UsesDefinitions() bool { return p.query != nil && p.query.dependence.usesDefinitions }
+
+// CanQueueDeferredCode reports whether the commit can run a trigger of the statement.
+func (p *Plan) CanQueueDeferredCode() bool {
+	return p.query != nil && p.query.dependence.hasDeferrableCode
+}
 
 // HasImplicitColumns reports whether a Gather or an Evaluation is right only under the map's lists of columns.
 func (p *Plan) HasImplicitColumns() bool {

@@ -80,6 +80,8 @@ type schema struct {
 	typeCode            []typeCode
 	effects             effectIndex
 	plans               planCache
+	// unprovedCode has the result of storedcode.FindUnprovedCode for the keys of each layout ID.
+	unprovedCode sync.Map
 }
 
 func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema {

@@ -12,10 +12,11 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sql/storedcode"
 )
 
 // DDL without a router can add a trigger or the like that no plan and no migration has checked. A write is refused if it
-// runs such code, unless the result is the same on every shard.
+// runs such code, unless the result is the same on every shard, or the code stays within its row's shard key.
 
 const uncheckedCodeHint = "Drop it, or rename it through a router, which checks it."
 
@@ -49,6 +50,7 @@ func (c *CodeEffects) explainShardDependence() string {
 type dependentCode struct {
 	*CodeEffects
 	identity string
+	schema   *schema
 }
 
 // inspectShardDependentCode records the code with such a use that node can run, if it is a write.
@@ -60,9 +62,10 @@ func (a *analyzer) inspectShardDependentCode(node *pg.Node) {
 	_, events := a.schema.effects.collectFiredEffects(firedCode{writes: listOwnEvents(node, table)})
 	for _, event := range events {
 		for _, fired := range a.schema.effects.ofEvent[event] {
+			a.dependence.hasDeferrableCode = a.dependence.hasDeferrableCode || fired.code != nil && fired.code.IsDeferrable
 			// The planner checks a policy in each statement.
 			if code := fired.code; code != nil && code.Kind != "policy" && code.explainShardDependence() != "" {
-				a.dependence.shardDependentCode = appendDistinct(a.dependence.shardDependentCode, dependentCode{code, code.formatIdentity()})
+				a.dependence.shardDependentCode = appendDistinct(a.dependence.shardDependentCode, dependentCode{code, code.formatIdentity(), a.schema})
 			}
 		}
 	}
@@ -78,12 +81,34 @@ func (q *query) checkShardDependentCode(shardMap *shardmap.Map) *Error {
 		layout = shardMap.Move.Target
 	}
 	for _, code := range q.dependence.shardDependentCode {
-		if len(layout.Shards) > 1 && shardMap.CheckedCode != nil && !slices.Contains(shardMap.CheckedCode, code.identity) {
+		if len(layout.Shards) > 1 && shardMap.CheckedCode != nil && !slices.Contains(shardMap.CheckedCode, code.identity) &&
+			(shardMap.Move.IsFencedByRange() || !code.schema.isWithinKey(code.CodeEffects, layout)) {
 			return newRefusal(uncheckedCodeHint, "%s %q of table %s was created or changed without a router, and %s",
 				code.Kind, code.Name, code.Table, code.explainShardDependence())
 		}
 	}
 	return nil
+}
+
+// isWithinKey reports whether code is proved to use only reference rows and the rows with its own row's key in layout.
+func (s *schema) isWithinKey(code *CodeEffects, layout *shardmap.Layout) bool {
+	writesReference := slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.Table.IsReference && use.IsWrite })
+	if writesReference || code.CallsSetval() || code.UnsafeCause != "" {
+		return false
+	}
+	unproved, isCached := s.unprovedCode.Load(layout.ID)
+	if !isCached {
+		unproved = storedcode.FindUnprovedCode(s.tables, s.definitions, func(table *catalog.Table) (names []string) {
+			for _, column := range layout.TableKeys[table.FormatName()].Columns {
+				names = append(names, column.Name)
+			}
+			return names
+		})
+		s.unprovedCode.Store(layout.ID, unproved)
+	}
+	return !slices.ContainsFunc(unproved.([]storedcode.UnprovedCode), func(other storedcode.UnprovedCode) bool {
+		return other.Code.Kind == code.Kind && other.Code.Name == code.Name && other.Code.Table == code.Table
+	})
 }
 
 // qualifierPattern matches what the major versions of PostgreSQL deparse differently.
