@@ -137,9 +137,12 @@ func TestListeners_RefuseInvalidCredentials(t *testing.T) {
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password = "" }), "28P01")
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password = otherCredentials.ApplicationPassword }), "28P01")
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.User = "unknown" }), "28P01")
+			// With version 1.3, a client can write before it has read the server's alert, and get only a reset.
+			withOtherCertificate := withOtherCertificate.Clone()
+			withOtherCertificate.MinVersion, withOtherCertificate.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
 			expectedError := "28P01"
 			if name == "PostgreSQL" { // A shard ends the TLS handshake before it asks for a password, so the right one fails too.
-				expectedError = "tls: unknown certificate authority"
+				expectedError = "remote error: tls: error decrypting message" // The alert for a wrong signature: both authorities have one name.
 				require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.TLSConfig = withOtherCertificate }), expectedError)
 			}
 			require.ErrorContains(t, logIn(func(login *pgconn.Config) { login.Password, login.TLSConfig = "", withOtherCertificate }), expectedError)
