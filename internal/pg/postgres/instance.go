@@ -131,6 +131,14 @@ func (c *Command) closeDirectory() {
 // Initialize creates the data directory, with the administrator, the application role
 // and database, and then runs statements in MaintenanceDatabase. It does not sync the files.
 func (i *Instance) Initialize(ctx context.Context, database string, statements ...string) error {
+	if err := i.RunInitdb(ctx); err != nil {
+		return err
+	}
+	return i.CreateRolesAndDatabase(ctx, database, statements...)
+}
+
+// RunInitdb is the first step of Initialize. Of the credentials, its result depends only on the administrator's name.
+func (i *Instance) RunInitdb(ctx context.Context) error {
 	if err := i.CreateDirectory(); err != nil {
 		return err
 	}
@@ -138,12 +146,13 @@ func (i *Instance) Initialize(ctx context.Context, database string, statements .
 	if err != nil {
 		return err
 	}
-	err = initdb.Execute("--pgdata", filepath.Join(initdb.Directory, DataDirectoryName), "--username", i.Credentials.AdministratorUser,
+	return initdb.Execute("--pgdata", filepath.Join(initdb.Directory, DataDirectoryName), "--username", i.Credentials.AdministratorUser,
 		"--auth=reject", "--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8", "--data-checksums", "--no-sync", "--no-instructions",
 		"--wal-segsize=4")
-	if err != nil {
-		return err
-	}
+}
+
+// CreateRolesAndDatabase is the second step of Initialize.
+func (i *Instance) CreateRolesAndDatabase(ctx context.Context, database string, statements ...string) error {
 	roleStatements, err := formatRoleStatements(i.Credentials)
 	if err != nil {
 		return err

@@ -81,7 +81,10 @@ func startServers(t testing.TB, installation *postgres.Installation, credentials
 }
 
 func startInstance(ctx context.Context, instance *postgres.Instance) error {
-	if err := instance.Initialize(ctx, Database); err != nil {
+	if err := copyTemplate(ctx, instance); err != nil {
+		return err
+	}
+	if err := instance.CreateRolesAndDatabase(ctx, Database); err != nil {
 		return err
 	}
 	settings := BuildSettings(instance.Installation)
