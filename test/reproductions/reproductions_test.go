@@ -5,6 +5,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
+	"io/fs"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -35,6 +38,9 @@ const (
 )
 
 var (
+	untimedJobCount = flag.Int("jobs", max(runtime.GOMAXPROCS(0)/2, 1), "the number of scripts that TestReproductions runs at a time")
+	claimDirectory  = flag.String("claim-directory", "", "an empty directory by which several processes divide the scripts")
+
 	binaryPath string
 	// interruptContext ends at Ctrl-C, which ends the sandboxes.
 	interruptContext context.Context
@@ -84,6 +90,18 @@ func runScript(t *testing.T, name string, environment []string) (exitStatus int,
 	return exitStatus, text[strings.LastIndexByte(text, '\n')+1:], listRefusals(errorOutput.String())
 }
 
+// claimScript reports whether this process must run the script, because no other one with the same claimDirectory has claimed it.
+func claimScript(name string) (bool, error) {
+	if *claimDirectory == "" {
+		return true, nil
+	}
+	err := os.Mkdir(filepath.Join(*claimDirectory, url.PathEscape(name)), 0o700)
+	if errors.Is(err, fs.ErrExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // runScripts runs the scripts as subtests, at most jobCount at a time, and waits for them.
 func runScripts(t *testing.T, names []string, jobCount int, environment []string) {
 	t.Helper()
@@ -92,6 +110,9 @@ func runScripts(t *testing.T, names []string, jobCount int, environment []string
 	group.SetLimit(jobCount)
 	for _, name := range names {
 		group.Go(func() error {
+			if isClaimed, err := claimScript(name); !isClaimed {
+				return err
+			}
 			t.Run(name, func(t *testing.T) {
 				exitStatus, verdict, refusals := runScript(t, name, environment)
 				require.NoError(t, checkOutcome(expectedFailures[name], exitStatus, verdict))
@@ -104,7 +125,8 @@ func runScripts(t *testing.T, names []string, jobCount int, environment []string
 }
 
 func TestReproductions(t *testing.T) {
-	runSelectedScripts(t, false, max(runtime.GOMAXPROCS(0)/2, 1))
+	// Each further thread of the 8 or more pgrekey processes costs CPU time, because Go wakes idle ones (journal/test-stages.md).
+	runSelectedScripts(t, false, *untimedJobCount, "GOMAXPROCS=2")
 }
 
 // TestTimedReproductions needs cores that no other test uses.
@@ -112,17 +134,17 @@ func TestTimedReproductions(t *testing.T) {
 	runSelectedScripts(t, true, harness.CountConcurrentClusters())
 }
 
-func runSelectedScripts(t *testing.T, areTimed bool, jobCount int) {
+func runSelectedScripts(t *testing.T, areTimed bool, jobCount int, environment ...string) {
 	t.Helper()
 	shorttest.SkipServerTest(t)
 	if err := faults.CheckSandboxSupport(interruptContext); err != nil {
 		require.Empty(t, os.Getenv("CI"), err)
 		t.Skip(err)
 	}
-	environment := []string{
-		"PGREKEY=" + binaryPath, "PGREKEY_RELEASED=" + harness.BuildFirstRelease(t),
-		"POSTGRES_BIN=" + postgrestest.FindInstallation(t).BinDirectory, "PYTHONDONTWRITEBYTECODE=1",
-	}
+	binDirectory := postgrestest.FindInstallation(t).BinDirectory
+	environment = append(environment,
+		"PGREKEY="+binaryPath, "PGREKEY_RELEASED="+harness.BuildFirstRelease(t),
+		"POSTGRES_BIN="+binDirectory, "CACHING_POSTGRES_BIN="+createCachingBinDirectory(t, binDirectory), "PYTHONDONTWRITEBYTECODE=1")
 	names := slices.DeleteFunc(listScripts(t), func(name string) bool {
 		source, err := os.ReadFile(name + ".sh")
 		require.NoError(t, err)
