@@ -62,6 +62,16 @@ var releaseCommits = map[string]string{
 	"0.4.0":      "87fac1878962ba550a55ecec725b47e918670ea5",
 }
 
+// BuildReleases fills the cache of BuildRelease. It omits the releases that git does not have.
+func BuildReleases(ctx context.Context) error {
+	for _, commit := range releaseCommits {
+		if _, err := buildCommit(ctx, commit); err != nil && !errors.Is(err, errCommitMissing) {
+			return err
+		}
+	}
+	return nil
+}
+
 // RunForEachRelease runs test as a subtest for each earlier release.
 func RunForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Helper()
