@@ -14,3 +14,38 @@ So about 750 scripts need over 3 minutes of all cores only to start and stop the
 The scripts' 220 calls of `sleep` add up to about 11 minutes, which is half a minute with 24 at a time.
 
 **`make test`** took 3 min 47 s on 4 cores that other work also used, with a warm build cache and as root.
+
+## The second attempt
+
+**Problem.** The suite had grown to 58 minutes. The packages ran with `-p 8 -parallel 17`, up to 136 tests at a time, for 14 minutes at 80% CPU pressure.
+Tests that take 20 s alone took 90 s on average, and limits of 2, 10 and 60 s failed. The scripts then took another 14 minutes.
+
+**Profile.** `perf` on cores of a shared machine, grouped by command line. The shares omit idle time and compilers.
+
+| Process | 8 scripts | 9 workflow tests |
+|---|---|---|
+| pgrekey's own PostgreSQL sessions | 27% | 35% |
+| Controllers | 22% | In the test process, 14% |
+| `initdb` | 11% | 20% |
+| Agents | 9% | In the test process |
+
+Half of those sessions' statement time goes to 350 catalog queries in each script, of about 40 kinds. The most expensive kind has a tenth of the statement time, so no single query is worth tuning.
+Go's scheduler and `sysmon` are a quarter of pgrekey's CPU time. Package initialization is 5% of it, and etcd's preallocated WAL 2%.
+
+| Change | Gain by itself |
+|---|---|
+| `postgrestest` runs `initdb` once in each process, and copies the result | It removes those 20%. Nine workflow tests took 139 s in sum instead of 192 s, but the first run had `perf` and compilers on its cores |
+| A cached `initdb` for the scripts' local clusters | It removes up to those 11%. Nine scripts: 147 CPU-seconds instead of 167, which includes commands with 2 threads instead of 6 |
+| `GOMAXPROCS=2` instead of 4 for the untimed scripts | The same scripts: 147 CPU-seconds instead of 172. One thread gave 144, and would hide races |
+| Four pipelines with 4 tests each, which end with the scripts | Not measured on 32 cores. Its purpose is the pressure of the scripts' former stage, 50%, and no idle tail |
+| The simulation has as many threads as workers | 42 seeds took 8.3 CPU-seconds with 12 threads and 4.7 with one. Four threads were not measured |
+| `.ci/run` compiles the tools, both build modes and the earlier releases while it installs packages | Not measured, because it needs a machine without those packages |
+| Five tests with a 2 s limit moved to `timed-packages` | None; the stage adds some seconds |
+
+Each figure is one run.
+
+**Rejected.**
+- One semaphore for the tests of all packages. A test that holds it while its subtests wait for `-parallel`, or that calls `t.Parallel` later, can deadlock the package.
+- One controller or one host in the scripts' clusters. That would save about a fifth of their CPU time, but no script would exercise Raft or streams between agents.
+- Work beside the timed stages or the race detector's, whose tests would get less CPU time. These stages alone take 23 minutes, so 15 needs more machines or shorter fault scenarios.
+- A higher `GOGC` in the simulation: 5.2 CPU-seconds instead of 4.7.
