@@ -38,7 +38,7 @@ Go's scheduler and `sysmon` are a quarter of pgrekey's CPU time. Package initial
 | A cached `initdb` for the scripts' local clusters | It removes up to those 11%. Nine scripts: 147 CPU-seconds instead of 167, which includes commands with 2 threads instead of 6 |
 | `GOMAXPROCS=2` instead of 4 for the untimed scripts | The same scripts: 147 CPU-seconds instead of 172. One thread gave 144, and would hide races |
 | Four pipelines with 4 tests each, which end with the scripts | Not measured on 32 cores. Its purpose is the pressure of the scripts' former stage, 50%, and no idle tail |
-| The simulation has as many threads as workers | 42 seeds took 8.3 CPU-seconds with 12 threads and 4.7 with one. Four threads were not measured |
+| The simulation has as many threads as workers | It bounds the seven builds, but saves little: the package takes 98 s and 358 CPU-seconds. A seed takes 0.20 CPU-seconds with 12 threads, and 0.11 with one worker on one thread |
 | `.ci/run` compiles the tools, both build modes and the earlier releases while it installs packages | Not measured, because it needs a machine without those packages |
 | Five tests with a 2 s limit moved to `timed-packages` | None; the stage adds some seconds |
 
