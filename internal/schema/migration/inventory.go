@@ -54,6 +54,8 @@ type attribute struct {
 
 // inventory is one reading of one shard's catalogs.
 type inventory struct {
+	// stamps was read before the other fields.
+	stamps *introspect.Stamps
 	// relations is sorted by schema and name.
 	relations []*relation
 	byOID     map[uint32]*relation
@@ -103,9 +105,13 @@ func (s *state) isEqual(other *state) bool {
 }
 
 // readInventory reads the shard at shardIndex. previous is nil at the start of the migration.
+// Later the application waits for it, so it reads only the tables that can have changed since previous.
 func (m *Migration) readInventory(ctx context.Context, conn *pgx.Conn, shardIndex int, previous *state) (*inventory, error) {
-	result := &inventory{}
-	err := result.readRelations(ctx, conn)
+	earlier := &inventory{}
+	if previous != nil {
+		earlier = previous.shards[shardIndex]
+	}
+	result, reuse, err := earlier.refreshRelations(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +120,7 @@ func (m *Migration) readInventory(ctx context.Context, conn *pgx.Conn, shardInde
 	}
 	var createdSequences []string
 	for _, present := range result.relations {
-		if present.IsSequence && previous != nil && previous.shards[shardIndex].byOID[present.OID] == nil {
+		if present.IsSequence && previous != nil && earlier.byOID[present.OID] == nil {
 			createdSequences = append(createdSequences, present.Name)
 		}
 	}
@@ -130,7 +136,7 @@ func (m *Migration) readInventory(ctx context.Context, conn *pgx.Conn, shardInde
 		return nil, err
 	}
 	shard := m.shards[shardIndex]
-	result.schema, err = preflight.InspectSchema(ctx, conn, shard, result.listAlteredReferenceTables(previous, shardIndex))
+	result.schema, err = preflight.InspectSchema(ctx, conn, shard, result.listAlteredReferenceTables(previous, shardIndex), reuse, earlier.schema)
 	// The application waits for these queries. The other shards of a layout only have to show the same digests as its first.
 	if err != nil || shard != m.shardMap.FindLayout(shard).Shards[0] {
 		return result, err
@@ -138,22 +144,41 @@ func (m *Migration) readInventory(ctx context.Context, conn *pgx.Conn, shardInde
 	if err := cmp.Or(result.schema.ReadDefinitions(ctx, conn), result.schema.ReadUnsupported(ctx, conn)); err != nil || shardIndex > 0 {
 		return result, err
 	}
-	result.tables, err = introspect.ReadTables(ctx, conn, nil)
+	result.tables, err = introspect.RefreshTables(ctx, conn, reuse, earlier.tables)
 	if err == nil && isCopying(m.shardMap) {
 		result.deferred, err = introspect.QueryCatalog(ctx, conn, deferredQuery, pgx.RowToStructByPos[deferredObject])
 	}
 	return result, err
 }
 
-func (i *inventory) readRelations(ctx context.Context, conn *pgx.Conn) (err error) {
-	if i.relations, err = introspect.QueryCatalog(ctx, conn, relationsQuery, pgx.RowTo[*relation]); err != nil {
-		return fmt.Errorf("read the relations: %w", err)
+// refreshRelations returns an inventory with only the present stamps and relations, and what it can reuse of i.
+func (i *inventory) refreshRelations(ctx context.Context, conn *pgx.Conn) (*inventory, *introspect.Reuse, error) {
+	stamps, err := introspect.ReadStamps(ctx, conn)
+	if err != nil {
+		return nil, nil, err
 	}
-	i.byOID, i.byName = map[uint32]*relation{}, map[string]*relation{}
-	for _, present := range i.relations {
-		i.byOID[present.OID], i.byName[present.Name] = present, present
+	reuse := stamps.FindReuse(i.stamps)
+	changed, err := introspect.QueryChanges(ctx, conn, reuse, relationsQuery, pgx.RowTo[*relation])
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the relations: %w", err)
 	}
-	return nil
+	result := &inventory{
+		stamps: stamps, byOID: map[uint32]*relation{}, byName: map[string]*relation{},
+		relations: introspect.MergeRelations(reuse, i.relations, changed, func(element **relation) string { return (*element).Name }),
+	}
+	for _, present := range result.relations {
+		result.byOID[present.OID], result.byName[present.Name] = present, present
+	}
+	return result, reuse, nil
+}
+
+// updateRelations replaces the relations with the present ones. It keeps the stamps, because the other fields are as old as those.
+func (i *inventory) updateRelations(ctx context.Context, conn *pgx.Conn) error {
+	present, _, err := i.refreshRelations(ctx, conn)
+	if err == nil {
+		i.relations, i.byOID, i.byName = present.relations, present.byOID, present.byName
+	}
+	return err
 }
 
 // hasRewrittenTable reports whether a table or a column of earlier has been dropped, replaced or rewritten.

@@ -254,8 +254,8 @@ func (m *Migration) keepCatalogVersions(client Client) error {
 	return client.RunOnShards(m.shards, func(ctx context.Context, conn *pgx.Conn, shardIndex int) error {
 		return inspectCatalogs(ctx, conn, func() error {
 			// A function can have rewritten a table since the last statement that the router recognized as DDL.
-			var present inventory
-			if err := present.readRelations(ctx, conn); err != nil || present.hasRewrittenTable(m.states[0].shards[shardIndex]) {
+			present, _, err := m.getState().shards[shardIndex].refreshRelations(ctx, conn)
+			if err != nil || present.hasRewrittenTable(m.states[0].shards[shardIndex]) {
 				return err
 			}
 			return drift.KeepVersion(ctx, conn, m.admins[shardIndex], m.builtIndexes[shardIndex])

@@ -31,5 +31,5 @@ SELECT json_build_object(
     'checks', (
         SELECT json_object_agg(conname, ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey)))
         FROM pg_constraint WHERE conrelid = relation.oid AND contype = 'c'))
-FROM application_relation AS relation WHERE relkind IN ('r', 'p', 'S')
+FROM changed_relation AS relation WHERE relkind IN ('r', 'p', 'S')
 ORDER BY nspname, relname

@@ -80,7 +80,7 @@ func (m *Migration) synchronizeState(client Client, isFinal bool) error {
 			return err
 		}
 		// The next difference must not include the script's own effects.
-		return inspectCatalogs(ctx, conn, func() error { return states[len(states)-1].shards[shardIndex].readRelations(ctx, conn) })
+		return inspectCatalogs(ctx, conn, func() error { return states[len(states)-1].shards[shardIndex].updateRelations(ctx, conn) })
 	})
 	if err == nil {
 		m.states = states

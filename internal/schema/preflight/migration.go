@@ -12,6 +12,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/placement"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/drift"
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 )
 
@@ -25,25 +26,38 @@ const (
 type ShardSchema struct {
 	source
 	// assumed has the values of the session's settings.
-	assumed Request
+	assumed       Request
+	schemaDigests drift.SchemaDigests
+	// reuse covers the elements of earlierRelations that are still valid.
+	reuse            *introspect.Reuse
+	earlierRelations []catalog.Relation
 }
 
 // InspectSchema reads the digests of the objects that conn sees, and the rows of referenceTables.
-// Any role can call it, and the methods of its result, in a transaction.
-func InspectSchema(ctx context.Context, conn *pgx.Conn, shard string, referenceTables []catalog.Table) (schema *ShardSchema, err error) {
-	schema = &ShardSchema{source: source{shard: shard, conn: conn, tables: referenceTables}}
+// Any role can call it, and the methods of its result, in a transaction. They copy what reuse covers from earlier. Both may be nil.
+func InspectSchema(ctx context.Context, conn *pgx.Conn, shard string, referenceTables []catalog.Table,
+	reuse *introspect.Reuse, earlier *ShardSchema,
+) (schema *ShardSchema, err error) {
+	schema, earlier = &ShardSchema{source: source{shard: shard, conn: conn, tables: referenceTables}}, cmp.Or(earlier, &ShardSchema{})
+	if earlier.definitions != nil {
+		schema.reuse, schema.earlierRelations = reuse, earlier.definitions.Relations
+	}
 	const readList = `regexp_split_to_array(btrim(current_setting('%s', true)), '\s*,\s*')`
 	err = conn.QueryRow(ctx, fmt.Sprintf("SELECT "+readList+", "+readList, AssumeUniqueSetting, AssumeColocatedSetting)).
 		Scan(&schema.assumed.AssumeUnique, &schema.assumed.AssumeColocated)
 	if err != nil {
 		return nil, err
 	}
-	return schema, cmp.Or(schema.readDigests(ctx), schema.readReferenceDigests(ctx))
+	if schema.schemaDigests, err = drift.RefreshSchemaDigests(ctx, conn, reuse, earlier.schemaDigests); err != nil {
+		return nil, err
+	}
+	schema.setDigests(schema.schemaDigests.Digests)
+	return schema, schema.readReferenceDigests(ctx)
 }
 
 // ReadDefinitions reads the views and functions. CheckSchema needs those of the first shard.
 func (s *ShardSchema) ReadDefinitions(ctx context.Context, conn *pgx.Conn) (err error) {
-	s.definitions, err = introspect.ReadDefinitions(ctx, conn)
+	s.definitions, err = introspect.RefreshDefinitions(ctx, conn, s.reuse, s.earlierRelations)
 	return err
 }
 

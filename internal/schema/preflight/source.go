@@ -154,19 +154,16 @@ func (s *source) inspectShard(ctx context.Context, connector *postgres.Connector
 	if s.tableSizes, err = readTableSizes(ctx, s.conn); err != nil {
 		return err
 	}
-	return s.readDigests(ctx)
+	digests, err := drift.ReadDigests(ctx, s.conn, drift.ScopeSchema)
+	s.setDigests(digests)
+	return err
 }
 
-func (s *source) readDigests(ctx context.Context) error {
-	definitions, err := drift.ReadDigests(ctx, s.conn, drift.ScopeSchema)
-	if err != nil {
-		return err
-	}
+func (s *source) setDigests(definitions drift.Digests) {
 	s.schemaSum, s.digests = definitions.ComputeSum(), make(map[digestKey]string, len(definitions))
 	for object, digest := range definitions {
 		s.digests[digestKey{object: object}] = digest
 	}
-	return nil
 }
 
 // inspectSources inspects the shards of the current layout, in its order.

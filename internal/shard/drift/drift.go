@@ -63,6 +63,10 @@ type Digests map[string]string
 
 // ReadDigests returns the present digests of scope.
 func ReadDigests(ctx context.Context, conn *pgx.Conn, scope Scope) (Digests, error) {
+	if scope == ScopeSchema {
+		digests, err := RefreshSchemaDigests(ctx, conn, nil, SchemaDigests{})
+		return digests.Digests, err
+	}
 	rows, err := introspect.QueryCatalog(ctx, conn, ignoreTimeWrappers(queries[scope]), pgx.RowToStructByPos[struct{ Object, Digest string }])
 	if err != nil {
 		return nil, fmt.Errorf("read the object definitions: %w", err)
@@ -71,10 +75,7 @@ func ReadDigests(ctx context.Context, conn *pgx.Conn, scope Scope) (Digests, err
 	for _, row := range rows {
 		digests[row.Object] = row.Digest
 	}
-	if scope == ScopeSchema {
-		err = applyOverrides(ctx, conn, digests)
-	}
-	return digests, err
+	return digests, nil
 }
 
 // ComputeSum returns one hash of all digests.

@@ -74,7 +74,7 @@ SELECT json_build_object(
                 SELECT string_agg(concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), ' ' ORDER BY polname)
                 FROM pg_policy WHERE polrelid = relation.oid AND relrowsecurity)
         ) ORDER BY nspname, relname)
-        FROM application_relation AS relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f')),
+        FROM changed_relation AS relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f')),
     'functions', (
         SELECT json_agg(json_build_object(
             'schema', nspname,

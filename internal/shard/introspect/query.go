@@ -36,11 +36,18 @@ var typeViews string
 // qualified, and without JIT, which costs more than any catalog query. Both
 // settings end with the transaction.
 func QueryCatalog[Row any](ctx context.Context, conn *pgx.Conn, statement string, scanRow pgx.RowToFunc[Row]) ([]Row, error) {
+	return QueryChanges(ctx, conn, nil, statement, scanRow)
+}
+
+// QueryChanges is QueryCatalog. statement can also read reused_relation, which has the OIDs of the tables
+// that reuse covers, and changed_relation, which is application_relation without those. reuse may be nil.
+func QueryChanges[Row any](ctx context.Context, conn *pgx.Conn, reuse *Reuse, statement string, scanRow pgx.RowToFunc[Row]) ([]Row, error) {
 	var result []Row
 	batch := &pgx.Batch{}
 	batch.Queue("SELECT pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true)")
 	// The parentheses allow statement to have its own WITH clause.
-	wrapped := "WITH RECURSIVE" + applicationViews + ", " + typeViews + " SELECT * FROM (\n" + strings.TrimSpace(statement) + "\n) AS result"
+	wrapped := "WITH RECURSIVE" + applicationViews + ", " + reuse.formatViews() + ", " + typeViews +
+		" SELECT * FROM (\n" + strings.TrimSpace(statement) + "\n) AS result"
 	batch.Queue(wrapped).Query(func(rows pgx.Rows) (err error) {
 		result, err = pgx.CollectRows(rows, scanRow)
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed" // Required by go:embed.
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -17,11 +18,10 @@ var tablesQuery string
 // omits the tables of extensions and the objects that pgrekey creates.
 // referenceTables has SQL names, with or without a schema.
 func ReadTables(ctx context.Context, conn *pgx.Conn, referenceTables []string) ([]catalog.Table, error) {
-	tables, err := QueryCatalog(ctx, conn, tablesQuery, pgx.RowTo[catalog.Table])
+	tables, err := RefreshTables(ctx, conn, nil, nil)
 	if err != nil {
-		return nil, fmt.Errorf("read the table definitions: %w", err)
+		return nil, err
 	}
-	inheritUniqueDefaults(tables)
 	for _, name := range referenceTables {
 		table, err := catalog.ResolveTable(tables, name)
 		if err != nil {
@@ -33,6 +33,20 @@ func ReadTables(ctx context.Context, conn *pgx.Conn, referenceTables []string) (
 		for index := range tables {
 			tables[index].IsReference = tables[index].IsReference || tables[index].GetRootName() == table.FormatName()
 		}
+	}
+	return tables, nil
+}
+
+// RefreshTables is ReadTables without reference tables. It copies the tables that reuse covers from earlier.
+func RefreshTables(ctx context.Context, conn *pgx.Conn, reuse *Reuse, earlier []catalog.Table) ([]catalog.Table, error) {
+	tables, err := QueryChanges(ctx, conn, reuse, tablesQuery, pgx.RowTo[catalog.Table])
+	if err != nil {
+		return nil, fmt.Errorf("read the table definitions: %w", err)
+	}
+	inheritUniqueDefaults(tables) // No root is reused.
+	tables = MergeRelations(reuse, earlier, tables, func(table *catalog.Table) string { return table.FormatName() })
+	for index := range tables {
+		tables[index].Columns = slices.Clone(tables[index].Columns) // A migration marks the added ones.
 	}
 	return tables, nil
 }

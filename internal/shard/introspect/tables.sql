@@ -93,7 +93,7 @@ SELECT json_build_object(
         JOIN pg_class AS referenced ON referenced.oid = confrelid
         JOIN pg_namespace ON pg_namespace.oid = referenced.relnamespace
         WHERE conrelid = relation.oid AND contype = 'f' AND conparentid = 0))
-FROM application_relation AS relation
+FROM changed_relation AS relation
 CROSS JOIN LATERAL (
     SELECT
         json_agg(json_build_object(
