@@ -2,7 +2,9 @@
 -- txid_current and pg_current_xact_id with their _if_assigned forms, and operations 1 to 8 are CURRENT_TIME to LOCALTIMESTAMP(n).
 WITH time_node (pattern) AS (VALUES (':funcid (1299|2647|2648|2943|3348|5059|5060) |SQLVALUEFUNCTION :op [1-8] '))
 SELECT 'function', nspname, proname::text, pg_get_userbyid(proowner), pg_get_functiondef(pg_proc.oid)
-FROM pg_proc JOIN application_schema ON application_schema.oid = pronamespace JOIN pg_language ON pg_language.oid = prolang
+-- OFFSET keeps the patterns from being tested on the functions of PostgreSQL and pgrekey.
+FROM (SELECT pg_proc.tableoid, pg_proc.*, nspname FROM pg_proc JOIN application_schema ON application_schema.oid = pronamespace OFFSET 0) AS pg_proc
+JOIN pg_language ON pg_language.oid = prolang
 WHERE lanname IN ('sql', 'plpgsql') AND prokind <> 'a'
     AND (prosrc ~* '\mnow\M|timestamp|current_time|localtime|txid_current|current_xact_id|notify' OR concat(prosqlbody, proargdefaults) ~ (TABLE time_node))
     AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (pg_proc.tableoid, pg_proc.oid, 'e'))
@@ -32,6 +34,6 @@ FROM (SELECT 'rule', rulename, ev_class, pg_get_ruledef(oid) FROM pg_rewrite
                    CASE clone.tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE REPLICA' END, clone.tgname), '' ORDER BY relid::text)
            FROM pg_partition_tree(pg_trigger.tgrelid) JOIN pg_trigger AS clone ON clone.tgrelid = relid
            WHERE clone.tgname = pg_trigger.tgname AND clone.tgenabled <> 'O')) FROM pg_trigger
-      WHERE tgenabled = 'O' AND tgconstraint = 0 AND tgparentid = 0 AND tgqual::text ~ (TABLE time_node)
+      WHERE CASE WHEN tgenabled = 'O' AND tgconstraint = 0 AND tgparentid = 0 THEN tgqual::text ~ (TABLE time_node) END
 ) AS code (kind, name, relation_oid, sql) JOIN application_relation ON application_relation.oid = relation_oid
 ORDER BY 5

@@ -22,8 +22,8 @@ application_schema AS NOT MATERIALIZED (
     SELECT '^\(?(nextval\(''([^'']|'''')+''::regclass\)|(\w+\.)?(gen_random_uuid|uuidv4|uuidv7|uuid_generate_v(1|1mc|4))\(\))(\)::text)?$'
 )`
 
-// typeViews are two more: type_component has the types that each type directly consists of,
-// and text_format_type those of Column.UsesTextFormat.
+// typeViews are three more: used_type has the custom types that anything but a function uses,
+// type_component the types that each type directly consists of, and text_format_type those of Column.UsesTextFormat.
 //
 //go:embed types.sql
 var typeViews string

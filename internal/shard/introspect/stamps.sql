@@ -11,8 +11,6 @@ WITH catalog_row (relation_oid, is_column, xmin, ctid) AS (
     -- One transaction can write a row twice, but not at the same ctid.
     SELECT relation_oid, sum(hash) AS all_rows, sum(hash) FILTER (WHERE is_column) AS column_rows
     FROM (SELECT relation_oid, is_column, hashtidextended(ctid, xmin::text::bigint) AS hash FROM catalog_row OFFSET 0) AS hashed GROUP BY 1
-), used_type AS MATERIALIZED (
-    SELECT DISTINCT refobjid AS type_oid FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n' AND classid <> 'pg_proc'::regclass
 ), used_row_type AS MATERIALIZED (
     SELECT typrelid AS relation_oid FROM pg_type WHERE typrelid >= 16384 AND (oid IN (TABLE used_type) OR typarray IN (TABLE used_type))
 )
@@ -29,9 +27,9 @@ SELECT *, '' FROM (
     SELECT 'row type', relation_oid::bigint, concat(column_rows) FROM used_row_type JOIN row_version USING (relation_oid)
     UNION ALL
     -- A foreign key names the columns of another table, and an expression can name an index.
-    SELECT DISTINCT 'referenced ' || refobjsubid, refobjid::bigint, concat_ws(' ', relnamespace, relname, attname) COLLATE "default"
-    FROM pg_depend JOIN pg_class ON pg_class.oid = refobjid LEFT JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
-    WHERE refclassid = 'pg_class'::regclass AND deptype = 'n'
+    SELECT 'referenced ' || refobjsubid, refobjid::bigint,
+        concat(refobjid::regclass, ' ', (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (refobjid, refobjsubid)))
+    FROM (SELECT DISTINCT refobjid, refobjsubid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND deptype = 'n') AS referenced
     UNION ALL
     SELECT 'function', oid::bigint, concat_ws(' ', pronamespace, proname) FROM pg_proc
     WHERE oid >= 16384 AND pronamespace IS DISTINCT FROM (SELECT to_regnamespace('pgrekey')::oid)
