@@ -30,8 +30,8 @@ type query struct {
 	// assignedColumns is nil unless the statement is an UPDATE or has ON CONFLICT DO UPDATE.
 	assignedColumns  []string
 	updatedTableName string
-	// omittableColumns is the result of listOmittableColumns.
-	omittableColumns []string
+	// omittingTables has the table of each result of listOmissions.
+	omittingTables []*catalog.Table
 	// returnsOtherRows is true if such a statement can read a sharded table in RETURNING.
 	returnsOtherRows bool
 	// references starts with analyzer.relations, in that order, and ends with analyzer.insertedRows.
@@ -120,6 +120,9 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	case a.writeCount > 0:
 		p.Kind, p.query.suppliedKeys = KindWrite, a.suppliedKeys
 		p.query.addAssignments(statement, a)
+		for _, omitted := range a.listOmissions(statement) {
+			p.query.omittingTables = append(p.query.omittingTables, omitted.table)
+		}
 		p.query.indivisibleTriggers = p.schema.listIndivisibleTriggers(statement, a.writtenTable)
 	case len(a.relations) > 0 && a.hasLockingClause:
 		p.Kind = KindLockingRead

@@ -118,6 +118,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		trace = newNameTrace()
 	}
 	a, top := runTracingAnalyzer(statement, p.schema, p.query.searchPath, trace)
+	omissions := a.listOmissions(statement) // Before any condition is added.
 	expandsViews := selected.hintColumns != "" && len(a.relations) > 0 || selected.hasAssertion && p.Kind == KindWrite ||
 		selected.sharesTime && a.canExpandTimeViews()
 	if selected.reportsCommits {
@@ -179,7 +180,9 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		a.shareTime(statement, selected.getTimeParameter(firstFenceParameter))
 	}
 	if selected.omitsAssignments {
-		a.omitAssignments(statement.GetUpdateStmt(), a.findWrittenTable(statement), p.query.omittableColumns)
+		for _, omitted := range omissions {
+			a.omitAssignments(omitted.update, omitted.table, omitted.columnNames)
+		}
 	}
 	if a.err != nil {
 		return "", a.err

@@ -24,9 +24,6 @@ func (q *query) addAssignments(statement *pg.Node, a *analyzer) {
 		return
 	}
 	q.updatedTableName = table.FormatName()
-	if update != nil && a.writeCount == 1 && a.schema.findRelation(update.Relation, a.searchPath).table == table {
-		q.omittableColumns = a.schema.listOmittableColumns(update, table)
-	}
 	for _, assignment := range assignments {
 		q.assignedColumns = append(q.assignedColumns, assignment.GetResTarget().Name)
 	}

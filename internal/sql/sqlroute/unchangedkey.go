@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // PostgreSQL locks an updated row FOR UPDATE if the value of a unique column changes. If the table has any BEFORE UPDATE row trigger,
@@ -17,6 +19,39 @@ import (
 
 // unboundedTypeNames has the types whose SQL name without a modifier means a length of 1.
 var unboundedTypeNames = map[string]string{"character": `"bpchar"`, "character[]": `"bpchar"[]`, "bit": `"bit"`, "bit[]": `"bit"[]`}
+
+// omission is an UPDATE whose first attempt does not assign the columns with columnNames.
+type omission struct {
+	update      *pg.UpdateStmt
+	table       *catalog.Table
+	columnNames []string
+}
+
+// listOmissions inspects statement and its WITH queries.
+func (a *analyzer) listOmissions(statement *pg.Node) (omissions []omission) {
+	if a.writeCount == 0 || statement.GetExplainStmt() != nil {
+		return nil
+	}
+	nodes := []*pg.Node{statement}
+	// PostgreSQL accepts a data-modifying query only in the WITH clause of the top level.
+	with := cmp.Or(statement.GetSelectStmt().GetWithClause(), statement.GetInsertStmt().GetWithClause(),
+		statement.GetUpdateStmt().GetWithClause(), statement.GetDeleteStmt().GetWithClause())
+	for _, node := range with.GetCtes() {
+		nodes = append(nodes, node.GetCommonTableExpr().Ctequery)
+	}
+	for _, node := range nodes {
+		update, table := node.GetUpdateStmt(), a.findWrittenTable(node)
+		if names := a.schema.listOmittableColumns(update, table); names != nil {
+			omissions = append(omissions, omission{update, table, names})
+		}
+	}
+	return omissions
+}
+
+// needsOmission reports whether a table with an omission has a BEFORE UPDATE row trigger of the fence.
+func (q *query) needsOmission(shardMap *shardmap.Map) bool {
+	return slices.ContainsFunc(q.omittingTables, func(table *catalog.Table) bool { return shardMap.Move != nil || table.HasTimeWriter })
+}
 
 // listOmittableColumns returns the unique columns of table whose assignments the first attempt of update can omit. update may be nil.
 func (s *schema) listOmittableColumns(update *pg.UpdateStmt, table *catalog.Table) (names []string) {

@@ -25,7 +25,15 @@ assert_updates() {
     assert_concurrent_updates BEGIN "UPDATE invoices SET number = 'A-1', total = total + 10 $invoice;"
     assert_concurrent_updates BEGIN "UPDATE invoices AS i SET tenant_id = 1, id = i.id, code = 'aa', total = total + 1 WHERE customer_id = 1 AND id = 1;"
     assert_concurrent_updates BEGIN "UPDATE invoices SET number = 'A-1' $invoice;"
-    assert_sql total 22 "SELECT total FROM invoices $invoice"
+    local update="UPDATE invoices SET number = 'A-1', total = total + 100 $invoice RETURNING *"
+    assert_concurrent_updates BEGIN "WITH updated AS ($update) SELECT count(*) FROM updated;"
+    assert_concurrent_updates BEGIN "WITH line AS (INSERT INTO invoice_lines VALUES (1, 1, 1)) $update;"
+    assert_sql total 422 "SELECT total FROM invoices $invoice"
+    assert_sql "the changed value and the deleted lines of one attempt" "C-1|1 A-1" BEGIN "INSERT INTO invoice_lines VALUES (1, 1, 2)" \
+        "WITH deleted AS (DELETE FROM invoice_lines WHERE customer_id = 1 AND tenant_id = 1 AND invoice_id = 2 RETURNING id),
+            updated AS (UPDATE invoices SET number = 'C-1' $invoice RETURNING number)
+        SELECT number, line_count FROM (SELECT count(*) FROM deleted) AS counted (line_count), updated" \
+        COMMIT "WITH updated AS ($update) SELECT number FROM updated"
     for level in "READ COMMITTED" "REPEATABLE READ"; do
         assert_sql "the changed values at $level" "B-1|1 A-1|0" "BEGIN ISOLATION LEVEL $level" "UPDATE invoices SET total = 0 $invoice" \
             "UPDATE invoices SET number = 'B-1', total = total + 1 $invoice RETURNING number, total" COMMIT \
