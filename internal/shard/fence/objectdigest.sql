@@ -6,16 +6,23 @@ RETURN pg_catalog.format(' %s:', pg_catalog.current_setting('server_version_num'
 
 -- Returns each unqualified name of object_names that exists, or every name if that is null, with the text of all that the name makes a write run.
 -- The text has no OID, so it is equal on shards with equal schemas. A partition belongs to its root, and adds only what it does not inherit.
+-- Planning the query costs several times more than running it, and each new backend pays that while it holds row locks.
+-- So the query has one generic plan, whose index scans suit a schema of any size.
 CREATE OR REPLACE FUNCTION pgrekey.describe_objects(object_names name[])
 RETURNS TABLE (object_name name, digest text, reached_sql text, relation_oids oid[], function_oids oid[])
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_custom_plan
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET enable_bitmapscan = off
 SET quote_all_identifiers = off SET standard_conforming_strings = on SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC
 SET extra_float_digits = 1 SET bytea_output = hex SET lc_monetary = 'C' AS $$
 BEGIN
+    IF object_names IS NULL THEN
+        object_names := ARRAY(SELECT relname FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'S') AND NOT relispartition
+            UNION SELECT proname FROM pg_proc WHERE prolang NOT IN (12, 13));
+    END IF;
     RETURN QUERY
     WITH RECURSIVE member (root_name, relation_oid) AS (
         SELECT relname, oid FROM pg_class
-        WHERE (object_names IS NULL OR relname = ANY (object_names)) AND relkind IN ('r', 'p', 'v', 'S') AND NOT relispartition
+        WHERE relname = ANY (object_names) AND relkind IN ('r', 'p', 'v', 'S') AND NOT relispartition
             AND relnamespace::regnamespace::text !~ '^(pg_|(pgrekey|pgrekey_override|information_schema)$)'
         UNION
         SELECT root_name, unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = relation_oid)) FROM member
@@ -43,7 +50,7 @@ BEGIN
             -- The user's functions in checks and generated columns. Package exemption adds pgrekey.is_applier_session on some shards only.
             SELECT call[1]::regproc || '()' FROM regexp_matches(concat(
                 ARRAY(SELECT conbin::text FROM pg_constraint WHERE conrelid = relation_oid AND conislocal),
-                ARRAY(SELECT adbin::text FROM pg_attrdef WHERE adrelid = relation_oid)), ':funcid (\d{5,})', 'g') AS call
+                ARRAY(SELECT adbin::text FROM pg_attrdef WHERE adrelid = relation_oid)), ':funcid ([0-9]{5,})', 'g') AS call
             WHERE call[1]::regproc::text !~ '^pgrekey[.]'
             UNION ALL
             SELECT objid::regclass::text FROM pg_depend
@@ -56,7 +63,7 @@ BEGIN
         FROM member
         UNION ALL
         SELECT proname, NULL, oid, concat_ws(E'\n', pg_get_expr(proargdefaults, 0), prosrc, pg_get_function_sqlbody(oid), provolatile, prosecdef, proconfig)
-        FROM pg_proc WHERE (object_names IS NULL OR proname = ANY (object_names)) AND prolang NOT IN (12, 13) -- Internal and C.
+        FROM pg_proc WHERE proname = ANY (object_names) AND prolang NOT IN (12, 13) -- Internal and C.
             AND pronamespace::regnamespace::text !~ '^(pg_|(pgrekey|pgrekey_override|information_schema)$)'
     )
     -- Version 15 qualifies more columns of a view than later versions do, and those quote more keywords, such as json.
