@@ -36,4 +36,7 @@ The leader clears the field when every shard of one layout has shown no later ep
 **Test:** `stale-map-catches-up-while-shards-are-down`, which passes by the refusal of `abort`.
 
 **Later fix.** A file records the override before etcd starts, and a map of an earlier format is marked too (`stale-map-of-first-release-catches-up`).
-A killed start has no test. A script that killed the controller and restarted it without the flag never got all controllers back within 30 s, for an unknown reason.
+
+**A killed start.** A controller that was killed as its etcd opened the client port, and restarted without the flag, never got a leader. etcd appends the removal of the other members
+to its log at once, but stores the commit index only when it campaigns. The next start therefore waited for the votes of two empty members, which waited for a leader.
+The file now records the mode, and the next start repeats the forced one under the same conditions (`stale-map-catches-up-after-killed-start`).

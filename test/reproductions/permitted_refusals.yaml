@@ -48,6 +48,7 @@ failover/wildcard-on-standby-stops-commits-after-switchover: ["would count the s
 gathered-statements/gathered-write-evaluates-volatile-view-twice: ["a volatile function in this condition"]
 key-updates/trigger-skips-key-update-for-follower-row: ["would leave a row on the wrong shard"]
 key-updates/trigger-skips-key-update-without-rows-of-other-shard: ["would leave a row on the wrong shard"]
+map-recovery/stale-map-catches-up-after-killed-start: ["map is out of date"]
 map-recovery/stale-map-catches-up-while-shards-are-down: ["map is out of date"]
 map-recovery/stale-map-of-first-release-catches-up: ["map is out of date"]
 migrations/alter-type-using-cast-erases-values: ["can run SQL that the router cannot route"]

@@ -33,7 +33,7 @@ const (
 // GetStatus returns the member's answer to a starting member.
 func (m *Member) GetStatus() MemberStatus {
 	status := MemberStatus{
-		Name: m.controller.Name, LogEnd: m.logEnd, HasUnreadableLog: m.hasUnreadableLog, CanForceNewCluster: m.node.CanForceNewCluster,
+		Name: m.controller.Name, LogEnd: m.logEnd, HasUnreadableLog: m.hasUnreadableLog, CanForceNewCluster: m.canForceNewCluster(),
 		IsInitialized: fileutil.IsPresent(m.getLogPath(initializedFileName)),
 	}
 	if server := m.server.Load(); server != nil {
@@ -110,7 +110,7 @@ func (m *Member) startInChosenMode(ctx context.Context) error {
 		switch mode := ChooseStartMode(self, others, isDiskTrusted); mode {
 		case StartFromDisk, StartAlone:
 			if mode == StartAlone || ChooseStartMode(self, others, false) != StartFromDisk {
-				if err := fileutil.WriteDurably(m.getNodePath(overrideMarkerName), nil); err != nil {
+				if err := fileutil.WriteDurably(m.getNodePath(overrideMarkerName), []byte(mode)); err != nil {
 					return err
 				}
 			}

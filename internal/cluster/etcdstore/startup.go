@@ -24,7 +24,7 @@ type MemberStatus struct {
 	LogEnd LogPosition `json:"log_end"`
 	// HasUnreadableLog is true if LogEnd is zero although the disk has a log, which may be the only copy.
 	HasUnreadableLog bool `json:"has_unreadable_log"`
-	// CanForceNewCluster is config.Node.CanForceNewCluster.
+	// CanForceNewCluster is config.Node.CanForceNewCluster, of this start or of an interrupted one.
 	CanForceNewCluster bool `json:"can_force_new_cluster"`
 	// HasRecordedDisk is true if the member has not started yet, and its disk cannot be an old copy.
 	HasRecordedDisk bool `json:"has_recorded_disk"`

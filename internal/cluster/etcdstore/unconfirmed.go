@@ -13,8 +13,15 @@ import (
 var errMarkNotRequired = errors.New("the map needs no confirmation")
 
 // overrideMarkerName is a file that exists from before a start that only the operator's override permits, until the map is marked.
-// After a crash in between, the next start needs no override.
+// After a crash in between, the next start needs no override. The file contains the StartMode.
 const overrideMarkerName = "may_lack_changes"
+
+// canForceNewCluster is also true after a crash during StartAlone. etcd commits the removal of the other members
+// on disk only when it campaigns, so StartFromDisk would wait forever for their votes.
+func (m *Member) canForceNewCluster() bool {
+	mode, _ := os.ReadFile(m.getNodePath(overrideMarkerName)) // A missing file has no mode.
+	return m.node.CanForceNewCluster || StartMode(mode) == StartAlone
+}
 
 func (m *Member) consumeOverrideMarker(ctx context.Context) error {
 	if !fileutil.IsPresent(m.getNodePath(overrideMarkerName)) {

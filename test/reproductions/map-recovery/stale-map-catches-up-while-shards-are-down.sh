@@ -25,6 +25,11 @@ rm -rf "$nodes_directory"/controller[01]
 PGREKEY=$new_binary
 start_nodes controller0 controller1
 start_node controller2 --force-new-cluster
+if [[ ${IS_KILLED:-} ]]; then # When its client port opens, etcd has logged the removal of the other members, but has not committed it.
+    deadline=$((SECONDS + 30))
+    until { : <>"/dev/tcp/$network.12/12501"; } 2>/dev/null; do ((SECONDS < deadline)) || fail_setup "etcd did not start"; done
+    { kill -KILL "${node_pids[controller2]}"; wait "${node_pids[controller2]}"; } &>/dev/null || true
+fi
 wait_until 30 restart_and_check_controllers || fail_setup "the controllers did not start"
 command_count=0
 while [[ ! ${WITHOUT_TRIGGER:-} ]] && (($(get_cluster_status .epoch) < lost_epoch)); do
