@@ -29,6 +29,17 @@ So such a single write gets a separate commit. Deferring that of a write on seve
 
 The 28 µs are probably the PL/pgSQL call, its subtransaction and the parse of `EXECUTE`. Binding the prepared statement by its name would avoid them, but is not built.
 
+**A new backend.** Its first write runs the comparison twice for each set of objects, while it holds row locks, and after a failover or a restart all backends do so at once.
+That was the likely cause of two fault tests' missed limits: writes waited up to 1.6 s after a primary's crash, and 2.1 s after a restart of the cluster.
+Each comparison planned its query anew. Backend CPU for the example schema, three sessions each, on a shared machine:
+
+| | First set of objects | Second set | A later comparison |
+|---|---|---|---|
+| A custom plan each time | 40 to 56 ms | 17 to 18 ms | 6 to 8 ms |
+| **One generic plan with index scans** | 18 to 25 ms | 4 to 8 ms | 1.4 to 2.7 ms |
+
+The regular expressions were a wrong guess: each compiles in under 2 ms. Most of the rest is page faults and catalog caches, and the assertion remains a new backend's largest cost.
+
 **False refusals**, found by a model that did not write the check. Each made an ordinary write fail with `40001` after 10 s.
 
 | Cause | Fix | Test |
