@@ -7,21 +7,21 @@ Neither transaction has two shards, so no [tag](atomic-visibility.md) shows it.
 
 ## Options
 
-Only the last two were built.
+The last three were built.
 
 | Option | Verdict |
 |---|---|
 | One snapshot for every fan-out | Starves under load; see [isolation-level.md](isolation-level.md). |
-| A trigger logs removed keys, and the read asks each shard again | Exact for every key and query. Each delete pays an insert, and each read by the old key a round trip on a second connection. |
 | Repeat a read after any supplied key | An application that supplies all its keys would run each fan-out twice, under a hold. |
 | A delete waits for running fan-outs, or commits on all shards | Every delete pays for a rare event. |
 | **Generated keys: the inserter commits on each shard where its search finds an index entry** | Exact for every read. The search exists already, and only reuse pays a two-phase commit. |
-| **Assumed keys: the router compares hashes of the returned keys** | Their writers contact no other shard, which is the purpose of the flag, so only the read can notice. |
+| Assumed keys: the router compares hashes of the returned keys | Built first (667579c), at 3% of a fan-out's CPU, and replaced. It missed aggregates, subqueries that omit the key, writes, column grants and large results. |
+| **Assumed keys: a trigger logs removed keys, and the statement asks each shard again** | Exact for every form of statement; see below. |
 
 The entry must still exist when the search comes. A finished read holds no snapshot, so a vacuum or another scan can remove it. The read therefore uses a named portal, and sends `Sync` only when it releases the connection.
 `BEGIN` and a later `ROLLBACK` would do the same with two more statements.
 
-## Cost
+## Cost of the generated keys and of the comparison
 
 Point reads and writes send the same messages as before. A read of a table with a generated key sends one more packet to each of its shards, and waits for no further reply.
 One pgbench client on three shards, 4 s for each run, with both binaries running at once on a shared machine at a load of 30 to 110. The figures are the CPU time of router and shards for one statement.
@@ -34,8 +34,27 @@ One pgbench client on three shards, 4 s for each run, with both binaries running
 | The same with a generated key; a goroutine sends `Sync` and reads the reply | 2.27 ms | 3.24 ms |
 | The same; **the next holder of the connection skips the reply** (three runs) | 1.30, 1.44, 2.79 ms | 1.37, 1.75, 3.26 ms |
 
+## The log of removed keys
+
+The application keeps the key unique, so the removal on A commits before the insertion on B. If B's snapshot has the insertion, the removal has therefore committed when the last snapshot is taken.
+After the last report, the router asks each shard for the entries that its snapshot lacks, and searches the other shards for those keys with the index's own equality.
+The search reads the table and B's own log in one snapshot, since the key can have left B again. It ignores follower rows, and asserts the ranges, because a stream logs no removal.
+
+| Alternative | Verdict, by reasoning |
+|---|---|
+| Count the removals, repeat after any, and hold them during the repetition | No trigger, but deletes and fan-outs exclude each other. At 10,000 deletes/s nearly every fan-out would run twice, and overlapping holds starve one side. |
+| Insert and delete both commit on a shard that the key's hash names | The tags would expose the read, and the cost is the same on 64 shards as on 4. But every insert becomes a two-phase commit. |
+| Log the hashes of inserted keys too | No search, but every insert writes a second row, and no hash follows the equality of `citext`, enums and collations on all shards. |
+| Take any index entry on B as a conflict, as for generated keys | Between cuts each deleted row has a follower copy, so ordinary deletes would starve the fan-outs. |
+
+A row move is logged too, but a statement on all owners skips those entries: the tags show the move on both shards or on neither, and the destination logs a later removal.
+The check is conservative in one case. It also repeats the statement if the key reaches B after B's snapshot and before the search.
+The first connections leave the pool's reserve to the second ones, which a switchover also admits. An entry that was pruned raises a horizon, which fails the older snapshots, so the retention affects no answer.
+
+The first version lacked a grant, so each search failed, and the router repeated the statement. Every answer was right. Only the case that expects the first attempt's rows after an ordinary delete showed it.
+
+COSTS
 ## Not covered
 
-- Assumed keys outside the result, as docs/sql.md lists them. The log of removed keys would cover these.
-- Rows that a write reads without locking them, if the entry is removed between its snapshots. PostgreSQL ends a write's snapshot with its execution.
+- Generated keys in rows that a write reads without locking them, if the entry is removed between its snapshots. PostgreSQL ends a write's snapshot with its execution.
 - A shard that loses its last range between the snapshots is no longer searched. The read is repeated if its router knows of that cut by then, but not if its map is older.

@@ -1,8 +1,4 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
-- title: "A key that changes its shard during a statement"
-  failures:
-    - script: transactions/fan-out-sums-assumed-key-twice
-      verdict: "expected the sum 10,"
 - title: "The text `now` without a cast"
   failures:
     - script: time/converted-now-is-time-of-each-shard

@@ -84,6 +84,10 @@ func (a *agent) startServices(ctx context.Context, group *errgroup.Group, server
 		(&twophase.Resolver{Host: a.node.Name, View: a.view, Shards: shards, Logger: a.logger}).Run(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		a.runKeyPruning(ctx)
+		return nil
+	})
 }
 
 func (a *agent) startReplicaManager(ctx context.Context, group *errgroup.Group, server *grpc.Server) {

@@ -20,6 +20,8 @@ type Report struct {
 	PreparedCount, RecentCount int64
 	// ViewDigest is set only by ViewReportFormat.
 	ViewDigest int64
+	// Snapshot is the text of a pg_snapshot, from the detail of the message. A probe has none.
+	Snapshot string
 }
 
 // ParseReport returns nil unless text is a report.

@@ -84,7 +84,7 @@ DECLARE
 BEGIN
     IF shards <> '' THEN
         RAISE INFO '%', pgrekey.format_commit_report(shards::int4multirange, pg_catalog.current_setting('pgrekey.router_epoch')::bigint)
-            USING ERRCODE = 'PR031';
+            USING ERRCODE = 'PR031', DETAIL = pg_catalog.pg_current_snapshot();
         IF pg_catalog.current_setting('pgrekey.turn_key', true) <> '' THEN
             PERFORM pgrekey.wait_for_turn(pg_catalog.current_setting('pgrekey.turn_key')::integer);
         END IF;
@@ -99,7 +99,7 @@ DECLARE
 BEGIN
     IF shards <> '' THEN
         RAISE INFO '% %', pgrekey.format_commit_report(shards::int4multirange, pg_catalog.current_setting('pgrekey.router_epoch')::bigint),
-            view_digest USING ERRCODE = 'PR031';
+            view_digest USING ERRCODE = 'PR031', DETAIL = pg_catalog.pg_current_snapshot();
     END IF;
     RETURN true;
 END $$;

@@ -36,6 +36,7 @@ func DecodeError(message Message) *Error {
 // The types of the fields of an ErrorResponse or NoticeResponse.
 const (
 	FieldCode    = 'C'
+	FieldDetail  = 'D'
 	FieldMessage = 'M'
 	FieldRoutine = 'R'
 )

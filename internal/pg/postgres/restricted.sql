@@ -29,7 +29,7 @@ BEGIN
                     ('inbox_id_seq', 'USAGE'), ('purge_progress', 'SELECT,UPDATE'), ('lookup_receipt', 'SELECT'),
                     ('verification', 'SELECT'), ('divergent_range', 'SELECT,INSERT'),
                     ('digest_batch', 'INSERT'), ('reference_position', 'SELECT,UPDATE'),
-                    ('authorized_row_move', 'SELECT,DELETE'), ('departed_row', 'SELECT,INSERT,DELETE'),
+                    ('authorized_row_move', 'SELECT,DELETE'), ('departed_row', 'SELECT,INSERT,DELETE'), ('removed_key', 'SELECT'),
                     ('pending_ddl', 'SELECT'), ('schema_state', 'SELECT'), ('lookup_queue', 'INSERT')) AS own (name, privileges)
             )
             SELECT format('GRANT %s TO %s%s', relowner::regrole, restricted, :membership_options) FROM relation

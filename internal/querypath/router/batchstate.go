@@ -144,6 +144,9 @@ func (b *batch) storeReport(message pgwire.Message) bool {
 		return false
 	}
 	b.commitReport = visibility.ParseReport(pgwire.FindNoticeField(message, pgwire.FieldMessage))
+	if b.commitReport != nil {
+		b.commitReport.Snapshot = pgwire.FindNoticeField(message, pgwire.FieldDetail)
+	}
 	return true
 }
 

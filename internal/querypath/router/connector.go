@@ -84,7 +84,9 @@ func (c *shardConnector) acquireTarget(e *execution, shard string) (*participant
 		delete(e.unusedParticipants, shard)
 		return p, nil
 	}
-	return c.getParticipant(shard, e.portal.statement, e.mode, e.takesLock || e.mode == txn.ModeJoin || e.mode == txn.ModeCursor)
+	// The check of assumed keys needs the pool's reserve, as the holder of a lock does.
+	return c.getParticipant(shard, e.portal.statement, e.mode,
+		e.takesLock || e.mode == txn.ModeJoin || e.mode == txn.ModeCursor || e.route.AssumedKeyTables != nil)
 }
 
 // acquireOutsideTransaction returns a participant for a short internal query. The caller releases it.
@@ -100,7 +102,7 @@ func (c *shardConnector) acquireConnection(request pool.Request) (*pool.Connecti
 	if request.CustomSettings == nil {
 		request.CustomSettings = c.customSettings.getRequest(nil)
 	}
-	request.IsInTransaction = c.transaction.Pinned != nil || c.advisoryLockShard == request.Shard
+	request.IsInTransaction = request.IsInTransaction || c.transaction.Pinned != nil || c.advisoryLockShard == request.Shard
 	connection, err := c.router.pool.Acquire(c.request.ctx, request)
 	if err != nil {
 		return nil, classifyPoolError(err)

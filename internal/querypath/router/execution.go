@@ -40,8 +40,7 @@ type execution struct {
 	conflicts  conflictCheck
 	rowReturns rowReturnCounts
 	// isOrdered is true if a statement on several shards waits for locks; see lockorder.go.
-	isOrdered    bool
-	duplicateKey duplicateKeyHistory
+	isOrdered bool
 	// firstSnapshotChangeTime is zero until an attempt has failed the check of onesnapshot.go.
 	firstSnapshotChangeTime time.Time
 	// keepsAssignments is true once an attempt with sqlroute.Route.OmitsAssignments has failed because of that.

@@ -41,9 +41,6 @@ func (x *executor) runOnMultipleShards(e *execution) error {
 	// Whether a write may stand is unknown until every shard has replied.
 	e.isBuffered = e.isStep || e.takesLock || e.rowLimit > 0
 	merger := e.route.NewMerger(sources, e.portal.arguments.ResultFormats, x.transaction.Effective.ExtraFloatDigits, e.participants[0].rankText)
-	keys := keyComparison{shards: x.shards, history: &e.duplicateKey, sourceIndexes: map[int64]int{}}
-	defer keys.memory.Release()
-	merger.CheckKeyHashes = keys.addKeys
 	rowCount, err := x.relay.mergeRows(e, merger)
 	if err != nil {
 		return err

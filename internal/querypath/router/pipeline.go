@@ -98,7 +98,8 @@ func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error
 			x.client.output = x.client.output[:e.outputStart]
 			continue
 		}
-		e.needsCommitHold = errors.Is(err, errPartialCommit) || isPreparedRelocationError(err) || isSnapshotChange(err)
+		e.needsCommitHold = errors.Is(err, errPartialCommit) || errors.Is(err, errKeyChangedShard) ||
+			isPreparedRelocationError(err) || isSnapshotChange(err)
 		if !e.needsCommitHold || hadHold || e.isStreamed || !x.transaction.canContinue() {
 			return e.limitSnapshotRetries(err)
 		}

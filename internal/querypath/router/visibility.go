@@ -96,6 +96,9 @@ func (c *visibilityCheck) checkSnapshots() error {
 	if c.hasDifferentViewRows() {
 		return errTiedViewRows
 	}
+	if err := c.checkAssumedKeys(); err != nil {
+		return err
+	}
 	if e.lookups.results != nil &&
 		(c.shards.router.commitDigests.observeReports(e.participants, e.lookups.startTime) || c.shards.transaction.KeepsSnapshot()) {
 		return c.lookups.repeatLookups(e)

@@ -63,6 +63,7 @@ var definitions = []string{
 	rowMoveSQL,
 	rowMoveOwnersSQL,
 	generatedKeySQL,
+	removedKeySQL,
 	rowReturnSQL,
 	rowLockSQL,
 	parkingOriginSQL,

@@ -65,7 +65,7 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	statements = append(statements, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s",
 		function, sqltext.QuoteLiteral(i.formatRowCheck(table))))
 	rowEvents := "AFTER INSERT OR UPDATE"
-	if isInMove {
+	if assumedKeys, _ := i.listAssumedKeys(table); isInMove || assumedKeys != nil {
 		rowEvents += " OR DELETE"
 	}
 	setTrigger(rowTriggerName, true, rowEvents, "FOR EACH ROW EXECUTE FUNCTION "+function)
@@ -74,7 +74,7 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	statements = append(statements, formatMovedRowTrigger(table, rowTriggerName, "AFTER", function))
 
 	statements = append(statements, i.formatFollowerCode(table), i.formatTextTrigger(table), i.formatKeySearchFunction(table))
-	statements = append(statements, i.formatAssignedKeyTrigger(table))
+	statements = append(statements, i.formatAssignedKeyTrigger(table), i.formatRemovedKeySearchFunction(table))
 
 	identity := table.ListIdentityColumns(i.listKeys(name)...)
 	hasToastableColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsToastable })
@@ -111,8 +111,8 @@ BEGIN
     %s
     %s
     RETURN NULL;
-END`, admission, i.formatRangeChecks(table)+i.formatSentinelChecks(table)+formatKeyReports(table)+i.formatDeparture(name),
-		i.formatOwnershipCheck(name, "NULL"))
+END`, admission, i.formatRangeChecks(table)+i.formatSentinelChecks(table)+formatKeyReports(table),
+		i.formatRemovedKeyLog(table)+i.formatDeparture(name)+i.formatOwnershipCheck(name, "NULL"))
 }
 
 // formatUnchangedKey returns the condition that NEW has the keys of OLD.

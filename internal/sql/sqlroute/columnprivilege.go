@@ -20,24 +20,7 @@ func (p *Plan) hasUnreadableKey(layout *shardmap.Layout, role string) bool {
 
 // isRestrictedColumn reports whether a role may select from table, but not its column called name.
 func (s *schema) isRestrictedColumn(table *catalog.Table, name string) bool {
-	return hasUnreadableColumn(s.findDefinition(table), name)
-}
-
-// isRestrictedInView reports whether a role may select from a view of s, but not the view's column that is column.
-func (s *scope) isRestrictedInView(column *term) bool {
-	for _, item := range s.sources {
-		for index, candidate := range item.columns {
-			if candidate.term == column && item.view != nil && index < len(item.view.ViewColumns) &&
-				hasUnreadableColumn(item.view, item.view.ViewColumns[index]) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func hasUnreadableColumn(relation *catalog.Relation, name string) bool {
-	for _, unreadable := range relation.UnreadableColumns {
+	for _, unreadable := range s.findDefinition(table).UnreadableColumns {
 		if slices.Contains(unreadable, name) {
 			return true
 		}

@@ -47,8 +47,6 @@ func evaluateRowCount(rowCount *operand, in inputs, clause, negativeCode string)
 type Merger struct {
 	// Reserve is called with the estimated size of the Merger whenever that grows. Its error ends the rows.
 	Reserve func(byteCount int) error
-	// CheckKeyHashes gets the decimal hashes of a row's assumed keys, separated by commas; see uniquekey.go. Its error ends the rows.
-	CheckKeyHashes func(sourceIndex int, hashes []byte) error
 
 	plan             *mergePlan
 	sources          []RowSource
@@ -70,18 +68,12 @@ type Merger struct {
 // write with RETURNING. resultFormats are the client's result format codes, and
 // extraFloatDigits is its extra_float_digits. The Merger does not refer to r afterwards.
 func (r *Route) NewMerger(sources []RowSource, resultFormats []int16, extraFloatDigits int, ranker TextRanker) *Merger {
-	m := &Merger{
-		Reserve: func(int) error { return nil }, CheckKeyHashes: func(int, []byte) error { return nil },
-		plan: cmp.Or(r.merge, &mergePlan{}), sources: slices.Clone(sources), resultFormats: slices.Clone(resultFormats), ranker: ranker,
+	return &Merger{
+		Reserve: func(int) error { return nil },
+		plan:    cmp.Or(r.merge, &mergePlan{}), sources: slices.Clone(sources), resultFormats: slices.Clone(resultFormats), ranker: ranker,
 		remainingLimit: r.limit, remainingOffset: r.offset, rowTargets: r.RowTargets, extraFloatDigits: extraFloatDigits,
 		hasHiddenColumn: r.HiddenColumnCount > 0,
 	}
-	if r.assumedKeyNames != "" {
-		for index, source := range sources {
-			m.sources[index] = &keyHashSource{merger: m, source: source, index: index}
-		}
-	}
-	return m
 }
 
 func (m *Merger) openRows() (rows RowSource, err error) {

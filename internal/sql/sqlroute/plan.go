@@ -229,6 +229,8 @@ type Route struct {
 	ReportsCommits bool
 	// ReadsGeneratedKey is true for a SELECT on several shards of a table whose generated key the routers compare across shards.
 	ReadsGeneratedKey bool
+	// AssumedKeyTables has the root name of each table that the statement reads on several shards, and whose unique key no router enforces.
+	AssumedKeyTables []string
 
 	// HintArgument is the text of one more parameter after the fence parameters, or nil.
 	HintArgument []byte
@@ -246,8 +248,6 @@ type Route struct {
 	// limit is negative if there is none.
 	limit, offset int64
 	destinations  []shardmap.Destination
-	// assumedKeyNames has the formatKeyName of each key that two Targets can have, and that no router enforces.
-	assumedKeyNames string
 	// hasTargetTenant is true if Tenant is a value of the new key.
 	hasTargetTenant bool
 }

@@ -36,8 +36,6 @@ type variant struct {
 	selection          selectionStep
 	// returnsReferenceKeys is the variant of Plan.FormatReferenceKeys.
 	returnsReferenceKeys bool
-	// assumedKeyNames is that of the Route.
-	assumedKeyNames string
 }
 
 type rewrittenText struct {
@@ -61,7 +59,6 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 		hintColumns:      p.hint.columns,
 		omitsAssignments: route.OmitsAssignments,
 		reportsCommits:   route.ReportsCommits,
-		assumedKeyNames:  route.assumedKeyNames,
 	}
 	selected.omitsReferenceRows = p.query.hasReferenceFragment && destination.Shard != route.destinations[0].Shard
 	if selected.hasFilter {
@@ -113,11 +110,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	if err != nil {
 		return "", err
 	}
-	var trace *nameTrace
-	if selected.assumedKeyNames != "" {
-		trace = newNameTrace()
-	}
-	a, top := runTracingAnalyzer(statement, p.schema, p.query.searchPath, trace)
+	a, top := runAnalyzer(statement, p.schema, p.query.searchPath)
 	omissions := a.listOmissions(statement) // Before any condition is added.
 	expandsViews := selected.hintColumns != "" && len(a.relations) > 0 || selected.hasAssertion && p.Kind == KindWrite ||
 		selected.sharesTime && a.canExpandTimeViews()
@@ -157,7 +150,6 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	if selected.isMerged || isSelection { // It must resolve the names that the analysis has seen.
 		merge = a.runMergePlanner(statement.GetSelectStmt(), top)
 	}
-	keyHashes := a.planKeyHashes(statement.GetSelectStmt(), selected.assumedKeyNames)
 	a.finishViews(expandsViews || isSelection && a.viewHasLockingClause)
 	for index, filtered := range a.relations {
 		if output := viewOutputs[filtered]; output != nil {
@@ -172,9 +164,6 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	}
 	if selected.isMerged {
 		a.rewriteForMerge(statement.GetSelectStmt(), merge)
-	}
-	for arm, column := range keyHashes {
-		arm.TargetList = append(arm.TargetList, column)
 	}
 	if selected.sharesTime {
 		a.shareTime(statement, selected.getTimeParameter(firstFenceParameter))

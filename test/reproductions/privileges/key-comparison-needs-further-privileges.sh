@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: a role reads several shards of a table with keys under --assume-unique. It may neither read a view's key column nor execute an index's function.
-# Expected: the rows. Actual: 42501, because the router adds a hash of each key to the select list.
+# Expected: the rows. Actual: 42501, if the check of assumed keys reads them with the role's privileges.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/roles.bash"
 start_cluster --assume-unique all <<SQL

@@ -36,7 +36,8 @@ read_around_writes() { # READ_SQL WRITE_SQL...; $result has the reader's reply
     dsn=$early_dsn run_sql "SELECT now()"; start_time=$result
     send_query reader "$read_sql"
     dsn=$early_dsn wait_until 10 is_sql_true "SELECT count(*) > 0 FROM pg_stat_activity WHERE query_start > '$start_time'
-        AND query ~ '$marker|^COMMIT|^SELECT pg_catalog.pg_current_snapshot' AND wait_event = 'ClientRead'" ||
+        AND (query ~ '$marker|^COMMIT|^SELECT pg_catalog.pg_current_snapshot' OR backend_xid IS NOT NULL AND application_name = 'reader')
+        AND wait_event = 'ClientRead'" ||
         fail_setup "the early shard did not run $read_sql"
     query_client writer "$2"
     for write_sql in "${@:3}"; do
