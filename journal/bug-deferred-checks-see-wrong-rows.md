@@ -8,7 +8,8 @@ Found by an independent tester (a model).
 | A deferred trigger's `UPDATE` skipped a row that left its shard and returned | Only the client's statements checked for returned rows | The router runs deferred triggers that write before the commit, with that check |
 | A deferred foreign key got a false `23503` for such a row | The same | The error is `40001` if the router first sees the shard's count of returns after the commit began |
 
-Reading that count before each commit would be exact, but would slow every transaction. So a true violation can get `40001` once for each router after a row has returned.
+Reading that count before each commit would be exact, but would slow every transaction. At first a true violation therefore got `40001` once for each router after any row had returned, which made a comparison with one server fail now and then.
+The check that follows each write reads the count anyway on a shard where a row has returned, and now reports it. So `40001` needs a return after the transaction's last write there (`earlier-returned-row-hides-deferred-violation`). Other shards send nothing more.
 
 The first version ran the triggers early in every such commit, which loses the modes that stored code has set by `SET CONSTRAINTS`.
 If the schema has such code, a commit on one shard stays plain. Its marker then saves the count of returns, and a deferred event of pgrekey compares it after each round (`deferred-trigger-skips-returned-row-beside-set-constraints`).

@@ -44,13 +44,15 @@ type returnObservation struct {
 	time  time.Time
 }
 
-// hasReturnSince reports whether a row can have returned to shard after startTime. The answer is exact once the router has
-// seen the latest count, so the retry of a transaction gets false unless another row returns.
+// hasReturnSince reports whether a row can have returned to shard after startTime. Each write reports the count,
+// so the answer is false unless a row has returned since the transaction's last write on shard.
 func (h *rowReturnHistory) hasReturnSince(shards *shardConnector, shard string, startTime time.Time) bool {
 	count, err := readRowReturnCount(shards, shard)
-	if err != nil {
-		return true
-	}
+	return err != nil || h.observeCount(shard, count).After(startTime)
+}
+
+// observeCount returns the time at which the router first got count from shard.
+func (h *rowReturnHistory) observeCount(shard, count string) time.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.observations == nil {
@@ -59,7 +61,16 @@ func (h *rowReturnHistory) hasReturnSince(shards *shardConnector, shard string, 
 	if count != h.observations[shard].count {
 		h.observations[shard] = returnObservation{count, time.Now()}
 	}
-	return h.observations[shard].time.After(startTime)
+	return h.observations[shard].time
+}
+
+// storeRowReturnCount reports whether message has fence.CodeRowReturnCount.
+func (p *participant) storeRowReturnCount(message pgwire.Message) bool {
+	if pgwire.FindNoticeField(message, pgwire.FieldCode) != fence.CodeRowReturnCount {
+		return false
+	}
+	p.shards.router.rowReturnHistory.observeCount(p.shard, pgwire.FindNoticeField(message, pgwire.FieldMessage))
+	return true
 }
 
 func readRowReturnCount(shards *shardConnector, shard string) (string, error) {

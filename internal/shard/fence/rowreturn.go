@@ -17,6 +17,8 @@ const (
 	RowReturnCheck = "pg_catalog.pg_sequence_last_value('pgrekey.has_row_returns') IS NULL " +
 		"OR pgrekey.refuse_row_returns(pgrekey.count_row_returns())"
 	RowReturnTable = "row_return"
+	// CodeRowReturnCount marks the INFO message in which a successful RowReturnCheck reports a committed result of CountRowReturns.
+	CodeRowReturnCount = "PR032"
 	// SaveRowReturnCount and CheckSavedRowReturnCount are RowReturnCheck for the statements between them.
 	SaveRowReturnCount       = "SELECT pg_catalog.set_config('pgrekey.return_count', pg_catalog.concat(pgrekey.count_row_returns()), true)"
 	CheckSavedRowReturnCount = "SELECT pgrekey.refuse_row_returns(nullif(pg_catalog.current_setting('pgrekey.return_count'), '')::bigint)"

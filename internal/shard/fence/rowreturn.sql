@@ -10,7 +10,7 @@ GRANT SELECT ON pgrekey.row_return, pgrekey.has_row_returns TO PUBLIC;
 -- Merges the rows that no other transaction has locked, so that none waits.
 CREATE OR REPLACE FUNCTION pgrekey.record_row_return() RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    SELECT nextval('pgrekey.has_row_returns');
+    SELECT nextval('pgrekey.has_row_returns'), set_config('pgrekey.has_own_return', 'on', true);
     WITH merged AS (DELETE FROM pgrekey.row_return WHERE ctid = ANY (ARRAY(SELECT ctid FROM pgrekey.row_return FOR UPDATE SKIP LOCKED))
                     RETURNING return_count)
     INSERT INTO pgrekey.row_return SELECT coalesce(sum(return_count), 0) + 1 FROM merged
@@ -22,11 +22,13 @@ BEGIN
     RETURN (SELECT pg_catalog.sum(return_count) FROM pgrekey.row_return);
 END $$;
 
--- Returns true or raises. Must remain VOLATILE, for its new snapshot.
+-- Returns true or raises. Must remain VOLATILE, for its new snapshot. It reports the count, unless that includes an uncommitted return.
 CREATE OR REPLACE FUNCTION pgrekey.refuse_row_returns(earlier_count bigint) RETURNS boolean LANGUAGE plpgsql VOLATILE AS $$
 BEGIN
     IF pgrekey.count_row_returns() IS DISTINCT FROM earlier_count THEN
         RAISE EXCEPTION 'a row left this shard and returned while the statement ran' USING ERRCODE = 'PR002', TABLE = 'row_return';
+    ELSIF earlier_count IS NOT NULL AND pg_catalog.current_setting('pgrekey.has_own_return', true) IS DISTINCT FROM 'on' THEN
+        RAISE INFO '%', earlier_count USING ERRCODE = 'PR032';
     END IF;
     RETURN true;
 END $$;
