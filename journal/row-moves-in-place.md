@@ -35,3 +35,16 @@ Code that reads or updates sharded rows stays refused: it can need both keys, an
 
 Other writes evaluate one more `current_setting` in the row trigger. Together with the sentinel check of [issued-key-values.md](issued-key-values.md),
 alternating single-row inserts had medians of 185, 177 and 157 µs with both, and 187, 173 and 157 µs without. Two separate clusters had suggested 75 µs, which was noise.
+
+## The cost of one departure
+
+A test that moves a tree of 14,000 rows exceeded 60 s on a busy machine. The time on the source is linear, and was about the same in 0.4.0.
+The `DELETE` of each row must not fire the foreign keys' actions, so it changes `session_replication_role` twice, and PostgreSQL then discards all plans of the session. Every query of the trigger is planned again for each row.
+Two of them read the catalogs: whether the table has delete code, and whether its row type has a lossy output. `depart_row` now remembers the answers for the statement.
+That took the source's CPU time from 37.2 s to 21.6 s, with both binaries running at once on a shared machine at a load of over 100.
+
+| Other option | Verdict |
+|---|---|
+| Keep the role if no row refers to the new key | Not built. It would keep the plans, but an action also fires the referring table's statement triggers, and can delete a row that a stream has just stored. |
+| Delete all rows of one level of the cascade together | Not built. An earlier row's cascade can still update them. |
+| `DISCARD PLANS` on the destination | No effect, and removed. The foreign key's check there was quadratic (12 million index entries, 2 s). The probable cause is a vacuum of the empty table, after which a plain server chooses the same wrong index. |

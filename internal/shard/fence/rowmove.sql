@@ -53,7 +53,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     UPDATE pgrekey.authorized_row_move SET is_departing = true WHERE transaction_id = pg_current_xact_id() AND NOT is_departing;
     PERFORM pgrekey.require_authorization(FOUND);
-    PERFORM set_config('pgrekey.row_move_xid', authorized_row_move.xmin::text, true),
+    PERFORM set_config('pgrekey.row_move_xid', authorized_row_move.xmin::text, true), set_config('pgrekey.departing_relations', '', true),
         set_config('pgrekey.row_move_ranges', readable::text, true), pgrekey.emit_marker('pgrekey_row_move', readable::text)
     FROM pgrekey.authorized_row_move, pgrekey.shard_state WHERE transaction_id = pg_current_xact_id();
 END $$;
@@ -73,21 +73,32 @@ END $$;
 CREATE OR REPLACE FUNCTION pgrekey.depart_row(relation regclass, tuple tid, operation text, keyspace_ids json) RETURNS boolean
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
-    -- Each change of session_replication_role discards the session's plans.
-    has_delete_code CONSTANT boolean := EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation)
-        OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 8 <> 0 AND tgname !~ '^[!~]?pgrekey_');
+    -- Each change of session_replication_role discards the session's plans, so each query here is then planned again for each row.
+    -- The setting spares those of the catalogs. It lists the relations with delete code whose output is exact, so a false entry fires no trigger.
+    is_listed CONSTANT boolean := relation::oid = ANY (nullif(current_setting('pgrekey.departing_relations', true), '')::oid[]);
+    has_delete_code boolean := is_listed;
+    setting text;
 BEGIN
+    IF is_listed IS NOT TRUE THEN
+        has_delete_code := EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation)
+            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 8 <> 0 AND tgname !~ '^[!~]?pgrekey_');
+    END IF;
+    IF is_listed IS NOT TRUE AND has_delete_code THEN
+        PERFORM set_config('pgrekey.departing_relations', (nullif(current_setting('pgrekey.departing_relations', true), '')::oid[] || oid)::text, true)
+        FROM pg_class WHERE oid = relation AND NOT pgrekey.has_lossy_output(reltype);
+    END IF;
     PERFORM pgrekey.emit_marker('pgrekey_parking', 'begin') FROM pgrekey.authorized_row_move
     WHERE transaction_id = pg_current_xact_id() AND is_departing AND (moves_inserted_rows OR operation = 'UPDATE' OR pg_trigger_depth() > 1);
     IF NOT FOUND THEN
         PERFORM pgrekey.raise_refusal('PR003', format('the shard key of the new row of table %s belongs to another shard', relation));
     END IF;
-    PERFORM set_config('session_replication_role', 'replica', true) WHERE has_delete_code;
+    setting := CASE WHEN has_delete_code THEN set_config('session_replication_role', 'replica', true) END;
     EXECUTE format('WITH removed AS (DELETE FROM ONLY %s AS stored WHERE ctid = $1 AND pgrekey.is_own_write(xmin)
-                                     RETURNING pgrekey.format_value(stored.*))
-                    INSERT INTO pgrekey.departed_row SELECT pg_current_xact_id(), $2, $3, * FROM removed', relation)
+                                     RETURNING pgrekey.%s(stored.*))
+                    INSERT INTO pgrekey.departed_row SELECT pg_current_xact_id(), $2, $3, * FROM removed',
+                   relation, CASE WHEN is_listed THEN 'format_lossless_value' ELSE 'format_value' END)
         USING tuple, relation, keyspace_ids;
-    PERFORM set_config('session_replication_role', 'origin', true) WHERE has_delete_code;
+    setting := CASE WHEN has_delete_code THEN set_config('session_replication_role', 'origin', true) END;
     RETURN pgrekey.emit_marker('pgrekey_parking', 'end') IS NOT NULL;
 END $$;
 

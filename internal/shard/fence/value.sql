@@ -79,6 +79,13 @@ BEGIN
     RETURN pg_catalog.format('%s', value);
 END $$;
 
+-- format_value of a value whose type is known not to have has_lossy_output.
+CREATE OR REPLACE FUNCTION pgrekey.format_lossless_value(value anyelement) RETURNS text LANGUAGE plpgsql STABLE STRICT
+SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET bytea_output = hex AS $$
+BEGIN
+    RETURN pg_catalog.format('%s', value);
+END $$;
+
 -- format_value of an array's element or a range's bound.
 CREATE OR REPLACE FUNCTION pgrekey.format_quoted_value(value anyelement) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
 BEGIN
