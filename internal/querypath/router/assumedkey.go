@@ -134,15 +134,7 @@ func (k *assumedKeyCheck) runRound(sql string, buildValues func(shard string) []
 				err = handleRow(p.shard, row.Values)
 			}
 		}
-		if err == nil && p.forgetRefusedSecret() {
-			err = &transientError{cause: p.serverError}
-		} else if err == nil {
-			err = p.confirmResult()
-		}
-		p.releaseConnection()
-	}
-	if pgwire.GetCode(err) == codeOutcomeUnknown {
-		return &transientError{cause: err}
+		err = p.finishProvedBatch(err)
 	}
 	return err
 }

@@ -187,15 +187,7 @@ func (l *lookupClient) runOnIndexShards(batches lookupindex.Batches, queue func(
 		for message := range p.readRows {
 			handleRow(message)
 		}
-		if err == nil && p.forgetRefusedSecret() {
-			err = &transientError{cause: p.serverError}
-		} else if err == nil {
-			err = p.confirmResult()
-		}
-		p.releaseConnection()
-	}
-	if pgwire.GetCode(err) == codeOutcomeUnknown {
-		return &transientError{cause: err}
+		err = p.finishProvedBatch(err)
 	}
 	return err
 }

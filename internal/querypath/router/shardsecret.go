@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/shard/adminquery"
 	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 )
@@ -82,4 +83,19 @@ func (p *participant) forgetRefusedSecret() bool {
 		p.shards.router.shardSecrets.Delete(p.shard)
 	}
 	return isRefused
+}
+
+// finishProvedBatch releases p after the reply to an idempotent batch with a proof. It returns the batch's result unless earlierError is set.
+func (p *participant) finishProvedBatch(earlierError error) error {
+	defer p.releaseConnection()
+	if earlierError != nil {
+		return earlierError
+	} else if p.forgetRefusedSecret() {
+		return &transientError{cause: p.serverError}
+	}
+	err := p.confirmResult()
+	if pgwire.GetCode(err) == codeOutcomeUnknown {
+		return &transientError{cause: err}
+	}
+	return err
 }
