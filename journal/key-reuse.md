@@ -53,7 +53,9 @@ The first connections leave the pool's reserve to the second ones, which a switc
 
 The first version lacked a grant, so each search failed, and the router repeated the statement. Every answer was right. Only the case that expects the first attempt's rows after an ordinary delete showed it.
 
-COSTS
+Point reads and inserts send the same messages, and run the same trigger code apart from one comparison. Each removed row adds one row to the log, and each fan-out one statement to each shard.
+On four shards of an overloaded machine, two readers of a `sum` had no error and no wrong answer beside eight writers that deleted other keys, nor beside eight that each reused one key on random shards without a pause.
+
 ## Not covered
 
 - Generated keys in rows that a write reads without locking them, if the entry is removed between its snapshots. PostgreSQL ends a write's snapshot with its execution.
