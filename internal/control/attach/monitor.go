@@ -142,11 +142,15 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	if err != nil || seen == nil {
 		return err
 	}
-	if result.LastReceivedTimeline = result.ReceivedTimeline; result.Incarnation == previous.Incarnation {
+	result.LastReceivedTimeline, result.LastStandbyName = result.ReceivedTimeline, result.StandbyName
+	if result.Incarnation == previous.Incarnation {
+		result.LastStandbyName = cmp.Or(result.StandbyName, previous.LastStandbyName)
 		result.LastReceivedTimeline = cmp.Or(result.ReceivedTimeline, previous.LastReceivedTimeline)
 	}
 	*previous = result
-	m.history.recordProbe(seen, &result)
+	if primary := m.getLastProbe(seen.Attachment.Addresses[seen.PrimaryIndex]); result.Timeline != 0 || !primary.ignoresStandby(result.LastStandbyName) {
+		m.history.recordProbe(seen, &result)
+	}
 	m.lastProbes.Store(s.address, result)
 	if err := m.storeUnlistedStandbyCount(ctx, seen, s.address, &result); err != nil {
 		return err

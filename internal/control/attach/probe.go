@@ -31,7 +31,8 @@ SELECT system_identifier::text, pg_postmaster_start_time(),
 	` + shardmap.IncarnationSQL + `::text,
 	(SELECT coalesce(max(flush_lsn) - '0/0', 0) FROM walsender WHERE sync_state <> 'async')::bigint,
 	(coalesce(pg_last_wal_replay_lsn(), (pg_control_checkpoint()).checkpoint_lsn) - '0/0')::bigint,
-	coalesce((pg_last_wal_replay_lsn() - '0/0') % pg_size_bytes(current_setting('wal_segment_size')) = 0, false)
+	coalesce((pg_last_wal_replay_lsn() - '0/0') % pg_size_bytes(current_setting('wal_segment_size')) = 0, false),
+	ARRAY(SELECT split_part(application_name, ' ', 1) FROM walsender WHERE sync_state = 'async' AND application_name IS NOT NULL)
 FROM pg_control_system()`
 
 var (
@@ -74,6 +75,10 @@ type probe struct {
 	RecoveredWALBytes int64
 	// HasRecoveredWholeSegments is true if that recovery ended at the end of a WAL segment.
 	HasRecoveredWholeSegments bool
+	// AsynchronousStandbyNames is CountedStandbyNames for the other standbys.
+	AsynchronousStandbyNames []string
+	// LastStandbyName is the last StandbyName other than "" that a Monitor has seen of Incarnation.
+	LastStandbyName string `db:"-"`
 	// LastReceivedTimeline is the last ReceivedTimeline other than 0 that a Monitor has seen of Incarnation.
 	LastReceivedTimeline uint32 `db:"-"`
 }

@@ -26,6 +26,14 @@ func (p *probe) listConfiguredNames() (names []string) {
 	return names
 }
 
+// ignoresStandby reports whether the commits of this primary wait for other standbys only, so that the WAL of the one called name is no proof of a commit.
+// A standby that is still connecting also appears as asynchronous, so synchronous_standby_names must omit it too.
+func (p *probe) ignoresStandby(name string) bool {
+	configuredNames := p.listConfiguredNames()
+	return p.Timeline != 0 && name != "" && slices.Contains(p.AsynchronousStandbyNames, name) && len(configuredNames) > 0 &&
+		!slices.Contains(configuredNames, strings.ToLower(name)) && !slices.Contains(configuredNames, "*")
+}
+
 // describeUnlistedNames updates known by the probe of a primary. listedNames is the argument of countUnlistedStandbys.
 func (p *probe) describeUnlistedNames(known shardmap.UnlistedNames, listedNames []string) shardmap.UnlistedNames {
 	configuredNames, names := p.listConfiguredNames(), slices.Clone(known.SeenNames)
