@@ -15,7 +15,8 @@ import (
 
 func newClusterAcknowledgeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "acknowledge", Short: "Remove a shard's partial transactions and its archive gap from the status", Args: cobra.NoArgs,
+		Use: "acknowledge", Short: "Remove a shard's partial transactions and its archive gap from the status, or confirm a repeated migration",
+		Args: cobra.NoArgs,
 	}
 	cluster := addClientFlags(command)
 	shard := command.Flags().String("shard", "", "name of the shard")
@@ -26,6 +27,12 @@ func newClusterAcknowledgeCommand() *cobra.Command {
 		return cluster.runInSession(command.Context(), func(ctx context.Context, session *bootstrap.Session) error {
 			return session.RunAudited(ctx, "cluster acknowledge --shard "+*shard, func() error {
 				primaries := &shardconn.Primaries{View: session.View, Connector: session.Connector}
+				if isRecorded, err := restore.RecordRepeatedMigration(ctx, primaries, *shard); err != nil {
+					return err
+				} else if isRecorded {
+					_, err = fmt.Fprintln(command.OutOrStdout(), "Recorded the repeated migrations of "+*shard+". Its repair continues.")
+					return err
+				}
 				partialCommits, err := restore.AcknowledgeLosses(ctx, session.GetStore(), primaries, *shard)
 				if err != nil {
 					return err

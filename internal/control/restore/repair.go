@@ -103,6 +103,9 @@ func (r *Repairer) repairShards(ctx context.Context, shardMap *shardmap.Map, sha
 	if err != nil {
 		return nil, err
 	}
+	if err := attempt.checkSchemaVersions(ctx); err != nil {
+		return nil, err
+	}
 	if err := attempt.copyReferenceTables(ctx); err != nil {
 		return nil, err
 	}

@@ -41,6 +41,8 @@ type Map struct {
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// SchemaVersion is the ID of the last migration that changed the schema, or 0.
 	SchemaVersion int64 `json:"schema_version,omitempty"`
+	// MigratedLayoutID is the highest ID of a layout whose shards have committed that migration. A later layout starts with version 0.
+	MigratedLayoutID int `json:"migrated_layout_id,omitempty"`
 	// Migration is nil unless a migration is running.
 	Migration *Migration `json:"migration,omitempty"`
 	// Tables keeps its order while Move is set: a migration then only appends tables and columns.

@@ -153,6 +153,7 @@ func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) e
 		case isCommitted[0]:
 			*newest = *newest.WithSchema(proposal)
 			newest.SchemaVersion, newest.Migration = id, nil
+			newest.MigratedLayoutID = shardMap.FindLayout(shards[len(shards)-1]).ID
 		default:
 			abortMigration(newest)
 		}

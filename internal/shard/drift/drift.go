@@ -83,6 +83,11 @@ func (d Digests) ComputeSum() string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", d))) // fmt sorts the keys.
 }
 
+// ListChanges describes, in sorted order, the changes that lead from d to other.
+func (d Digests) ListChanges(other Digests) []string {
+	return slices.Sorted(slices.Values(listChanges(d, other)))
+}
+
 // RecordDigests stores the present digests of scope unless the shard has a record of it, and returns the record.
 func RecordDigests(ctx context.Context, conn *pgx.Conn, scope Scope) (Digests, error) {
 	if _, err := conn.Exec(ctx,
