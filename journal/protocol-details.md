@@ -247,7 +247,7 @@ An instance always restarts as a standby, so every restart of a primary is an el
 | Two replicas, one of them on a disk that may have been restored | Not decided until the third returns. If its machine is lost, start it with an empty disk. |
 | One replica with data | Not decided until another returns |
 
-So one old or empty disk loses no acknowledged commit, however long another replica is absent. With `--replicas 1`, an old disk is not detected.
+So one old or empty disk loses no acknowledged commit, however long another replica is absent. With `--replicas 1`, the agent compares the disk with the last probed position instead.
 
 A replica that has caught up records its **disk ID** in etcd: the boot, the mount, and the inode and change time of its data. A reboot, a new mount and a restore of the files each end that proof.
 There is none before Linux 6.8, or on file systems other than ext4, XFS, tmpfs and overlayfs.

@@ -26,10 +26,30 @@ The same positions check that a failover promotes the standby with the most WAL.
 The first version also compared a restarted primary with its standbys' positions. A standby has the end of the shutdown checkpoint, and the primary reports its start,
 so a clean restart counted as a restore (`clean-restart-of-attached-primary-counts-as-restore`). Without a promotion, only the primary's own probed position counts.
 
+A listed asynchronous standby that was ahead of the promoted one also counted (`asynchronous-standby-makes-failover-a-restore`). That was harmful: the shard stayed closed while any other shard was down, and lost its part of the lookup index.
+Its position is now ignored if the primary's last probe shows it as asynchronous and `synchronous_standby_names` omits it. Any named standby still counts, because the primary can have received its acknowledgement just before the crash.
+That is more than necessary if a commit waits for two standbys.
+
 ## Detection on managed shards
 
 The agent of an only replica finds a new timeline, `restore_command` or `backup_label` before the start. With standbys, the election closes the shard if its winner has foreign WAL, or is the only copy and has no proven disk.
 Closing it when any replica looks restored would stop a shard whose other replicas are intact.
+
+File copies or snapshots of all replicas have none of those marks. Several replicas then stayed below the watermark and never elected a primary, and an only replica served at once.
+
+| Option | Decision |
+|---|---|
+| Treat a changed disk ID on all replicas as a restore | A reboot changes it too |
+| Compare the routers' heartbeat counters | Up to 2 s fresher, but a router can have restarted, and the shard would be open before one notices |
+| **Several replicas: elect below the watermark and close the shard, once all have voted with data** | Chosen. A power loss keeps the WAL of the watermark. An empty disk can be a missing mount, so it still blocks |
+| An only replica: give it a watermark | Needs four probes a second from every controller, and a watermark cannot decrease when the copy continues its timeline |
+| **An only replica: the leader's health probe stores its flush position, and the agent looks for it in `pg_wal` before each start** | Chosen. It adds no statement, and at most one etcd write a second for all such shards |
+
+## Lost migrations
+
+Each shard stores the ID of its last migration, so the repair compares it with the map and the shard's peers. A new layout starts with 0, so the map also records the last layout that committed one.
+Repeating the migration automatically would need its statements, parameters and session state in the store, and its changes of rows would run on other data. So the shard stays closed, and the operator repeats it.
+`cluster acknowledge` compares the definitions with those of a peer, and adds the triggers and grants that a router would have added. The leader then divides the values of new sequences, as after any direct DDL.
 
 ## Partial transactions
 
@@ -44,4 +64,4 @@ The first version forgot the gap at the next successful probe, and the drill too
 
 ## Not built
 
-The lookup index is not rebuilt, and a migration that the restore lost is not repeated.
+The lookup index is not rebuilt.

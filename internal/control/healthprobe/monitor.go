@@ -52,6 +52,9 @@ func (m *Monitor) repeatProbes(ctx context.Context, servers *serverProber) error
 			return err
 		}
 		next := m.observeCluster(ctx, state, servers)
+		if err := servers.positions.storePositions(ctx, m.Store, state); err != nil {
+			return err
+		}
 		if time.Since(next.Time) > probeTimeout+probeInterval { // This process was paused, so the timeouts prove nothing.
 			continue
 		}

@@ -14,7 +14,9 @@ import (
 )
 
 // answerQuery returns the fields of answer. A logical WAL sender has a database.
-const answerQuery = `SELECT pg_is_in_recovery(), count(*), count(*) FILTER (WHERE sync_state <> 'async')
+const answerQuery = `SELECT pg_is_in_recovery(), count(*), count(*) FILTER (WHERE sync_state <> 'async'),
+		CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
+		CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END::bigint
 	FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
 	WHERE sender.state = 'streaming' AND activity.datid IS NULL`
 
@@ -22,6 +24,8 @@ const answerQuery = `SELECT pg_is_in_recovery(), count(*), count(*) FILTER (WHER
 type answer struct {
 	isInRecovery                          bool
 	standbyCount, synchronousStandbyCount int
+	// flushed is zero on a standby.
+	flushed shardmap.WALPosition
 }
 
 // server identifies a connection. The login of an attached shard changes only with its term.
@@ -34,6 +38,7 @@ type server struct {
 type serverProber struct {
 	connector *postgres.Connector
 	conns     map[server]*postgres.LazyConn
+	positions positionRecorder
 }
 
 func (p *serverProber) closeConnections(ctx context.Context) {
@@ -75,13 +80,15 @@ func (p *serverProber) probeShards(ctx context.Context, state *shardmap.State) [
 	answers := fanout.CollectResults(slices.Collect(maps.Keys(p.conns)), func(key server) (*answer, error) {
 		result := &answer{}
 		query := func(conn *pgx.Conn) error {
-			return conn.QueryRow(ctx, answerQuery).Scan(&result.isInRecovery, &result.standbyCount, &result.synchronousStandbyCount)
+			return conn.QueryRow(ctx, answerQuery).Scan(&result.isInRecovery, &result.standbyCount, &result.synchronousStandbyCount,
+				&result.flushed.Timeline, &result.flushed.LSN)
 		}
 		if p.conns[key].Run(ctx, query) == nil {
 			return result, nil
 		}
 		return result, p.conns[key].Run(ctx, query) // The server can have closed only the session.
 	})
+	p.positions.recordAnswers(state, answers)
 	for index := range shards {
 		if shards[index].State != health.StateStarting {
 			applyAnswers(&shards[index], state, answers)

@@ -34,6 +34,8 @@ type diskIdentity struct {
 	instance   *postgres.Instance
 	self       *groupMember
 	supervisor *supervisor
+	// checkedDiskID is the disk ID at the last success of recordOldDisk, or "".
+	checkedDiskID string
 }
 
 // readDiskID returns a value that changes with a reboot, a new mount and a replacement of the data directory, or "" if there is none.

@@ -182,6 +182,9 @@ func (r *replica) recordRestore(ctx context.Context, group *shardmap.Group) erro
 	if timeline := directory.FindLastTimeline(); failover.IsUnrecordedRestore(group, timeline, isBackup) {
 		return r.self.updateGroup(ctx, failover.RecordRestore(timeline, isBackup))
 	}
+	if isOnlyReplica {
+		return r.disk.recordOldDisk(ctx, group)
+	}
 	return nil
 }
 

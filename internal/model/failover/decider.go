@@ -278,6 +278,12 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	}
 	position := election.Votes[winner].Position
 	if position.Compare(d.watermark) < 0 && !isRestoredBackup(group, winner) {
+		if canAllDisksBeOld(group) {
+			return Decision{
+				Step:   nameRestoredWinner(group.Term, winner),
+				Reason: fmt.Sprintf("all replicas were restored: the longest WAL ends at %s, but a quorum had reached %s", position, d.watermark),
+			}
+		}
 		return Decision{
 			Reason: fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old; start the other replicas",
 				position, d.watermark),

@@ -115,6 +115,8 @@ func (s *scenario) executeCommand(line string) {
 		require.True(s.t, !isNeeded || arguments == fmt.Sprint(index, sourceIndex))
 	case "promoted":
 		require.NoError(s.t, failover.PublishWinner(s.group.Term)(s.group))
+	case "repair":
+		require.Equal(s.t, hasWord("needed"), s.group.NeedsRepair)
 	case "expect":
 		require.Contains(s.t, s.describeGroup(), arguments)
 	default:

@@ -45,6 +45,27 @@ func canWinnerLackCommits(group *shardmap.Group) bool {
 	return isOnlyCopy && !hasProvenDisk(winner) && len(group.DiskIDs) > 1 // With one recorded disk, no standby has ever had data.
 }
 
+// canAllDisksBeOld reports whether every replica has voted with data of the group, and has restarted since it last caught up.
+// If even the longest WAL is then below the watermark, no replica is left to wait for. An empty or foreign disk can instead be a missing mount.
+func canAllDisksBeOld(group *shardmap.Group) bool {
+	voters := listVoters(group, func(vote *shardmap.Vote) bool { return vote.HasData() && !vote.HasForeignWAL && !vote.IsCaughtUp })
+	return len(voters) == len(group.Replicas)
+}
+
+// nameRestoredWinner closes the shard before the promotion, whose new timeline hides the loss from a restarted election.
+func nameRestoredWinner(term int64, replicaIndex int) Step {
+	return func(group *shardmap.Group) error {
+		err := nameWinner(term, replicaIndex)(group)
+		if err == nil {
+			group.MarkRestored()
+		}
+		return err
+	}
+}
+
+// RecordOldDisk closes a shard whose only replica lacks WAL that it had flushed.
+func RecordOldDisk(term int64) Step { return newStep(term, (*shardmap.Group).MarkRestored) }
+
 // RecordArchiveGap sets Group.HasArchiveGap.
 func RecordArchiveGap(term int64, hasGap bool) Step {
 	return newStep(term, func(group *shardmap.Group) { group.HasArchiveGap = hasGap })
