@@ -1,5 +1,5 @@
 # The scenario of the scripts that replace all data directories of a managed shard by earlier copies.
-# shellcheck disable=SC2154 # lib.sh assigns result and work_directory.
+# shellcheck disable=SC2034,SC2154 # The variables are shared with lib.sh.
 stop_replicas() { # fast|immediate; the agents stay suspended until resume_processes
     local pid directory
     for pid in "${agent_pids[@]}"; do suspend_process "$pid"; done
