@@ -34,7 +34,7 @@ type diskIdentity struct {
 	instance   *postgres.Instance
 	self       *groupMember
 	supervisor *supervisor
-	// checkedDiskID is the disk ID at the last success of recordOldDisk, or "".
+	// checkedDiskID is the disk ID of the last start of an only replica, or "".
 	checkedDiskID string
 }
 

@@ -10,6 +10,13 @@ import (
 	"github.com/pgrekey/pgrekey/internal/pg/physical"
 )
 
+// rememberFirstDisk accepts the disk of a running postmaster that this agent has created or adopted.
+func (d *diskIdentity) rememberFirstDisk() {
+	if d.checkedDiskID == "" {
+		d.checkedDiskID = d.readDiskID()
+	}
+}
+
 // recordOldDisk precedes each start of a shard's only replica, which has no election to compare its WAL with a watermark.
 // Without the controllers, only the disk that this agent has already checked may start.
 func (d *diskIdentity) recordOldDisk(ctx context.Context, group *shardmap.Group) error {

@@ -278,10 +278,10 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	}
 	position := election.Votes[winner].Position
 	if position.Compare(d.watermark) < 0 && !isRestoredBackup(group, winner) {
-		if canAllDisksBeOld(group) {
+		if restoredIndex, areAllOld := findRestoredWinner(group, d.watermark); areAllOld {
 			return Decision{
-				Step:   nameRestoredWinner(group.Term, winner),
-				Reason: fmt.Sprintf("all replicas were restored: the longest WAL ends at %s, but a quorum had reached %s", position, d.watermark),
+				Step:   nameRestoredWinner(group.Term, restoredIndex),
+				Reason: fmt.Sprintf("all replicas were restored, because none has the WAL up to %s that a quorum had reached", d.watermark),
 			}
 		}
 		return Decision{

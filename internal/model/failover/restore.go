@@ -45,11 +45,16 @@ func canWinnerLackCommits(group *shardmap.Group) bool {
 	return isOnlyCopy && !hasProvenDisk(winner) && len(group.DiskIDs) > 1 // With one recorded disk, no standby has ever had data.
 }
 
-// canAllDisksBeOld reports whether every replica has voted with data of the group, and has restarted since it last caught up.
-// If even the longest WAL is then below the watermark, no replica is left to wait for. An empty or foreign disk can instead be a missing mount.
-func canAllDisksBeOld(group *shardmap.Group) bool {
-	voters := listVoters(group, func(vote *shardmap.Vote) bool { return vote.HasData() && !vote.HasForeignWAL && !vote.IsCaughtUp })
-	return len(voters) == len(group.Replicas)
+// findRestoredWinner returns the longest WAL if every replica has restarted, and has voted with data of the group below watermark.
+// No replica is then left to wait for. An empty or foreign disk can instead be a missing mount.
+func findRestoredWinner(group *shardmap.Group, watermark shardmap.WALPosition) (replicaIndex int, areAllOld bool) {
+	voters := listVoters(group, func(vote *shardmap.Vote) bool {
+		return vote.HasData() && !vote.HasForeignWAL && !vote.IsCaughtUp && vote.Position.Compare(watermark) < 0
+	})
+	if len(voters) < len(group.Replicas) {
+		return 0, false
+	}
+	return findLongestWAL(group, voters), true
 }
 
 // nameRestoredWinner closes the shard before the promotion, whose new timeline hides the loss from a restarted election.
