@@ -52,11 +52,11 @@ func (m *Monitor) repeatProbes(ctx context.Context, servers *serverProber) error
 			return err
 		}
 		next := m.observeCluster(ctx, state, servers)
-		if err := servers.positions.storePositions(ctx, m.Store, state); err != nil {
-			return err
-		}
 		if time.Since(next.Time) > probeTimeout+probeInterval { // This process was paused, so the timeouts prove nothing.
 			continue
+		}
+		if err := servers.positions.storePositions(ctx, m.Store, state); err != nil {
+			return err
 		}
 		events := next.CompareWith(stored)
 		isUnchanged := reflect.DeepEqual(next.Shards, stored.Shards) && reflect.DeepEqual(next.Nodes, stored.Nodes)
