@@ -23,3 +23,6 @@ A reference table has such a trigger also outside a move.
 `char(2)[]` without its modifier means `char(1)[]`, so `{DE}` equaled `{DK}` and the assignment was lost.
 
 **Remaining difference.** The comparison casts explicitly, so an unchanged value without an assignment cast, as in `id = '1'::text`, succeeds instead of raising `42804`.
+
+The comparison first cast the value explicitly, so `SET id = '1'::text` succeeded instead of raising `42804` (`omitted-assignment-accepts-wrong-type`). The value and the column must now have a common type in a `CASE`, which the planner removes.
+If they have none, the router repeats the statement with its assignments, and PostgreSQL decides.

@@ -7,14 +7,17 @@
 | The router issues every ID | Not built. A transaction on one shard would pay a statement, and consumers that compare the ID with their shard's snapshots would break. |
 | Refuse such code on a second shard | Not built. An audit trigger is ordinary. |
 | Overrides in `search_path` | Not built. They miss defaults, which is the usual form. |
-| **Wrappers that return the first shard's real ID** | Built. If the first statement has rows on several shards, the router issues its clock in nanoseconds, which no server reaches. |
+| **Wrappers that return the first shard's real ID** | Built. If the first statement has rows on several shards, one shard issues the ID before it runs. |
+| For such a statement, the router issues its clock in nanoseconds | Built first, and removed. It saved a round trip and never met a real ID, but failed with `22003` in an `integer` column (`shared-transaction-id-overflows-integer`). Real IDs of different shards repeat anyway. |
 
 A fan-out often has rows on one shard only, and must then keep its real ID. So it first runs unchanged, and is repeated with an issued ID if two shards had rows.
 
 **Why IDs are not unique.** Each server assigns its real IDs from its own counter, and stock PostgreSQL cannot be told to skip any. Two transactions on different single shards
 exchange no message, so they can get the same one. No value is therefore both real on one shard and unique on all, and none is both equal and real on two.
-This argument holds (checked by a model that did not write it). It does not cover two differences that could be fixed: `ADD COLUMN` stores each shard's own ID,
-and an issued ID fails with `22003` in an `integer` column.
+This argument holds (checked by a model that did not write it).
+
+`ALTER TABLE` stored each shard's own ID in existing rows. It now gets the ID as it gets [the time](bug-added-column-has-time-of-each-shard.md): as a constant, or from the setting in a function
+(`added-column-stores-transaction-id-of-each-shard`). A function that needs the real ID is refused there.
 
 **Cost.** CPU in µs for each transaction, router / shards, from `pgbench -M prepared` with one client on two shards. Medians of three, on a shared machine at a load of 120 on 32 cores:
 
@@ -46,3 +49,5 @@ An update that can move rows between partitions is now refused on several shards
 The function returns the text that the backend is running when the trigger fires. On one server that is the client's statement or NULL in an implicit transaction, depending on the protocol, and `COMMIT` in a block.
 So no application can rely on it. On one shard a router gives `COMMIT`, and on several the statement with which it runs the deferred triggers.
 Checked by a model that did not write it: this conforms on one shard. On several shards it does not, because one server never returns a statement that the client did not send.
+So the function now has a wrapper, and `pgrekey.run_deferred_triggers` sets its value to `COMMIT` (`deferred-trigger-on-several-shards-stores-routers-query`). No statement is added.
+Letting `PREPARE TRANSACTION` fire the triggers would only store that text instead.

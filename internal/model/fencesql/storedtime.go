@@ -18,11 +18,14 @@ const (
 // TransactionIDSetting has, for the same kind of wrapper, the ID of a transaction on several shards.
 const TransactionIDSetting = "pgrekey.transaction_id"
 
+// QuerySetting has, for the same kind of wrapper, the result of current_query() while pgrekey.run_deferred_triggers replaces a COMMIT.
+const QuerySetting = "pgrekey.commit_query"
+
 // TimeWrapperPattern matches a wrapper, also a deparsed one, in Go and in PostgreSQL. One of its two groups is the original read.
-const TimeWrapperPattern = `[(]CASE WHEN pg_catalog[.]current_setting[(]'pgrekey[.][a-z]+_(?:time|id)', true[)] <> '' ` +
+const TimeWrapperPattern = `[(]CASE WHEN pg_catalog[.]current_setting[(]'pgrekey[.][a-z]+_(?:time|id|query)', true[)] <> '' ` +
 	`(?:AND pg_catalog[.]btrim[(]` + CastOperandPattern + `::text[)] COLLATE "C" ILIKE 'now' )?THEN \S+ \S+ ELSE ` +
 	`(` + timeReadPattern + `|` + timeCastPattern + `) END[)]|` +
-	`COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_(?:time|id)'[^,]*, true[)], ''[^,]*, (` + timeReadPattern + `)[)]|` +
+	`COALESCE[(]+NULLIF[(][^(]+[(]'pgrekey[.][a-z]+_(?:time|id|query)'[^,]*, true[)], ''[^,]*, (` + timeReadPattern + `)[)]|` +
 	notifyWrapperPartPattern
 
 const (
@@ -38,7 +41,7 @@ var timeWrapperPattern = regexp.MustCompile(TimeWrapperPattern)
 // the name of the original's. With isParsed, for SQL whose columns have aliases, PostgreSQL deparses it without line breaks.
 func FormatTimeWrapper(readSQL, setting, typeName string, isParsed bool) string {
 	value, casts := "pg_catalog.current_setting('"+setting+"', true)", "::pg_catalog.timestamptz"
-	if setting == TransactionIDSetting {
+	if setting == TransactionIDSetting || setting == QuerySetting {
 		casts = "::pg_catalog." + typeName
 	} else if typeName != "timestamptz" {
 		casts += "::pg_catalog." + typeName

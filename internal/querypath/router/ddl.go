@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/schema/migration"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
@@ -60,9 +61,32 @@ func (d *ddlRunner) executeOnShards(statement *sqlroute.DDL) (tag string, err er
 		if err := clock.readValue(d.router); err != nil {
 			return "", err
 		}
-		statement = statement.ShareTime(string(clock.value), string(clock.formatStatementTime(d.router, d.request.startTime)))
+		if err := d.readTransactionID(statement); err != nil {
+			return "", err
+		}
+		statementTime := clock.formatStatementTime(d.router, d.request.startTime)
+		statement = statement.ShareTime(string(clock.value), string(statementTime), d.transaction.id.value)
 	}
 	return d.transaction.migration.ExecuteStatement(d.request.ctx, transactionClient{d.migrator}, statement)
+}
+
+// readTransactionID sets transactionID.value if statement stores it.
+func (d *ddlRunner) readTransactionID(statement *sqlroute.DDL) error {
+	if !statement.ReadsTransactionID() {
+		return nil
+	}
+	return d.shards.runWithRetry(func(shardMap *shardmap.Map) error {
+		id, shards := &d.transaction.id, shardMap.Current.Shards
+		if shardRead := statement.ExplainShardIDRead(); shardRead != "" && len(shards) > 1 {
+			return newShardIDError(shardRead)
+		}
+		if d.transaction.Pinned == nil { // The migration joins every shard anyway.
+			if _, err := d.shards.joinShard(shards[0]); err != nil {
+				return err
+			}
+		}
+		return id.readValue(d.shards, shards[0])
+	})
 }
 
 // beginMigration makes the transaction a migration if it is none yet, and checks st against the migration's schema.

@@ -130,7 +130,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	if err := x.transaction.AdmitStatement(e.portal.statement.plan.GetEffects(), e.route.Targets); err != nil {
 		return err
 	}
-	if err := cmp.Or(x.transaction.identity.checkTarget(e), x.transaction.id.selectSource(e)); err != nil {
+	if err := cmp.Or(x.transaction.identity.checkTarget(e), x.transaction.id.selectSource(x.shards, e)); err != nil {
 		return err
 	}
 	if err := x.timeSelector.selectTimeSource(e); err != nil {

@@ -31,22 +31,22 @@ func TestRun_StoredCodeGetsOneTransactionID(t *testing.T) {
 	executeSQL(t, conn, "INSERT INTO reviews VALUES ($1, 7), ($2, 8)", c.findCustomer(0), c.findCustomer(1))
 	const first, second = "INSERT INTO audit VALUES (:a, 1);", "INSERT INTO audit VALUES (:b, 1);"
 	for _, mode := range scriptModes {
-		for script, expectsRealID := range map[string]bool{
-			"INSERT INTO audit VALUES (:a, 1)":                                                 true,
-			"BEGIN;" + first + second + "INSERT INTO reviews VALUES (:a, 1), (:b, 1); END":     true,
-			"BEGIN; SELECT txid_current();" + first + second + "SELECT txid_current(); END":    true,
-			"BEGIN; SAVEPOINT s;" + first + second + "ROLLBACK TO s;" + second + first + "END": true,
-			"UPDATE reviews SET mood = 'sad' WHERE tenant_id = 7":                              true,
-			"UPDATE reviews SET mood = 'sad' WHERE tenant_id > 6":                              false,
-			"BEGIN; INSERT INTO audit VALUES (:a, 1), (:b, 1);" + first + "END":                false,
-			"BEGIN; SELECT FROM reviews FOR UPDATE; UPDATE reviews SET mood = 'sad'; END":      false,
+		for _, script := range []string{
+			"INSERT INTO audit VALUES (:a, 1)",
+			"BEGIN;" + first + second + "INSERT INTO reviews VALUES (:a, 1), (:b, 1); END",
+			"BEGIN; SELECT txid_current();" + first + second + "SELECT txid_current(); END",
+			"BEGIN; SAVEPOINT s;" + first + second + "ROLLBACK TO s;" + second + first + "END",
+			"UPDATE reviews SET mood = 'sad' WHERE tenant_id = 7",
+			"UPDATE reviews SET mood = 'sad' WHERE tenant_id > 6",
+			"BEGIN; INSERT INTO audit VALUES (:a, 1), (:b, 1);" + first + "END",
+			"BEGIN; SELECT FROM reviews FOR UPDATE; UPDATE reviews SET mood = 'sad'; END",
 		} {
 			executeSQL(t, conn, "DELETE FROM audit")
 			_, err := c.runScript(conn, mode, script)
 			require.NoError(t, err, script)
 			transactionIDs := queryColumn[int64](t, conn, "SELECT DISTINCT transaction_id FROM audit")
 			require.Len(t, transactionIDs, 1, script)
-			require.Equal(t, expectsRealID, transactionIDs[0] < 1<<32, script)
+			require.Less(t, transactionIDs[0], int64(1<<31), script)
 		}
 		for _, table := range []string{"dynamic", "compared"} {
 			_, err := c.runScript(conn, mode, "BEGIN; INSERT INTO "+table+" VALUES (:a, 1);"+second+"END")

@@ -1,12 +1,13 @@
 -- Returns the fields of catalog.TimeReader. The functions in the pattern are now, transaction_timestamp, statement_timestamp,
--- txid_current and pg_current_xact_id with their _if_assigned forms, and operations 1 to 8 are CURRENT_TIME to LOCALTIMESTAMP(n).
-WITH time_node (pattern) AS (VALUES (':funcid (1299|2647|2648|2943|3348|5059|5060) |SQLVALUEFUNCTION :op [1-8] '))
+-- txid_current and pg_current_xact_id with their _if_assigned forms, and current_query.
+-- Operations 1 to 8 are CURRENT_TIME to LOCALTIMESTAMP(n).
+WITH time_node (pattern) AS (VALUES (':funcid (1299|2647|2648|2943|3348|5059|5060|817) |SQLVALUEFUNCTION :op [1-8] '))
 SELECT 'function', nspname, proname::text, pg_get_userbyid(proowner), pg_get_functiondef(pg_proc.oid)
 -- OFFSET keeps the patterns from being tested on the functions of PostgreSQL and pgrekey.
 FROM (SELECT pg_proc.tableoid, pg_proc.*, nspname FROM pg_proc JOIN application_schema ON application_schema.oid = pronamespace OFFSET 0) AS pg_proc
 JOIN pg_language ON pg_language.oid = prolang
 WHERE lanname IN ('sql', 'plpgsql') AND prokind <> 'a'
-    AND (prosrc ~* '\mnow\M|timestamp|current_time|localtime|txid_current|current_xact_id|notify' OR concat(prosqlbody, proargdefaults) ~ (TABLE time_node))
+    AND (prosrc ~* '\mnow\M|timestamp|current_time|localtime|txid_current|current_xact_id|current_query|notify' OR concat(prosqlbody, proargdefaults) ~ (TABLE time_node))
     AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (pg_proc.tableoid, pg_proc.oid, 'e'))
 UNION ALL
 SELECT 'policy', nspname, polname::text, pg_get_userbyid(relowner), concat(format('ALTER POLICY %I ON %s', polname, formatted_name),

@@ -8,6 +8,7 @@
 --   pgrekey.marker_command_id  the command ID of the pending marker, or empty
 --   pgrekey.constraint_modes   what the marker must restore, or empty unless run_deferred_triggers is about to fire it
 --   pgrekey.fired_probes       one character for each probe trigger that has fired
+--   pgrekey.commit_query       fencesql.QuerySetting
 --   pgrekey.checks_commit      'on' if the commit itself fires the triggers, and must then check for returned rows
 --   pgrekey.check_command_id   the command ID of the pending event of that check, or empty
 --   pgrekey.commit_return_count  the result of count_row_returns before the first deferred trigger
@@ -157,7 +158,7 @@ DECLARE
     command_id bigint := nullif(pg_catalog.current_setting('pgrekey.marker_command_id', true), '');
     previous_command_id bigint;
 BEGIN
-    PERFORM pg_catalog.set_config('pgrekey.checks_commit', '', true);
+    PERFORM pg_catalog.set_config('pgrekey.checks_commit', '', true), pg_catalog.set_config('pgrekey.commit_query', 'COMMIT', true);
     IF command_id IS NOT NULL THEN
         PERFORM pg_catalog.set_config('pgrekey.fired_probes', '', true);
         PERFORM pgrekey.queue_deferred_event(true);

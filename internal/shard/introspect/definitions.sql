@@ -122,7 +122,7 @@ SELECT json_build_object(
     'domain_time_defaults', (
         WITH domain AS (
             SELECT oid, typname AS name, pg_get_expr(typdefaultbin, 0) AS sql FROM pg_type
-            WHERE oid >= 16384 AND typdefaultbin::text ~ ':funcid (1299|2647|2648|[0-9]{5,}) |SQLVALUEFUNCTION :op [0-8] ')
+            WHERE oid >= 16384 AND typdefaultbin::text ~ ':funcid (1299|2647|2648|2943|3348|5059|5060|[0-9]{5,}) |SQLVALUEFUNCTION :op [0-8] ')
         SELECT json_object_agg(typname, defaults) FROM (
             SELECT typname, json_object_agg(nspname, coalesce(sql, '')) AS defaults
             FROM pg_type JOIN pg_namespace ON pg_namespace.oid = typnamespace LEFT JOIN domain ON domain.oid = pg_type.oid

@@ -117,6 +117,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	addDescription(&e.TransactionID.unwrappedRead, other.TransactionID.unwrappedRead)
 	addDescription(&e.TransactionID.serverUse, other.TransactionID.serverUse)
 	e.TransactionID.IsRead = e.TransactionID.IsRead || other.TransactionID.IsRead
+	e.TransactionID.isUnwrappable = e.TransactionID.isUnwrappable || other.TransactionID.isUnwrappable
 	e.HasOverridableTime = e.HasOverridableTime || other.HasOverridableTime
 	e.HasOverridableNotify = e.HasOverridableNotify || other.HasOverridableNotify
 	e.HasDirectNotify = e.HasDirectNotify || other.HasDirectNotify

@@ -76,15 +76,19 @@ func selectTimeEffects(plainEffects, maskedEffects Effects) Effects {
 }
 
 // scanFunction returns the direct effects of a function that a statement calls.
-func scanFunction(function *catalog.Function) Effects {
+func scanFunction(function *catalog.Function) (effects Effects) {
 	body := maskTimeWrappers(function.Body)
+	isUnwrappable := hasUnwrappableIDRead(body)
 	if function.ResolvesNamesLate {
 		body = maskPathReads(body)
 	}
 	if masked := maskOverridableCalls(body); masked != body && function.ResolvesNamesLate && !function.HasOwnSearchPath {
-		return selectTimeEffects(scanCode(body), scanCode(masked))
+		effects = selectTimeEffects(scanCode(body), scanCode(masked))
+	} else {
+		effects = scanCode(body)
 	}
-	return scanCode(body)
+	effects.TransactionID.isUnwrappable = isUnwrappable
+	return effects
 }
 
 // maskCode returns the code without its overridable calls, or c itself if it has none.

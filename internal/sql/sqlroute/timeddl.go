@@ -13,7 +13,7 @@ import (
 )
 
 // ALTER TABLE computes the default of an added column, and the USING of a new type, for the existing rows.
-// Those expressions get the transaction's time as a constant. A second command then gives the column the client's default.
+// Those expressions get the transaction's time and ID as constants. A second command then gives the column the client's default.
 // The functions that they call, and the triggers of TRUNCATE, get it as they do in a query, from a setting and the overrides.
 
 // planSharedTime sets d.timeTemplate if statement stores the time in existing rows. table is nil if the map lacks it.
@@ -25,7 +25,7 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 	if d.calledEffects.usesSearchPath() {
 		d.calledEffects.disableOverrides()
 	}
-	isChanged := d.needsTimeSetting()
+	isChanged := d.needsTimeSetting() || d.calledEffects.TransactionID.IsRead
 	alteration := statement.GetAlterTableStmt()
 	if alteration == nil {
 		if isChanged {
@@ -39,14 +39,14 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 		commands = append(commands, node)
 		expression, name := findStoredExpression(command), command.Def.GetColumnDef().GetColname()
 		if domainSQL := a.schema.findDomainTimeDefault(command, a.searchPath); domainSQL != "" && alteration.Objtype == pg.ObjectType_OBJECT_TABLE {
-			if (!command.MissingOk || !hasColumnAt(table, alteration.Cmds, index, name)) && containsNode(isTimeRead, a.parseExpression(domainSQL)) {
+			if (!command.MissingOk || !hasColumnAt(table, alteration.Cmds, index, name)) && containsNode(isTimeOrIDRead, a.parseExpression(domainSQL)) {
 				d.addDomainDefault(a, alteration, command.Def.GetColumnDef(), domainSQL)
 				isChanged = true
 			}
 			continue
 		}
 		walkNodes(a.resolveTimeFunction, expression)
-		if !containsNode(isTimeRead, expression) {
+		if !containsNode(isTimeOrIDRead, expression) {
 			continue
 		}
 		if command.Subtype == pg.AlterTableType_AT_AddColumn {
@@ -57,7 +57,7 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 				Subtype: pg.AlterTableType_AT_ColumnDefault, Name: name, Def: proto.CloneOf(expression), Behavior: command.Behavior,
 			}}})
 		}
-		a.replaceTimeReads(expression, 1)
+		d.replaceTimeAndIDReads(a, expression)
 		isChanged = true
 	}
 	if isChanged {
@@ -68,6 +68,19 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 		d.timeTemplate = strings.ReplaceAll(a.formatTree(statement), "pgrekey."+statementTimeName+"()", "pgrekey.now($2)")
 	}
 	return a.err
+}
+
+func isTimeOrIDRead(node *pg.Node) bool { return isTimeRead(node) || getIDTypeName(node) != "" }
+
+// replaceTimeAndIDReads makes expression read the parameters that ShareTime replaces.
+func (d *DDL) replaceTimeAndIDReads(a *analyzer, expression *pg.Node) {
+	a.replaceTimeReads(expression, 1)
+	walkNodes(func(node *pg.Node) bool {
+		if typeName := getIDTypeName(node); typeName != "" {
+			node.Node, d.calledEffects.TransactionID.IsRead = a.parseExpression("$3::pg_catalog."+typeName).GetNode(), true
+		}
+		return true
+	}, expression)
 }
 
 // needsTimeSetting includes code that reads its shard's time, because a migration wraps its new functions after it has read their definitions.
@@ -143,7 +156,7 @@ func (s *schema) findDomainTimeDefault(command *pg.AlterTableCmd, searchPath Sea
 // because PostgreSQL runs the DROP DEFAULT of a statement before its ADD COLUMN.
 func (d *DDL) addDomainDefault(a *analyzer, alteration *pg.AlterTableStmt, column *pg.ColumnDef, domainSQL string) {
 	expression := a.parseExpression(domainSQL)
-	a.replaceTimeReads(expression, 1)
+	d.replaceTimeAndIDReads(a, expression)
 	column.Constraints = append(column.Constraints,
 		&pg.Node{Node: &pg.Node_Constraint{Constraint: &pg.Constraint{Contype: pg.ConstrType_CONSTR_DEFAULT, RawExpr: expression}}})
 	isSetDefault := func(node *pg.Node) bool {
@@ -204,12 +217,21 @@ func findStoredExpression(command *pg.AlterTableCmd) *pg.Node {
 // StoresTime reports whether the shards must run the result of ShareTime.
 func (d *DDL) StoresTime() bool { return d.timeTemplate != "" }
 
-// ShareTime returns the statement that stores the given texts in place of now() and statement_timestamp().
-func (d *DDL) ShareTime(transactionTime, statementTime string) *DDL {
-	shared, times := *d, []literal{literal(sqltext.QuoteLiteral(transactionTime)), literal(sqltext.QuoteLiteral(statementTime))}
+// ReadsTransactionID reports whether ShareTime needs a transactionID.
+func (d *DDL) ReadsTransactionID() bool { return d.calledEffects.TransactionID.IsRead }
+
+// ShareTime returns the statement that stores the given texts in place of now(), statement_timestamp() and txid_current().
+func (d *DDL) ShareTime(transactionTime, statementTime, transactionID string) *DDL {
+	shared := *d
+	times := []literal{
+		literal(sqltext.QuoteLiteral(transactionTime)), literal(sqltext.QuoteLiteral(statementTime)), literal(sqltext.QuoteLiteral(transactionID)),
+	}
 	shared.SQL, shared.TimeEpilogue = insertLiterals(d.timeTemplate, times, 1), d.defaultRemovals
 	if d.needsTimeSetting() {
 		shared.TimePrologue = insertLiterals(fencesql.FormatSetTime(nil, nil, false), times, 1)
+	}
+	if d.ReadsTransactionID() {
+		shared.TimePrologue += ";SET LOCAL " + fencesql.TransactionIDSetting + " = " + string(times[2])
 	}
 	if d.calledEffects.HasOverridableTime {
 		shared.TimePrologue += ";" + fencesql.FormatEnableOverrides(true, fencesql.NotifyDirectly)

@@ -20,6 +20,8 @@ func maskTimeWrappers(sql string) string {
 	return fencesql.ReplaceTimeWrappers(fencesql.ReplaceNotifyWrappers(sql, notifyWrapperMarker), func(readSQL string) string {
 		if idCallPattern.MatchString(readSQL) {
 			return " clock_timestamp(" + idWrapperMarker + ")"
+		} else if queryCallPattern.MatchString(readSQL) {
+			return " " + readSQL
 		} else if storedCastPattern.MatchString(readSQL) {
 			return " coalesce(" + readSQL + ", " + wrapperMarker + ")"
 		}
@@ -27,9 +29,11 @@ func maskTimeWrappers(sql string) string {
 	})
 }
 
+var queryCallPattern = regexp.MustCompile(`(?i)\bcurrent_query\s*\(`)
+
 // wrappedReadPattern captures the name of a function, or a keyword and its precision.
 var wrappedReadPattern = regexp.MustCompile(
-	`(?i)^(?:(?:pg_catalog\.)?(now|transaction_timestamp|statement_timestamp|` + idFunctionText + `)\s*\(\s*\)|` +
+	`(?i)^(?:(?:pg_catalog\.)?(now|transaction_timestamp|statement_timestamp|current_query|` + idFunctionText + `)\s*\(\s*\)|` +
 		`(current_timestamp|current_time|localtimestamp|localtime)(?:\s*\(\s*(\d)\s*\))?)`)
 
 // WrapTimeReads returns the catalog.TimeReader.SQL definition with a wrapper around each read of the time. It is idempotent.
@@ -77,6 +81,8 @@ func wrapTimeRead(first token, sql string, isParsed bool) (original, wrapper str
 	setting, typeName := fencesql.TransactionTimeSetting, cmp.Or(keywordTypeNames[strings.ToLower(match[2])], "timestamptz")
 	if strings.EqualFold(match[1], statementTimeName) {
 		setting = fencesql.StatementTimeSetting
+	} else if strings.EqualFold(match[1], "current_query") {
+		setting, typeName = fencesql.QuerySetting, "text"
 	} else if idTypeName := idTypeNames[strings.ToLower(match[1])]; idTypeName != "" {
 		setting, typeName = fencesql.TransactionIDSetting, idTypeName
 	}
@@ -149,8 +155,9 @@ func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions,
 	selectsViews := slices.ContainsFunc(definitions.Relations, func(relation catalog.Relation) bool {
 		return relation.GrantsAccess || relation.HasRowSecurity
 	})
-	isNotifier := map[string]bool{}
+	isNotifier, hasDeferrableTrigger := map[string]bool{}, false
 	for _, code := range AnalyzeImplicitCode(tables, definitions) {
+		hasDeferrableTrigger = hasDeferrableTrigger || code.IsDeferrable
 		if code.canWrapNotifications() {
 			for _, reached := range code.sources[1:] {
 				isSelected[reached.functionName], isNotifier[reached.functionName] = true, true
@@ -181,7 +188,8 @@ func SelectTimeReaders(tables []catalog.Table, definitions *catalog.Definitions,
 		readers[index].KeepsUnqualifiedCalls = s.canCallOwnTimeFunction(readers[index].SQL)
 	}
 	return slices.DeleteFunc(readers, func(reader catalog.TimeReader) bool {
-		if idCallPattern.MatchString(reader.SQL) || wrapFunctionCasts(reader.SQL) != reader.SQL {
+		if idCallPattern.MatchString(reader.SQL) || wrapFunctionCasts(reader.SQL) != reader.SQL ||
+			hasDeferrableTrigger && queryCallPattern.MatchString(reader.SQL) {
 			return false
 		}
 		if reader.Kind != catalog.TimeReaderPolicy && reader.Kind != catalog.TimeReaderView {

@@ -32,6 +32,8 @@ type IDReads struct {
 	IsRead bool
 	// unwrappedRead describes a read without a wrapper, and serverUse a match of serverIDPattern. Each is empty if there is none.
 	unwrappedRead, serverUse string
+	// isUnwrappable is true if a called function keeps an unwrappedRead after WrapTimeReads.
+	isUnwrappable bool
 }
 
 // ExplainShardRead describes why the code needs the ID of its own shard, or returns "".
@@ -52,6 +54,28 @@ func scanIDReads(text string) (reads IDReads) {
 	}
 	reads.IsRead = reads.unwrappedRead != "" || strings.Contains(text, idWrapperMarker)
 	return reads
+}
+
+// hasUnwrappableIDRead takes the body of a function.
+func hasUnwrappableIDRead(body string) bool {
+	return idCallPattern.MatchString(body) && idCallPattern.MatchString(normalizeCode(wrapTimeReads(body, false, false)))
+}
+
+// ExplainShardIDRead is IDReads.ExplainShardRead for the functions that fill the rows, after the migration has wrapped them.
+func (d *DDL) ExplainShardIDRead() string {
+	reads := d.calledEffects.TransactionID
+	if !reads.isUnwrappable {
+		reads.unwrappedRead = ""
+	}
+	return reads.ExplainShardRead()
+}
+
+// getIDTypeName returns the result type of node if that is a call that reads the transaction ID, or "".
+func getIDTypeName(node *pg.Node) string {
+	if call := node.GetFuncCall(); len(call.GetArgs()) == 0 {
+		return idTypeNames[getBuiltinName(call.GetFuncname())]
+	}
+	return ""
 }
 
 // inspectIDRead records a statement's own read, whose result must be the ID that stored code gets.

@@ -143,8 +143,10 @@ func (a *analyzer) omitAssignments(update *pg.UpdateStmt, table *catalog.Table, 
 		if unbounded, isFound := unboundedTypeNames[typeName]; isFound {
 			typeName = unbounded
 		}
+		// CASE fails unless the value and the column have a common type, so that the cast accepts no type that the assignment refuses.
 		conditions = append(conditions, fmt.Sprintf(
-			"pg_catalog.record_image_eq(ROW(%s::%s), ROW(%s::%[2]s)) AND pg_catalog.has_column_privilege(%[4]s::pg_catalog.regclass, %s, 'UPDATE')",
+			"pg_catalog.record_image_eq(ROW(%s::%s), ROW((CASE WHEN false THEN %[1]s ELSE %[3]s END)::%[2]s)) AND "+
+				"pg_catalog.has_column_privilege(%[4]s::pg_catalog.regclass, %s, 'UPDATE')",
 			sqltext.Identifier{qualifier, assignment.Name}.Sanitize(), typeName, a.formatExpression(assignment.Val),
 			sqltext.QuoteLiteral(table.FormatName()), sqltext.QuoteLiteral(assignment.Name)))
 		return true

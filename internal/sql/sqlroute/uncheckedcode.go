@@ -126,8 +126,9 @@ func (c *CodeEffects) formatIdentity() string {
 	return fmt.Sprintf("%s %.8x", c.Name, sha256.Sum256(fmt.Appendf(nil, "%q", texts)))
 }
 
-// timeReadPattern matches a read of the time. The digests in stored maps omit those, but not the reads of the transaction ID.
-var timeReadPattern = regexp.MustCompile(strings.NewReplacer("^", "", "|"+idFunctionText, "").Replace(wrappedReadPattern.String()) + `|current_date`)
+// timeReadPattern matches a read of the time. The digests in stored maps omit those, but not the reads of the transaction ID or the query.
+var timeReadPattern = regexp.MustCompile(
+	strings.NewReplacer("^", "", "|current_query|"+idFunctionText, "").Replace(wrappedReadPattern.String()) + `|current_date`)
 
 // GetCodeName returns the name in an element of shardmap.Map.CheckedCode.
 func GetCodeName(identity string) string {
