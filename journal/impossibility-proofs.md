@@ -38,6 +38,13 @@ Logging in as a privileged role and switching would let the application's code s
 This proof covers only attached shards, whose logins need passwords. On managed shards, certificate logins for routers would be a fix, at the price that a router can be every role.
 That is not built, so the script runs on managed shards, requires that the session continues, and is a known issue.
 
+**The text `now`.** The input functions of the time types return the start of the backend's transaction for that text. Stock PostgreSQL takes that start from its clock, and no setting, function or message changes it.
+So a fix must replace each conversion, and a refusal must notice it. A conversion can be inside a compiled function, such as `populate_record` of `hstore`, or in SQL that a function builds at run time, where nothing can be replaced.
+Take such a function that converts a text from its own table and stores the result plus one hour, and two histories: the text is `now`, or it is the timestamp at which that shard's transaction will start.
+The definitions, the statements, the replies and the written rows are equal, and the conversion sets nothing that SQL can read. The first history needs another value or a refusal, and the second needs this value.
+Only the text differs, and since the function can compute it from any data in any way, no test of that data finds it. Refusing both refuses every write on several shards that parses a timestamp in stored code or from JSON, which is ordinary.
+This proves that no complete mechanism exists without a library or a file on the servers. It does not prove that no further single form could be rewritten. [What is built](converted-now.md) refuses the stored value in any form (`converted-now-of-any-form-is-time-of-each-shard`).
+
 ## Verdicts
 
 The proofs were checked by a model that did not write them, by reading alone.
@@ -49,4 +56,5 @@ The proofs were checked by a model that did not write them, by reading alone.
 | A cut during an outage | It holds for the ranges that are already closed. |
 | A restore without a trace | It holds only for a snapshot that is newer than everything that other nodes know. Older snapshots of managed shards were detectable, and are now repaired. A router's heartbeats can be up to 2 s newer than the stored position, and are not used. |
 | A failover that needs a rewind | It holds only for the rewind. The election's wait is 5 of the 8 to 9 s, so the script keeps its limit of 3 s and remains a known issue. |
+| The text `now` | Not checked yet. |
 | A password change | It holds for attached shards. On managed shards it is a choice against routers that can be every role, so it is a known issue. |

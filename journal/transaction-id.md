@@ -40,7 +40,7 @@ Runs of one binary differ by up to 15 µs on one shard, where no statement is ad
 
 The first attempt rewrote only the casts that the analysis had seen. A merged `GROUP BY` has a copy, which then differed and failed with `42803`.
 
-**Still open:** conversions without a cast, as in `jsonb_populate_record` or a PL/pgSQL assignment, casts in views, and the operands that `docs/sql.md` excludes: `converted-now-is-time-of-each-shard`.
+A form of the row trigger's check was [built later](converted-now.md), for the conversions that these miss.
 
 An update that can move rows between partitions is now refused on several shards if an `INSERT` or `DELETE` trigger reads the time in dynamic SQL, as its inserts are.
 

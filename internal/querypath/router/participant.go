@@ -53,6 +53,8 @@ type participant struct {
 	// With needsPlainCommit, which is true once a statement had sqlroute.Plan.NeedsPlainCommit, the commit itself checks instead.
 	needsDeferredWriteCheck, needsPlainCommit bool
 	deferredModes                             sqlroute.DeferredModes
+	// hasCheckedTimeSetting is true once a statement was preceded by setCheckedTimeSQL.
+	hasCheckedTimeSetting bool
 	// hasDeferredCommitSetting is true if the commit can run a trigger that changes synchronous_commit.
 	hasDeferredCommitSetting bool
 	deferredAssertions       deferredAssertions

@@ -73,6 +73,7 @@ type statementClock struct {
 	statementTime []byte
 	// routedPlan is the plan of the current attempt, with the transaction's hint.
 	routedPlan *sqlroute.Plan
+	conversionCheck
 }
 
 func (e *execution) getTimeEffects() *sqlroute.Effects {
@@ -92,13 +93,16 @@ func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 	c.forgetUndoneOwner()
 	plan, targets := e.portal.statement.plan, e.route.Targets
 	effects, isAlone := e.getTimeEffects(), t.transaction.IsSingleStatement(e.isLast)
-	e.timeSource = txn.TimeUnused
+	e.timeSource, e.wasTimeDecided = txn.TimeUnused, c.isDecided()
 	if isAlone && len(targets) == 1 && !c.isDecided() {
 		return nil
 	}
 	e.shardTimeRead, err = t.findShardTimeRead(e)
 	e.hasRelativeDay = slices.ContainsFunc(e.portal.arguments.Values, sqlroute.IsRelativeDay) && e.routedPlan != nil
 	if err != nil || e.shardTimeRead == "" && effects.SetTimeSQL == "" && !e.hasRelativeDay {
+		if c.shouldAdoptShardTime(e) {
+			e.timeSource = txn.TimeOfShard
+		}
 		return err
 	}
 	e.timeSource, err = txn.SelectTimeSource(c.isDecided(), txn.TimeDemand{
@@ -127,6 +131,9 @@ func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 
 // findShardTimeRead returns txn.TimeDemand.ShardRead.
 func (t *timeSelector) findShardTimeRead(e *execution) (string, error) {
+	if e.convertsNow {
+		return convertedTimeRead, nil
+	}
 	st := e.portal.statement
 	for index, value := range e.portal.arguments.Values {
 		if !sqlroute.IsNowText(value) && !sqlroute.IsNowRange(value) {
@@ -184,6 +191,7 @@ func (r *router) formatClock(reading time.Duration) []byte {
 
 // queueTime precedes the statement of e on p.
 func (c *transactionClock) queueTime(e *execution, p *participant) {
+	c.queueShardTimeCheck(e, p)
 	effects := e.getTimeEffects()
 	sql := effects.SetTimeSQL
 	if e.timeSource != txn.TimeShared && c.value != nil && sql != "" {

@@ -111,7 +111,7 @@ BEGIN
     %s
     %s
     RETURN NULL;
-END`, admission, i.formatRangeChecks(table)+i.formatSentinelChecks(table)+formatKeyReports(table),
+END`, admission+formatShardTimeCheck(table), i.formatRangeChecks(table)+i.formatSentinelChecks(table)+formatKeyReports(table),
 		i.formatRemovedKeyLog(table)+i.formatDeparture(name)+i.formatOwnershipCheck(name, "NULL"))
 }
 

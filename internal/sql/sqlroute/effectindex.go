@@ -146,7 +146,7 @@ func (c *CodeEffects) CallsSetval() bool {
 func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
 	subject := strings.TrimSuffix(code.Kind+" "+code.Name+" of "+code.Table, " of ")
 	fired.effects.addEffects(code.scanState(), subject)
-	fired.effects.addEffects(Effects{rowMoveObstacle: code.findRowMoveObstacle()}, subject)
+	fired.effects.addEffects(Effects{rowMoveObstacle: code.findRowMoveObstacle(), CanConvertText: true}, subject)
 	fired.effects.addEffects(s.scanOverridableEffects(code), subject)
 	fired.code, fired.runsForEachRow = code, code.Kind != "rule" && !code.isStatementTrigger()
 	fired.effects.hasDeferredWrite = code.IsDeferrable && (code.canWrite() || lockingClausePattern.MatchString(code.Text))

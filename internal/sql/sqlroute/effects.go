@@ -39,6 +39,8 @@ type Effects struct {
 	CarriedSettings []string
 	// TransactionTimeRead and StatementTimeRead describe a read that gets its shard's own time in any case, or are empty.
 	TransactionTimeRead, StatementTimeRead string
+	// CanConvertText is false if no text that the router does not see is converted to a time.
+	CanConvertText bool
 	// ReadsTimeSetting is true if stored code has a wrapper of timewrapper.go.
 	ReadsTimeSetting bool
 	// HasOverridableTime is true if stored code gets the transaction's time only from the overrides of override.go.
@@ -118,6 +120,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	addDescription(&e.TransactionID.serverUse, other.TransactionID.serverUse)
 	e.TransactionID.IsRead = e.TransactionID.IsRead || other.TransactionID.IsRead
 	e.TransactionID.isUnwrappable = e.TransactionID.isUnwrappable || other.TransactionID.isUnwrappable
+	e.CanConvertText = e.CanConvertText || other.CanConvertText
 	e.HasOverridableTime = e.HasOverridableTime || other.HasOverridableTime
 	e.HasOverridableNotify = e.HasOverridableNotify || other.HasOverridableNotify
 	e.HasDirectNotify = e.HasDirectNotify || other.HasDirectNotify
@@ -151,6 +154,7 @@ func appendDistinct[Element comparable](list []Element, added ...Element) []Elem
 func (a *analyzer) inspectEffects(node *pg.Node) {
 	a.inspectTimeRead(node)
 	a.inspectNowText(node)
+	a.inspectTextConversion(node)
 	a.inspectIDRead(node.GetFuncCall())
 	a.inspectNotification(node.GetFuncCall())
 	a.effects.inspectBackendIdentity(node)

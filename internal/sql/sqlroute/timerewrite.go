@@ -221,6 +221,7 @@ func (a *analyzer) inspectTimeDefaults(statement *pg.Node, table *catalog.Table)
 	for _, name := range a.schema.listTimeDefaults(statement, table) {
 		if a.canAddDefault(statement, definition, name) {
 			a.effects.hasTimeText = true
+			a.hasTextTimeCast = a.hasTextTimeCast || strings.Contains(definition.TimeDefaults[name], "'now'::text")
 		} else {
 			a.effects.addEffects(scanTimeReads(normalizeCode(definition.TimeDefaults[name])), "the default of column "+name)
 		}

@@ -18,12 +18,13 @@ const wrapperMarker = "pgrekey_time_wrapper"
 
 func maskTimeWrappers(sql string) string {
 	return fencesql.ReplaceTimeWrappers(fencesql.ReplaceNotifyWrappers(sql, notifyWrapperMarker), func(readSQL string) string {
-		if idCallPattern.MatchString(readSQL) {
+		switch {
+		case idCallPattern.MatchString(readSQL):
 			return " clock_timestamp(" + idWrapperMarker + ")"
-		} else if queryCallPattern.MatchString(readSQL) {
-			return " " + readSQL
-		} else if storedCastPattern.MatchString(readSQL) {
+		case storedCastPattern.MatchString(readSQL):
 			return " coalesce(" + readSQL + ", " + wrapperMarker + ")"
+		case queryCallPattern.MatchString(readSQL):
+			return " " + readSQL
 		}
 		return " clock_timestamp(" + wrapperMarker + ")"
 	})
