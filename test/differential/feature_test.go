@@ -59,6 +59,7 @@ const (
 	addIDReference = `CREATE UNIQUE INDEX ON {parent} (id);
 		ALTER TABLE {child} ADD CONSTRAINT reference_{group} FOREIGN KEY (parent_id) REFERENCES {parent} (id) `
 	enableRowSecurity = "ALTER TABLE {parent} ENABLE ROW LEVEL SECURITY;"
+	keylessViewGrant  = " GRANT SELECT ON {view} TO writers, PUBLIC"
 	viewQuery         = " AS SELECT id, total, {keys} FROM {parent} WHERE total > 10 AND NOT is_deleted; GRANT SELECT ON {view} TO PUBLIC"
 	rowAuditBody      = "IF TG_OP = 'DELETE' THEN " + insertAudit + "VALUES ({old keys}, OLD.id, OLD.total, TG_OP); ELSE " +
 		insertAudit + "VALUES ({new keys}, NEW.id, NEW.total, TG_OP); END IF; RETURN NULL"
@@ -137,7 +138,7 @@ var featureAspects = [][]feature{
 		{name: "view", sql: "CREATE VIEW {view}" + viewQuery},
 		{name: "view, security_invoker", sql: "CREATE VIEW {view} WITH (security_invoker)" + viewQuery},
 		{name: "view, security_barrier", sql: "CREATE VIEW {view} WITH (security_barrier)" + viewQuery},
-		{name: keylessViewFeature, sql: "CREATE VIEW {view} AS SELECT id, total, customer_id FROM {parent}; GRANT SELECT ON {view} TO PUBLIC"},
+		{name: keylessViewFeature, sql: "CREATE VIEW {view} AS SELECT id, total, customer_id FROM {parent};" + keylessViewGrant},
 		{name: "view of a view with a join", sql: `CREATE VIEW inner_{group} (id, total, customer_id, tenant, account) AS
 			SELECT id, total * rate, {keys} FROM {parent} p LEFT JOIN currencies c ON c.code = p.currency;
 			CREATE VIEW {view} (id, total, {keys}) AS SELECT * FROM inner_{group}; GRANT SELECT ON {view} TO PUBLIC`},
@@ -168,6 +169,7 @@ var featureAspects = [][]feature{
 // gradualCutEdits changes the features that make a move cut all ranges at once, as its plan advises.
 var gradualCutEdits = strings.NewReplacer(
 	"WHERE id = OLD.id", "WHERE id = OLD.id AND tenant_id = OLD.tenant_id AND account_id = OLD.account_id",
+	"TO writers, PUBLIC", "TO writers",
 	"GRANT SELECT (id, total),", "GRANT SELECT (id, total, tenant_id, account_id),")
 
 // refusableFeatures each get one additional table group.

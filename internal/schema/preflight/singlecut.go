@@ -38,6 +38,10 @@ func ListSingleCutReasons(tables []catalog.Table, definitions *catalog.Definitio
 			reasons = append(reasons, listFilterObstacles(table.FormatName(), relation, listKeyColumns(table))...)
 		}
 	}
+	for _, name := range sqlroute.ListUnfilterableViews(tables, definitions, newKeys) {
+		reasons = append(reasons, fmt.Sprintf("view %s has a reader without SELECT on its tables, and routers cannot hide follower rows in its output. "+
+			"Grant that SELECT, or let the view return the new key without grouping, sorting or a limit.", name))
+	}
 	if omittedCount := len(reasons) - maxSingleCutReasonCount; omittedCount > 0 {
 		reasons = append(reasons[:maxSingleCutReasonCount], fmt.Sprintf("Further reasons: %d.", omittedCount))
 	}
