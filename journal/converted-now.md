@@ -25,4 +25,5 @@ Where it cannot repeat, the client gets `40001`. Columns with less precision are
 **Not noticed:** comparisons, computed or rounded values, elements of arrays and ranges, reference tables, a value that the router evaluates before it routes an insert,
 a default that computes the text from constants alone, and a table whose timestamp column was renamed without a router.
 
-**Cost.** Reads are unchanged. A written row of a table with a timestamp column evaluates one more `current_setting`. A write that can convert a text sends one pipelined statement to each shard but the first.
+**Cost.** Reads are unchanged. A written row of a table with a timestamp column evaluates one more `current_setting`: 6.5 instead of 6.0 µs for a one-row transaction inside a server (best of 300 rounds with a model of the trigger; medians 9.6 and 8.9; shared machine at a load of 100).
+A write that can convert a text sends one pipelined statement to each shard but the first.
