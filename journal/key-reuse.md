@@ -56,6 +56,15 @@ The first version lacked a grant, so each search failed, and the router repeated
 Point reads and inserts send the same messages, and run the same trigger code apart from one comparison. Each removed row adds one row to the log, and each fan-out one statement to each shard.
 On four shards of an overloaded machine, two readers of a `sum` had no error and no wrong answer beside eight writers that deleted other keys, nor beside eight that each reused one key on random shards without a pause.
 
+The table has the CPU time of the whole cluster of four shards for one operation, in two runs with both binaries at once. The machine was shared, at a load of 30 to 90, and one binary's runs differ by a factor of 2.
+So only the fan-out's increase of about 70% is distinct from the noise. The check could avoid the second connection when the statement's reply is already complete; that was not tried.
+
+| Operation | Comparison of returned keys | Log of removed keys |
+|---|---|---|
+| `sum` of 1,000 rows | 9.7 and 9.5 ms | 17.3 and 15.9 ms |
+| Point update | 3.4 and 1.4 ms | 3.1 and 2.4 ms |
+| Insert and delete | 2.9 and 3.4 ms | 6.4 and 3.9 ms |
+
 ## Not covered
 
 - Generated keys in rows that a write reads without locking them, if the entry is removed between its snapshots. PostgreSQL ends a write's snapshot with its execution.
