@@ -14,7 +14,7 @@ import (
 var exactTimestampPattern = regexp.MustCompile(`^timestamp(?:\(6\))? with(out)? time zone$`)
 
 // formatShardTimeCheck returns the statement of the row trigger that refuses a new value which is the start time of the shard's
-// transaction, under fencesql.CheckedTimeSetting. A column that DDL without a router has renamed or dropped disables it.
+// transaction, under fencesql.CheckedTimeSetting. A column that DDL without a router has renamed, retyped or dropped can disable it.
 func formatShardTimeCheck(table *catalog.Table) string {
 	var conditions []string
 	for _, column := range table.Columns {
@@ -38,7 +38,7 @@ func formatShardTimeCheck(table *catalog.Table) string {
             IF %s THEN
                 PERFORM pgrekey.refuse_shard_time(TG_TABLE_SCHEMA, TG_TABLE_NAME);
             END IF;
-        EXCEPTION WHEN undefined_column OR undefined_function THEN
+        EXCEPTION WHEN undefined_column OR undefined_function OR datatype_mismatch THEN
         END;
     END IF;`, fencesql.CheckedTimeSetting, strings.Join(conditions, " OR "))
 }
