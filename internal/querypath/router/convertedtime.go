@@ -15,8 +15,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
-// A conversion of the text 'now' reads the start time of the shard's transaction. So the first shard on which a write can convert
-// a text gives the transaction its time, and every other shard refuses a row that has its own. See journal/converted-now.md.
+// A conversion of the text 'now' reads the start time of the shard's transaction. So the first shard on which a write converts
+// it gives the transaction its time, and every other shard refuses a row that has its own. See journal/converted-now.md.
 
 const (
 	setCheckedTimeSQL = "SELECT pg_catalog.set_config('" + fencesql.CheckedTimeSetting + "', $1, true)"
@@ -34,15 +34,29 @@ type conversionCheck struct {
 	convertsNow, suppliesShardTime bool
 	// wasTimeDecided is transactionClock.isDecided before the current attempt.
 	wasTimeDecided bool
+	// needsConversionSavepoint is true if the current attempt gives the transaction no time unless the check fails it.
+	needsConversionSavepoint bool
 }
 
 func (e *execution) canStoreConvertedText() bool {
 	return e.getKind() == sqlroute.KindWrite && e.getTimeEffects().CanConvertText
 }
 
-// shouldAdoptShardTime reports whether e, which has no visible read of the time, makes the time of its only shard the transaction's.
-func (c *transactionClock) shouldAdoptShardTime(e *execution) bool {
-	return !c.isDecided() && len(e.route.Targets) == 1 && e.mode == txn.ModeJoin && !e.isStep && e.canStoreConvertedText()
+// selectConversionSource is selectTimeSource for a statement without a visible read of the time. Adopting the time of its only shard
+// costs nothing. But a late shard would delay now(), and stored code can need another shard's time. Then the check decides, if e can be repeated.
+func (t *timeSelector) selectConversionSource(e *execution) {
+	tx, plan := t.transaction, e.portal.statement.plan
+	if tx.clock.isDecided() || len(e.route.Targets) != 1 || e.mode != txn.ModeJoin || e.isStep || !e.canStoreConvertedText() {
+		return
+	}
+	pinned := tx.FindPinned(e.route.Targets[0].Shard)
+	isRepeatable := !tx.KeepsSnapshot() && e.copy == nil && !plan.CanQueueDeferredWrite() &&
+		(pinned == nil || pinned.savepointCount < maxLockWaitSavepointCount)
+	if isRepeatable && (t.router.readClock()-tx.clock.startTime >= txn.MaxStartDelay || plan.GetSchemaEffects().CanNeedShardTime()) {
+		e.needsConversionSavepoint = true
+	} else {
+		e.timeSource = txn.TimeOfShard
+	}
 }
 
 // queueShardTimeCheck precedes the statement of e on p. The setting stays for the deferred triggers, so each later write renews it.
@@ -62,14 +76,12 @@ func (c *transactionClock) queueShardTimeCheck(e *execution, p *participant) {
 // reviewShardTime returns a transientError if the error of failed is that of the check and a further attempt can succeed, and else cause.
 func (c *transactionClock) reviewShardTime(e *execution, failed *participant, cause error) error {
 	shardTime, err := time.Parse(time.RFC3339Nano, shardTimePattern.ReplaceAllString(failed.serverError.Message, "$1"))
-	isRepeatable := !e.isStreamed && e.copy == nil &&
-		!slices.ContainsFunc(e.participants, func(p *participant) bool { return p.isPinned() && !p.hasRetrySavepoint })
 	switch {
 	case err != nil:
 		return cause
 	case e.containsTime(shardTime): // The client's clock can match the shard's to the microsecond.
 		e.suppliesShardTime = true
-	case !e.wasTimeDecided && !e.convertsNow && isRepeatable:
+	case !e.wasTimeDecided && !e.convertsNow && e.copy == nil && canUndoStatement(e):
 		e.convertsNow, c.value, e.statementTime = true, nil, nil
 	default:
 		return cause

@@ -93,16 +93,14 @@ func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 	c.forgetUndoneOwner()
 	plan, targets := e.portal.statement.plan, e.route.Targets
 	effects, isAlone := e.getTimeEffects(), t.transaction.IsSingleStatement(e.isLast)
-	e.timeSource, e.wasTimeDecided = txn.TimeUnused, c.isDecided()
+	e.timeSource, e.wasTimeDecided, e.needsConversionSavepoint = txn.TimeUnused, c.isDecided(), false
 	if isAlone && len(targets) == 1 && !c.isDecided() {
 		return nil
 	}
 	e.shardTimeRead, err = t.findShardTimeRead(e)
 	e.hasRelativeDay = slices.ContainsFunc(e.portal.arguments.Values, sqlroute.IsRelativeDay) && e.routedPlan != nil
 	if err != nil || e.shardTimeRead == "" && effects.SetTimeSQL == "" && !e.hasRelativeDay {
-		if c.shouldAdoptShardTime(e) {
-			e.timeSource = txn.TimeOfShard
-		}
+		t.selectConversionSource(e)
 		return err
 	}
 	e.timeSource, err = txn.SelectTimeSource(c.isDecided(), txn.TimeDemand{
