@@ -56,5 +56,5 @@ The proofs were checked by a model that did not write them, by reading alone.
 | A cut during an outage | It holds for the ranges that are already closed. |
 | A restore without a trace | It holds only for a snapshot that is newer than everything that other nodes know. Older snapshots of managed shards were detectable, and are now repaired. A router's heartbeats can be up to 2 s newer than the stored position, and are not used. |
 | A failover that needs a rewind | It holds only for the rewind. The election's wait is 5 of the 8 to 9 s, so the script keeps its limit of 3 s and remains a known issue. |
-| The text `now` | Not checked yet. |
+| The text `now` | It holds only for a compiled function or dynamic SQL that compares or changes the converted value, and the assumption now says so. Arrays, ranges, reference tables and evaluated inserts have the shard's time unchanged, so a check could find it. Casts in views, `jsonb_populate_record` and PL/pgSQL assignments are visible, so their operands could be tested. Those forms are a known issue (`converted-now-in-array-is-time-of-each-shard`). Checked by a model that did not write it. |
 | A password change | It holds for attached shards. On managed shards it is a choice against routers that can be every role, so it is a known issue. |
