@@ -20,7 +20,7 @@ The trigger exists on every sharded table anyway. It compares only under a setti
 Adopting that shard's time in every case was wrong. After a delay, `now()` was the time of the write instead of `BEGIN`, and `CHECK (run_at >= now())` on a second shard was refused (`write-with-a-call-decides-the-time`).
 So a write that starts 10 ms or more after `BEGIN`, or whose schema has code that needs its shard's time, is checked instead, and is repeated if it has stored the shard's time.
 Until the transaction has a time, each such write costs the setting and, on a pinned shard, a savepoint: up to three pipelined statements, and no round trip. Their CPU was not measured.
-The shard's time is still adopted where the write cannot be repeated: above `READ COMMITTED`, in `COPY`, with deferred triggers, and after 32 savepoints.
+The shard's time is still adopted where the write cannot be repeated: above `READ COMMITTED`, in `COPY`, with deferred triggers or reads of the transaction ID, and after 32 savepoints.
 
 A fan-out often has rows on one shard. If it is refused before the transaction has a time, it is repeated like any statement that needs its shard's time, and is accepted if only one shard has rows.
 

@@ -51,6 +51,7 @@ func (t *timeSelector) selectConversionSource(e *execution) {
 	}
 	pinned := tx.FindPinned(e.route.Targets[0].Shard)
 	isRepeatable := !tx.KeepsSnapshot() && e.copy == nil && !plan.CanQueueDeferredWrite() &&
+		!e.getTimeEffects().TransactionID.IsRead && // A savepoint would change xmin.
 		(pinned == nil || pinned.savepointCount < maxLockWaitSavepointCount)
 	if isRepeatable && (t.router.readClock()-tx.clock.startTime >= txn.MaxStartDelay || plan.GetSchemaEffects().CanNeedShardTime()) {
 		e.needsConversionSavepoint = true
