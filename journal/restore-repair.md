@@ -41,7 +41,8 @@ File copies or snapshots of all replicas have none of those marks. Several repli
 |---|---|
 | Treat a changed disk ID on all replicas as a restore | A reboot changes it too |
 | Compare the routers' heartbeat counters | Up to 2 s fresher, but a router can have restarted, and the shard would be open before one notices |
-| **Several replicas: elect below the watermark and close the shard, once all have voted with data** | Chosen. A power loss keeps the WAL of the watermark. An empty disk can be a missing mount, so it still blocks |
+| Several replicas: elect below the watermark and close the shard, once all have voted with data | Built first, and wrong. If the old disks were mounted by mistake, the shard served stale rows, and the newest disks were rewound when they returned (`old-disks-of-all-replicas-replace-newest-disks`) |
+| **The same, but only after `cluster acknowledge --old-disks`** | Chosen. Only the operator knows whether a newer disk exists. A power loss keeps the WAL of the watermark. An empty disk can be a missing mount, so it still blocks |
 | An only replica: give it a watermark | Needs four probes a second from every controller, and a watermark cannot decrease when the copy continues its timeline |
 | **An only replica: the leader's health probe stores its flush position, and the agent looks for it in `pg_wal` before each start** | Chosen. It adds no statement, and at most one etcd write a second for all such shards |
 

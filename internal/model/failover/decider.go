@@ -278,16 +278,7 @@ func (d *Decider) chooseWinner(now time.Time, group *shardmap.Group) Decision {
 	}
 	position := election.Votes[winner].Position
 	if position.Compare(d.watermark) < 0 && !isRestoredBackup(group, winner) {
-		if restoredIndex, areAllOld := findRestoredWinner(group, d.watermark); areAllOld {
-			return Decision{
-				Step:   nameRestoredWinner(group.Term, restoredIndex),
-				Reason: fmt.Sprintf("all replicas were restored, because none has the WAL up to %s that a quorum had reached", d.watermark),
-			}
-		}
-		return Decision{
-			Reason: fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old; start the other replicas",
-				position, d.watermark),
-		}
+		return decideForOldDisks(group, position, d.watermark)
 	}
 	if !toleratesOldDisk(group) {
 		return Decision{Reason: "a voter may have been restored from an old disk; start the other replicas, with an empty disk if theirs is lost"}

@@ -37,6 +37,8 @@ const tickInterval = 50 * time.Millisecond
 //	                                           replica I votes with more WAL than it has replayed
 //	fetch I J|none                             replica I must fetch the WAL of replica J
 //	promoted                                   the winner is published
+//	accept [refused]                           the operator accepts old disks
+//	repair needed|none                         the value of NeedsRepair
 //	expect TEXT                                the description of the group contains TEXT
 type scenario struct {
 	t           *testing.T
@@ -115,6 +117,8 @@ func (s *scenario) executeCommand(line string) {
 		require.True(s.t, !isNeeded || arguments == fmt.Sprint(index, sourceIndex))
 	case "promoted":
 		require.NoError(s.t, failover.PublishWinner(s.group.Term)(s.group))
+	case "accept":
+		require.Equal(s.t, hasWord("refused"), failover.AcceptOldDisks(s.decider.GetWatermark())(s.group) != nil)
 	case "repair":
 		require.Equal(s.t, hasWord("needed"), s.group.NeedsRepair)
 	case "expect":

@@ -1,10 +1,15 @@
 package failover
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
+
+var errNoOldDisks = errors.New("--old-disks requires an election in which every replica has voted with data that lacks acknowledged commits; " +
+	"the leader's log says what a running election waits for")
 
 // IsUnrecordedRestore reports whether a stopped replica whose last timeline is timeline was restored, and group does not say so yet.
 // A recovery from the WAL archive creates a timeline that no election has assigned. If the archive lacks a history file,
@@ -57,14 +62,36 @@ func findRestoredWinner(group *shardmap.Group, watermark shardmap.WALPosition) (
 	return findLongestWAL(group, voters), true
 }
 
-// nameRestoredWinner closes the shard before the promotion, whose new timeline hides the loss from a restarted election.
-func nameRestoredWinner(term int64, replicaIndex int) Step {
+// AcceptOldDisks is the operator's permission to elect the result of findRestoredWinner, whose timeline then replaces any newer disk.
+// It closes the shard before the promotion, which hides the loss from a restarted election.
+func AcceptOldDisks(watermark shardmap.WALPosition) Step {
 	return func(group *shardmap.Group) error {
-		err := nameWinner(term, replicaIndex)(group)
-		if err == nil {
-			group.MarkRestored()
+		if group.Election == nil {
+			return errNoOldDisks
 		}
-		return err
+		if _, areAllOld := findRestoredWinner(group, watermark); !areAllOld {
+			return errNoOldDisks
+		}
+		group.MarkRestored()
+		return nil
+	}
+}
+
+// decideForOldDisks is for an election whose longest WAL ends at position, below watermark.
+// The disks with the missing commits can still exist, so only a shard that is already closed as restored gets a winner.
+func decideForOldDisks(group *shardmap.Group, position, watermark shardmap.WALPosition) Decision {
+	cause := fmt.Sprintf("the longest WAL ends at %s, but a quorum had reached %s, so a disk is old", position, watermark)
+	switch winner, areAllOld := findRestoredWinner(group, watermark); {
+	case !areAllOld:
+		return Decision{Reason: cause + "; start the other replicas"}
+	case !group.NeedsRepair:
+		return Decision{Reason: cause + "; start a replica with its newest disk or, to lose the later commits, " +
+			"run `pgrekey cluster acknowledge --old-disks --shard " + group.Name + "`"}
+	default:
+		return Decision{
+			Step:   nameWinner(group.Term, winner),
+			Reason: fmt.Sprintf("all replicas were restored to a state before %s, and replica %d has the longest WAL", watermark, winner),
+		}
 	}
 }
 
