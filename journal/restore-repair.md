@@ -52,6 +52,9 @@ Each shard stores the ID of its last migration, so the repair compares it with t
 Repeating the migration automatically would need its statements, parameters and session state in the store, and its changes of rows would run on other data. So the shard stays closed, and the operator repeats it.
 `cluster acknowledge` compares the definitions with those of a peer, and adds the triggers and grants that a router would have added. The leader then divides the values of new sequences, as after any direct DDL.
 
+During a move, the first version left the repeated tables out of the publication and the shard's record of its schema. Every `verify`, `rollback` and `abort` then reported direct DDL, so the move could not end
+(`migration-lost-during-move-blocks-its-end`). It also reopened a follower without the migration, and a rollback does not compare the layouts' schemas (`follower-reopens-without-lost-migration`).
+
 ## Partial transactions
 
 Both shards of each pair already store the XOR of their common transactions' tags, so a difference is exact once nothing is prepared.

@@ -25,13 +25,13 @@ import (
 // maxListedDifferenceCount bounds the error of a shard whose schema still differs.
 const maxListedDifferenceCount = 8
 
-// schemaVersions has the fence.ReadSchemaVersion of each owner.
+// schemaVersions has the fence.ReadSchemaVersion of some shards.
 type schemaVersions map[string]int64
 
-func readSchemaVersions(ctx context.Context, primaries *shardconn.Primaries, shardMap *shardmap.Map) (schemaVersions, error) {
+func readSchemaVersions(ctx context.Context, primaries *shardconn.Primaries, shards []string) (schemaVersions, error) {
 	var mutex sync.Mutex
 	versions := schemaVersions{}
-	return versions, primaries.RunOnShards(ctx, listOwners(shardMap), func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	return versions, primaries.RunOnShards(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		version, err := fence.ReadSchemaVersion(ctx, conn)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -42,8 +42,8 @@ func readSchemaVersions(ctx context.Context, primaries *shardconn.Primaries, sha
 
 // findLostMigration returns the ID of the last migration that shard has lost, or 0. peer is a shard of its layout that has it, or "".
 func (v schemaVersions) findLostMigration(shardMap *shardmap.Map, shard string) (id int64, peer string) {
-	version, isOwner := v[shard]
-	if !isOwner {
+	version, isRead := v[shard]
+	if !isRead {
 		return 0, ""
 	}
 	layout := shardMap.FindLayout(shard)
@@ -63,13 +63,18 @@ func (v schemaVersions) findLostMigration(shardMap *shardmap.Map, shard string) 
 	return id, peer
 }
 
-// checkSchemaVersions fails while a restored owner lacks a migration.
-func (r *repair) checkSchemaVersions(ctx context.Context) error {
-	versions, err := readSchemaVersions(ctx, r.Primaries, r.shardMap)
+// isFollower reports whether shard serves no rows, but a cut can change that. A rollback does not compare the layouts' schemas first.
+func isFollower(shardMap *shardmap.Map, shard string) bool {
+	return shardMap.Move != nil && shardMap.Move.Phase == shardmap.PhaseStreaming && !slices.Contains(listOwners(shardMap), shard)
+}
+
+// checkSchemaVersions fails while one of restoredShards lacks a migration that the map or one of comparedShards has. The latter include the former.
+func (r *repair) checkSchemaVersions(ctx context.Context, restoredShards, comparedShards []string) error {
+	versions, err := readSchemaVersions(ctx, r.Primaries, comparedShards)
 	if err != nil {
 		return err
 	}
-	for _, shard := range r.restoredOwners {
+	for _, shard := range restoredShards {
 		if id, _ := versions.findLostMigration(r.shardMap, shard); id != 0 {
 			return fmt.Errorf("%[1]s has lost a migration (its schema version is %[2]d, not %[3]d); restore a later backup, or repeat "+
 				"the lost migrations directly on its primary, after SET ROLE to their role, and run `pgrekey cluster acknowledge --shard %[1]s`",
@@ -86,8 +91,11 @@ func RecordRepeatedMigration(ctx context.Context, primaries *shardconn.Primaries
 	if !slices.Contains(listClosedShards(state), shard) {
 		return false, nil
 	}
-	shardMap := state.Map
-	versions, err := readSchemaVersions(ctx, primaries, shardMap)
+	shardMap, comparedShards := state.Map, listOwners(state.Map)
+	if isFollower(shardMap, shard) {
+		comparedShards = shardMap.FindLayout(shard).Shards
+	}
+	versions, err := readSchemaVersions(ctx, primaries, comparedShards)
 	id, peer := versions.findLostMigration(shardMap, shard)
 	if err != nil || id == 0 {
 		return false, err
@@ -154,16 +162,38 @@ func finishMigration(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map
 	for tableIndex := range shardMap.Tables {
 		scripts = append(scripts, fence.FormatTriggers(shardMap, shard, &shardMap.Tables[tableIndex]))
 	}
+	if shardMap.Move.IsFencedByRange() {
+		streamScripts, err := listStreamScripts(ctx, conn, shardMap, shard)
+		if err != nil {
+			return err
+		}
+		scripts = append(scripts, streamScripts...)
+	}
 	if scripts = append(scripts, postgres.RestrictedGrantsSQL); shardMap.Move == nil {
 		scripts = append(scripts, fence.FormatMinEpoch(id), fence.DropUnusedFunctions)
 	}
-	for _, script := range append(scripts, fence.FormatSchemaVersion(id)) {
+	err := runScripts(ctx, conn, scripts...)
+	if err == nil && shardMap.Move.IsFencedByRange() {
+		err = drift.UpdateRecords(ctx, conn, id)
+	}
+	if err == nil {
+		err = runScripts(ctx, conn, fence.FormatSchemaVersion(id))
+	}
+	if err != nil {
+		return fmt.Errorf("record migration %d on shard %s: %w", id, shard, err)
+	}
+	return nil
+}
+
+// runScripts runs each of scripts in its own transaction.
+func runScripts(ctx context.Context, conn *pgx.Conn, scripts ...string) error {
+	for _, script := range scripts {
 		err := postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
 			_, err := tx.Exec(ctx, script)
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("record migration %d on shard %s: %w", id, shard, err)
+			return err
 		}
 	}
 	return nil

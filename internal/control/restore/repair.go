@@ -93,7 +93,11 @@ func listOwners(shardMap *shardmap.Map) []string {
 func (r *Repairer) repairShards(ctx context.Context, shardMap *shardmap.Map, shards []string) (map[string][]shardmap.PartialCommit, error) {
 	attempt := &repair{Repairer: r, shardMap: shardMap, owners: listOwners(shardMap)}
 	attempt.restoredOwners = slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return !slices.Contains(attempt.owners, shard) })
-	if err := r.Primaries.RunOnShards(ctx, shards, attempt.upgradeShard); err != nil || len(attempt.restoredOwners) == 0 {
+	if err := r.Primaries.RunOnShards(ctx, shards, attempt.upgradeShard); err != nil {
+		return nil, err
+	}
+	followers := slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return !isFollower(shardMap, shard) })
+	if err := attempt.checkSchemaVersions(ctx, followers, followers); err != nil || len(attempt.restoredOwners) == 0 {
 		return nil, err
 	}
 	// No transaction with a closed shard can begin to commit, so the tags of its pairs are final afterwards.
@@ -103,7 +107,7 @@ func (r *Repairer) repairShards(ctx context.Context, shardMap *shardmap.Map, sha
 	if err != nil {
 		return nil, err
 	}
-	if err := attempt.checkSchemaVersions(ctx); err != nil {
+	if err := attempt.checkSchemaVersions(ctx, attempt.restoredOwners, attempt.owners); err != nil {
 		return nil, err
 	}
 	if err := attempt.copyReferenceTables(ctx); err != nil {

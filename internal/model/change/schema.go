@@ -204,6 +204,17 @@ func (t *Table) FormatParkedDefinition() string {
 	return statements
 }
 
+// FormatParkedColumn returns the statement that adds column to the table of FormatParkedName, whose rows get initialLiteral.
+func (t *Table) FormatParkedColumn(column *catalog.Column, initialLiteral string) string {
+	return fmt.Sprintf("ALTER TABLE %s ADD COLUMN %s %s DEFAULT %s",
+		t.FormatParkedName(), sqltext.QuoteIdentifier(column.Name), column.TypeName, initialLiteral)
+}
+
+// FormatPublication returns the statement that adds the table to the move's publication.
+func (t *Table) FormatPublication() string {
+	return "ALTER PUBLICATION " + PublicationName + " ADD TABLE ONLY " + t.QuotedName
+}
+
 // HasAmbiguousAddedValue reports whether the result of FillAddedValues can have other bytes than the later changes of that row.
 func (t *Table) HasAmbiguousAddedValue() bool {
 	return slices.ContainsFunc(t.Columns, func(column catalog.Column) bool {

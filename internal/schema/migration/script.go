@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -37,8 +36,7 @@ func (d *difference) listStatements(shard string) (statements []string, err erro
 			statements = append(statements, table.FormatParkedDefinition(), formatLoadedMark(table))
 			continue
 		} else if earlier == nil {
-			statements = append(statements, table.FormatParkedDefinition(), rowidentity.FormatInstallation(table),
-				"ALTER PUBLICATION "+change.PublicationName+" ADD TABLE ONLY "+table.QuotedName)
+			statements = append(statements, table.FormatParkedDefinition(), rowidentity.FormatInstallation(table), table.FormatPublication())
 			continue
 		}
 		for _, column := range table.Columns[len(earlier.ListStoredColumns()):] {
@@ -46,9 +44,7 @@ func (d *difference) listStatements(shard string) (statements []string, err erro
 			if text := d.next.shards[0].byName[table.QuotedName].Columns[column.Name].InitialText; text != nil {
 				initial = sqltext.QuoteLiteral(*text)
 			}
-			statements = append(statements, postgres.FormatTableDDL(table.FormatParkedName(),
-				fmt.Sprintf("ALTER TABLE %s ADD COLUMN %s %s DEFAULT %s",
-					table.FormatParkedName(), sqltext.QuoteIdentifier(column.Name), column.TypeName, initial)))
+			statements = append(statements, postgres.FormatTableDDL(table.FormatParkedName(), table.FormatParkedColumn(&column, initial)))
 		}
 	}
 	return appendGrants(statements), nil

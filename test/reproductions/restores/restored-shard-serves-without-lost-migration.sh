@@ -7,7 +7,6 @@
 shard=shard1_000
 migration="ALTER TABLE invoices ADD CHECK (total > 0), ADD note text DEFAULT 'none';
     CREATE TABLE events (id bigserial, customer_id bigint, PRIMARY KEY (id, customer_id))"
-has_remedy() { try_pgrekey cluster status || true; [[ $result == *"has lost a migration"*"cluster acknowledge --shard $shard"* ]]; }
 start_cluster --shards "${SHARD_COUNT:-2}" "${archive_flags[@]}" <<<"CREATE TABLE invoices (customer_id bigint PRIMARY KEY, total integer)"
 run_sql "INSERT INTO invoices VALUES (1, 10), (2, 20)"
 dsn=$(get_shard_dsn $shard) run_sql "SELECT min(customer_id) FROM invoices"; customer_id=$result
@@ -15,13 +14,8 @@ take_base_backup $shard
 run_sql "$migration" "SELECT current_user"; owner=$result
 run_sql "INSERT INTO events (customer_id) SELECT 3 - $customer_id FROM generate_series(1, 5)"
 
-read -r agent_pid data_directory < <(get_cluster_status '.shards[0].replicas[0] as $replica
-    | "\(.agents[] | select(.name == $replica.host).pid) \($replica.data_directory)"')
-suspend_process "$agent_pid"
-run_server_program pg_ctl stop -m immediate -D "$data_directory" >/dev/null
-rm -rf "$data_directory"; recover_backup; mv "$backup" "$data_directory"
-resume_processes
-wait_until 15 has_remedy && is_closed=1 || is_closed=''
+restore_without_later_wal $shard
+wait_until 15 has_lost_migration $shard && is_closed=1 || is_closed=''
 ! timeout_seconds=2 try_sql "UPDATE invoices SET total = -1 WHERE customer_id = $customer_id" || report_fault "no negative total" "a committed update"
 [[ $is_closed ]] || report_fault "a remedy in the status" "$(get_cluster_status '.health.shards[0]')"
 
