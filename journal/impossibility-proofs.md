@@ -17,6 +17,8 @@ Archiving before each acknowledgement only adds a fourth replica. What other sha
 
 **A restore without a trace.** Snapshot every disk of a shard, commit a write, and restore the snapshots before any other node has stored something about that write. All stored state then equals that of a power loss at the snapshot.
 Only a durable write outside the shard for each commit would differ. Older snapshots are [found by probed positions](restore-repair.md), on managed shards as on attached ones.
+The proof needs every node that saw the write to forget it. A router that keeps running knows a later heartbeat than the stored position, and could learn each commit's position at a cost to every write.
+So a snapshot from the last 2 s before the shard stopped is undecidable only if those routers restart too. Otherwise it is a known issue.
 
 **A refused restore of the map.** After a cut, a write is acknowledged once the new shard has it, and reaches the old shard later. With the new shard lost, the old one is equal whether or not such a write exists.
 Serving it could return a stale row. A synchronous reverse stream would avoid that, but only by making the old shard a further replica in every commit (`restore-is-refused-without-owning-shards`).
@@ -54,7 +56,7 @@ The proofs were checked by a model that did not write them, by reading alone.
 | Omitted shard, clone, archive outage, commits that a restore lacks, refused restore of the map, drill with its own quorum | They hold. |
 | A standby that no leader has seen | It holds for today's inputs. Asking for each server's standby name at `cluster attach` would decide the case. |
 | A cut during an outage | It holds for the ranges that are already closed. |
-| A restore without a trace | It holds only for a snapshot that is newer than everything that other nodes know. Older snapshots of managed shards were detectable, and are now repaired. A router's heartbeats can be up to 2 s newer than the stored position, and are not used. |
+| A restore without a trace | It holds only for a snapshot that is newer than everything that other nodes know. Older snapshots of managed shards were detectable, and are now repaired. A router's heartbeats can be up to 2 s newer than the stored position, and are not used, which is a known issue. |
 | A failover that needs a rewind | It holds only for the rewind. The election's wait is 5 of the 8 to 9 s, so the script keeps its limit of 3 s and remains a known issue. |
 | The text `now` | It holds only for a compiled function or dynamic SQL that compares or changes the converted value, and the assumption now says so. Arrays, ranges, reference tables and evaluated inserts have the shard's time unchanged, so a check could find it. Casts in views, `jsonb_populate_record` and PL/pgSQL assignments are visible, so their operands could be tested. Those forms are a known issue (`converted-now-in-array-is-time-of-each-shard`). Checked by a model that did not write it. |
 | A password change | It holds for attached shards. On managed shards it is a choice against routers that can be every role, so it is a known issue. |
