@@ -39,6 +39,23 @@ With 500 + 2,000 requests per second and the first version of the warm-up, the c
 | Planning while `reversing` | The identity indexes of the new shards then invalidated the plans. |
 | Planning every sampled statement, on the serving shards too | Most forms belonged to fan-outs, which are 0.3% of the requests, and the work competed with verification. |
 
+## A server that lacks CPU
+
+After a restart of the cluster, 90 clients made two routers open over 200 backends in 3 s, and writes waited over 2 s. A new backend costs about 50 ms of CPU until its first write has ended.
+A pool grew slowly only from 8 connections on, and only if one was released every 50 ms, which a saturated server misses. So the slowness opened more connections.
+
+A pool now also opens one at a time if its last login took 50 ms longer than eight round trips, and a connection was released within four times that delay.
+The login has no commit, so slow standbys do not count, and the TCP handshake gives the round trip, so a distant server keeps the doubling. So do connections that are blocked.
+
+One router, five restarted shards, 90 pgbench clients at 450 statements per second for 3 s, a third of them inserts. Three shared cores, load average 100 to 120, five alternating runs each:
+
+| | Backends | Mean latency | Maximum |
+|---|---|---|---|
+| Before | 63 to 83 | 124 to 482 ms | 1.15 to 1.84 s |
+| After | 36 to 50 | 27 to 68 ms | 0.57 to 0.82 s |
+
+A request on an open connection has no new step. A comparison with the whole restart test, at a load average of 250, failed with both builds and showed nothing.
+
 ## The start of a move
 
 With 4 to 4 shards and 1,000 + 1,000 requests per second, the fence's DDL delayed 16 writes by over 10 ms. The first 180 ms of the copy delayed 92: the readers, the slots,

@@ -24,10 +24,12 @@ import (
 func (r *rolePool) dialServer() (*Connection, error) {
 	ctx, cancel := context.WithTimeout(r.server.ctx, internalQueryTimeout)
 	defer cancel()
+	startTime := readClock()
 	socket, err := tcputil.OverlapAttempts(new(net.Dialer).DialContext)(ctx, "tcp", r.server.address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
+	connectTime := readClock()
 	connection := &Connection{Parameters: map[string]string{}, warmedStatements: map[Statement]bool{}, owner: r, socket: socket.(*net.TCPConn)}
 	connection.statementNames, _ = simplelru.NewLRU(maxCachedStatementCount, func(evicted Statement, name string) { // The size is positive.
 		connection.evictedNames = append(connection.evictedNames, name)
@@ -43,6 +45,7 @@ func (r *rolePool) dialServer() (*Connection, error) {
 		}
 		return nil, connection.markLost(err)
 	}
+	r.loginDelay.Store(int64(computeLoginDelay(connectTime-startTime, readClock()-connectTime)))
 	return connection, nil
 }
 

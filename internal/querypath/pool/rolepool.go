@@ -29,6 +29,8 @@ type rolePool struct {
 	dedicatedAdmission, singletonAdmission *admission
 	isOpening                              atomic.Bool
 	openedCount                            atomic.Int64
+	// loginDelay is dialDemand.loginDelay.
+	loginDelay atomic.Int64
 	// warmCount is the number of connections that are kept for a cut.
 	warmCount atomic.Int64
 	// predefinedSettings has, as keys, the names for which isPredefined is true.
@@ -214,7 +216,7 @@ func (r *rolePool) startDials() {
 	slotCount, _ := r.admission.countSlots(0)
 	demand := dialDemand{
 		waiterCount: len(r.waiters), usedCount: slotCount - len(r.waiters), openedCount: int(r.openedCount.Load()),
-		sinceRelease: readClock() - r.releaseTime,
+		sinceRelease: readClock() - r.releaseTime, loginDelay: time.Duration(r.loginDelay.Load()),
 	}
 	for r.dialCount < demand.countDials() {
 		r.dialCount++
