@@ -36,3 +36,14 @@ The differential test found `42501` there. Such a statement now locks the whole 
 proved code found a follower row and skipped the update, so the fence's `AFTER` trigger never ran. Outside a move it found no row, with the same effect.
 Treating every such trigger as unproved would cost gradual cuts and leave the second case. So a table with a `BEFORE UPDATE` row trigger gets one more, which checks the assigned key first.
 It adds no statement, and runs only for an update that names a key column. Its CPU time was not measured.
+
+**Slow writes after the first cut (open).** `bench single-cut` from 16 to 64 shards, with a cutover, a rollback and a second cutover, on a 32-core virtual machine of its own.
+The routers traced slow statements, and a script sampled each process's CPU time. This preceded the cheaper object assertion. Another run timed out on an overloaded host.
+
+| Run | Write pause of each cut, ms | Slowest statement near each cut, ms |
+|---|---|---|
+| Quiet host | 225, 448, 159 | 1,963, 561, under 300 |
+| Contended host | 251, 265, 177 | 8,241, 429, under 300 |
+
+So the time is spent after the hold, and only after the first cut. In the quiet run, about 1,050 backends started within 2.5 s of it, and used about half of the CPU time. The slowest transfer took 2.2 s.
+The likely cause is that a pool's 3 warm connections for each shard are too few for the held requests, and that a fan-out holds one on every shard until the slowest replies. No fix was measured.
