@@ -26,8 +26,8 @@ const (
 
 // slot is the right to hold one connection. Its fields are those of Request.
 type slot struct {
-	tenant                                                            uint64
-	mayHoldLocks, isInTransaction, isDedicated, isShared, isSingleton bool
+	tenant                                                                         uint64
+	mayHoldLocks, isInTransaction, isDedicated, isShared, isSingleton, isAuxiliary bool
 	// reserveClaim is nil unless the slot is in the reserve of reserve.go. It then has no mayHoldLocks.
 	reserveClaim *ReserveClaim
 }
@@ -38,7 +38,7 @@ func (s slot) hasPriority() bool { return s.isShared || s.isInTransaction }
 func newSlot(request Request) slot {
 	return slot{
 		tenant: request.Tenant, mayHoldLocks: request.MayHoldLocks, isInTransaction: request.IsInTransaction, isDedicated: request.IsDedicated,
-		isShared: request.IsShared, isSingleton: request.IsSingleton,
+		isShared: request.IsShared, isSingleton: request.IsSingleton, isAuxiliary: request.IsAuxiliary,
 	}
 }
 

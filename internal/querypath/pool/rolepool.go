@@ -25,10 +25,11 @@ type rolePool struct {
 	user       string
 	definition roleDefinition
 	admission  *admission
-	// These admit the requests with Request.IsDedicated and Request.IsSingleton.
-	dedicatedAdmission, singletonAdmission *admission
-	isOpening                              atomic.Bool
-	openedCount                            atomic.Int64
+	// These admit the requests with Request.IsDedicated, Request.IsSingleton and Request.IsAuxiliary.
+	dedicatedAdmission, singletonAdmission, auxiliaryAdmission *admission
+
+	isOpening   atomic.Bool
+	openedCount atomic.Int64
 	// loginDelay is dialDemand.loginDelay.
 	loginDelay atomic.Int64
 	// warmCount is the number of connections that are kept for a cut.
@@ -57,6 +58,7 @@ func newRolePool(server *server, user string) *rolePool {
 	limit := server.pool.options.MaxConnectionCount
 	return &rolePool{
 		server: server, user: user, admission: newAdmission(limit), dedicatedAdmission: newAdmission(limit), singletonAdmission: newAdmission(1),
+		auxiliaryAdmission: newAdmission(max(1, limit/4)),
 	}
 }
 
@@ -66,6 +68,8 @@ func (r *rolePool) selectAdmission(requested slot) *admission {
 		return r.dedicatedAdmission
 	case requested.isSingleton:
 		return r.singletonAdmission
+	case requested.isAuxiliary:
+		return r.auxiliaryAdmission
 	}
 	return r.admission
 }

@@ -84,9 +84,7 @@ func (c *shardConnector) acquireTarget(e *execution, shard string) (*participant
 		delete(e.unusedParticipants, shard)
 		return p, nil
 	}
-	// The check of assumed keys needs the pool's reserve, as the holder of a lock does.
-	return c.getParticipant(shard, e.portal.statement, e.mode,
-		e.takesLock || e.mode == txn.ModeJoin || e.mode == txn.ModeCursor || e.route.AssumedKeyTables != nil)
+	return c.getParticipant(shard, e.portal.statement, e.mode, e.takesLock || e.mode == txn.ModeJoin || e.mode == txn.ModeCursor)
 }
 
 // acquireOutsideTransaction returns a participant for a short internal query. The caller releases it.
