@@ -143,8 +143,9 @@ func (i *installer) formatRemovedKeySearchFunction(table *catalog.Table) string 
 func formatLoggedKeys(table *catalog.Table, index *catalog.UniqueIndex, source string) string {
 	var inputs []string
 	for _, name := range table.ListIndexInputs(index) {
-		inputs = append(inputs, fmt.Sprintf("(key_values ->> %s)::%s AS %s",
-			sqltext.QuoteLiteral(name), table.FindColumn(name).TypeName, sqltext.QuoteIdentifier(name)))
+		// The null field gives the value the collation of its column.
+		inputs = append(inputs, fmt.Sprintf("coalesce((key_values ->> %s)::%s, (NULL::%s).%s) AS %[4]s",
+			sqltext.QuoteLiteral(name), table.FindColumn(name).TypeName, table.FormatName(), sqltext.QuoteIdentifier(name)))
 	}
 	return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s OFFSET 0) AS logged WHERE CASE WHEN %s THEN %s END",
 		index.FormatKeyList(), strings.Join(inputs, ", "), source, index.FormatPredicate(), index.FormatConflictScope())
