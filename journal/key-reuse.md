@@ -49,9 +49,17 @@ The search reads the table and B's own log in one snapshot, since the key can ha
 
 A row move is logged too, but a statement on all owners skips those entries: the tags show the move on both shards or on neither, and the destination logs a later removal.
 The check is conservative in one case. It also repeats the statement if the key reaches B after B's snapshot and before the search.
-The first connections leave the pool's reserve to the second ones, which a switchover also admits. An entry that was pruned raises a horizon, which fails the older snapshots, so the retention affects no answer.
+The second connections have a limit of their own, and a switchover admits them. An entry that was pruned raises a horizon, which fails the older snapshots, so the retention affects no answer.
 
 The first version lacked a grant, so each search failed, and the router repeated the statement. Every answer was right. Only the case that expects the first attempt's rows after an ordinary delete showed it.
+
+A model that did not write the log then found three faults:
+
+- The first connections left the pool's reserve to the second ones. So open transactions that filled a pool made these reads fail with `53300`.
+- A logged value had the default collation instead of its column's, so `lower(name)` missed a key of a Turkish column.
+- Each check read the invisible entries of running transactions. Beside an open `DELETE` of 400,000 rows, a fan-out on another table took 136 ms instead of 5 to 10 ms. It now skips their IDs, and takes 12 ms.
+
+That `DELETE` took 10 s on a shared machine. A `TRUNCATE` between two snapshots logs nothing, and the read still counted the key once.
 
 Point reads and inserts send the same messages, and run the same trigger code apart from one comparison. Each removed row adds one row to the log, and each fan-out one statement to each shard.
 On four shards of an overloaded machine, two readers of a `sum` had no error and no wrong answer beside eight writers that deleted other keys, nor beside eight that each reused one key on random shards without a pause.

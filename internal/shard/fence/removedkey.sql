@@ -27,10 +27,12 @@ BEGIN
 END $$;
 
 -- Returns the entries that the caller's snapshot has and the earlier snapshot lacks. A restored dump can have IDs in the future.
+-- It skips the IDs of running transactions, whose invisible entries each call would otherwise read.
 CREATE OR REPLACE FUNCTION pgrekey.select_removed_keys(snapshot pg_snapshot) RETURNS SETOF pgrekey.removed_key LANGUAGE sql STABLE AS $$
     SELECT * FROM pgrekey.removed_key
     WHERE transaction_id >= pg_snapshot_xmax(snapshot) AND transaction_id < pg_snapshot_xmax(pg_current_snapshot())
-    UNION ALL SELECT * FROM pgrekey.removed_key WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip(snapshot)))
+    UNION ALL SELECT * FROM pgrekey.removed_key WHERE transaction_id = ANY (ARRAY(
+        SELECT running_id FROM pg_snapshot_xip(snapshot) AS running_id WHERE pg_visible_in_snapshot(running_id, pg_current_snapshot())))
 $$;
 
 -- Returns false if an entry that snapshot lacks can have been deleted. It raises unless the caller is a router, and unless the
