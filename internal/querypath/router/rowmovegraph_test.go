@@ -32,17 +32,6 @@ const graphRowsSQL = `DELETE FROM credits; DELETE FROM lines; DELETE FROM paymen
 	INSERT INTO lines VALUES (OLD_KEY, 1, 1, 1); INSERT INTO credits VALUES (OLD_KEY, 1, 1, 1); INSERT INTO payments VALUES (OLD_KEY, 1, 3);
 	INSERT INTO nodes VALUES (OLD_KEY, 1, 1, 1), (OLD_KEY, 1, 2, 3), (OLD_KEY, 1, 3, 1), (OLD_KEY, 1, 4, 5), (OLD_KEY, 1, 5, 4)`
 
-// formatWideTreeSchema defines a tree with 35 columns, so that 2,000 rows have more values than the limit of 65,535 parameters.
-func formatWideTreeSchema() string {
-	var columns strings.Builder
-	for index := range 31 {
-		fmt.Fprintf(&columns, "total_%[1]d int DEFAULT %[1]d, ", index)
-	}
-	return `CREATE TABLE wide_nodes (customer_id bigint, tenant_id bigint, id bigint, parent_id bigint, ` + columns.String() + `
-		PRIMARY KEY (customer_id, id), FOREIGN KEY (customer_id, parent_id) REFERENCES wide_nodes ON UPDATE CASCADE ON DELETE CASCADE);
-		CREATE INDEX ON wide_nodes (customer_id, parent_id)`
-}
-
 // describeResults returns the column names, rows and command tags of statements, and the SQLSTATE of their error.
 func describeResults(t *testing.T, conn *pgx.Conn, statements string) (lines []string, err error) {
 	results, err := conn.PgConn().Exec(t.Context(), statements).ReadAll()
@@ -63,7 +52,7 @@ func describeResults(t *testing.T, conn *pgx.Conn, statements string) (lines []s
 
 func TestRun_RowMovesMatchOneServer(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithSchema(t, 2, 1, router.Options{}, graphSchemaSQL+";"+formatWideTreeSchema())
+	c := startClusterWithSchema(t, 2, 1, router.Options{}, graphSchemaSQL)
 	conn, oracle := c.openConnection(), c.connectTo(c.servers[2].Address)
 	bindKeys := strings.NewReplacer("OLD_KEY", fmt.Sprint(c.findCustomer(0)), "NEW_KEY", fmt.Sprint(c.findCustomer(1))).Replace
 	const moveInvoices = "UPDATE invoices SET customer_id = NEW_KEY, total = total + 1 WHERE id < 3"
@@ -96,9 +85,9 @@ func TestRun_RowMovesMatchOneServer(t *testing.T) {
 	})
 
 	t.Run("a tree with more values than a statement has parameters", func(t *testing.T) {
-		executeSQL(t, conn, bindKeys("INSERT INTO wide_nodes SELECT OLD_KEY, 1, n, n / 8 FROM generate_series(0, 1999) AS n"))
-		executeSQL(t, conn, bindKeys("UPDATE wide_nodes SET customer_id = NEW_KEY WHERE id = 0"))
-		require.Equal(t, []int{2000}, queryColumn[int](t, conn, bindKeys("SELECT count(*) FROM wide_nodes WHERE customer_id = NEW_KEY")))
+		executeSQL(t, conn, bindKeys("DELETE FROM nodes; INSERT INTO nodes SELECT OLD_KEY, 1, n, n / 8 FROM generate_series(0, 13999) AS n"))
+		executeSQL(t, conn, bindKeys("UPDATE nodes SET customer_id = NEW_KEY WHERE id = 0"))
+		require.Equal(t, []int{14000}, queryColumn[int](t, conn, bindKeys("SELECT count(*) FROM nodes WHERE customer_id = NEW_KEY")))
 	})
 
 	t.Run("the size limit names the cause", func(t *testing.T) {
