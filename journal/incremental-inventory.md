@@ -29,3 +29,7 @@ The scans of the catalogs for each unchanged partition, which do not depend on t
 
 **What remains linear.** The stamps, the checks of the whole schema in the router, and the proposal, which stores every table in the map and on the first shard.
 With the planning of these queries, the lock was held for 0.8 to 1.3 s on that machine. Storing only the difference in the map is the next step.
+
+**Check.** A model that did not write the stamps compared them with each query that reuses a table, by reading. It found one missing dependency: the digest of a referenced table names a foreign key whose internal triggers are disabled,
+and keeps that name until the migration ends if the key is renamed. That is the same on all shards, and the map does not store it.
+The script's count of scans detects a return to reading every table. It is weaker than a limit on latency, because it accepts the remaining linear cost, which the README lists.

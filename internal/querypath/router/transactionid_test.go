@@ -48,6 +48,16 @@ func TestRun_StoredCodeGetsOneTransactionID(t *testing.T) {
 			require.Len(t, transactionIDs, 1, script)
 			require.Less(t, transactionIDs[0], int64(1<<31), script)
 		}
+		// If the first statement has rows on one shard, the ID is that shard's real one.
+		for _, script := range []string{
+			"INSERT INTO audit VALUES (:a, 1)", "BEGIN;" + first + second + "END", "UPDATE reviews SET mood = 'sad' WHERE tenant_id = 7",
+		} {
+			executeSQL(t, conn, "DELETE FROM audit")
+			_, err := c.runScript(conn, mode, script)
+			require.NoError(t, err, script)
+			const query = "SELECT xmin::text = transaction_id::text FROM audit WHERE customer_id = $1"
+			require.Equal(t, []bool{true}, queryColumn[bool](t, conn, query, c.findCustomer(0)), script)
+		}
 		for _, table := range []string{"dynamic", "compared"} {
 			_, err := c.runScript(conn, mode, "BEGIN; INSERT INTO "+table+" VALUES (:a, 1);"+second+"END")
 			require.NoError(t, err)
