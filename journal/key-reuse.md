@@ -75,5 +75,8 @@ So only the fan-out's increase of about 70% is distinct from the noise. The chec
 
 ## Not covered
 
-- Generated keys in rows that a write reads without locking them, if the entry is removed between its snapshots. PostgreSQL ends a write's snapshot with its execution.
-- A shard that loses its last range between the snapshots is no longer searched. The read is repeated if its router knows of that cut by then, but not if its map is older.
+A shard that loses its last range between the snapshots is no longer searched. The read is repeated if its router knows of that cut by then, but not if its map is older.
+No test confirms this. A further assertion of the ranges after the last snapshot would close it, for one round trip in each such fan-out between cuts.
+
+A write seemed to be a second gap, because PostgreSQL ends its snapshot with its execution. That guess was wrong, and the extra portal that was built for it was discarded.
+The portal of the check of returned rows is bound before each write and outlives it, so no vacuum removes the entry (`write-uses-reused-generated-key-twice`).

@@ -13,6 +13,7 @@ import (
 // before the first on A and after the second on B has that key twice. See journal/key-reuse.md.
 //
 //   - The read keeps each snapshot until it has all of them, so that no vacuum removes the deleted row's index entry.
+//     For a write, writeCheckPortal does that.
 //   - The second transaction's search therefore finds that entry, and commits on A too. The read then sees a part of that commit.
 
 // retainedPortalName is a portal that outlives its execution, and so does its snapshot.
