@@ -5,20 +5,25 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     has_certificate boolean;
 BEGIN
-    IF tg_tag IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO') THEN
-        -- Only the end of the command shows whether the table is temporary.
-        IF tg_event = 'ddl_command_start' THEN
-            RETURN;
-        ELSIF NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp') THEN
-            RETURN;
-        END IF;
     -- These commands give no table or view other code.
-    ELSIF tg_event = 'ddl_command_end' OR tg_tag ~ ' PUBLICATION$'
-        OR tg_tag IN ('DROP TABLE', 'GRANT', 'REVOKE', 'COMMENT', 'REINDEX', 'REFRESH MATERIALIZED VIEW')
+    IF tg_tag ~ ' PUBLICATION$' OR tg_tag IN ('DROP TABLE', 'GRANT', 'REVOKE', 'COMMENT', 'REINDEX', 'REFRESH MATERIALIZED VIEW')
+        OR session_user = 'pgrekey_restricted' OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user)
     THEN
         RETURN;
     END IF;
-    IF session_user = 'pgrekey_restricted' OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+    -- Only the later events show whether the objects are temporary. A concurrent command commits before those events.
+    IF tg_event = 'ddl_command_start' THEN
+        IF tg_tag IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'CREATE VIEW', 'CREATE SEQUENCE', 'CREATE FUNCTION')
+            OR (tg_tag IN ('DROP INDEX', 'DROP VIEW', 'DROP SEQUENCE', 'DROP FUNCTION')
+                OR tg_tag IN ('CREATE INDEX', 'ALTER TABLE') AND pg_my_temp_schema() <> 0) AND current_query() !~* '\mconcurrently\M'
+        THEN
+            RETURN;
+        END IF;
+    ELSIF tg_event = 'sql_drop' THEN
+        IF NOT EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary) THEN
+            RETURN;
+        END IF;
+    ELSIF NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp') THEN
         RETURN;
     END IF;
     has_certificate := (SELECT ssl_client_serial IS NOT NULL FROM pg_stat_get_activity(pg_backend_pid()));
@@ -34,6 +39,8 @@ DO $$ BEGIN
     IF pg_catalog.current_setting('cluster_name') ~ '^shard\d+_\d+-[0-9a-f]{16}$' AND pg_catalog.current_setting('is_superuser')::boolean THEN
         DROP EVENT TRIGGER IF EXISTS pgrekey_ddl_start;
         DROP EVENT TRIGGER IF EXISTS pgrekey_ddl_end;
+        DROP EVENT TRIGGER IF EXISTS pgrekey_ddl_drop;
+        CREATE EVENT TRIGGER pgrekey_ddl_drop ON sql_drop EXECUTE FUNCTION pgrekey.refuse_direct_ddl();
         CREATE EVENT TRIGGER pgrekey_ddl_start ON ddl_command_start EXECUTE FUNCTION pgrekey.refuse_direct_ddl();
         CREATE EVENT TRIGGER pgrekey_ddl_end ON ddl_command_end EXECUTE FUNCTION pgrekey.refuse_direct_ddl();
     END IF;
