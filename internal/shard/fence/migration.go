@@ -44,7 +44,7 @@ func ApproveScript(ctx context.Context, conn *pgx.Conn, transactionID uint64, sc
 	// The script's DDL must not fire the application's event triggers.
 	script = "SET LOCAL session_replication_role = replica;\n" + script + ";\nSET LOCAL session_replication_role = origin"
 	_, err := conn.Exec(ctx, `WITH revoked AS (DELETE FROM pgrekey.approved_script)
-		INSERT INTO pgrekey.approved_script VALUES ($1, $2, nextval('pgrekey.script_run') + 1)`, transactionID, script)
+		INSERT INTO pgrekey.approved_script VALUES ($1, $2, (SELECT setval('pgrekey.script_run', last_value + 1) FROM pgrekey.script_run))`, transactionID, script)
 	return err
 }
 

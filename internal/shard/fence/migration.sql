@@ -41,16 +41,20 @@ DO $$ BEGIN
     END IF;
 END $$;
 CREATE SEQUENCE IF NOT EXISTS pgrekey.script_run;
+-- As for pgrekey.reference_writer, nextval cannot change the value.
+ALTER SEQUENCE pgrekey.script_run INCREMENT 9223372036854775807;
 
 CREATE OR REPLACE FUNCTION pgrekey.run_approved_script() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
     approved pgrekey.approved_script;
 BEGIN
-    SELECT * INTO approved FROM pgrekey.approved_script WHERE transaction_id = pg_current_xact_id();
-    IF (CASE WHEN FOUND THEN nextval('pgrekey.script_run') <> approved.run_number ELSE true END) THEN
+    SELECT * INTO approved FROM pgrekey.approved_script
+    WHERE transaction_id = pg_current_xact_id() AND run_number = (SELECT last_value FROM pgrekey.script_run);
+    IF NOT FOUND THEN
         RAISE EXCEPTION 'no script is approved for this transaction' USING ERRCODE = 'insufficient_privilege', TABLE = 'approved_script';
     END IF;
+    PERFORM setval('pgrekey.script_run', approved.run_number + 1);
     WHILE NOT pg_try_advisory_xact_lock(1380339267, -4) LOOP
         PERFORM pg_terminate_backend(pid) FROM pg_locks
         WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (1380339267, (-4)::oid, 2) AND granted

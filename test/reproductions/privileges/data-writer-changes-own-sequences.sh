@@ -18,8 +18,8 @@ for name in $sequence_names; do
 done
 run_on_layout current "SELECT count(*) FROM pg_sequences WHERE schemaname = 'pgrekey' AND last_value >= 1000"
 assert_equal "count of changed sequences" 0 "$result"
-# The values of these two decide what a statement reads and writes. A computed name hides a sequence from the router.
-for name in reference_writer reference_copy_layout; do
+# These values decide what a statement reads and writes, and whether a migration runs. A computed name hides a sequence from the router.
+for name in reference_writer reference_copy_layout script_run; do
     run_on_layout current "SELECT last_value FROM pgrekey.$name"
     expected_value=$result
     try_sql "SELECT nextval('pg' || 'rekey.$name') FROM generate_series(1, 3)" || true
