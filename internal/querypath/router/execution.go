@@ -94,8 +94,8 @@ func (e *execution) selectMode(tx *transaction) (err error) {
 	if plan := e.portal.statement.plan; len(e.route.Targets) == 1 && (canCatchSignal(plan) || plan.NeedsDeferredWriteCheck()) {
 		e.deferCommit()
 	}
-	if tx.KeepsSnapshot() && len(e.route.Targets) == 1 && e.getKind() == sqlroute.KindWrite && e.needsObjectAssertion(tx) {
-		e.deferCommit() // reviewObjects must precede the commit.
+	if len(e.route.Targets) == 1 && e.checksObjectsBeforeCommit(tx) {
+		e.deferCommit()
 	}
 	e.isBuffered = e.isStep || e.isPrefetch
 	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{

@@ -40,6 +40,12 @@ func (e *execution) needsObjectAssertion(tx *transaction) bool {
 		(len(e.shardMap.Current.Shards) > 1 || e.shardMap.Move != nil)
 }
 
+// checksObjectsBeforeCommit reports whether a write needs a separate commit, for the confirmation of its token or for deferredAssertions.
+func (e *execution) checksObjectsBeforeCommit(tx *transaction) bool {
+	plan := e.portal.statement.plan
+	return e.getKind() == sqlroute.KindWrite && (tx.KeepsSnapshot() || plan.CanQueueDeferredCode() && !plan.NeedsPlainCommit()) && e.needsObjectAssertion(tx)
+}
+
 // assertsObjectsFirst reports whether the assertion precedes the statement's Execute, because no error can withdraw the rows that a read has sent.
 func (e *execution) assertsObjectsFirst() bool {
 	return e.getKind() != sqlroute.KindWrite && !e.portal.statement.plan.ReadsSequence() && !e.isShardCopy()
