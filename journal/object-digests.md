@@ -69,11 +69,25 @@ The first version counted the overloads of built-in names too, in one query with
 | The event trigger also refuses superusers | It would forbid an administrator's repairs, and a superuser can disable it |
 | Recognize a router by `register_routed_session` | Any role can call it. The client certificate cannot be forged |
 
+**A check of those fixes**, by a model that did not write them.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A read of a view compared its tables' unique indexes, triggers and defaults too. While those differed between shards, a fan-out failed with `40001` after 10 s | Each object has a second digest, of its view, policies and function bodies | `view-read-fails-while-shards-differ-in-index` |
+| The event trigger refused an index or `ALTER TABLE` on a temporary table, and temporary views and functions | It decides after such a command, by the objects that the command changed or dropped. A concurrent command is still refused at its start | `admitted-owner-replaces-inspected-function` |
+| An autocommit write whose deferred triggers only read ran them after its last assertion | It gets a separate commit, which is one more round trip, as writes with writing deferred triggers have | `deferred-function-is-replaced-during-autocommit` |
+| `nextval` on `pgrekey.script_run` invalidated a migration's approval | The sequence changes only by `setval` | `data-writer-changes-own-sequences` |
+| A wrong guess: versions 15 and 18 have different digests for ordinary views | None; 14 forms of views agree | `view-digests-differ-between-versions` |
+
+The second digest adds no step to any statement. A router's read of all definitions computes it twice, each time in 6 ms, or 27 ms with 1,000 tables, on a shared machine.
+
 **Not covered.** The first three are fixable, so they are known issues.
 
 - A read of tables alone asserts nothing, so a router still compares a hash of one shard's catalogs every 5 s. An `IMMUTABLE` call with the table's digest, inside the statement, would cost nothing with a generic plan, but runs for each custom plan. It is not built.
+  It would put a new backend's first comparison, about 20 ms, into the reads after a failover. It cannot return a token, so above `READ COMMITTED` it needs a step of its own.
+  A new cast or overload invalidates no plan, so each planning would also have to query `pg_cast` and `pg_proc`.
 - A new function with the name of a built-in one, on a connection that has already checked the statement's objects. The 5 s comparison finds it.
-- A function that is replaced while the commit runs, if the deferred triggers cannot run before the assertion: in an autocommit write whose triggers only read, or with code that sets constraint modes or reads `current_query()`.
+- A function that is replaced while the commit runs, if the deferred triggers cannot run before the assertion: with code that sets constraint modes, reads `current_query()` or queues further deferred triggers.
 - While two shards have different definitions of one table, the router alternates between them, and that table's writes wait about 0.1 to 0.2 s.
 
 **Tests:** `warm-connection-misses-direct-ddl`, `other-router-misses-new-policy`, `directly-indexed-generated-key-is-not-checked`, `recreated-sequence-gets-bounds-of-dropped-scheme`.

@@ -31,6 +31,9 @@ type Object struct {
 	Digest string `json:"digest"`
 	// ReachedSQL names the objects that such a write can use in turn.
 	ReachedSQL string `json:"reached_sql"`
+	// ReadDigest and ReadSQL cover only the views, policies and functions, so a read works while shards differ in a trigger or an index.
+	ReadDigest string `json:"read_digest"`
+	ReadSQL    string `json:"read_sql"`
 }
 
 // The values of TypeCode.CastContext for a cast that needs no syntax.

@@ -46,8 +46,9 @@ func formatObjectArguments(digests string) string {
 
 // ReadObjects returns the value of catalog.Definitions.Objects.
 func ReadObjects(ctx context.Context, conn *pgx.Conn) (objects map[string]catalog.Object, err error) {
-	err = conn.QueryRow(ctx, `SELECT coalesce(json_object_agg(object_name, json_build_object('digest', digest, 'reached_sql', reached_sql)), '{}')
-		FROM pgrekey.describe_objects(NULL)`).Scan(&objects)
+	err = conn.QueryRow(ctx, `SELECT coalesce(json_object_agg(object_name, json_build_object('digest', written.digest, 'reached_sql', written.reached_sql,
+			'read_digest', read.digest, 'read_sql', read.reached_sql)), '{}')
+		FROM pgrekey.describe_objects(NULL, false) AS written JOIN pgrekey.describe_objects(NULL, true) AS read USING (object_name)`).Scan(&objects)
 	if err != nil {
 		return nil, fmt.Errorf("read the digests of the objects: %w", err)
 	}

@@ -5,10 +5,11 @@ CREATE OR REPLACE FUNCTION pgrekey.format_version_tag() RETURNS text LANGUAGE sq
 RETURN pg_catalog.format(' %s:', pg_catalog.current_setting('server_version_num')::integer / 10000);
 
 -- Returns each unqualified name of object_names that exists, or every name if that is null, with the text of all that the name makes a write run.
+-- With is_read, it covers only what a read runs: views, policies and functions.
 -- The text has no OID, so it is equal on shards with equal schemas. A partition belongs to its root, and adds only what it does not inherit.
 -- Planning the query costs several times more than running it, and each new backend pays that while it holds row locks.
 -- So the query has one generic plan, whose index scans suit a schema of any size.
-CREATE OR REPLACE FUNCTION pgrekey.describe_objects(object_names name[])
+CREATE OR REPLACE FUNCTION pgrekey.describe_objects(object_names name[], is_read boolean)
 RETURNS TABLE (object_name name, digest text, reached_sql text, relation_oids oid[], function_oids oid[])
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan
 SET enable_seqscan = off SET enable_bitmapscan = off
@@ -34,29 +35,29 @@ BEGIN
                 -- A router takes the word EXECUTE for dynamic SQL, which reaches every object.
                 ELSE concat_ws(' ', tgtype, tgdeferrable, tginitdeferred,
                     replace(regexp_replace(pg_get_triggerdef(oid), '^.*? (BEFORE|AFTER|INSTEAD) ', ''), ' EXECUTE FUNCTION ', ' ')) END
-            FROM pg_trigger WHERE tgrelid = relation_oid AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^[!~]?pgrekey_'
+            FROM pg_trigger WHERE NOT is_read AND tgrelid = relation_oid AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^[!~]?pgrekey_'
                 -- These functions implement CASCADE, SET NULL and SET DEFAULT.
                 AND (NOT tgisinternal OR tgfoid IN (1646, 1647, 1650, 1651, 1652, 1653))
             UNION ALL
             SELECT concat('unique ', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey) ORDER BY 1),
                 CASE WHEN indexprs IS NOT NULL OR indpred IS NOT NULL OR indisexclusion THEN indexrelid::regclass END)
-            FROM pg_index WHERE indrelid = relation_oid AND (indisunique OR indisexclusion) AND indisvalid
+            FROM pg_index WHERE NOT is_read AND indrelid = relation_oid AND (indisunique OR indisexclusion) AND indisvalid
                 AND coalesce(pg_partition_root(indexrelid), indexrelid) = indexrelid AND indexrelid::regclass::text !~ '\.pgrekey_'
             UNION ALL
             -- Deparsing without a relation takes no lock.
             SELECT (SELECT concat(quote_ident(attname || ' default'), ' ', pg_get_expr(adbin, 0)) FROM pg_attribute WHERE (attrelid, attnum) = (adrelid, adnum))
-            FROM pg_attrdef WHERE adrelid = relation_oid AND adbin::text ~ ':funcformat 0 |SQLVALUEFUNCTION|:funcformat 3 ' AND adbin::text !~ '[{]VAR '
+            FROM pg_attrdef WHERE NOT is_read AND adrelid = relation_oid AND adbin::text ~ ':funcformat 0 |SQLVALUEFUNCTION|:funcformat 3 ' AND adbin::text !~ '[{]VAR '
             UNION ALL
             -- The user's functions in checks and generated columns. Package exemption adds pgrekey.is_applier_session on some shards only.
             SELECT call[1]::regproc || '()' FROM regexp_matches(concat(
                 ARRAY(SELECT conbin::text FROM pg_constraint WHERE conrelid = relation_oid AND conislocal),
                 ARRAY(SELECT adbin::text FROM pg_attrdef WHERE adrelid = relation_oid)), ':funcid ([0-9]{5,})', 'g') AS call
-            WHERE call[1]::regproc::text !~ '^pgrekey[.]'
+            WHERE NOT is_read AND call[1]::regproc::text !~ '^pgrekey[.]'
             UNION ALL
             SELECT objid::regclass::text FROM pg_depend
-            WHERE (refclassid, refobjid, classid, deptype) = ('pg_class'::regclass, relation_oid, 'pg_class'::regclass, 'i') AND refobjsubid > 0
+            WHERE NOT is_read AND (refclassid, refobjid, classid, deptype) = ('pg_class'::regclass, relation_oid, 'pg_class'::regclass, 'i') AND refobjsubid > 0
             UNION ALL
-            SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_class = relation_oid AND ev_enabled <> 'D'
+            SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_class = relation_oid AND ev_enabled <> 'D' AND (NOT is_read OR ev_type = '1')
             UNION ALL
             SELECT concat_ws(' ', polcmd, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
             FROM pg_policy WHERE polrelid = relation_oid AND (SELECT relrowsecurity FROM pg_class WHERE oid = polrelid)))
@@ -68,7 +69,7 @@ BEGIN
     )
     -- Version 15 qualifies more columns of a view than later versions do, and those quote more keywords, such as json.
     -- So the digest omits the qualifiers, and a suffix with the major version covers them for the shards of that version.
-    SELECT root_name, left(encode(sha256(convert_to(string_agg(DISTINCT regexp_replace(
+    SELECT root_name, CASE WHEN is_read THEN 'r' ELSE '' END || left(encode(sha256(convert_to(string_agg(DISTINCT regexp_replace(
             CASE WHEN sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))' THEN regexp_replace(sql, '("[^"]*"|\w+)\.', '', 'g') ELSE sql END,
             '"([a-z_]+)"', '\1', 'g') COLLATE "C", E'\n;'), 'UTF8')), 'hex'), 16) COLLATE "default"
             || coalesce(pgrekey.format_version_tag() || left(encode(sha256(convert_to(string_agg(DISTINCT sql COLLATE "C", E'\n;')
@@ -79,7 +80,8 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION pgrekey.describe_objects FROM PUBLIC;
 
--- Raises unless each key of digests has that digest, which is empty for an absent object. Returns the OIDs behind those names.
+-- Raises unless each key of digests has that digest, which is empty for an absent object, and starts with r for a read.
+-- Returns the OIDs behind those names.
 -- Above READ COMMITTED it only returns the OIDs, because the transaction's snapshot can be older than the definitions that it runs.
 CREATE OR REPLACE FUNCTION pgrekey.compare_objects(digests jsonb, OUT relation_oids oid[], OUT function_oids oid[])
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -93,7 +95,7 @@ DECLARE
     sequence_oid regclass;
 BEGIN
     relation_oids := '{}'; function_oids := '{}';
-    FOR object IN SELECT * FROM pgrekey.describe_objects(object_names) ORDER BY 1 LOOP
+    FOR object IN SELECT * FROM pgrekey.describe_objects(object_names, digests @? '$.* ? (@ starts with "r")') ORDER BY 1 LOOP
         present_digests[object.object_name::text] := to_jsonb(object.digest);
         relation_oids := relation_oids || object.relation_oids; function_oids := function_oids || object.function_oids;
     END LOOP;

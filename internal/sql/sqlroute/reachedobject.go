@@ -10,7 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
 
-// This file finds the objects whose definitions a write depends on. It is lexical, so it can find too many.
+// This file finds the objects whose definitions a statement depends on. It is lexical, so it can find too many.
 
 // objectDigests caches the results of FormatObjectDigests for one query.
 type objectDigests struct {
@@ -43,6 +43,7 @@ func (p *Plan) FormatObjectDigests(request *Request) string {
 		return cached.(string)
 	}
 	search := objectSearch{objects: p.schema.objects, rootNames: p.schema.rootNames, digests: map[string]string{}}
+	search.isRead = p.Kind != KindWrite && !p.query.callsNextval
 	search.scanSQL(p.SQL, false)
 	for _, name := range sequenceNames {
 		search.addName(name, true)
@@ -76,12 +77,16 @@ type objectSearch struct {
 	objects   map[string]catalog.Object
 	rootNames map[string][]string
 	digests   map[string]string
+	isRead    bool
 }
 
 func (s *objectSearch) addName(name string, includesAbsent bool) {
 	for _, candidate := range append([]string{name}, s.rootNames[name]...) {
 		object, exists := s.objects[candidate]
 		if _, isAdded := s.digests[candidate]; !isAdded && candidate != "" && (exists || includesAbsent) {
+			if s.isRead {
+				object.Digest, object.ReachedSQL = object.ReadDigest, object.ReadSQL
+			}
 			s.digests[candidate] = object.Digest
 			s.scanSQL(object.ReachedSQL, true)
 		}
