@@ -37,7 +37,7 @@ proved code found a follower row and skipped the update, so the fence's `AFTER` 
 Treating every such trigger as unproved would cost gradual cuts and leave the second case. So a table with a `BEFORE UPDATE` row trigger gets one more, which checks the assigned key first.
 It adds no statement, and runs only for an update that names a key column. Its CPU time was not measured.
 
-**Slow writes after the first cut (open).** `bench single-cut` from 16 to 64 shards, with a cutover, a rollback and a second cutover, on a 32-core virtual machine of its own.
+**Slow writes after the first cut.** `bench single-cut` from 16 to 64 shards, with a cutover, a rollback and a second cutover, on a 32-core virtual machine of its own.
 The routers traced slow statements, and a script sampled each process's CPU time. This preceded the cheaper object assertion. Another run timed out on an overloaded host.
 
 | Run | Write pause of each cut, ms | Slowest statement near each cut, ms |
@@ -46,4 +46,21 @@ The routers traced slow statements, and a script sampled each process's CPU time
 | Contended host | 251, 265, 177 | 8,241, 429, under 300 |
 
 So the time is spent after the hold, and only after the first cut. In the quiet run, about 1,050 backends started within 2.5 s of it, and used about half of the CPU time. The slowest transfer took 2.2 s.
-The likely cause is that a pool's 3 warm connections for each shard are too few for the held requests, and that a fan-out holds one on every shard until the slowest replies. No fix was measured.
+The likely cause is that a pool's 3 warm connections for each shard are too few for the held requests, and that a fan-out holds one on every shard until the slowest replies.
+
+**More warm connections.** A gradual move keeps 3 connections on a shard, plus three times the shard's share of the role's connections in use. A single cut now uses the role's total instead of the share, with the same limit of 16.
+The warm-up plans statements on three connections of each shard in a round, so that the last shards do not wait for all connections of the first. The two changes were measured only together.
+`bench single-cut`, alternating runs on a 32-core virtual machine of its own. Both builds have the cheaper object assertion and the paced handshakes.
+
+| Build | Slowest write, ms | Write p99, ms | New processes and threads from the first cutover to the first rollback | Copy, s | Verification, s | CPU time of the run, s |
+|---|---|---|---|---|---|---|
+| Before, on a contended host | 5,135 (failed) | 1,769 | 1,859 | 23.2 | 8.3 | 3,292 |
+| Before | 1,477 | 292 | 956 | 11.8 | 5.2 | 2,159 |
+| Before | 1,407 | 265 | 988 | 11.2 | 5.9 | 2,155 |
+| After | 553 | 91 | -13 | 15.2 | 8.8 | 2,305 |
+| After | 517 | 66 | 49 | 17.2 | 8.3 | 2,383 |
+| After | 715 | 97 | 9 | 17.3 | 8.9 | 2,368 |
+
+The machine's CPUs waited 45 s for the host in the first run, and 2 to 6 s in the others. So the earlier build also met 2 s on a quiet host, and the new one was not measured on a contended one.
+The cost is about 1,800 more backends before the cut. Their start and warm-up lengthen the copy and the verification on a machine that all shards share.
+The first cut does not wait for the routers, which would need a report from each. A limit on a router's concurrent handshakes and a gradual release of the held writers were not tried.

@@ -92,14 +92,22 @@ func (z *resizer) growRolePools(shardMap *shardmap.Map, user string, shards []st
 		if err != nil {
 			continue
 		}
-		share := z.meanUsedCounts[user] / float64(len(shardMap.FindLayout(shard).Shards))
-		warmCount := min(minWarmConnectionCount+int(math.Round(burstFactor*share)), maxWarmConnectionCount)
+		warmCount := computeWarmCount(shardMap.Move, z.meanUsedCounts[user], len(shardMap.FindLayout(shard).Shards))
 		rolePool.warmCount.Store(int64(warmCount))
 		if connectionCount := rolePool.countConnections(); connectionCount < warmCount {
 			group.Go(func() error { rolePool.openIdleConnections(connectionCount + 1); return nil })
 		}
 	}
 	_ = group.Wait() // No function returns an error.
+}
+
+// computeWarmCount returns the number of connections to keep on each of shardCount shards, for a role that uses meanUsedCount on all.
+// A cut of all ranges releases every held request at once, and each fan-out among them takes a connection on every shard.
+func computeWarmCount(move *shardmap.Move, meanUsedCount float64, shardCount int) int {
+	if !move.NeedsSingleCut() {
+		meanUsedCount /= float64(shardCount)
+	}
+	return min(minWarmConnectionCount+int(math.Round(burstFactor*meanUsedCount)), maxWarmConnectionCount)
 }
 
 // closeExpired returns the number of connections in use for each role that still has a connection.
@@ -153,9 +161,11 @@ func (r *rolePool) openIdleConnections(minCount int) {
 
 // WarmUp runs steps once on each idle connection that the shard and role of request keep for a cut, under request.SettingsSQL.
 // It skips the statements that a connection has prepared. A failure only leaves caches cold.
+// One call does the work of at most minWarmConnectionCount connections, so that every shard has some before any has all.
 func (p *Pool) WarmUp(request Request, steps []WarmUpStep) {
 	r, err := p.findRolePool(Key{shard: request.Shard, user: request.User})
-	for err == nil && r.server.checkAdmission(request) == nil && r.takeWarmUpSlot() {
+	batchCount := minWarmConnectionCount * (len(steps)/maxWarmUpStepCount + 1)
+	for ; err == nil && batchCount > 0 && r.server.checkAdmission(request) == nil && r.takeWarmUpSlot(); batchCount-- {
 		connection, pendingSteps := r.takeColdConnection(steps)
 		if connection != nil {
 			if err = connection.applySettings(request.SettingsSQL); err == nil {
