@@ -52,15 +52,22 @@ The likely cause is that a pool's 3 warm connections for each shard are too few 
 The warm-up plans statements on three connections of each shard in a round, so that the last shards do not wait for all connections of the first. The two changes were measured only together.
 `bench single-cut`, alternating runs on a 32-core virtual machine of its own. Both builds have the cheaper object assertion and the paced handshakes.
 
-| Build | Slowest write, ms | Write p99, ms | New processes and threads from the first cutover to the first rollback | Copy, s | Verification, s | CPU time of the run, s |
-|---|---|---|---|---|---|---|
-| Before, on a contended host | 5,135 (failed) | 1,769 | 1,859 | 23.2 | 8.3 | 3,292 |
-| Before | 1,477 | 292 | 956 | 11.8 | 5.2 | 2,159 |
-| Before | 1,407 | 265 | 988 | 11.2 | 5.9 | 2,155 |
-| After | 553 | 91 | -13 | 15.2 | 8.8 | 2,305 |
-| After | 517 | 66 | 49 | 17.2 | 8.3 | 2,383 |
-| After | 715 | 97 | 9 | 17.3 | 8.9 | 2,368 |
+| Build | Slowest write, ms | Write p99, ms | New processes and threads from the first cutover to the first rollback | Copy, s | Verification, s | CPU time, s | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|
+| Before | 5,135 (failed) | 1,769 | 1,859 | 23.2 | 8.3 | 3,292 | 45 |
+| Before | 1,477 | 292 | 956 | 11.8 | 5.2 | 2,159 | 2 |
+| Before | 1,407 | 265 | 988 | 11.2 | 5.9 | 2,155 | 3 |
+| Before | 3,648 (failed) | 641 | 1,008 | 19.7 | 8.4 | 3,045 | 25 |
+| Before | 2,532 (failed) | 674 | 1,250 | 11.3 | 5.3 | 2,214 | 29 |
+| Before | 1,961 | 295 | 1,099 | 11.7 | 6.3 | 2,167 | 2 |
+| After | 553 | 91 | -13 | 15.2 | 8.8 | 2,305 | 2 |
+| After | 517 | 66 | 49 | 17.2 | 8.3 | 2,383 | 6 |
+| After | 715 | 97 | 9 | 17.3 | 8.9 | 2,368 | 5 |
+| After | 608 | 59 | 62 | 21.5 | 8.3 | 2,468 | 30 |
+| After | 551 | 57 | -6 | 18.1 | 7.8 | 2,368 | 19 |
+| After | 918 | 192 | 2 | 15.0 | 10.0 | 2,373 | 8 |
 
-The machine's CPUs waited 45 s for the host in the first run, and 2 to 6 s in the others. So the earlier build also met 2 s on a quiet host, and the new one was not measured on a contended one.
+The last three runs of each build used a second machine, and the new build then also had unrelated fixes. The earlier build met 2 s only on a quiet host.
+Its two worst runs were each the first on their machine, a position that the new build never had.
 The cost is about 1,800 more backends before the cut. Their start and warm-up lengthen the copy and the verification on a machine that all shards share.
 The first cut does not wait for the routers, which would need a report from each. A limit on a router's concurrent handshakes and a gradual release of the held writers were not tried.
