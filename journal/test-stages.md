@@ -37,7 +37,7 @@ Go's scheduler and `sysmon` are a quarter of pgrekey's CPU time. Package initial
 | `postgrestest` runs `initdb` once in each process, and copies the result | It removes those 20%. Nine workflow tests took 139 s in sum instead of 192 s, but the first run had `perf` and compilers on its cores |
 | A cached `initdb` for the scripts' local clusters | It removes up to those 11%. Nine scripts: 147 CPU-seconds instead of 167, which includes commands with 2 threads instead of 6 |
 | `GOMAXPROCS=2` instead of 4 for the untimed scripts | The same scripts: 147 CPU-seconds instead of 172. One thread gave 144, and would hide races |
-| Four pipelines with 4 tests each, which end with the scripts | Not measured on 32 cores. Its purpose is the pressure of the scripts' former stage, 50%, and no idle tail |
+| Four pipelines with 4 tests each, which end with the scripts | With the other rows: 25 minutes instead of 28 for the untimed stages, at 60% CPU pressure and without a failure, although other work shared the machine. The whole run took 51 minutes |
 | The simulation has as many threads as workers | It bounds the seven builds, but saves little: the package takes 98 s and 358 CPU-seconds. A seed takes 0.20 CPU-seconds with 12 threads, and 0.11 with one worker on one thread |
 | `.ci/run` compiles the tools, both build modes and the earlier releases while it installs packages | Not measured, because it needs a machine without those packages |
 | Five tests with a 2 s limit moved to `timed-packages` | None; the stage adds some seconds |
