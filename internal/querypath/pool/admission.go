@@ -62,7 +62,9 @@ type admission struct {
 	maxLimit int
 
 	mutex sync.Mutex
-	// limit is below maxLimit only as burst.go describes. The counts can exceed a limit that has just been lowered.
+	// burst.go and budget.go set these, which are at most maxLimit.
+	burstLimit, budgetLimit int
+	// limit is the lower of them. The counts can exceed a limit that has just been lowered.
 	limit, lockingLimit     int
 	meanUsedCount           float64
 	usedCount, lockingCount int
@@ -74,7 +76,7 @@ type admission struct {
 }
 
 func newAdmission(maxLimit int) *admission {
-	a := &admission{maxLimit: maxLimit, tenantCounts: map[uint64]int{}, queues: map[slot]*waitQueue{}}
+	a := &admission{maxLimit: maxLimit, budgetLimit: maxLimit, tenantCounts: map[uint64]int{}, queues: map[slot]*waitQueue{}}
 	a.resetBurstLimit()
 	return a
 }
@@ -142,8 +144,9 @@ func (a *admission) hasWaiterSince(startTime time.Duration) bool {
 
 // The remaining methods require mutex.
 
-func (a *admission) setLimit(limit int) {
-	a.limit, a.lockingLimit = limit, limit-countReserveSlots(limit)
+func (a *admission) setLimit(burstLimit int) {
+	a.burstLimit, a.limit = burstLimit, min(burstLimit, a.budgetLimit)
+	a.lockingLimit = a.limit - countReserveSlots(a.limit)
 	a.grantSlots()
 }
 
@@ -156,7 +159,7 @@ func (a *admission) countFreeSlots(mayHoldLocks bool) int {
 
 func (a *admission) isAdmissible(requested slot) bool {
 	freeCount := a.countFreeSlots(requested.mayHoldLocks)
-	if requested.reserveClaim != nil { // The reserve of a burst limit can have fewer slots than there are tokens.
+	if requested.reserveClaim != nil { // The reserve of a lowered limit can have fewer slots than there are tokens.
 		freeCount = a.maxLimit - a.usedCount
 	}
 	if freeCount <= 0 || requested.tenant == 0 {

@@ -68,6 +68,9 @@ type Connection struct {
 	isClosed    atomic.Bool
 	// lacksPostmasterCheck is true if the session's statements cannot detect the death of the postmaster.
 	lacksPostmasterCheck bool
+	// isCounted is true while the session is in server.connectionCount. It requires server.mutex.
+	isCounted           bool
+	cannotCountSessions bool
 	// logReport is the last size of the server's log that the session has reported since logSizeSQL set logSizeSetting, or nil.
 	logReport  *logReport
 	logSizeSQL string

@@ -46,6 +46,7 @@ func (r *rolePool) dialServer() (*Connection, error) {
 		return nil, connection.markLost(err)
 	}
 	r.loginDelay.Store(int64(computeLoginDelay(connectTime-startTime, readClock()-connectTime)))
+	r.server.countConnection(connection)
 	return connection, nil
 }
 

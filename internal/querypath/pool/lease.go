@@ -213,12 +213,13 @@ func (s *server) isHeartbeatOverdue() bool {
 // renewLease sends a heartbeat on connection, or on a new one if it is nil, and returns the connection if it is still usable.
 func (s *server) renewLease(connection *Connection) (*Connection, error) {
 	if connection == nil {
-		connection, err := s.lastDialedPool.Load().openConnection()
+		connection, err := s.lastDialedPool.Load().openConnection(true)
 		if err != nil {
 			s.selectHeartbeatRole()
 		}
 		return connection, err
 	}
+	connection.refreshSessionCount(sessionCountInterval) // The heartbeat reports a lost connection.
 	if err := connection.sendHeartbeat(); err != nil {
 		connection.close()
 		return nil, err
@@ -242,15 +243,29 @@ func (s *server) selectHeartbeatRole() {
 }
 
 // waitForUse returns after a request or the idle timeout. In the second case it closes connection, unless the shard is warm.
+// Meanwhile it counts the sessions if the router has connections that it would give up on a congested primary.
 func (s *server) waitForUse(connection *Connection) *Connection {
-	select {
-	case <-s.isUsed:
-	case <-s.ctx.Done():
-	case <-time.After(s.pool.options.IdleTimeout):
-		if connection != nil && !isWarm(s.pool.options.View.GetState(), s.shard) {
-			connection.close()
-			return nil
+	idleTimeout := time.After(s.pool.options.IdleTimeout)
+	for {
+		select {
+		case <-s.isUsed:
+		case <-s.ctx.Done():
+		case <-time.After(idleSessionCountInterval):
+			if connection != nil && s.connectionCount.Load() == 1 && s.isCongested() {
+				connection.close()
+				return nil
+			} else if connection != nil && s.connectionCount.Load() > 1 {
+				startTime := s.renewalStartTime.Swap(int64(readClock()))
+				connection.readSessionCount()
+				s.renewalStartTime.Store(startTime)
+			}
+			continue
+		case <-idleTimeout:
+			if connection != nil && !isWarm(s.pool.options.View.GetState(), s.shard) {
+				connection.close()
+				return nil
+			}
 		}
+		return connection
 	}
-	return connection
 }

@@ -26,7 +26,7 @@ func (p *Pool) OpenListener(shard, user string, onNotification func(pgproto3.Not
 	if err != nil {
 		return nil, err
 	}
-	connection, err := rolePool.openConnection()
+	connection, err := rolePool.openConnection(false)
 	if err != nil {
 		return nil, err
 	}

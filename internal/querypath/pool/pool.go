@@ -109,6 +109,7 @@ func New(ctx context.Context, options Options) *Pool {
 	go p.watchState((&resizer{pool: p, meanUsedCounts: map[string]float64{}}).resizeRolePools)
 	limiter := &burstLimiter{pool: p}
 	go p.watchState(func() { limiter.updateLimits(readClock()) })
+	go p.watchState(p.applyBudgets)
 	go p.watchState(p.startDrains)
 	return p
 }
@@ -156,6 +157,12 @@ func (p *Pool) ListContended() (keys []Key) {
 		}
 	}
 	return keys
+}
+
+func (p *Pool) copyRolePools() map[Key]*rolePool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return maps.Clone(p.rolePools)
 }
 
 func (p *Pool) findRolePool(key Key) (*rolePool, error) {

@@ -85,11 +85,11 @@ func (p *Pool) getLoginTime(user string) *atomic.Int64 {
 
 // openWithCurrentKeys is openConnection for a waiter. After a change of the password no dial succeeds until a client logs in
 // with the new one. So it delays that error for as long as the connections in use are released and serve the waiters.
-func (r *rolePool) openWithCurrentKeys() (*Connection, error) {
+func (r *rolePool) openWithCurrentKeys(hasPriority bool) (*Connection, error) {
 	startTime := readClock()
 	for {
 		dialTime := readClock()
-		connection, err := r.openConnection()
+		connection, err := r.openConnection(hasPriority)
 		for pgwire.GetCode(err) == codeInvalidPassword && r.definition.loginTime.Load() < int64(dialTime) && r.expectsRelease(startTime) {
 			time.Sleep(heartbeatRetryDelay)
 		}

@@ -32,6 +32,8 @@ type rolePool struct {
 	openedCount atomic.Int64
 	// loginDelay is dialDemand.loginDelay.
 	loginDelay atomic.Int64
+	// openCount is the number of the role's sessions on the server, also of those outside the limits.
+	openCount atomic.Int64
 	// warmCount is the number of connections that are kept for a cut.
 	warmCount atomic.Int64
 	// predefinedSettings has, as keys, the names for which isPredefined is true.
@@ -43,10 +45,19 @@ type rolePool struct {
 	// waiters hold a slot and receive the next connection that is released or opened, so
 	// that no request waits for a handshake while another connection is free.
 	// They are empty unless idle is, and dialCount is positive unless they are empty.
-	waiters   []chan delivery
-	dialCount int
+	waiters []connectionWaiter
+	// dialCount is the number of calls of openForWaiter, of which handshakeCount are connecting.
+	dialCount, handshakeCount int
 	// releaseTime is the value of readClock when a connection was last released.
 	releaseTime time.Duration
+}
+
+type connectionWaiter struct {
+	delivered chan delivery
+	// startTime is a value of readClock.
+	startTime time.Duration
+	// hasPriority is true if a transaction or a running statement waits for the request.
+	hasPriority bool
 }
 
 type delivery struct {
@@ -128,7 +139,8 @@ func (r *rolePool) takeSlot(ctx context.Context, requested slot, claim *ReserveC
 		usedCount, tenantCount := r.selectAdmission(requested).countSlots(requested.tenant)
 		err = fmt.Errorf("%w: no connection of role %q to shard %s was available for %s: %d of %d are in use, "+
 			"%d of them by the statement's tenant",
-			ErrExhausted, r.user, r.server.shard, waitTimeout, usedCount, r.admission.maxLimit, tenantCount)
+			ErrExhausted, r.user, r.server.shard, waitTimeout, usedCount,
+			r.selectAdmission(requested).getBudgetLimit(), tenantCount)
 	}
 	r.selectAdmission(requested).cancelRequest(requested, granted)
 	requested.reserveClaim.removeSlot(r.server.pool.reserveTokens)
@@ -158,14 +170,14 @@ func (c *Connection) isReusable(now time.Duration) bool {
 		(now-c.releaseTime < livenessCheckIdleDuration || c.readLateSync() && c.IsAlive())
 }
 
-// openConnection dials and sends the first heartbeat.
-func (r *rolePool) openConnection() (*Connection, error) {
+// openConnection dials and sends the first heartbeat. hasPriority is as in countFreeConnections.
+func (r *rolePool) openConnection(hasPriority bool) (*Connection, error) {
 	// The first OID of a shard cannot reveal a new role. On attached shards, the password in the map does not either.
 	if _, isKnown := r.definition.user.oids.Load(r.server.shard); !isKnown && r.server.login.Name != "" {
 		r.server.pool.rereadIdentity(r.user, r.definition.user)
 	}
 	roleVersion := r.definition.version.Load()
-	connection, err := r.dialRegistered()
+	connection, err := r.dialRegistered(hasPriority)
 	if err != nil {
 		return nil, err
 	}
@@ -196,12 +208,14 @@ func (r *rolePool) takeConnection(ctx context.Context, request *Request) (*Conne
 		defer r.mutex.Unlock()
 		return r.popIdle(request), nil
 	}
-	waiter := make(chan delivery, 1)
+	waiter := connectionWaiter{
+		delivered: make(chan delivery, 1), startTime: readClock(), hasPriority: request.IsInTransaction || request.IsAuxiliary,
+	}
 	r.waiters = append(r.waiters, waiter)
 	r.startDials()
 	r.mutex.Unlock()
 	select {
-	case received := <-waiter:
+	case received := <-waiter.delivered:
 		return received.connection, received.err
 	case <-ctx.Done():
 	}
@@ -211,7 +225,7 @@ func (r *rolePool) takeConnection(ctx context.Context, request *Request) (*Conne
 		r.waiters = slices.Delete(r.waiters, index, index+1)
 		return nil, context.Cause(ctx)
 	}
-	received := <-waiter
+	received := <-waiter.delivered
 	return received.connection, received.err
 }
 
@@ -228,19 +242,28 @@ func (r *rolePool) startDials() {
 	}
 }
 
-func (r *rolePool) openForWaiter() {
+// runHandshake opens a connection for the waiters. It requires mutex, and releases it meanwhile.
+func (r *rolePool) runHandshake(hasPriority bool) error {
+	r.handshakeCount++
+	r.mutex.Unlock()
 	var connection *Connection
 	err := recovery.Call(func() (err error) {
-		connection, err = r.openWithCurrentKeys()
+		connection, err = r.openWithCurrentKeys(hasPriority)
 		return err
 	})
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.dialCount--; err == nil {
+	if r.handshakeCount--; err == nil {
 		r.deliverNew(connection)
+	}
+	return err
+}
+
+// finishDial ends one of dialCount with the result of runHandshake. It requires mutex.
+func (r *rolePool) finishDial(err error) {
+	if r.dialCount--; err == nil {
 		r.startDials()
 	}
-	for err != nil && len(r.waiters) > r.dialCount {
+	for err != nil && len(r.waiters) > r.handshakeCount {
 		r.deliverConnection(delivery{err: err})
 	}
 }
@@ -264,7 +287,7 @@ func (r *rolePool) deliverConnection(result delivery) {
 		r.idle = append(r.idle, result.connection)
 		return
 	}
-	r.waiters[0] <- result
+	r.waiters[0].delivered <- result
 	r.waiters = r.waiters[1:]
 }
 
@@ -334,9 +357,9 @@ func (c *Connection) returnToPool() {
 	owner.releaseSlot(released)
 }
 
-// closeExpired closes the connections that exceeded the idle timeout, but keeps retainedCount.
-func (r *rolePool) closeExpired(retainedCount int) {
-	oldestReleaseTime := readClock() - r.server.pool.options.IdleTimeout
+// closeExpired closes the connections that have been idle for idleTimeout, but keeps retainedCount.
+func (r *rolePool) closeExpired(idleTimeout time.Duration, retainedCount int) {
+	oldestReleaseTime := readClock() - idleTimeout
 	r.mutex.Lock()
 	expiredCount := 0
 	for expiredCount < len(r.idle)-retainedCount && r.idle[expiredCount].releaseTime < oldestReleaseTime {

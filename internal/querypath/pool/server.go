@@ -64,6 +64,11 @@ type server struct {
 	// revocationTime is the readClock of the last revokeLease. It requires mutex.
 	revocationTime time.Duration
 	lastLogReport  atomic.Pointer[logReport]
+	sessionCount   atomic.Pointer[sessionCount]
+	// connectionCount is the number of connections that have logged in.
+	connectionCount atomic.Int64
+	// congestionEndTime is a value of readClock.
+	congestionEndTime atomic.Int64
 	// drainState changes only under Pool.mutex.
 	drainState atomic.Int32
 	// lastUseTime is a value of readClock.
@@ -113,10 +118,24 @@ func (s *server) addConnection(connection *Connection) {
 	}
 }
 
+// countConnection follows the login of connection.
+func (s *server) countConnection(connection *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	connection.isCounted = true
+	s.connectionCount.Add(1)
+	connection.owner.openCount.Add(1)
+}
+
 func (s *server) removeConnection(connection *Connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, connection)
+	if connection.isCounted {
+		connection.isCounted = false
+		s.connectionCount.Add(-1)
+		connection.owner.openCount.Add(-1)
+	}
 }
 
 // interruptConnections unblocks the requests that wait for a silent primary.

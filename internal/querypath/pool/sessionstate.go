@@ -111,7 +111,7 @@ func (r *rolePool) prepareSession(connection *Connection, request *Request) (*Co
 	isMatch, err := connection.MatchCustomSettings(request.getCustomSettings())
 	if err == nil && !isMatch {
 		r.keepSpareConnection(connection)
-		if connection, err = r.openConnection(); err != nil {
+		if connection, err = r.openConnection(request.IsInTransaction); err != nil {
 			return nil, err
 		}
 		err = r.findPredefinedSettings(connection, request.getCustomSettings())
@@ -129,10 +129,10 @@ func (r *rolePool) prepareSession(connection *Connection, request *Request) (*Co
 	return connection, nil
 }
 
-// keepSpareConnection makes connection idle, unless its replacement would exceed the pool's limit by more than a quarter.
+// keepSpareConnection makes connection idle, unless its replacement would exceed the pool's limit by more than a quarter, or the budget.
 // Without spare connections, a full pool would reconnect for most requests of a client that lacks the others' settings.
 func (r *rolePool) keepSpareConnection(connection *Connection) {
-	if limit := r.server.pool.options.MaxConnectionCount; r.countConnections() >= limit+max(1, limit/4) {
+	if limit := r.server.pool.options.MaxConnectionCount; r.countConnections() >= limit+max(1, limit/4) || r.server.isBudgetUsedUp(false) {
 		connection.Interrupt()
 	}
 	r.pushIdle(connection)

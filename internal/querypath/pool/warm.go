@@ -2,7 +2,6 @@ package pool
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -93,6 +92,9 @@ func (z *resizer) growRolePools(shardMap *shardmap.Map, user string, shards []st
 			continue
 		}
 		warmCount := computeWarmCount(shardMap.Move, z.meanUsedCounts[user], len(shardMap.FindLayout(shard).Shards))
+		if rolePool.server.isCongested() {
+			warmCount = 1
+		}
 		rolePool.warmCount.Store(int64(warmCount))
 		if connectionCount := rolePool.countConnections(); connectionCount < warmCount {
 			group.Go(func() error { rolePool.openIdleConnections(connectionCount + 1); return nil })
@@ -112,15 +114,12 @@ func computeWarmCount(move *shardmap.Move, meanUsedCount float64, shardCount int
 
 // closeExpired returns the number of connections in use for each role that still has a connection.
 func (p *Pool) closeExpired(warmShards []string) (usedCounts map[string]int) {
-	p.mutex.RLock()
-	rolePools := maps.Clone(p.rolePools)
-	p.mutex.RUnlock()
 	usedCounts = map[string]int{}
-	for key, rolePool := range rolePools {
+	for key, rolePool := range p.copyRolePools() {
 		if !slices.Contains(warmShards, key.shard) {
 			rolePool.warmCount.Store(0)
 		}
-		rolePool.closeExpired(int(rolePool.warmCount.Load()))
+		rolePool.closeExpired(p.options.IdleTimeout, int(rolePool.warmCount.Load()))
 		if rolePool.countConnections() > 0 {
 			usedCount, _ := rolePool.admission.countSlots(0)
 			usedCounts[key.user] += usedCount
@@ -147,7 +146,7 @@ func (r *rolePool) openIdleConnections(minCount int) {
 	for r.countConnections() < min(minCount, r.admission.maxLimit) && r.server.checkAdmission(Request{}) == nil &&
 		r.takeWarmUpSlot() {
 		r.server.recordUse(readClock())
-		connection, err := r.openConnection()
+		connection, err := r.openConnection(false)
 		if err == nil {
 			r.mutex.Lock()
 			r.deliverNew(connection)

@@ -90,7 +90,7 @@ func (r *router) runStallScans(ctx context.Context) {
 		}
 		stalls := listStalls(r.listSessions(), latestStart)
 		for _, key := range contended {
-			for _, excess := range selectExcessStalls(stalls, key, r.MaxShardConnectionCount) {
+			for _, excess := range selectExcessStalls(stalls, key, r.pool.GetConnectionLimit(key)) {
 				excess.terminateSession()
 			}
 		}

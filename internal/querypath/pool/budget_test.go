@@ -1,0 +1,71 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSessionCount_CountFreeConnections(t *testing.T) {
+	count := sessionCount{maxCount: 300, superuserReservedCount: 3, totalCount: 220, internalCount: 20}
+	require.Equal(t, 36, count.countFreeConnections(false))
+	require.Equal(t, 52, count.countFreeConnections(true))
+
+	count.totalCount, count.internalCount = 290, 90
+	require.Equal(t, 7, count.countFreeConnections(true), "pgrekey has more than its reserved connections")
+}
+
+func TestComputeBudgetLimit_DividesTheBudgetAmongBusyPools(t *testing.T) {
+	const budget = 236
+	for _, poolCount := range []int{1, 5, 20, 50} {
+		// The first pool has the whole budget when the others start.
+		openCounts, freeCount := make([]int, poolCount), 0
+		openCounts[0] = budget
+		for range 100 {
+			for index, openCount := range openCounts {
+				openCounts[index] = min(computeBudgetLimit(openCount, freeCount), openCount+freeCount)
+				freeCount -= openCounts[index] - openCount
+			}
+		}
+		for _, openCount := range openCounts {
+			require.GreaterOrEqual(t, openCount, budget/poolCount/2, openCounts)
+		}
+	}
+}
+
+func TestAdmission_BudgetLimitKeepsTheReserve(t *testing.T) {
+	a := newAdmission(48)
+	a.setBudgetLimit(minBudgetLimit)
+	a.updateLimit(false, 0)
+	require.Nil(t, a.requestSlot(slot{mayHoldLocks: true}))
+	granted := a.requestSlot(slot{mayHoldLocks: true})
+	require.NotNil(t, granted)
+	require.Nil(t, a.requestSlot(slot{}), "a read")
+	require.Nil(t, a.requestSlot(slot{reserveClaim: &ReserveClaim{}}), "the holder of a token")
+
+	a.setBudgetLimit(48)
+	<-granted
+}
+
+func TestDialState_AllowsDial(t *testing.T) {
+	stalled := dialState{usedCount: 1, openCount: 2, isCongested: true, oldestWait: 100 * time.Millisecond, sinceRelease: time.Second}
+	for name, testCase := range map[string]struct {
+		change    func(*dialState)
+		isAllowed bool
+	}{
+		"a stall":                          {func(*dialState) {}, false},
+		"no congestion":                    {func(s *dialState) { s.isCongested = false }, true},
+		"more handshakes than connections": {func(s *dialState) { s.isCongested, s.handshakeCount = false, 3 }, false},
+		"no connection to wait for":        {func(s *dialState) { s.usedCount = 0 }, true},
+		"a transaction":                    {func(s *dialState) { s.hasPriorityWaiter = true }, true},
+		"a busy router":                    {func(s *dialState) { s.sinceRelease = time.Millisecond }, true},
+		"a second handshake":               {func(s *dialState) { s.sinceRelease, s.handshakeCount = time.Millisecond, 1 }, false},
+		"a long holder":                    {func(s *dialState) { s.oldestWait = maxStallDuration }, true},
+		"a stalled primary":                {func(s *dialState) { s.oldestWait, s.isHeartbeatOverdue = time.Second, true }, false},
+	} {
+		state := stalled
+		testCase.change(&state)
+		require.Equal(t, testCase.isAllowed, state.allowsDial(), name)
+	}
+}

@@ -1,0 +1,79 @@
+package pool
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// When a table or a primary stalls, requests queue in every router at once, and a new backend for each of them prolongs the stall.
+// So on a congested primary, a role pool that has a connection in use opens another only for requests that
+//
+//   - belong to a transaction or a running statement, since others wait for its locks and connections;
+//   - still wait although connections are being released, which shows a busy router and no stall; or
+//   - have waited for maxStallDuration while the primary confirms its heartbeats, since a client can hold a connection for any time.
+
+const (
+	// maxStallDuration exceeds the time for which a move's DDL or a cut ordinarily blocks statements.
+	maxStallDuration = 250 * time.Millisecond
+	dialPollInterval = 5 * time.Millisecond
+)
+
+// dialState is what decides whether a role pool with waiters starts a handshake.
+type dialState struct {
+	// usedCount is the number of connections whose release would serve a waiter.
+	usedCount, openCount, handshakeCount int
+	// oldestWait is the time for which the first waiter has waited.
+	oldestWait, sinceRelease                           time.Duration
+	hasPriorityWaiter, isCongested, isHeartbeatOverdue bool
+}
+
+func (s dialState) hasPriority() bool { return s.usedCount <= 0 || s.hasPriorityWaiter }
+
+func (s dialState) allowsDial() bool {
+	switch {
+	case !s.isCongested:
+		// The routers' connections at most double before each of them counts the sessions again.
+		return s.handshakeCount <= s.openCount
+	case s.handshakeCount > 0:
+		return false
+	}
+	return s.hasPriority() || s.sinceRelease < s.oldestWait || s.oldestWait >= maxStallDuration && !s.isHeartbeatOverdue
+}
+
+// getDialState requires mutex, and a waiter.
+func (r *rolePool) getDialState() dialState {
+	now := readClock()
+	slotCount, _ := r.admission.countSlots(0)
+	return dialState{
+		usedCount: slotCount - len(r.waiters), openCount: int(r.openCount.Load()), handshakeCount: r.handshakeCount,
+		oldestWait: now - r.waiters[0].startTime, sinceRelease: now - r.releaseTime,
+		hasPriorityWaiter: slices.ContainsFunc(r.waiters, func(waiter connectionWaiter) bool { return waiter.hasPriority }),
+		isCongested:       r.server.isCongested(), isHeartbeatOverdue: r.server.isHeartbeatOverdue(),
+	}
+}
+
+// openForWaiter opens a connection when allowsDial and the budget permit it, unless the waiters have been served by then.
+// The caller has counted it in dialCount.
+func (r *rolePool) openForWaiter() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for len(r.waiters) > r.handshakeCount {
+		state := r.getDialState()
+		isTimedOut, isOverBudget := state.oldestWait > r.server.pool.options.WaitTimeout, r.server.isBudgetUsedUp(state.hasPriority())
+		switch {
+		case isTimedOut && isOverBudget:
+			r.deliverConnection(delivery{err: r.server.newBudgetError(ErrExhausted)})
+		case isTimedOut || state.allowsDial() && !isOverBudget || r.server.ctx.Err() != nil:
+			if err := r.runHandshake(state.hasPriority()); !errors.Is(err, errOverBudget) || r.server.ctx.Err() != nil {
+				r.finishDial(err)
+				return
+			}
+		default:
+			r.mutex.Unlock()
+			time.Sleep(dialPollInterval)
+			r.mutex.Lock()
+		}
+	}
+	r.dialCount--
+}
