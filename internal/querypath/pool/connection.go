@@ -68,6 +68,8 @@ type Connection struct {
 	isClosed    atomic.Bool
 	// lacksPostmasterCheck is true if the session's statements cannot detect the death of the postmaster.
 	lacksPostmasterCheck bool
+	// walWatch belongs to the heartbeats' connection.
+	walWatch walWatch
 	// isCounted is true while the session is in server.connectionCount. It requires server.mutex.
 	isCounted           bool
 	cannotCountSessions bool

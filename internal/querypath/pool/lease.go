@@ -18,6 +18,7 @@ import (
 // after their last WAL arrived. So if a primary committed a heartbeat through its
 // quorum, no other primary accepts a write until that duration after the
 // heartbeat was sent, and every answer received before then is current.
+// Any other WAL record can serve as that heartbeat, as sharedlease.go describes.
 
 const (
 	// heartbeatSQL returns the server's incarnation. Only a commit that wrote WAL waits for the standbys.
@@ -183,19 +184,17 @@ func (s *server) runHeartbeats() {
 			connection = s.waitForUse(connection)
 			continue
 		}
-		delay := time.Duration(s.lease.Load().expiry.Load()) - shardmap.ReadLeaseDuration + heartbeatInterval - now
-		if delay > 0 && connection != nil {
-			select {
-			case <-s.isHeartbeatRequested:
-			case <-time.After(delay):
+		isRequested := false
+		if connection != nil {
+			renewalTime := max(time.Duration(s.lease.Load().expiry.Load())-shardmap.ReadLeaseDuration, connection.walWatch.extensionTime)
+			delay := renewalTime + heartbeatInterval - now
+			if isRequested = s.waitForHeartbeatRequest(delay); delay > 0 && !isRequested {
 				continue
-			case <-s.ctx.Done():
-				return
 			}
 		}
 		var err error
 		s.renewalStartTime.CompareAndSwap(0, int64(readClock()))
-		if connection, err = s.renewLease(connection); err == nil {
+		if connection, err = s.renewLease(connection, isRequested); err == nil {
 			s.renewalStartTime.Store(0)
 			continue
 		}
@@ -204,14 +203,30 @@ func (s *server) runHeartbeats() {
 	}
 }
 
+// waitForHeartbeatRequest reports whether it has taken a request of requestHeartbeat within timeout.
+func (s *server) waitForHeartbeatRequest(timeout time.Duration) bool {
+	var timedOut <-chan time.Time
+	if len(s.isHeartbeatRequested) == 0 { // Only this goroutine receives, so a pending request wins.
+		timedOut = time.After(timeout)
+	}
+	select {
+	case <-s.isHeartbeatRequested:
+		return true
+	case <-timedOut:
+	case <-s.ctx.Done():
+	}
+	return false
+}
+
 // isHeartbeatOverdue reports whether the server has left a heartbeat unconfirmed for heartbeatInterval.
 func (s *server) isHeartbeatOverdue() bool {
 	startTime := time.Duration(s.renewalStartTime.Load())
 	return startTime != 0 && readClock()-startTime > heartbeatInterval
 }
 
-// renewLease sends a heartbeat on connection, or on a new one if it is nil, and returns the connection if it is still usable.
-func (s *server) renewLease(connection *Connection) (*Connection, error) {
+// renewLease extends the lease on connection, or on a new one if it is nil, and returns the connection if it is still usable.
+// Unless isRequested, it sends a heartbeat only if no other WAL has reached the standbys.
+func (s *server) renewLease(connection *Connection, isRequested bool) (*Connection, error) {
 	if connection == nil {
 		connection, err := s.lastDialedPool.Load().openConnection(true)
 		if err != nil {
@@ -220,9 +235,16 @@ func (s *server) renewLease(connection *Connection) (*Connection, error) {
 		return connection, err
 	}
 	connection.refreshSessionCount(sessionCountInterval) // The heartbeat reports a lost connection.
+	if !isRequested && connection.extendLeaseFromWAL() {
+		return connection, nil
+	}
+	sendTime := readClock()
 	if err := connection.sendHeartbeat(); err != nil {
 		connection.close()
 		return nil, err
+	}
+	if !isRequested && readClock()-sendTime < maxQuorumWait {
+		connection.walWatch.base = connection.sampleWAL()
 	}
 	return connection, nil
 }

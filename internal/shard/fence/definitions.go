@@ -45,6 +45,9 @@ var subscriptionSQL string
 //go:embed postmaster.sql
 var postmasterSQL string
 
+//go:embed lease.sql
+var leaseSQL string
+
 // definitions has the scripts that create the schema pgrekey, in order. They also
 // upgrade the schema of an earlier release, so every statement must be idempotent.
 var definitions = []string{
@@ -78,6 +81,7 @@ var definitions = []string{
 	overrideSQL,
 	visibility.SchemaSQL,
 	postmasterSQL,
+	leaseSQL,
 	keyspace.FunctionsSQL,
 	sequence.SchemaSQL,
 	directclient.SchemaSQL,
