@@ -68,6 +68,9 @@ func (w *Workflow) runPlanChecks(ctx context.Context, state *shardmap.State, req
 		err = w.checkServers(ctx, state, request, plan)
 	}
 	if err == nil {
+		err = w.checkWidth(ctx, state, plan)
+	}
+	if err == nil {
 		err = w.checkCapacity(ctx, state, request, plan)
 	}
 	if err == nil {
