@@ -23,6 +23,14 @@ The shares come from the dynamic threshold that already separates tenants: four 
 so the reserve and its tokens work as in [lock-order.md](lock-order.md#connections). The tokens are still each router's own. Their holders may use a quarter of the reserved connections;
 if more than those 16 need one primary while its budget is used up, they wait for other transactions to finish or for the timeout.
 
+## Direct clients
+
+The first version reserved a third of `max_connections` whoever used the rest. With 75 direct sessions of 100, which is ordinary just after `cluster attach`, it refused every request although 20 connections were free.
+With 67 it left one connection for writes, and with over 100 it made any primary congested. The reserve is now a third of what direct clients leave, and only the routers' sessions congest a primary.
+`pgrekey.count_sessions` tells them apart by the table of routed sessions, so a new connection registers before it counts.
+
+The connection for heartbeats is outside the budget. If it were refused, the router's other connections would wait for a lease and could not be released.
+
 ## The target of 96 is missed
 
 A connection belongs to one router and one role, so 100 active pairs need 100 backends, and each router needs one for its lease.

@@ -3,7 +3,8 @@ package sizing
 // maxReservedConnectionCount is about twice the connections that a move has on one primary.
 const maxReservedConnectionCount = 64
 
-// CountReservedConnections returns how many of a server's maxConnectionCount connections the routers leave to pgrekey itself.
-func CountReservedConnections(maxConnectionCount int) int {
-	return min(maxReservedConnectionCount, maxConnectionCount/3)
+// CountReservedConnections returns how many connections the routers leave to pgrekey itself.
+// availableCount is the server's max_connections without the sessions of direct clients, which no router can close.
+func CountReservedConnections(availableCount int) int {
+	return min(maxReservedConnectionCount, availableCount/3)
 }

@@ -9,26 +9,28 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/sizing"
 )
 
-// A primary has one budget of connections for all routers and roles: its max_connections without those that are reserved for pgrekey.
+// A primary has one budget of connections for all routers and roles: its max_connections without the sessions of direct clients
+// and the connections that are reserved for pgrekey.
 // Each router counts the primary's sessions, so the budget needs no list of the routers, no controller and no agent.
 // See journal/connection-budget.md.
 //
-//   - A new connection is closed at once if it exceeds the budget.
+//   - A new connection is closed at once if it exceeds the budget, unless it is the one for heartbeats.
 //   - A role pool may use slotsPerFreeSlot connections for each that stays free, as a tenant may in admission.go.
 //   - On a congested primary, a role pool keeps few idle connections, and opens one only as dialgate.go describes.
 
 const (
-	// sessionCountSQL needs no privilege, and has no operator that a role's search_path could replace.
+	// sessionCountSQL needs no privilege.
 	sessionCountSQL = "SELECT pg_catalog.current_setting('max_connections'), pg_catalog.current_setting('superuser_reserved_connections'), " +
-		"pg_catalog.count(*), pg_catalog.count(*) FILTER (WHERE pg_catalog.starts_with(application_name, 'pgrekey')) " +
-		"FROM pg_catalog.pg_stat_get_activity(NULL) WHERE datid IS NOT NULL AND usesysid IS NOT NULL"
+		"routed_count, internal_count, direct_count FROM pgrekey.count_sessions()"
 	// sessionCountInterval applies while the server is in recent use, and idleSessionCountInterval while the router has idle connections to it.
 	sessionCountInterval     = 2 * time.Second
 	idleSessionCountInterval = 3 * time.Second
 	// maxSessionCountAge is the age from which a count limits nothing.
 	maxSessionCountAge = 10 * time.Second
+	// maxRefusingCountAge is the age from which a count prevents no dial. A router without a connection can recount only by dialing.
+	maxRefusingCountAge = idleSessionCountInterval + time.Second
 
-	// A primary is congested for congestionDuration after it had more application sessions than this, or than two full role pools.
+	// A primary is congested for congestionDuration after it had more sessions of routers than this, or than two full role pools.
 	minCongestedSessionCount = 100
 	congestionDuration       = 30 * time.Second
 	// congestedIdleTimeout replaces Options.IdleTimeout on a congested primary, except for the last connection of a role pool.
@@ -45,24 +47,26 @@ var errOverBudget = errors.New("the connection budget is used up")
 // sessionCount is the number of a primary's sessions at one time.
 type sessionCount struct {
 	maxCount, superuserReservedCount int
-	// internalCount is the part of totalCount that belongs to pgrekey's controllers and agents.
-	totalCount, internalCount int
-	// localCount is the part that belongs to this router.
+	// internalCount has the sessions of pgrekey's controllers and agents.
+	routedCount, internalCount, directCount int
+	// localCount is the part of routedCount that belongs to this router.
 	localCount int
 	// readTime is a value of readClock.
 	readTime time.Duration
 }
 
-func (c *sessionCount) countApplicationSessions() int { return c.totalCount - c.internalCount }
+func (c *sessionCount) countReservedConnections() int {
+	return sizing.CountReservedConnections(c.maxCount - c.directCount)
+}
 
 // countFreeConnections returns the unused part of the budget, which is negative if the budget is exceeded.
 // hasPriority is true for a connection without which the router cannot finish the work that holds other connections, or do any.
 func (c *sessionCount) countFreeConnections(hasPriority bool) int {
-	reservedCount := sizing.CountReservedConnections(c.maxCount)
+	reservedCount := c.countReservedConnections()
 	if hasPriority {
 		reservedCount -= reservedCount / priorityDivisor
 	}
-	return c.maxCount - c.countApplicationSessions() - max(reservedCount, c.internalCount+c.superuserReservedCount)
+	return c.maxCount - c.directCount - c.routedCount - max(reservedCount, c.internalCount+c.superuserReservedCount)
 }
 
 // readSessionCount returns nil if the server has not answered, or refuses the query to the connection's role.
@@ -76,12 +80,12 @@ func (c *Connection) readSessionCount() *sessionCount {
 		return nil
 	}
 	count := &sessionCount{localCount: int(server.connectionCount.Load()), readTime: readClock()}
-	for index, field := range []*int{&count.maxCount, &count.superuserReservedCount, &count.totalCount, &count.internalCount} {
-		*field, _ = strconv.Atoi(values[index]) // All four are integers.
+	for index, field := range []*int{&count.maxCount, &count.superuserReservedCount, &count.routedCount, &count.internalCount, &count.directCount} {
+		*field, _ = strconv.Atoi(values[index]) // All five are integers.
 	}
 	server.sessionCount.Store(count)
 	fullPoolsCount := 2 * (server.pool.options.MaxConnectionCount + 2)
-	if count.countApplicationSessions() > max(minCongestedSessionCount, fullPoolsCount) || count.countFreeConnections(false) <= 0 {
+	if count.routedCount > max(minCongestedSessionCount, fullPoolsCount) || count.countFreeConnections(false) <= 0 {
 		server.congestionEndTime.Store(int64(count.readTime + congestionDuration))
 	}
 	return count
@@ -97,33 +101,34 @@ func (c *Connection) refreshSessionCount(maxAge time.Duration) {
 func (s *server) isCongested() bool { return int64(readClock()) < s.congestionEndTime.Load() }
 
 // estimateFreeConnections is countFreeConnections for the latest count, after the router's own changes since then.
-func (s *server) estimateFreeConnections(hasPriority bool) (freeCount int, isKnown bool) {
+// isKnown is false if that count is older than maxAge.
+func (s *server) estimateFreeConnections(hasPriority bool, maxAge time.Duration) (freeCount int, isKnown bool) {
 	count := s.sessionCount.Load()
-	if count == nil || readClock()-count.readTime > maxSessionCountAge {
+	if count == nil || readClock()-count.readTime > maxAge {
 		return 0, false
 	}
 	return count.countFreeConnections(hasPriority) + count.localCount - int(s.connectionCount.Load()), true
 }
 
 func (s *server) isBudgetUsedUp(hasPriority bool) bool {
-	freeCount, isKnown := s.estimateFreeConnections(hasPriority)
+	freeCount, isKnown := s.estimateFreeConnections(hasPriority, maxRefusingCountAge)
 	return isKnown && freeCount <= 0
 }
 
 // newBudgetError returns an error that wraps kind and errOverBudget.
 func (s *server) newBudgetError(kind error) error {
 	count := s.sessionCount.Load()
-	return fmt.Errorf("%w: %w: shard %s has %d sessions of applications and routers, and %d of its max_connections of %d are reserved "+
-		"for pgrekey; raise max_connections", kind, errOverBudget, s.shard, count.countApplicationSessions(),
-		sizing.CountReservedConnections(count.maxCount), count.maxCount)
+	return fmt.Errorf("%w: %w: shard %s has %d sessions of routers and %d of direct clients, and %d of its max_connections of %d "+
+		"are reserved for pgrekey; raise max_connections", kind, errOverBudget, s.shard, count.routedCount, count.directCount,
+		count.countReservedConnections(), count.maxCount)
 }
 
-// dialWithinBudget is dialServer, but fails with errOverBudget instead of exceeding the budget.
+// dialWithinBudget is dialRegistered, but fails with errOverBudget instead of exceeding the budget.
 func (r *rolePool) dialWithinBudget(hasPriority bool) (*Connection, error) {
 	if r.server.isBudgetUsedUp(hasPriority) {
 		return nil, r.server.newBudgetError(ErrUnavailable)
 	}
-	connection, err := r.dialServer()
+	connection, err := r.dialRegistered()
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +148,7 @@ func computeBudgetLimit(openCount, freeCount int) int {
 func (p *Pool) applyBudgets() {
 	for _, rolePool := range p.copyRolePools() {
 		limit := rolePool.admission.maxLimit
-		freeCount, isKnown := rolePool.server.estimateFreeConnections(false)
+		freeCount, isKnown := rolePool.server.estimateFreeConnections(false, maxSessionCountAge)
 		if isKnown {
 			limit = min(limit, computeBudgetLimit(int(rolePool.openCount.Load()), freeCount))
 		}

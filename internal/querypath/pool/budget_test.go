@@ -8,12 +8,15 @@ import (
 )
 
 func TestSessionCount_CountFreeConnections(t *testing.T) {
-	count := sessionCount{maxCount: 300, superuserReservedCount: 3, totalCount: 220, internalCount: 20}
+	count := sessionCount{maxCount: 300, superuserReservedCount: 3, routedCount: 200, internalCount: 20}
 	require.Equal(t, 36, count.countFreeConnections(false))
 	require.Equal(t, 52, count.countFreeConnections(true))
 
-	count.totalCount, count.internalCount = 290, 90
+	count.internalCount = 90
 	require.Equal(t, 7, count.countFreeConnections(true), "pgrekey has more than its reserved connections")
+
+	count = sessionCount{maxCount: 100, superuserReservedCount: 3, internalCount: 2, directCount: 70}
+	require.Equal(t, 20, count.countFreeConnections(false), "the reserve is a third of what direct clients leave")
 }
 
 func TestComputeBudgetLimit_DividesTheBudgetAmongBusyPools(t *testing.T) {

@@ -228,7 +228,7 @@ func (s *server) isHeartbeatOverdue() bool {
 // Unless isRequested, it sends a heartbeat only if no other WAL has reached the standbys.
 func (s *server) renewLease(connection *Connection, isRequested bool) (*Connection, error) {
 	if connection == nil {
-		connection, err := s.lastDialedPool.Load().openConnection(true)
+		connection, err := s.lastDialedPool.Load().openHeartbeatConnection()
 		if err != nil {
 			s.selectHeartbeatRole()
 		}

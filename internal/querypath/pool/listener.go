@@ -26,7 +26,7 @@ func (p *Pool) OpenListener(shard, user string, onNotification func(pgproto3.Not
 	if err != nil {
 		return nil, err
 	}
-	connection, err := rolePool.openConnection(false)
+	connection, err := rolePool.openConnection(true)
 	if err != nil {
 		return nil, err
 	}

@@ -7,9 +7,9 @@ import (
 
 const codeUndefinedSchema = "3F000"
 
-// dialRegistered is dialWithinBudget for a connection that must outlast the end of a shard's direct sessions.
-func (r *rolePool) dialRegistered(hasPriority bool) (*Connection, error) {
-	connection, err := r.dialWithinBudget(hasPriority)
+// dialRegistered is dialServer for a connection that must outlast the end of a shard's direct sessions.
+func (r *rolePool) dialRegistered() (*Connection, error) {
+	connection, err := r.dialServer()
 	if err != nil {
 		return nil, err
 	}

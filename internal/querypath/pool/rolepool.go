@@ -172,12 +172,21 @@ func (c *Connection) isReusable(now time.Duration) bool {
 
 // openConnection dials and sends the first heartbeat. hasPriority is as in countFreeConnections.
 func (r *rolePool) openConnection(hasPriority bool) (*Connection, error) {
+	return r.openWithDialer(func() (*Connection, error) { return r.dialWithinBudget(hasPriority) })
+}
+
+// openHeartbeatConnection is openConnection outside the budget. Without a lease, the holders of the other connections could not release them.
+func (r *rolePool) openHeartbeatConnection() (*Connection, error) {
+	return r.openWithDialer(r.dialRegistered)
+}
+
+func (r *rolePool) openWithDialer(dial func() (*Connection, error)) (*Connection, error) {
 	// The first OID of a shard cannot reveal a new role. On attached shards, the password in the map does not either.
 	if _, isKnown := r.definition.user.oids.Load(r.server.shard); !isKnown && r.server.login.Name != "" {
 		r.server.pool.rereadIdentity(r.user, r.definition.user)
 	}
 	roleVersion := r.definition.version.Load()
-	connection, err := r.dialRegistered(hasPriority)
+	connection, err := dial()
 	if err != nil {
 		return nil, err
 	}

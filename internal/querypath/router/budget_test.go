@@ -8,16 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
 )
 
 // occupyConnections leaves the routers freeCount of the budget of 236 connections on each shard.
 func (c *cluster) occupyConnections(freeCount int) {
-	sessionCount := 236 - freeCount
+	c.openRoutedSessions(236 - freeCount)
+}
+
+// openRoutedSessions opens sessionCount sessions on each shard, which count as those of another router.
+func (c *cluster) openRoutedSessions(sessionCount int) {
 	var group errgroup.Group
 	group.SetLimit(4)
 	for index := range sessionCount * len(c.servers) {
-		group.Go(func() error { c.connectTo(c.servers[index%len(c.servers)].Address); return nil })
+		group.Go(func() error {
+			return tryExecute(c.t, c.connectTo(c.servers[index%len(c.servers)].Address), postgres.RegisterSessionSQL)
+		})
 	}
 	require.NoError(c.t, group.Wait())
 }

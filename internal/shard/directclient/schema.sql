@@ -14,5 +14,17 @@ BEGIN
     END IF;
 END $$;
 
+-- Counts the client sessions of all databases for the connection budget of pool/budget.go.
+-- internal_count has those of controllers and agents, and direct_count those that are neither theirs nor a router's.
+CREATE OR REPLACE FUNCTION pgrekey.count_sessions(OUT routed_count bigint, OUT internal_count bigint, OUT direct_count bigint)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    SELECT count(process_id), count(*) FILTER (WHERE process_id IS NULL AND starts_with(application_name, 'pgrekey')),
+           count(*) FILTER (WHERE process_id IS NULL AND NOT starts_with(application_name, 'pgrekey'))
+    INTO routed_count, internal_count, direct_count
+    FROM pg_stat_get_activity(NULL) LEFT JOIN pgrekey.routed_session ON process_id = pid AND registration_time >= backend_start
+    WHERE backend_type = 'client backend';
+END $$;
+
 -- The changes of the database's CONNECT privileges that AdmitLogins undoes. A null role_name is PUBLIC.
 CREATE TABLE IF NOT EXISTS pgrekey.connect_change (role_name text, is_revoked boolean NOT NULL, is_grantable boolean NOT NULL);
