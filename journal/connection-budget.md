@@ -47,3 +47,4 @@ Fewer would mean reconnecting for a part of the requests, at 10 ms each. Reading
 
 A request that finds an idle connection runs no new code. A new connection sends one more query, and so does each router every 2 s on each shard in use.
 On a congested primary, a request can wait 0.25 s behind a slow statement of its router and role, because the router cannot tell that from a stall.
+The first version, which the table measures, did so at all times, also behind an idle transaction. It now does so only in a cut or a phase with DDL, and otherwise waits 10 ms.

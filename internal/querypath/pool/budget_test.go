@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 func TestSessionCount_CountFreeConnections(t *testing.T) {
@@ -52,7 +54,11 @@ func TestAdmission_BudgetLimitKeepsTheReserve(t *testing.T) {
 }
 
 func TestDialState_AllowsDial(t *testing.T) {
-	stalled := dialState{usedCount: 1, openCount: 2, isCongested: true, oldestWait: 100 * time.Millisecond, sinceRelease: time.Second}
+	stalled := dialState{
+		usedCount: 1, openCount: 2, isCongested: true, oldestWait: 100 * time.Millisecond, sinceRelease: time.Second,
+		releaseTimeout: selectReleaseTimeout(&shardmap.Map{Move: &shardmap.Move{Phase: shardmap.PhasePreparing}}),
+	}
+	streaming := &shardmap.Map{Move: &shardmap.Move{Phase: shardmap.PhaseStreaming}}
 	for name, testCase := range map[string]struct {
 		change    func(*dialState)
 		isAllowed bool
@@ -64,6 +70,8 @@ func TestDialState_AllowsDial(t *testing.T) {
 		"a transaction":                    {func(s *dialState) { s.hasPriorityWaiter = true }, true},
 		"a busy router":                    {func(s *dialState) { s.sinceRelease = time.Millisecond }, true},
 		"a second handshake":               {func(s *dialState) { s.sinceRelease, s.handshakeCount = time.Millisecond, 1 }, false},
+		"no move":                          {func(s *dialState) { s.releaseTimeout = selectReleaseTimeout(&shardmap.Map{}) }, true},
+		"a move between cuts":              {func(s *dialState) { s.releaseTimeout = selectReleaseTimeout(streaming) }, true},
 		"a long holder":                    {func(s *dialState) { s.oldestWait = maxStallDuration }, true},
 		"a stalled primary":                {func(s *dialState) { s.oldestWait, s.isHeartbeatOverdue = time.Second, true }, false},
 	} {

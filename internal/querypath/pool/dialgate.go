@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // When a table or a primary stalls, requests queue in every router at once, and a new backend for each of them prolongs the stall.
@@ -11,20 +13,30 @@ import (
 //
 //   - belong to a transaction or a running statement, since others wait for its locks and connections;
 //   - still wait although connections are being released, which shows a busy router and no stall; or
-//   - have waited for maxStallDuration while the primary confirms its heartbeats, since a client can hold a connection for any time.
+//   - have waited for selectReleaseTimeout while the primary confirms its heartbeats, since a client can hold a connection for any time.
 
 const (
 	// maxStallDuration exceeds the time for which a move's DDL or a cut ordinarily blocks statements.
 	maxStallDuration = 250 * time.Millisecond
-	dialPollInterval = 5 * time.Millisecond
+	// defaultReleaseTimeout is about the duration of a handshake. It keeps short overlaps from opening connections that close again.
+	defaultReleaseTimeout = 10 * time.Millisecond
+	dialPollInterval      = 5 * time.Millisecond
 )
+
+// selectReleaseTimeout returns how long a request waits for a connection in use. It is long only while a move can block statements.
+func selectReleaseTimeout(shardMap *shardmap.Map) time.Duration {
+	if shardMap != nil && shardMap.Move != nil && (shardMap.Move.Cut != nil || slices.Contains(liveDDLPhases, shardMap.Move.Phase)) {
+		return maxStallDuration
+	}
+	return defaultReleaseTimeout
+}
 
 // dialState is what decides whether a role pool with waiters starts a handshake.
 type dialState struct {
 	// usedCount is the number of connections whose release would serve a waiter.
 	usedCount, openCount, handshakeCount int
 	// oldestWait is the time for which the first waiter has waited.
-	oldestWait, sinceRelease                           time.Duration
+	oldestWait, sinceRelease, releaseTimeout           time.Duration
 	hasPriorityWaiter, isCongested, isHeartbeatOverdue bool
 }
 
@@ -38,7 +50,7 @@ func (s dialState) allowsDial() bool {
 	case s.handshakeCount > 0:
 		return false
 	}
-	return s.hasPriority() || s.sinceRelease < s.oldestWait || s.oldestWait >= maxStallDuration && !s.isHeartbeatOverdue
+	return s.hasPriority() || s.sinceRelease < s.oldestWait || s.oldestWait >= s.releaseTimeout && !s.isHeartbeatOverdue
 }
 
 // getDialState requires mutex, and a waiter.
@@ -48,6 +60,7 @@ func (r *rolePool) getDialState() dialState {
 	return dialState{
 		usedCount: slotCount - len(r.waiters), openCount: int(r.openCount.Load()), handshakeCount: r.handshakeCount,
 		oldestWait: now - r.waiters[0].startTime, sinceRelease: now - r.releaseTime,
+		releaseTimeout:    selectReleaseTimeout(r.server.pool.options.View.GetState().Map),
 		hasPriorityWaiter: slices.ContainsFunc(r.waiters, func(waiter connectionWaiter) bool { return waiter.hasPriority }),
 		isCongested:       r.server.isCongested(), isHeartbeatOverdue: r.server.isHeartbeatOverdue(),
 	}
