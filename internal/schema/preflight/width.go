@@ -24,7 +24,7 @@ const (
 		WHERE backend_type = 'client backend' AND NOT starts_with(application_name, 'pgrekey'))
 	SELECT current_setting('max_connections')::integer, current_setting('max_prepared_transactions')::integer,
 		current_setting('max_locks_per_transaction')::integer,
-		(SELECT count(*) FROM session WHERE NOT is_routed), (SELECT count(DISTINCT usesysid) FROM session WHERE is_routed)`
+		(SELECT count(*) FROM session WHERE NOT is_routed), ARRAY(SELECT count(*)::integer FROM session WHERE is_routed GROUP BY usesysid)`
 	routedProcessesQuery = `SELECT process_id FROM pgrekey.routed_session JOIN pg_stat_activity ON pid = process_id
 		WHERE backend_start <= registration_time`
 )
@@ -32,8 +32,10 @@ const (
 // ServerLimits has the settings and sessions of a primary that limit the number of routers and of new shards.
 type ServerLimits struct {
 	MaxConnectionCount, MaxPreparedCount, LocksPerTransaction int
-	// DirectSessionCount counts the sessions of applications that use no router, and RoutedRoleCount the roles of the routers' sessions.
-	DirectSessionCount, RoutedRoleCount int
+	// DirectSessionCount counts the sessions of applications that use no router.
+	DirectSessionCount int
+	// RoutedSessionCounts has the number of the routers' sessions for each role.
+	RoutedSessionCounts []int
 }
 
 // ReadServerLimits reads those of the primary of conn. isSource is false for a server without the schema pgrekey.
@@ -69,13 +71,13 @@ func PredictManagedLimits(settings map[string]string, defaultConnectionCount int
 // CheckWidth returns a *refusal.Error if a server lacks the connections for routerCount routers, or the locks for a cut of all ranges.
 // The keys of servers describe them, as in "shard shard1_000". Each problem names only the first server that has it.
 func (p *Plan) CheckWidth(servers map[string]ServerLimits, routerCount int) error {
-	roleCount := 1
+	poolCount := routerCount
 	for _, limits := range servers {
-		roleCount = max(roleCount, limits.RoutedRoleCount)
+		poolCount = max(poolCount, limits.countRolePools(routerCount))
 	}
 	var connectionFindings, lockFindings report
 	for _, server := range slices.Sorted(maps.Keys(servers)) {
-		connectionFindings.checkConnections(server, servers[server], routerCount, roleCount)
+		connectionFindings.checkConnections(server, servers[server], routerCount, poolCount)
 		lockFindings.checkLockTable(server, servers[server], p.Target.CountRanges())
 	}
 	var findings report
@@ -88,16 +90,24 @@ func (p *Plan) CheckWidth(servers map[string]ServerLimits, routerCount int) erro
 	return findings.getRefusal()
 }
 
-// checkConnections requires one connection for each router's lease, and one for each router and role.
-func (r *report) checkConnections(server string, limits ServerLimits, routerCount, roleCount int) {
-	applicationCount := limits.DirectSessionCount + routerCount*(roleCount+1)
-	requiredCount := applicationCount + moveConnectionCount
-	for requiredCount-sizing.CountReservedConnections(requiredCount) < applicationCount {
+// countRolePools returns an upper bound of the pairs of a router and a role. A role with few sessions cannot be on every router.
+func (l ServerLimits) countRolePools(routerCount int) (poolCount int) {
+	for _, sessionCount := range l.RoutedSessionCounts {
+		poolCount += min(sessionCount, routerCount)
+	}
+	return poolCount
+}
+
+// checkConnections requires one connection for each router's lease, and one for each of poolCount pairs of a router and a role.
+func (r *report) checkConnections(server string, limits ServerLimits, routerCount, poolCount int) {
+	routedCount := routerCount + poolCount
+	requiredCount := routedCount + moveConnectionCount
+	for requiredCount-sizing.CountReservedConnections(requiredCount) < routedCount {
 		requiredCount++
 	}
-	if limits.MaxConnectionCount < requiredCount {
-		r.addProblem(fmt.Sprintf("max_connections is %d on %s, but the move needs %d (routers: %d, their roles: %d, direct sessions: %d)",
-			limits.MaxConnectionCount, server, requiredCount, routerCount, roleCount, limits.DirectSessionCount),
+	if requiredCount += limits.DirectSessionCount; limits.MaxConnectionCount < requiredCount {
+		r.addProblem(fmt.Sprintf("max_connections is %d on %s, but the move needs %d (routers: %d, their sessions: %d, direct sessions: %d)",
+			limits.MaxConnectionCount, server, requiredCount, routerCount, routedCount, limits.DirectSessionCount),
 			fmt.Sprintf("raise max_connections to at least %d (for managed shards in postgres.settings) and restart the servers, "+
 				"or run fewer routers", requiredCount))
 	}

@@ -12,6 +12,6 @@ for index in {1..6}; do
     query_client "direct$index" "SELECT 1"
 done
 try_pgrekey reshard plan --shards 64 --key tenant_id && report_fault "a refusal" "a plan"
-for expected in "routers: 1, their roles: 1, direct sessions: 6" "raise max_connections to at least 32" "raise max_locks_per_transaction to at least 3"; do
+for expected in "routers: 1, their sessions: 2, direct sessions: 6" "raise max_connections to at least 32" "raise max_locks_per_transaction to at least 3"; do
     [[ $result == *"$expected"* ]] || report_fault "\"$expected\"" "$result"
 done
