@@ -28,9 +28,13 @@ The proof reads no row, so a commit that is visible without a quorum cannot forg
 
 If the administrator lacks `pg_read_all_stats`, the standbys are more than 100 ms behind, or the function is missing, each router commits its own heartbeats as before.
 
+Checked by a model that did not write it, against `syncrep.c` and the election's `haveLeasesExpired`; it found no counterexample.
+The row of a stalled or detached standby keeps an old position, which cannot reach Q. A cascading standby has no row, and an excluded or asynchronous one has another `sync_state`.
+A restart ends the session, and so discards P.
+
 ## Cost
 
-A renewal is one query on an idle primary that another router has just confirmed, usually two under writes, and three if the router commits. A shared lease is a third of a second older than the router's own, so the next commit has 333 ms instead of 667.
+A renewal is one query on an idle primary that another router has just confirmed, usually two under writes, and three if the router commits. A shared lease is a third of a second older than the router's own, so the next commit has 333 ms instead of 667, less up to 100 ms of step 3.
 The queries still grow with the routers, but write and flush nothing.
 
 | Commits a second on one primary, on a shared machine | Before | Now |

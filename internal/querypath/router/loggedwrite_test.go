@@ -18,7 +18,9 @@ func TestRun_ShutdownExposesNoDeletionToAnUpdate(t *testing.T) {
 	executeSQL(t, conn, insertSQL, 1, 1, 1)
 	executeSQL(t, conn, "INSERT INTO items VALUES (1, 1, 1) ON CONFLICT (id, customer_id, tenant_id) DO UPDATE SET total = 1 WHERE false")
 	executeSQL(t, writer, "VACUUM") // Otherwise the UPDATE writes WAL by pruning a page of a system catalog.
-	c.setStandbyNames("missing")    // Its checkpoint precedes the DELETE, so that a hint bit of the UPDATE logs no page image.
+	// The UPDATE is sent only within the lease. This answer waits for a heartbeat, so a whole lease remains.
+	executeSQL(t, conn, "SELECT nextval('tickets')")
+	c.setStandbyNames("missing") // Its checkpoint precedes the DELETE, so that a hint bit of the UPDATE logs no page image.
 	executeSQL(t, writer, "BEGIN; DELETE FROM public.items")
 	result := executeAsync(t, conn, "UPDATE items SET total = 2 WHERE id = 1 AND customer_id = 1")
 	c.waitForBackend(onlyShard, "wait_event = 'transactionid'")

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -84,4 +85,42 @@ func TestRun_SharedLease(t *testing.T) {
 		resumeReceiver()
 		require.NoError(t, <-read)
 	})
+}
+
+// The standby "stalled" stays connected, so its row of pg_stat_replication keeps an old position.
+func TestReadWALPositions_CountsTheStandbysOfACommit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0, router.Options{})
+	admin, application := c.admins[onlyShard], c.connectTo(c.servers[0].Address)
+	c.servers[0].StartStandby(t, "running")
+	receiverID := queryColumn[int](t, c.servers[0].StartStandby(t, "stalled").Connect(t), "SELECT pid FROM pg_stat_wal_receiver")[0]
+	c.waitForBackend(onlyShard, "(SELECT count(flush_lsn) FROM pg_stat_replication WHERE state = 'streaming') = 2")
+	require.NoError(t, syscall.Kill(receiverID, syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(receiverID, syscall.SIGCONT) }()
+	executeSQL(t, admin, "SET synchronous_commit = local")
+	position := queryColumn[int64](t, admin, "SELECT (pg_logical_emit_message(true, 'test', '') - '0/0')::bigint")[0]
+	c.waitForBackend(onlyShard, fmt.Sprint("EXISTS (SELECT FROM pg_stat_replication WHERE flush_lsn - '0/0' >= ", position, ")"))
+	requireQuorum := func(names string, isExpected bool) {
+		c.setStandbyNames(names)
+		require.Eventually(t, func() bool {
+			const sql = "SELECT coalesce(quorum_position >= $1, false) FROM pgrekey.read_wal_positions()"
+			return queryColumn[bool](t, application, sql, position)[0] == isExpected
+		}, testTimeout, pollInterval, names)
+	}
+
+	// The results alternate, so the previous setting satisfies no case.
+	for _, names := range [][2]string{
+		{"running", "stalled"},
+		{"running, stalled", "stalled, running"},
+		{"ANY 1 (stalled, running)", "any 2(stalled, running)"},
+		{"FIRST 1 (missing, running)", "FIRST 2 (running, missing)"},
+		{"1 (running, stalled)", " 2 (running, stalled)"},
+		{"", "missing"},
+	} {
+		requireQuorum(names[0], true)
+		requireQuorum(names[1], false)
+	}
+	requireQuorum("running", true)
+	executeSQL(t, admin, "CREATE ROLE unprivileged; ALTER FUNCTION pgrekey.read_wal_positions OWNER TO unprivileged")
+	requireQuorum("running", false)
 }
