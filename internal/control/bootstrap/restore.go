@@ -116,8 +116,9 @@ func (r *restoration) attemptRestore(ctx context.Context) error {
 	if len(r.lostTargets) > 0 {
 		r.warnings = append(r.warnings, "the move is aborted, because its shards "+strings.Join(r.lostTargets, ", ")+" are lost; they owned no range")
 	}
-	if cut := restored.Move.GetCut(); cut != nil && cut.IsRollback { // A router can have a lost map in which every range has moved.
-		if err := lookup.RevokeEpochs(ctx, primaries.RunOnShards, restored.Move.Target, restored.Epoch); err != nil {
+	// A router can have a lost map in which every range has moved.
+	if cut := restored.Move.GetCut(); cut != nil && cut.IsRollback && len(restored.Move.Target.Lookups) > 0 {
+		if err := lookup.RaiseEpochs(ctx, primaries.RunOnShards, restored.Move.Target.Shards, restored.Epoch); err != nil {
 			return err
 		}
 	}

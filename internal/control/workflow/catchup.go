@@ -44,7 +44,7 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 	}
 	// One flush of every shard's backfill costs each index shard one commit, where the cuts would cost one for each shard.
 	if layout := shardMap.Move.Target; nextPhase == shardmap.PhaseReversing {
-		if err := lookup.FlushQueues(ctx, d.runOnPrimaries, layout, layout.Shards); err != nil {
+		if err := lookup.FlushQueues(ctx, d.runOnPrimaries, layout, layout.Shards, d.storeEntries); err != nil {
 			return err
 		}
 		if err := d.installTimeWrappers(ctx, shardMap, layout.Shards); err != nil {

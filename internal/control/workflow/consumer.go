@@ -101,8 +101,9 @@ func requireConsumers(next step) step {
 				newest.Move.Request.IsDone, newest.Move.Request.Error = true, err.Error()
 			})
 		}
-		// The verification before the first cut waits for a shard that does not answer. Later cuts must not.
-		if move.EverMoved.CountRanges() > 0 || len(oldSlots)+len(newSlots) == len(shardMap.Current.Shards)+len(move.Target.Shards) {
+		// The first verification waits for every shard, and the first cut for every old one. No cut waits for another new shard.
+		if move.EverMoved.CountRanges() > 0 ||
+			len(oldSlots) == len(shardMap.Current.Shards) && (move.IsVerified || len(newSlots) == len(move.Target.Shards)) {
 			d.consumerRequestID = move.Request.ID
 		}
 		return next(d, ctx, shardMap)

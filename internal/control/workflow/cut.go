@@ -41,6 +41,7 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 	_, pendingCount := cutover.ListPendingRanges(move, move.Request, false)
 	switch refusal := checkCutoverExtent(move, move.Request); {
 	case pendingCount == 0:
+		_ = d.waitForIndexRecovery(ctx) // An absent shard only causes fan-outs.
 		return d.completeRequest(ctx, shardMap)
 	case refusal != nil: // A migration or an upgrade has followed the request.
 		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {

@@ -49,6 +49,9 @@ func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
 	if err := checkRetirement(shardMap.Move, shardMap.Move.Request, d.hasLostOldShard(ctx, shardMap, shardMap.Move.Request)); err != nil {
 		return failRequest(err.Error())
 	}
+	if err := d.waitForIndexRecovery(ctx); err != nil { // Nothing flushes the queues after the move.
+		return err
+	}
 	switch problem, err := d.findArchivingProblem(ctx, shardMap); {
 	case err != nil:
 		return err

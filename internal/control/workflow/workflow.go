@@ -111,6 +111,7 @@ func (w *Workflow) Run(ctx context.Context) {
 	tasks.Go(func() { w.distributeMapCopies(ctx) })
 	tasks.Go(func() { w.balanceSequences(ctx) })
 	tasks.Go(func() { w.checkAssumptions(ctx) })
+	tasks.Go(func() { w.manageIndexOutages(ctx) })
 	for {
 		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
 			return state.Map != nil && !state.Map.IsUnconfirmed && state.Map.Epoch >= d.writtenEpoch &&

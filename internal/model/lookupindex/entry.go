@@ -23,6 +23,8 @@ const (
 	FindRangesSQL = "SELECT pgrekey.find_lookup_ranges($1::bigint, $2::varbit, $3::bigint[], $4::text)"
 	// AddEntriesSQL has the arrays of a Batch and a proof, which the administrator omits, as parameters. It needs READ COMMITTED.
 	AddEntriesSQL = "SELECT pgrekey.add_lookup_entries($1::bigint[], $2::integer[], $3::text)"
+	// QueueEntriesSQL has the parameters of AddEntriesSQL and the router's epoch. It runs on the shard of the entries' rows.
+	QueueEntriesSQL = "SELECT pgrekey.queue_lookup_entries($1::bigint[], $2::integer[], $3::text, $4::bigint)"
 )
 
 // goldenRatio is 2^64 divided by the golden ratio. Multiplication by it spreads any bits over the high bits.
@@ -70,7 +72,11 @@ type Batches map[string]*Batch
 
 // Add appends entry to the batch of its index shard in layout.
 func (b Batches) Add(layout *shardmap.Layout, entry Entry) {
-	shard := FindIndexShard(layout, entry.Hash)
+	b.AddToShard(FindIndexShard(layout, entry.Hash), entry)
+}
+
+// AddToShard appends entry to the batch of shard.
+func (b Batches) AddToShard(shard string, entry Entry) {
 	if b[shard] == nil {
 		b[shard] = &Batch{}
 	}
@@ -81,7 +87,7 @@ func (b Batches) Add(layout *shardmap.Layout, entry Entry) {
 //
 // Rows that the old layout takes after a rollback have no entry in the target's indexes. While
 // the old layout owns a range, a statement also runs on old shards, which refuse a router that missed
-// the rollback. Otherwise only the index shards can refuse it: see RevokeEpochs.
+// the rollback. Otherwise only the index shards can refuse it, so the first rollback cut raises their epochs.
 func IsComplete(shardMap *shardmap.Map, layout *shardmap.Layout) bool {
 	cut := shardMap.Move.GetCut()
 	return layout == shardMap.Current || cut == nil || !cut.IsRollback || !shardMap.Move.IsFullyMoved()

@@ -96,7 +96,7 @@ func omitVolatileFields(shardMap shardmap.Map) shardmap.Map {
 		move := *shardMap.Move
 		move.Moved, move.EverMoved, move.Cut, move.MaxWritePause, move.WritePauses = nil, nil, nil, 0, nil
 		move.IsVerified, move.VerifiedCatalogVersions, move.Verification = false, nil, nil
-		move.DiskLevels, move.BlockedReason = nil, ""
+		move.DiskLevels, move.IndexOutages, move.BlockedReason = nil, nil, ""
 		shardMap.Move = &move
 	}
 	return shardMap

@@ -40,7 +40,7 @@ func (c *Copy) RestoreMap(fences map[string]Fence) (*shardmap.Map, error) {
 	}
 	move := new(*restored.Move)
 	restored.Move = move
-	move.Cut, move.DiskLevels, move.BlockedReason = nil, nil, ""
+	move.Cut, move.DiskLevels, move.IndexOutages, move.BlockedReason = nil, nil, nil, ""
 	isEnding := move.Phase == shardmap.PhaseAborting || move.Phase == shardmap.PhaseRetiring
 	if move.Request != nil && !move.Request.IsDone && !isEnding { // The operator may have replaced it after the copy.
 		move.Request = new(*move.Request)
@@ -50,11 +50,24 @@ func (c *Copy) RestoreMap(fences map[string]Fence) (*shardmap.Map, error) {
 		if err := restoreOwners(restored, fences); err != nil {
 			return nil, err
 		}
+		restoreIndexOutages(restored)
 	}
 	if move.IsFencedByRange() { // A stream may have begun a recopy after the copy.
 		move.RecordRecopy(move.Moved.Subtract(move.DifferingRanges))
 	}
 	return restored, nil
+}
+
+// restoreIndexOutages assumes an outage of every index shard, because one can have begun after the copy.
+func restoreIndexOutages(shardMap *shardmap.Map) {
+	move := shardMap.Move
+	if len(move.Target.Lookups) == 0 || !move.HasMovedRanges() {
+		return
+	}
+	move.IndexOutages = map[string]shardmap.IndexOutage{}
+	for _, shard := range move.Target.Shards {
+		move.IndexOutages[shard] = shardmap.IndexOutage{Stage: shardmap.OutageRecovering, Epoch: shardMap.Epoch, WasQueued: true}
+	}
 }
 
 // checkFence can fail only if a shard was restored from a backup.

@@ -52,6 +52,8 @@ type Move struct {
 	IsPaused bool `json:"is_paused,omitempty"`
 	// DiskLevels has the hosts that are above DiskNormal, by name. Each agent maintains its own entry.
 	DiskLevels map[string]DiskLevel `json:"disk_levels,omitempty"`
+	// IndexOutages has, by name, the new shards whose part of the lookup indexes is incomplete.
+	IndexOutages map[string]IndexOutage `json:"index_outages,omitempty"`
 	// IsVerified is true if a verification of all ranges has passed, and none has failed and no row was copied since.
 	IsVerified bool `json:"is_verified,omitempty"`
 	// VerifiedCatalogVersions has the drift.ReadVersion of each old and then each new shard at the last complete verification.

@@ -73,13 +73,13 @@ func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shard
 			return result.ranges
 		}
 	}
-	if hasRestoredIndexShard(r.client.shards.router.View.GetState(), layout, hashes) {
+	if r.hasIncompleteIndexShard(layout, hashes) {
 		return nil
 	}
 	if r.err == nil {
 		r.err = r.client.storeLookupEntries() // The transaction must find its own rows.
 	}
-	if r.err != nil {
+	if r.err != nil || r.hasIncompleteIndexShard(layout, hashes) { // A newer map can have made it queue them.
 		return nil
 	}
 	if r.results == nil {
@@ -99,11 +99,13 @@ func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shard
 	return ranges
 }
 
-// hasRestoredIndexShard reports whether the entries of one of hashes can be incomplete.
-func hasRestoredIndexShard(state *shardmap.State, layout *shardmap.Layout, hashes []int64) bool {
+// hasIncompleteIndexShard reports whether the newest state says that the entries of one of hashes can be incomplete.
+func (r *lookupReader) hasIncompleteIndexShard(layout *shardmap.Layout, hashes []int64) bool {
+	state := r.client.shards.router.View.GetState()
 	return slices.ContainsFunc(hashes, func(hash int64) bool {
-		group := state.Groups[lookupindex.FindIndexShard(layout, hash)]
-		return group != nil && group.IsRestored
+		shard := lookupindex.FindIndexShard(layout, hash)
+		group := state.Groups[shard]
+		return group != nil && group.IsRestored || state.Map.Move.GetOutageStage(shard) != ""
 	})
 }
 
@@ -124,6 +126,9 @@ func (l *lookupClient) confirmLookups(e *execution) error { return refuseRetry(l
 // repeatLookups returns a transientError if a lookup of the attempt now names other shards.
 func (l *lookupClient) repeatLookups(e *execution) error {
 	for _, result := range e.lookups.results {
+		if e.lookups.hasIncompleteIndexShard(result.layout, result.hashes) {
+			return &transientError{cause: errors.New("the index shard of a lookup has become incomplete")}
+		}
 		ranges, err := l.readLookupRanges(e.lookups.shardMap, result.layout, result.hashes)
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"encoding/binary"
+
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
@@ -63,17 +65,25 @@ func (l *lookupClient) storeLookupEntries() error {
 		return nil
 	}
 	return l.shards.runWithRetry(func(shardMap *shardmap.Map) error {
-		batches := lookupindex.Batches{}
+		batches, queuedBatches := lookupindex.Batches{}, lookupindex.Batches{}
 		for _, p := range tx.Pinned {
 			layout := shardMap.FindLayout(p.shard)
 			if layout == nil {
 				return newRetryableError("could not continue the transaction: shard %s has left the map", p.shard)
 			}
 			for _, entry := range p.reportedEntries {
-				batches.Add(layout, entry)
+				if shardMap.Move.GetOutageStage(lookupindex.FindIndexShard(layout, entry.Hash)) == shardmap.OutageQueued {
+					queuedBatches.AddToShard(p.shard, entry)
+				} else {
+					batches.Add(layout, entry)
+				}
 			}
 		}
-		if err := l.runOnIndexShards(batches, queueEntries, func(pgwire.Message) {}); err != nil {
+		if err := l.sendEntries(batches, lookupindex.AddEntriesSQL); err != nil {
+			return err
+		}
+		epoch := binary.BigEndian.AppendUint64(nil, uint64(shardMap.Epoch)) //nolint:gosec // Positive.
+		if err := l.sendEntries(queuedBatches, lookupindex.QueueEntriesSQL, epoch); err != nil {
 			return err
 		}
 		for _, p := range tx.Pinned {
@@ -83,10 +93,15 @@ func (l *lookupClient) storeLookupEntries() error {
 	})
 }
 
-func queueEntries(p *participant, batch *lookupindex.Batch) {
-	p.queueCommand(beginInternalWriteSQL)
-	p.queueStep(pool.Statement{SQL: lookupindex.AddEntriesSQL},
-		buildBinaryArguments(encodeArray(pgtype.Int8OID, batch.Hashes), encodeArray(pgtype.Int4OID, batch.RangeIndexes),
-			[]byte(p.computeProof(routerproof.PurposeLookup))))
-	p.queueCommand("COMMIT")
+// sendEntries commits sql on each shard of batches. Its parameters are the shard's batch, a proof and lastArguments.
+func (l *lookupClient) sendEntries(batches lookupindex.Batches, sql string, lastArguments ...[]byte) error {
+	return l.runOnIndexShards(batches, func(p *participant, batch *lookupindex.Batch) {
+		arguments := [][]byte{
+			encodeArray(pgtype.Int8OID, batch.Hashes), encodeArray(pgtype.Int4OID, batch.RangeIndexes),
+			[]byte(p.computeProof(routerproof.PurposeLookup)),
+		}
+		p.queueCommand(beginInternalWriteSQL)
+		p.queueStep(pool.Statement{SQL: sql}, buildBinaryArguments(append(arguments, lastArguments...)...))
+		p.queueCommand("COMMIT")
+	}, func(pgwire.Message) {})
 }

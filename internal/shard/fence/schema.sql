@@ -13,6 +13,7 @@
 --   -3  the liveness of a migration's router (migration/liveness.go)
 --   -4  the schema version (migration.go)
 --   -7  writes to reference tables (reference.go)
+--   -9  the lookup entries that routers queue (lookup/schema.sql)
 --
 -- The SQLSTATE values are described in assertion.go.
 

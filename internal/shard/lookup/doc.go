@@ -2,7 +2,8 @@
 // without the shard key run on only the shards that have its rows.
 //
 // Invariant: every committed row in a range that the layout owns has an entry that
-// is durable on its index shard. Extra entries only add shards to a statement.
+// is durable on its index shard. Extra entries only add shards to a statement. While an index shard
+// has a shardmap.IndexOutage, its entries can be in the queues of the rows' shards instead, and no router reads it.
 //
 // A row trigger on each shard enforces this for every client. If it has no receipt for a row's entry:
 //

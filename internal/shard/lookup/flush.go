@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/fanout"
 	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -20,6 +21,9 @@ const maxRoundEntryCount = 1 << 18
 
 // ShardRunner calls run on the primary of each of shards in parallel.
 type ShardRunner func(ctx context.Context, shards []string, run func(ctx context.Context, conn *pgx.Conn, shard string) error) error
+
+// StoreFunc makes entries durable on indexShard, or reports that they must stay in their queues.
+type StoreFunc func(ctx context.Context, indexShard string, entries *lookupindex.Batch) (isStored bool, err error)
 
 // queueReader pages through the queue of one shard in the order of its index, so it ends although entries keep arriving.
 type queueReader struct {
@@ -51,16 +55,16 @@ func ForwardQueue(ctx context.Context, conn *postgres.LazyConn, store func(conte
 		if err := store(ctx, &reader.page); err != nil {
 			return err
 		}
-		err = conn.Run(ctx, func(conn *pgx.Conn) error { return reader.removePage(ctx, conn) })
+		err = conn.Run(ctx, func(conn *pgx.Conn) error { return removeEntries(ctx, conn, &reader.page) })
 		if err != nil || len(reader.page.Hashes) < pageSize {
 			return err
 		}
 	}
 }
 
-// FlushQueues makes every entry that shards of layout had queued before the call durable on its index shard.
+// FlushQueues calls store for every entry that shards of layout had queued before the call, in parallel for different index shards.
 // Each round merges a page of every queue, so it costs one commit on each index shard. Concurrent calls are safe.
-func FlushQueues(ctx context.Context, runOnShards ShardRunner, layout *shardmap.Layout, shards []string) error {
+func FlushQueues(ctx context.Context, runOnShards ShardRunner, layout *shardmap.Layout, shards []string, store StoreFunc) error {
 	if len(layout.Lookups) == 0 {
 		return nil
 	}
@@ -69,7 +73,7 @@ func FlushQueues(ctx context.Context, runOnShards ShardRunner, layout *shardmap.
 		readers[shard] = newQueueReader()
 	}
 	for len(readers) > 0 {
-		if err := flushRound(ctx, runOnShards, layout, readers); err != nil {
+		if err := flushRound(ctx, runOnShards, layout, readers, store); err != nil {
 			return fmt.Errorf("update the lookup index: %w", err)
 		}
 	}
@@ -77,7 +81,8 @@ func FlushQueues(ctx context.Context, runOnShards ShardRunner, layout *shardmap.
 }
 
 // flushRound flushes one page of each of readers, and deletes those that have reached the end.
-func flushRound(ctx context.Context, runOnShards ShardRunner, layout *shardmap.Layout, readers map[string]*queueReader) error {
+func flushRound(ctx context.Context, runOnShards ShardRunner, layout *shardmap.Layout, readers map[string]*queueReader, store StoreFunc,
+) error {
 	pageSize := maxRoundEntryCount / len(readers)
 	err := runOnShards(ctx, slices.Collect(maps.Keys(readers)), func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		return readers[shard].readPage(ctx, conn, pageSize)
@@ -92,14 +97,26 @@ func flushRound(ctx context.Context, runOnShards ShardRunner, layout *shardmap.L
 			batches.Add(layout, lookupindex.Entry{Hash: hash, RangeIndex: reader.page.RangeIndexes[index]})
 		}
 	}
-	err = runOnShards(ctx, slices.Collect(maps.Keys(batches)), func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		return AddEntries(ctx, conn, batches[shard])
+	indexShards := slices.Collect(maps.Keys(batches))
+	isStored := make(map[string]*bool, len(indexShards))
+	for _, shard := range indexShards {
+		isStored[shard] = new(bool)
+	}
+	err = fanout.RunOnShards(ctx, indexShards, func(ctx context.Context, shard string) (err error) {
+		*isStored[shard], err = store(ctx, shard, batches[shard])
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	err = runOnShards(ctx, slices.Collect(maps.Keys(readers)), func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		return readers[shard].removePage(ctx, conn)
+		page, stored := &readers[shard].page, &lookupindex.Batch{}
+		for index, hash := range page.Hashes {
+			if *isStored[lookupindex.FindIndexShard(layout, hash)] {
+				stored.Append(lookupindex.Entry{Hash: hash, RangeIndex: page.RangeIndexes[index]})
+			}
+		}
+		return removeEntries(ctx, conn, stored)
 	})
 	maps.DeleteFunc(readers, func(_ string, reader *queueReader) bool { return len(reader.page.Hashes) < pageSize })
 	return err
@@ -116,9 +133,9 @@ func (r *queueReader) readPage(ctx context.Context, conn *pgx.Conn, pageSize int
 	return err
 }
 
-// removePage turns the page's entries into receipts. If a failover loses the commit, they are only flushed again.
+// removeEntries turns queued entries into receipts. If a failover loses the commit, they are only flushed again.
 // A cut does not wait for the rows that an agent is removing.
-func (r *queueReader) removePage(ctx context.Context, conn *pgx.Conn) error {
+func removeEntries(ctx context.Context, conn *pgx.Conn, entries *lookupindex.Batch) error {
 	batch := &pgx.Batch{}
 	batch.Queue(`SELECT set_config('synchronous_commit', 'off', true),
 		set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)`)
@@ -126,19 +143,15 @@ func (r *queueReader) removePage(ctx context.Context, conn *pgx.Conn) error {
 			DELETE FROM pgrekey.lookup_queue WHERE ctid = ANY (ARRAY(SELECT ctid FROM pgrekey.lookup_queue
 				WHERE (value_hash, range_index) IN (SELECT * FROM unnest($1::bigint[], $2::integer[])) FOR UPDATE SKIP LOCKED)) RETURNING *)
 		INSERT INTO pgrekey.lookup_receipt SELECT DISTINCT value_hash, range_index FROM removed WHERE needs_receipt`,
-		r.page.Hashes, r.page.RangeIndexes)
+		entries.Hashes, entries.RangeIndexes)
 	return conn.SendBatch(ctx, batch).Close()
 }
 
-// RevokeEpochs makes the index shards of layout refuse the routers whose map is older than epoch.
-// It precedes the commit of the first rollback cut after a complete cutover; see IsComplete.
-func RevokeEpochs(ctx context.Context, runOnShards ShardRunner, layout *shardmap.Layout, epoch int64) error {
-	if len(layout.Lookups) == 0 {
-		return nil
-	}
-	return runOnShards(ctx, layout.Shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+// RaiseEpochs makes shards refuse the lookups, fan-outs and queued entries of the routers whose map is older than epoch.
+func RaiseEpochs(ctx context.Context, runOnShards ShardRunner, shards []string, epoch int64) error {
+	return runOnShards(ctx, shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
 		return postgres.ExecuteDurably(conn.PgConn(), func() error {
-			_, err := conn.Exec(ctx, fence.FormatMinEpoch(epoch))
+			_, err := conn.Exec(ctx, "SELECT pg_advisory_xact_lock(1380339267, -9); "+fence.FormatMinEpoch(epoch))
 			return err
 		})
 	})

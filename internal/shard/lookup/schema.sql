@@ -13,7 +13,7 @@ CREATE TABLE IF NOT EXISTS pgrekey.lookup_entry (
 CREATE TABLE IF NOT EXISTS pgrekey.lookup_receipt (value_hash bigint NOT NULL, range_index integer NOT NULL);
 CREATE INDEX IF NOT EXISTS lookup_receipt_index ON pgrekey.lookup_receipt (value_hash, range_index);
 
--- The entries for this shard's follower rows that their index shard may lack.
+-- The entries that their index shard may lack: those of this shard's follower rows, and those for a shard with a shardmap.IndexOutage.
 CREATE TABLE IF NOT EXISTS pgrekey.lookup_queue (value_hash bigint NOT NULL, range_index integer NOT NULL, needs_receipt boolean NOT NULL);
 CREATE INDEX IF NOT EXISTS lookup_queue_index ON pgrekey.lookup_queue (value_hash, range_index);
 
@@ -74,4 +74,19 @@ BEGIN
     END IF;
     INSERT INTO pgrekey.lookup_entry SELECT * FROM unnest(hashes, ranges) ORDER BY 1, 2 ON CONFLICT DO NOTHING;
     PERFORM pg_logical_emit_message(true, 'pgrekey', 'lookup');
+END $$;
+
+-- Replaces add_lookup_entries for the entries of this shard's rows whose index shard is absent. RaiseEpochs takes
+-- the lock exclusively, so a later flush of the queue finds every entry of a router with an earlier map.
+CREATE OR REPLACE FUNCTION pgrekey.queue_lookup_entries(hashes bigint[], ranges integer[], proof text, router_epoch bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT pgrekey.is_proof_valid('lookup', proof) THEN
+        PERFORM pgrekey.refuse_proof('queue entries of a lookup index');
+    END IF;
+    PERFORM pg_advisory_xact_lock_shared(1380339267, -9);
+    IF NOT EXISTS (SELECT FROM pgrekey.shard_state WHERE epoch <= router_epoch) THEN
+        RAISE EXCEPTION 'this shard does not queue lookup entries at map epoch %', router_epoch USING ERRCODE = 'PR001';
+    END IF;
+    INSERT INTO pgrekey.lookup_queue SELECT *, false FROM unnest(hashes, ranges);
 END $$;
