@@ -32,13 +32,16 @@ func (w *Workflow) listAbsentShards(ctx context.Context, shards []string) []stri
 func (w *Workflow) listShardsWithoutCommit(ctx context.Context, shards []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, absenceTimeout)
 	defer cancel()
-	hasCommitted := fanout.CollectResults(shards, func(shard string) (bool, error) {
-		return true, w.getPrimaries(nil).RunOnShard(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-			_, err := fence.EmitBarrier(ctx, conn)
-			return err
-		})
-	})
+	hasCommitted := fanout.CollectResults(shards, func(shard string) (bool, error) { return true, w.commitProbe(ctx, shard) })
 	return slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return hasCommitted[shard] })
+}
+
+// commitProbe commits a barrier on a new connection to shard.
+func (w *Workflow) commitProbe(ctx context.Context, shard string) error {
+	return w.getPrimaries(nil).RunOnShard(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		_, err := fence.EmitBarrier(ctx, conn)
+		return err
+	})
 }
 
 // listOmittedShards returns shardmap.Verification.OmittedShards for a verification of ranges.

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,7 +22,14 @@ func (w *Workflow) getPrimaries(cache *shardconn.Cache) *shardconn.Primaries {
 }
 
 func (d *driver) runOnPrimary(ctx context.Context, shard string, run shardFunc) error {
-	return d.getPrimaries(&d.connections).RunOnShard(ctx, shard, run)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer d.waits.beginWait(shard, cancel)()
+	err := d.getPrimaries(&d.connections).RunOnShard(ctx, shard, run)
+	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+		return errStalled
+	}
+	return err
 }
 
 // findPrimary returns what a client program needs to reach the primary of shard.
@@ -36,7 +44,7 @@ func (d *driver) findPrimary(shard string) (connector *postgres.Connector, addre
 
 // runOnPrimaries is runOnPrimary for several shards in parallel.
 func (d *driver) runOnPrimaries(ctx context.Context, shards []string, run shardFunc) error {
-	return d.getPrimaries(&d.connections).RunOnShards(ctx, shards, run)
+	return fanout.RunOnShards(ctx, shards, func(ctx context.Context, shard string) error { return d.runOnPrimary(ctx, shard, run) })
 }
 
 // runRestricted returns a shardFunc that calls run with a session that may use the application's tables.

@@ -162,6 +162,11 @@ func (d *driver) waitForVerificationStep(ctx context.Context, shardMap *shardmap
 	running, shards := shardMap.Move.Verification, shardMap.Move.Verification.ListShards(shardMap)
 	results := map[string]*moverpb.VerificationResult{}
 	interval := progressInterval + progressIntervalPerShard*time.Duration(len(shards))
+	endWaits := map[string]func(){}
+	for _, shard := range shards {
+		endWaits[shard] = d.waits.beginWait(shard, nil)
+		defer endWaits[shard]()
+	}
 	for delay := time.Duration(0); len(results) < len(shards); delay = interval {
 		if err := timeutil.Sleep(ctx, delay); err != nil {
 			return nil, err
@@ -169,6 +174,7 @@ func (d *driver) waitForVerificationStep(ctx context.Context, shardMap *shardmap
 		for shard, report := range d.collectProgress(ctx, d.Shuffle.View.GetState()).shards {
 			if hasFinishedStep(report, running) && slices.Contains(shards, shard) {
 				results[shard] = report.GetVerification()
+				endWaits[shard]()
 			}
 		}
 	}

@@ -60,6 +60,7 @@ type Workflow struct {
 type driver struct {
 	*Workflow
 	connections shardconn.Cache
+	waits       waitRegistry
 	// writtenEpoch is the epoch of this driver's last update of the map.
 	writtenEpoch int64
 	cuts         cutHistory
@@ -193,7 +194,9 @@ func (d *driver) runStep(ctx context.Context, shardMap *shardmap.Map) {
 		err = d.compareEpochs(stepCtx, shardMap, d.checkedShards)
 	}
 	if err == nil {
+		stopWatching := d.watchStalledShards(ctx, shardMap)
 		err = next(d, stepCtx, shardMap)
+		stopWatching()
 	}
 	if stepCtx.Err() != nil {
 		return
