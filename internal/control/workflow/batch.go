@@ -25,8 +25,10 @@ type cutHistory struct {
 	nextCutTime time.Time
 }
 
-// chooseBatch returns the next ranges for the request of move. In a cutover, new shards that report a problem come last.
-func (h *cutHistory) chooseBatch(move *shardmap.Move, progress clusterProgress, isRollback bool, parkedRanges []int) cutover.Batch {
+// chooseBatch returns the next ranges for the request of move. New shards that change their primary come last, and in a cutover
+// also those that report a problem.
+func (h *cutHistory) chooseBatch(move *shardmap.Move, state *shardmap.State, progress clusterProgress, isRollback bool, parkedRanges []int,
+) cutover.Batch {
 	if h.requestID != move.Request.ID {
 		h.requestID, h.scheduler = move.Request.ID, cutover.Scheduler{}
 	}
@@ -36,11 +38,21 @@ func (h *cutHistory) chooseBatch(move *shardmap.Move, progress clusterProgress, 
 	}
 	for _, shard := range move.Target.Shards {
 		report := progress.shards[shard]
-		if !isRollback && (report.GetReader() == nil || !report.GetIsApplierRunning()) {
+		if checkStablePrimaries(state, shard) != nil || !isRollback && (report.GetReader() == nil || !report.GetIsApplierRunning()) {
 			h.scheduler.DeferShard(shard)
 		}
 	}
 	return h.scheduler.ChooseBatch(move, isRollback, parkedRanges...)
+}
+
+// checkStablePrimaries returns a *fanout.ShardError if one of shards is in a failover or a switchover.
+func checkStablePrimaries(state *shardmap.State, shards ...string) error {
+	for _, shard := range shards {
+		if group := state.Groups[shard]; group != nil && (!group.HasPrimary() || group.GetSwitchoverID() != "") {
+			return &fanout.ShardError{Shard: shard, Err: errors.New("its primary is changing")}
+		}
+	}
+	return nil
 }
 
 // recordFailure defers the new shard that err names. An error of an old shard's stream can be

@@ -57,13 +57,14 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 		}
 	}
 	// A real duplicate holds back its own range. One on the old layout would prevent a rollback, so it holds back all.
-	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	state := d.Shuffle.View.GetState()
+	progress := d.collectProgress(ctx, state)
 	if parkedRanges := progress.listParkedRanges(shardMap.Current); len(parkedRanges) > 0 {
 		return newConflictError("old", parkedRanges)
 	}
 	parkedRanges := progress.listParkedRanges(move.Target)
 	uncompared := listUncomparedRanges(move).ListRanges()
-	batch := d.cuts.chooseBatch(move, progress, false, slices.Concat(uncompared, parkedRanges))
+	batch := d.cuts.chooseBatch(move, state, progress, false, slices.Concat(uncompared, parkedRanges))
 	if len(batch.Ranges) == 0 && len(uncompared) > 0 {
 		return d.verifyForCutover(ctx, shardMap)
 	} else if len(batch.Ranges) == 0 {
@@ -96,10 +97,11 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 // runRollbackCut refuses to leave a new shard whose schema has changed, since the
 // change would be lost. A change of an old shard does not keep traffic from it.
 func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map) error {
-	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	state := d.Shuffle.View.GetState()
+	progress := d.collectProgress(ctx, state)
 	parkedRanges := progress.listParkedRanges(shardMap.Current)
 	unverified := shardMap.Move.ListUnverifiedRanges()
-	batch := d.cuts.chooseBatch(shardMap.Move, progress, true, append(unverified.ListRanges(), parkedRanges...))
+	batch := d.cuts.chooseBatch(shardMap.Move, state, progress, true, append(unverified.ListRanges(), parkedRanges...))
 	var cluster cutover.Cluster = d
 	switch {
 	case len(batch.Ranges) > 0:
@@ -178,14 +180,18 @@ func (d *driver) runCut(ctx context.Context, cluster cutover.Cluster, shardMap *
 	if err == nil {
 		err = d.mapCopies.ensureCopy(ctx, shardMap)
 	}
+	if err == nil {
+		err = timeutil.Sleep(ctx, time.Until(d.cuts.nextCutTime))
+	}
+	if err == nil {
+		owners, followers := shardMap.ListOwnersAndFollowers(batch.Ranges, batch.IsRollback)
+		err = checkStablePrimaries(d.Shuffle.View.GetState(), slices.Concat(owners, followers)...)
+	}
 	if err != nil {
 		d.cuts.recordFailure(shardMap.Move, batch, err)
 		return err
 	}
 	batch.BlockedCount = d.cuts.blockedCount
-	if err := timeutil.Sleep(ctx, time.Until(d.cuts.nextCutTime)); err != nil {
-		return err
-	}
 	// A new command does not interrupt a cut, which would hold its writes for longer.
 	timing, err := cutover.Run(context.WithoutCancel(ctx), cluster, batch)
 	d.cuts.recordCut(shardMap.Move, batch, timing.WritePause, err)
@@ -265,13 +271,18 @@ func (d *driver) Freeze(ctx context.Context, shard string, cut *shardmap.Cut) (b
 	return barrier, err
 }
 
-// Close implements cutover.Cluster.
+// Close implements cutover.Cluster. It fails if a follower changes its primary, because a commit would hold the writes until that ends.
 func (d *driver) Close(ctx context.Context, shard string, cut *shardmap.Cut) error {
 	err := d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error { return fence.CloseRanges(ctx, conn, cut) })
-	if err != nil {
+	if err == nil {
+		err = d.advanceFirstOwners(ctx, shard, cut)
+	}
+	state := d.Shuffle.View.GetState()
+	if err != nil || state.Map.Move == nil {
 		return err
 	}
-	return d.advanceFirstOwners(ctx, shard, cut)
+	_, followers := state.Map.ListOwnersAndFollowers(cut.Ranges, cut.IsRollback)
+	return checkStablePrimaries(state, followers...)
 }
 
 // ApplyDecision implements cutover.Cluster.
