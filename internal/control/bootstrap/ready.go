@@ -19,15 +19,41 @@ const (
 	readyPollInterval = 25 * time.Millisecond
 	// readyCheckTimeout ends the wait for a primary that has gone silent, so that its successor is tried.
 	readyCheckTimeout = 5 * time.Second
+	// lastStandbyTimeout is how long WaitForQuorums waits for the standbys beyond a quorum. A shard with all of them tolerates a failure.
+	lastStandbyTimeout = 10 * time.Second
 )
 
 // WaitUntilReady returns when each of shards has a primary from which all its standbys stream.
 func WaitUntilReady(ctx context.Context, view *shardmap.View, connector *postgres.Connector, shards []string) error {
+	return waitForShards(ctx, view, connector, shards, func(group *shardmap.Group) int { return len(group.Replicas) - 1 })
+}
+
+// WaitForQuorums returns when each of shards has a primary and enough standbys to commit, and the others stream or have had lastStandbyTimeout.
+func WaitForQuorums(ctx context.Context, view *shardmap.View, connector *postgres.Connector, shards []string) error {
+	if err := waitForShards(ctx, view, connector, shards, countQuorumStandbys); err != nil {
+		return err
+	}
+	standbyCtx, cancel := context.WithTimeout(ctx, lastStandbyTimeout)
+	defer cancel()
+	if WaitUntilReady(standbyCtx, view, connector, shards) == nil {
+		return nil
+	}
+	// A shard can have lost its quorum meanwhile, and only an unused one can be created again.
+	return waitForShards(ctx, view, connector, shards, countQuorumStandbys)
+}
+
+// countQuorumStandbys is 0 for an attached group, whose standbys its own check has counted.
+func countQuorumStandbys(group *shardmap.Group) int { return len(group.Replicas) / 2 }
+
+// standbyCounter returns the number of standbys of group that must stream.
+type standbyCounter func(group *shardmap.Group) int
+
+func waitForShards(ctx context.Context, view *shardmap.View, connector *postgres.Connector, shards []string, countStandbys standbyCounter) error {
 	var group errgroup.Group
 	for _, shard := range shards {
 		group.Go(func() error {
 			for {
-				err := waitForShard(ctx, view, connector, shard)
+				err := waitForShard(ctx, view, connector, shard, countStandbys)
 				if err == nil {
 					return nil
 				}
@@ -40,7 +66,7 @@ func WaitUntilReady(ctx context.Context, view *shardmap.View, connector *postgre
 	return group.Wait()
 }
 
-func waitForShard(ctx context.Context, view *shardmap.View, connector *postgres.Connector, shard string) error {
+func waitForShard(ctx context.Context, view *shardmap.View, connector *postgres.Connector, shard string, countStandbys standbyCounter) error {
 	state := view.GetState()
 	group, err := state.FindGroup(shard)
 	if err != nil {
@@ -53,7 +79,7 @@ func waitForShard(ctx context.Context, view *shardmap.View, connector *postgres.
 	defer cancel()
 	primaries := shardconn.Primaries{View: view, Connector: connector, Database: state.Settings.Database}
 	return primaries.RunOnShard(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-		return waitForStandbys(ctx, conn, len(group.Replicas)-1)
+		return waitForStandbys(ctx, conn, countStandbys(group))
 	})
 }
 
@@ -66,7 +92,7 @@ func waitForStandbys(ctx context.Context, conn *pgx.Conn, expectedCount int) err
 			return err
 		}
 		if timeutil.Sleep(ctx, readyPollInterval) != nil {
-			return fmt.Errorf("%d of its %d standbys stream", standbyCount, expectedCount)
+			return fmt.Errorf("%d of its standbys stream, and %d must", standbyCount, expectedCount)
 		}
 	}
 }

@@ -16,7 +16,7 @@ func (c *controller) createWorkflow() *workflow.Workflow {
 		PostgresSettings: c.node.Postgres.Settings,
 		Traffic:          &traffic.Collector{Credentials: c.node.Credentials.TrustRouters(), ListRouters: c.store.ListRouters},
 		WaitUntilReady: func(ctx context.Context, shards []string) error {
-			return bootstrap.WaitUntilReady(ctx, c.view, c.connector, shards)
+			return bootstrap.WaitForQuorums(ctx, c.view, c.connector, shards)
 		},
 	}
 }

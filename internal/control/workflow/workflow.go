@@ -51,7 +51,7 @@ type Workflow struct {
 	Installation *postgres.Installation
 	// PostgresSettings has the configuration's overrides for managed instances.
 	PostgresSettings map[string]string
-	// WaitUntilReady returns when every replica of shards runs and their standbys stream.
+	// WaitUntilReady returns when each of shards has a primary and a quorum.
 	WaitUntilReady func(ctx context.Context, shards []string) error
 	Logger         *slog.Logger
 }
