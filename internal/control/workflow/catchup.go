@@ -1,11 +1,14 @@
 package workflow
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/fanout"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -21,21 +24,14 @@ const (
 	progressIntervalPerShard = time.Millisecond
 )
 
-// waitForStreams ends PhaseCopying or PhaseReversing when that direction's streams pass a barrier.
+// waitForStreams ends PhaseCopying or PhaseReversing when each stream of that direction has passed a barrier.
 func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) error {
 	sources, destinations, nextPhase := shardMap.Current.Shards, shardMap.Move.Target.Shards, shardmap.PhaseReversing
 	if shardMap.Move.Phase == shardmap.PhaseReversing {
 		sources, destinations, nextPhase = destinations, sources, shardmap.PhaseStreaming
 	}
 	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
-	isLoading := slices.ContainsFunc(sources, func(shard string) bool {
-		return progress.shards[shard].GetReader().GetStage() != int32(shufflepb.StreamState_STAGE_STREAMING)
-	})
-	// A source would learn that its destinations are done only at its next poll. The probe makes it ask at once.
-	err := errors.New("the streams are loading")
-	if !isLoading || progress.areSchemasComplete(sources, destinations) {
-		err = d.probeStreams(ctx, sources, shardMap.Move.Target.ListAllRanges(), caughtUpLag)
-	}
+	isLoading, err := d.probeMissingStreams(ctx, shardMap.Move, progress, sources, destinations)
 	if err != nil && isLoading {
 		_ = timeutil.Sleep(ctx, progressInterval+progressIntervalPerShard*time.Duration(len(progress.shards))) // The caller checks ctx.
 		return waitingError{err}
@@ -44,10 +40,10 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 	}
 	// One flush of every shard's backfill costs each index shard one commit, where the cuts would cost one for each shard.
 	if layout := shardMap.Move.Target; nextPhase == shardmap.PhaseReversing {
-		if err := lookup.FlushQueues(ctx, d.runOnPrimaries, layout, layout.Shards, d.storeEntries); err != nil {
+		if err := lookup.FlushQueues(withShardRetries(ctx), d.runOnPrimaries, layout, layout.Shards, d.storeEntries); err != nil {
 			return err
 		}
-		if err := d.installTimeWrappers(ctx, shardMap, layout.Shards); err != nil {
+		if err := d.installTimeWrappers(withShardRetries(ctx), shardMap, layout.Shards); err != nil {
 			return err
 		}
 	}
@@ -55,6 +51,36 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 		newest.Move.CopiedBytes = max(newest.Move.CopiedBytes, progress.sumCopiedBytes(newest.Move.Target))
 		setPhase(newest, nextPhase)
 	})
+}
+
+// probeMissingStreams sends a barrier through each stream of sources that has yet to pass one, and fails if one remains.
+// isLoading is true if one of those has not reported shufflepb.StreamState_STAGE_STREAMING.
+func (d *driver) probeMissingStreams(ctx context.Context, move *shardmap.Move, progress clusterProgress, sources, destinations []string,
+) (isLoading bool, err error) {
+	isStreaming := func(shard string) bool {
+		return progress.shards[shard].GetReader().GetStage() == int32(shufflepb.StreamState_STAGE_STREAMING)
+	}
+	maps.DeleteFunc(d.passedStreams.passTimes, func(shard string, _ time.Time) bool { // It can be copying again.
+		return progress.shards[shard].GetReader() != nil && !isStreaming(shard)
+	})
+	missing := d.passedStreams.listMissingSources(move, sources)
+	errs := make([]error, len(missing))
+	fanout.RunOnAll(missing, func(shard string) {
+		err := errors.New("the streams are loading")
+		// A source would learn that its destinations are done only at its next poll. The probe makes it ask at once.
+		if isStreaming(shard) || progress.areSchemasComplete([]string{shard}, destinations) {
+			err = d.probeStreams(ctx, []string{shard}, move.Target.ListAllRanges(), caughtUpLag)
+		}
+		errs[slices.Index(missing, shard)] = err
+	})
+	for index, shard := range missing {
+		if errs[index] == nil {
+			d.passedStreams.passTimes[shard] = time.Now()
+		} else {
+			isLoading, err = isLoading || !isStreaming(shard), cmp.Or(err, errs[index])
+		}
+	}
+	return isLoading, err
 }
 
 // areStreamsOpen reports whether the readers of sources and the appliers of destinations are running.

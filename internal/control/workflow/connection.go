@@ -25,7 +25,7 @@ func (d *driver) runOnPrimary(ctx context.Context, shard string, run shardFunc) 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer d.waits.beginWait(shard, cancel)()
-	err := d.getPrimaries(&d.connections).RunOnShard(ctx, shard, run)
+	err := d.retryOnNewPrimary(ctx, shard, func() error { return d.getPrimaries(&d.connections).RunOnShard(ctx, shard, run) })
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		return errStalled
 	}

@@ -33,7 +33,7 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 		return errPaused
 	}
 	if running := shardMap.GetVerification(); running == nil || !slices.Equal(running.Ranges, ranges) {
-		return d.beginVerification(ctx, shardMap, ranges)
+		return d.beginVerification(withShardRetries(ctx), shardMap, ranges)
 	}
 	return d.runDuringStep(ctx, shardMap, func(ctx context.Context) error { return d.runVerificationStep(ctx, shardMap, onMatch) })
 }
@@ -133,7 +133,7 @@ func (d *driver) runVerificationStep(ctx context.Context, shardMap *shardmap.Map
 		if err != nil || !isRunning(state.Map, shardMap.Move.Verification) || getRequestID(state.Map.Move) != getRequestID(shardMap.Move) {
 			return err
 		}
-		if err := d.finishVerification(ctx, state.Map, findings, onMatch); !errors.Is(err, errSuperseded) {
+		if err := d.finishVerification(withShardRetries(ctx), state.Map, findings, onMatch); !errors.Is(err, errSuperseded) {
 			return err
 		}
 	}

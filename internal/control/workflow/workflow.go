@@ -62,9 +62,10 @@ type driver struct {
 	connections shardconn.Cache
 	waits       waitRegistry
 	// writtenEpoch is the epoch of this driver's last update of the map.
-	writtenEpoch int64
-	cuts         cutHistory
-	earlyDump    earlyDump
+	writtenEpoch  int64
+	cuts          cutHistory
+	earlyDump     earlyDump
+	passedStreams passedStreams
 	// passedBounds has the values that the followers of the next cut have passed.
 	passedBounds sequence.Bounds
 	// firstOwners has the followers of the next cut that own no range before it.
