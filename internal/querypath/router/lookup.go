@@ -29,6 +29,8 @@ type lookupReader struct {
 	startTime time.Time
 	// expectedDigest is one that the only target of a write had before startTime.
 	expectedDigest int64
+	// outageShard is an index shard whose shardmap.IndexOutage has prevented a lookup, or empty.
+	outageShard string
 	// err is the first failure. It invalidates the route.
 	err error
 }
@@ -104,9 +106,22 @@ func (r *lookupReader) hasIncompleteIndexShard(layout *shardmap.Layout, hashes [
 	state := r.client.shards.router.View.GetState()
 	return slices.ContainsFunc(hashes, func(hash int64) bool {
 		shard := lookupindex.FindIndexShard(layout, hash)
-		group := state.Groups[shard]
-		return group != nil && group.IsRestored || state.Map.Move.GetOutageStage(shard) != ""
+		if group := state.Groups[shard]; group != nil && group.IsRestored {
+			return true
+		} else if state.Map.Move.GetOutageStage(shard) == "" {
+			return false
+		}
+		r.outageShard = shard
+		return true
 	})
+}
+
+// reviewRefusal makes err retryable if it refuses a route that a lookup can narrow once its index shard has recovered.
+func (r *lookupReader) reviewRefusal(err error) error {
+	if refusal, isRefusal := errors.AsType[*sqlroute.Error](err); isRefusal && refusal.Code == codeNotSupported && r.outageShard != "" {
+		return newRetryableError("the lookup index on shard %s is incomplete, and without it: %s", r.outageShard, refusal.Message)
+	}
+	return err
 }
 
 // areIndexShardsOwners reports whether each index shard of hashes owns a range.

@@ -30,6 +30,8 @@ func (x *executor) executeOnShards(e *execution) (err error) {
 	defer func() {
 		if err == nil {
 			x.observer.observeStatement(e, isAlone)
+		} else if !e.isStep && !e.isGatherStep {
+			err = e.lookups.reviewRefusal(err)
 		}
 	}()
 	err = x.shards.runWithRetry(func(shardMap *shardmap.Map) error {
