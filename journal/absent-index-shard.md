@@ -35,6 +35,17 @@ During a partial cutover the leader pings each new shard without a range about o
 
 The flush was not the only wait. Before the first cut, each step also waited 10 s for the absent shard's list of logical slots.
 
+## Review
+
+The argument above was checked by a model that did not write it, for stale routers, open snapshots, two leaders, rollbacks and restored maps. It found no missed row, and these faults:
+
+- A recovery that failed, as when an owner was down, was repeated with a new epoch about four times a second. Each attempt wrote the map and the fence of every other owner. It now keeps its epoch.
+- A statement that only a lookup keeps on one shard failed with `0A000` during an outage, which one slow commit in a cut can cause. It now fails with `40001`.
+- A read of a queue that was repeated after a change of the primary skipped a page. Only the flush at the end of the copy repeated its reads, and the cuts flush again, so no entry was lost.
+
 ## Open
+
+The probe of a shard without an outage commits nothing. One that answers but has lost its quorum is skipped by the next cut, and until then the writes of its new values fail.
+The same writes fail for as long as an index shard that owns a range is absent.
 
 The first rollback cut after a complete cutover still needs every new shard, because only an index shard can refuse a router that misses that rollback.

@@ -157,11 +157,17 @@ func (d *driver) bypassIndexShard(ctx context.Context, shardMap *shardmap.Map, s
 	return err
 }
 
-// recoverIndexShards ends the outages of shards. A new shard that owns no range is flushed by its next cut.
-func (d *driver) recoverIndexShards(ctx context.Context, shardMap *shardmap.Map, shards []string) error {
+// beginIndexRecovery makes shards enter shardmap.OutageRecovering. Those in that stage keep their epoch, so a failing recovery writes no map.
+func (d *driver) beginIndexRecovery(ctx context.Context, shardMap *shardmap.Map, shards []string) (*shardmap.Map, error) {
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard string) bool {
+		return shardMap.Move.GetOutageStage(shard) == shardmap.OutageRecovering
+	})
+	if len(shards) == 0 {
+		return shardMap, nil
+	}
 	d.Shuffle.View.WaitWithTimeout(ctx, indexRecoveryTimeout, func(state *shardmap.State) bool { return state.Map.Move.GetCut() == nil })
-	shardMap, err := d.updateOutages(ctx, shardMap, shards, func(newest *shardmap.Map) error {
-		if newest.Move.Cut != nil { // Its followers can queue entries after the flush below, and skip these shards.
+	return d.updateOutages(ctx, shardMap, shards, func(newest *shardmap.Map) error {
+		if newest.Move.Cut != nil { // Its followers can queue entries after the recovery's flush, and skip these shards.
 			return errSuperseded
 		}
 		for _, shard := range shards {
@@ -169,13 +175,27 @@ func (d *driver) recoverIndexShards(ctx context.Context, shardMap *shardmap.Map,
 		}
 		return nil
 	})
+}
+
+// recoverIndexShards ends the outages of shards. A new shard that owns no range is flushed by its next cut.
+func (d *driver) recoverIndexShards(ctx context.Context, shardMap *shardmap.Map, shards []string) error {
+	shardMap, err := d.beginIndexRecovery(ctx, shardMap, shards)
 	if err != nil {
 		return err
 	}
 	move := shardMap.Move
+	var minEpoch int64
+	for _, shard := range shards {
+		switch outage := move.IndexOutages[shard]; {
+		case outage.Stage != shardmap.OutageRecovering: // A cut has skipped the shard again.
+			return errSuperseded
+		case outage.WasQueued:
+			minEpoch = max(minEpoch, outage.Epoch)
+		}
+	}
 	owners := move.Target.ListShards(move.ListMovedRanges())
-	if slices.ContainsFunc(shards, func(shard string) bool { return move.IndexOutages[shard].WasQueued }) {
-		if err := lookup.RaiseEpochs(ctx, d.runWithEntryTimeout, owners, shardMap.Epoch); err != nil {
+	if minEpoch > 0 {
+		if err := lookup.RaiseEpochs(ctx, d.runWithEntryTimeout, owners, minEpoch); err != nil {
 			return err
 		}
 	}
@@ -212,9 +232,9 @@ func (d *driver) updateOutages(ctx context.Context, expected *shardmap.Map, shar
 	})
 }
 
-// runWithEntryTimeout is runOnPrimaries within entryStoreTimeout.
+// runWithEntryTimeout is runOnPrimaries within entryStoreTimeout. run must be idempotent.
 func (d *driver) runWithEntryTimeout(ctx context.Context, shards []string, run shardFunc) error {
 	ctx, cancel := context.WithTimeout(ctx, entryStoreTimeout)
 	defer cancel()
-	return d.runOnPrimaries(ctx, shards, run)
+	return d.runOnPrimaries(withShardRetries(ctx), shards, run)
 }

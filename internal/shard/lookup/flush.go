@@ -27,7 +27,7 @@ type StoreFunc func(ctx context.Context, indexShard string, entries *lookupindex
 
 // queueReader pages through the queue of one shard in the order of its index, so it ends although entries keep arriving.
 type queueReader struct {
-	// page has the entries of the current round, and last the greatest one so far.
+	// page has the entries of the current round, and last the greatest one of the earlier rounds.
 	page lookupindex.Batch
 	last lookupindex.Entry
 }
@@ -56,7 +56,7 @@ func ForwardQueue(ctx context.Context, conn *postgres.LazyConn, store func(conte
 			return err
 		}
 		err = conn.Run(ctx, func(conn *pgx.Conn) error { return removeEntries(ctx, conn, &reader.page) })
-		if err != nil || len(reader.page.Hashes) < pageSize {
+		if err != nil || reader.finishRound(pageSize) {
 			return err
 		}
 	}
@@ -118,19 +118,30 @@ func flushRound(ctx context.Context, runOnShards ShardRunner, layout *shardmap.L
 		}
 		return removeEntries(ctx, conn, stored)
 	})
-	maps.DeleteFunc(readers, func(_ string, reader *queueReader) bool { return len(reader.page.Hashes) < pageSize })
+	maps.DeleteFunc(readers, func(_ string, reader *queueReader) bool { return reader.finishRound(pageSize) })
 	return err
 }
 
+// readPage replaces the page of the current round, so a ShardRunner may repeat it.
 func (r *queueReader) readPage(ctx context.Context, conn *pgx.Conn, pageSize int) error {
 	rows, _ := conn.Query(ctx, `SELECT value_hash, range_index FROM pgrekey.lookup_queue
 		WHERE (value_hash, range_index) > ($1, $2) ORDER BY value_hash, range_index LIMIT $3`, r.last.Hash, r.last.RangeIndex, pageSize)
 	r.page = lookupindex.Batch{}
-	_, err := pgx.ForEachRow(rows, []any{&r.last.Hash, &r.last.RangeIndex}, func() error {
-		r.page.Append(r.last)
+	var entry lookupindex.Entry
+	_, err := pgx.ForEachRow(rows, []any{&entry.Hash, &entry.RangeIndex}, func() error {
+		r.page.Append(entry)
 		return nil
 	})
 	return err
+}
+
+// finishRound reports whether the page was the last, and otherwise makes the next readPage continue after it.
+func (r *queueReader) finishRound(pageSize int) (isLastPage bool) {
+	if len(r.page.Hashes) < pageSize {
+		return true
+	}
+	r.last = lookupindex.Entry{Hash: r.page.Hashes[pageSize-1], RangeIndex: r.page.RangeIndexes[pageSize-1]}
+	return false
 }
 
 // removeEntries turns queued entries into receipts. If a failover loses the commit, they are only flushed again.
@@ -148,10 +159,12 @@ func removeEntries(ctx context.Context, conn *pgx.Conn, entries *lookupindex.Bat
 }
 
 // RaiseEpochs makes shards refuse the lookups, fan-outs and queued entries of the routers whose map is older than epoch.
+// A repeated call updates no row, which would fail the transactions that keep their snapshot. Its message waits for the standbys.
 func RaiseEpochs(ctx context.Context, runOnShards ShardRunner, shards []string, epoch int64) error {
 	return runOnShards(ctx, shards, func(ctx context.Context, conn *pgx.Conn, _ string) error {
 		return postgres.ExecuteDurably(conn.PgConn(), func() error {
-			_, err := conn.Exec(ctx, "SELECT pg_advisory_xact_lock(1380339267, -9); "+fence.FormatMinEpoch(epoch))
+			_, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_xact_lock(1380339267, -9);
+				%s WHERE epoch < %d; SELECT pg_logical_emit_message(true, 'pgrekey', 'lookup')`, fence.FormatMinEpoch(epoch), epoch))
 			return err
 		})
 	})
