@@ -4,18 +4,8 @@
 # Actual: every cut waits for that shard's part of the lookup index, and the status gives no reason. WITHOUT_TRIGGER=1 suspends no shard.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/absentshard.bash"
-start_cluster <<'SQL'
-CREATE TABLE invoices (customer_id bigint, tenant_id bigint, PRIMARY KEY (customer_id, tenant_id));
-INSERT INTO invoices SELECT id, id FROM generate_series(1, 500) AS id;
-SQL
-start_move --shards=4
+start_customer_move
 run_pgrekey reshard verify
-insert_customers() { assert_sql "the insert of customers $1 to $2" "" "INSERT INTO invoices VALUES $(seq "$1" "$2" | sed 's/.*/(&, &)/' | paste -sd ,)"; }
-assert_lookups() { # LAST_CUSTOMER_ID
-    local queries
-    mapfile -t queries < <(seq 501 "$1" | sed 's/.*/SELECT tenant_id FROM invoices WHERE customer_id = &/')
-    assert_sql "the tenants of the new customers" "$(seq -s ' ' 501 "$1")" "${queries[@]}"
-}
 
 [[ ${WITHOUT_TRIGGER:-} ]] || suspend_new_shard -1
 insert_customers 501 600
