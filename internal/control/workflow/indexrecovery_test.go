@@ -85,9 +85,11 @@ func TestLookup_FlushOmitsNoEntryIfACallIsRepeated(t *testing.T) {
 	shard := target.Shards[0]
 	f.stopAgent[shard]() // It would forward the queue.
 	f.executeSQL(f.conns[shard], "TRUNCATE pgrekey.lookup_queue; INSERT INTO pgrekey.lookup_queue VALUES (77, 0, false)")
-	runTwice := func(ctx context.Context, _ []string, run func(context.Context, *pgx.Conn, string) error) error {
-		require.NoError(t, run(ctx, f.conns[shard], shard))
-		return run(ctx, f.conns[shard], shard)
+	runTwice := func(ctx context.Context, shards []string, run func(context.Context, *pgx.Conn, string) error) error {
+		for _, name := range slices.Repeat(shards, 2) {
+			require.NoError(t, run(ctx, f.conns[name], name))
+		}
+		return nil
 	}
 	var storedHashes []int64
 	require.NoError(t, lookup.FlushQueues(t.Context(), runTwice, target, []string{shard},
