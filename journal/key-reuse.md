@@ -73,10 +73,24 @@ So only the fan-out's increase of about 70% is distinct from the noise. The chec
 | Point update | 3.4 and 1.4 ms | 3.1 and 2.4 ms |
 | Insert and delete | 2.9 and 3.4 ms | 6.4 and 3.9 ms |
 
-## Not covered
+## A shard that loses its last range
 
-A shard that loses its last range between the snapshots is no longer searched. The read is repeated if its router knows of that cut by then, but not if its map is older.
-No test confirms this. A further assertion of the ranges after the last snapshot would close it, for one round trip in each such fan-out between cuts.
+Such a shard is no longer searched. A read with its snapshot from before that cut, and a later one of a shard outside the cut, counted 41 of 40 rows (`fan-out-uses-generated-key-twice-after-last-cut`).
+That also needs a vacuum on the range's new owner, since the inserter otherwise commits there, and its tag has the newer epoch.
+
+| Option | Verdict |
+|---|---|
+| Repeat the read if its router has a newer map by then | Built first, and replaced. It missed a router without the controllers. |
+| Assert the ranges again after the last snapshot | One more round trip on second connections for each such fan-out, during the whole move. |
+| Search the shards without a range too | Supplied keys would need the old shards after the cutover, and follower rows would make most of them two-phase commits. |
+| The cut stores its epoch on all shards | Each cut would need every shard. |
+| **The inserter stores the epoch of the last cut on its own shard, as a tag** | The reads' reports already compare the tags' epochs with their map. |
+
+The epoch is that of the last change of owners, not the inserter's own, so a router that has only missed another change of the map keeps serving.
+Reads, and writes that supply no generated key, send the same messages as before. At 100% and after a rollback, a search has one more statement in the batch for the inserter's own shard.
+That statement writes only until the shard has the epoch. Its time was not measured.
+
+## A wrong guess
 
 A write seemed to be a second gap, because PostgreSQL ends its snapshot with its execution. That guess was wrong, and the extra portal that was built for it was discarded.
 The portal of the check of returned rows is bound before each write and outlives it, so no vacuum removes the entry (`write-uses-reused-generated-key-twice`).

@@ -174,6 +174,7 @@ func (d *driver) openRanges(ctx context.Context, shardMap *shardmap.Map, shard s
 	}
 	_, err := d.recordLostCut(ctx, shardMap, shard, ranges, func(newest *shardmap.Map) {
 		newest.Move.TransferRanges(ranges.ListRanges(), isRollback)
+		newest.Move.TransferEpoch = newest.Epoch
 		newest.RollBackExposedMove()
 		newest.Move.Cut = &shardmap.Cut{
 			ID: newest.Epoch, Ranges: ranges.ListRanges(), IsRollback: isRollback, Decision: shardmap.DecisionCommitted, DecisionEpoch: newest.Epoch,

@@ -88,6 +88,7 @@ func setDecision(shardMap *shardmap.Map, cutID int64, decision shardmap.Decision
 		return nil
 	}
 	shardMap.Move.TransferRanges(cut.Ranges, cut.IsRollback)
+	shardMap.Move.TransferEpoch = shardMap.Epoch
 	return nil
 }
 

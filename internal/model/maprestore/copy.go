@@ -95,6 +95,7 @@ func omitVolatileFields(shardMap shardmap.Map) shardmap.Map {
 	if shardMap.Move != nil {
 		move := *shardMap.Move
 		move.Moved, move.EverMoved, move.Cut, move.MaxWritePause, move.WritePauses = nil, nil, nil, 0, nil
+		move.TransferEpoch = 0
 		move.IsVerified, move.VerifiedCatalogVersions, move.Verification = false, nil, nil
 		move.DiskLevels, move.IndexOutages, move.BlockedReason = nil, nil, ""
 		shardMap.Move = &move

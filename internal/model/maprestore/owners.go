@@ -104,6 +104,7 @@ func restoreOwners(shardMap *shardmap.Map, fences map[string]Fence) error {
 		}
 		if newState.CutID != 0 {
 			move.EverMoved.Add(rangeIndex)
+			move.TransferEpoch = shardMap.Epoch
 		}
 		if oldState.IsServing || newState.IsServing {
 			continue

@@ -44,6 +44,8 @@ type Move struct {
 	Moved RangeSet `json:"moved"`
 	// EverMoved has the ranges that Target has owned at any time.
 	EverMoved RangeSet `json:"ever_moved"`
+	// TransferEpoch is the epoch at which Moved last changed. It is 0 if that was in format version 4 or earlier.
+	TransferEpoch int64 `json:"transfer_epoch,omitempty"`
 	// Cut is set from the start of a cut until its decision is applied on every shard.
 	Cut *Cut `json:"cut,omitempty"`
 	// SingleCutReasons names each part of the schema that must not meet follower rows, with its remedy. See NeedsSingleCut.

@@ -1,5 +1,5 @@
 -- visibility.go describes the protocol. A peer is the Shard number of another participant of a transaction.
--- A relocation also stores a tag for peer -1, which is in no statement.
+-- A relocation also stores a tag for peer -1, and record_transfer_epoch one for peer -2. These peers are in no statement.
 
 -- The tags that commit_summary does not include yet.
 CREATE TABLE IF NOT EXISTS pgrekey.commit_tag (
@@ -238,6 +238,19 @@ BEGIN
         PERFORM pgrekey.refuse_proof('record a commit on several shards');
     END IF;
     PERFORM pgrekey.record_commit(own_shard, shards, seed, epoch, is_relocation);
+END $$;
+
+-- Makes each snapshot that has the caller's transaction report an outside epoch of at least transfer_epoch. The tag 0 changes no digest.
+CREATE OR REPLACE FUNCTION pgrekey.record_transfer_epoch(proof text, transfer_epoch bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF split_part(pgrekey.format_commit_report('{[0,2147483647)}', transfer_epoch - 1), ' ', 3)::bigint >= transfer_epoch THEN
+        RETURN;
+    ELSIF NOT pgrekey.is_proof_valid('commit', proof) THEN
+        PERFORM pgrekey.refuse_proof('record the epoch of a cut');
+    END IF;
+    INSERT INTO pgrekey.commit_tag VALUES (pg_current_xact_id(), -2, 0, transfer_epoch)
+    ON CONFLICT (transaction_id, peer) DO UPDATE SET epoch = excluded.epoch;
 END $$;
 
 -- Precedes a statement that reads a reference table, and returns when the write that another shard may already show has ended here.

@@ -57,6 +57,8 @@ const (
 	ViewReportFormat = "(SELECT pgrekey.report_view_digest(pg_catalog.hashtextextended(%s, 0)))"
 	// AssertDigestSQL raises unless Report.Digest equals its parameter.
 	AssertDigestSQL = "SELECT pgrekey.assert_commit_digest($1)"
+	// RecordTransferEpochSQL has the parameters of a routerproof.PurposeCommit proof and shardmap.Move.TransferEpoch.
+	RecordTransferEpochSQL = "SELECT pgrekey.record_transfer_epoch($1, $2)"
 	// HoldSQL starts or renews a hold, and sends a report. Its parameter is the result of FormatShardSet.
 	HoldSQL = "SELECT pgrekey.hold_commits($1)"
 	// ReleaseSQL ends a hold. A pooled connection has no other session lock.

@@ -2,10 +2,12 @@ package router
 
 import (
 	"slices"
+	"strconv"
 
-	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/shard/routerproof"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
@@ -15,6 +17,7 @@ import (
 //   - The read keeps each snapshot until it has all of them, so that no vacuum removes the deleted row's index entry.
 //     For a write, writeCheckPortal does that.
 //   - The second transaction's search therefore finds that entry, and commits on A too. The read then sees a part of that commit.
+//   - If A has lost its last range, the search omits it, and records the epoch of the last cut on B. B then reports that the read's map is older.
 
 // retainedPortalName is a portal that outlives its execution, and so does its snapshot.
 const retainedPortalName = "pgrekey_retained"
@@ -42,16 +45,19 @@ func (p *participant) endReplyWithoutSync() {
 	p.finishReply()
 }
 
-// hasUnsearchedShard reports whether a shard of the read has lost its last range since the routing, so that searches omit it.
-func (c *visibilityCheck) hasUnsearchedShard() bool {
-	e, newest := c.execution, c.shards.router.View.GetState().Map
-	if !e.route.ReadsGeneratedKey || newest.Epoch == e.shardMap.Epoch {
-		return false
+// getRecordedEpoch returns the epoch that a search records on the shards of its written keys, or 0 if it omits no former owner.
+// The old shards lose their last range together, and a new shard only in a rollback.
+func getRecordedEpoch(move *shardmap.Move) int64 {
+	if move != nil && move.TransferEpoch != 0 && (move.IsFullyMoved() || move.CountMovedRanges() < move.EverMoved.CountRanges()) {
+		return move.TransferEpoch
 	}
-	owners := newest.AppendDestinations(nil, keyspace.FullInterval, keyspace.FullInterval)
-	return slices.ContainsFunc(e.participants, func(p *participant) bool {
-		return !slices.ContainsFunc(owners, func(owner shardmap.Destination) bool { return owner.Shard == p.shard })
-	})
+	return 0
+}
+
+// queueEpochRecord requires loadShardSecret.
+func (s *shardSearch) queueEpochRecord() {
+	s.participant.queueTextStep(visibility.RecordTransferEpochSQL,
+		s.participant.computeProof(routerproof.PurposeCommit), strconv.FormatInt(s.recordedEpoch, 10))
 }
 
 // recordFormerKeyHolders takes the second round of a search, whose shards have an index entry of a written key.

@@ -61,6 +61,8 @@ type shardSearch struct {
 	rowsJSON []byte
 	// assertsRanges makes a round without keys fail if a cut has given ranges of destination to a shard that is not searched.
 	assertsRanges bool
+	// recordedEpoch is the result of getRecordedEpoch in the first round on a shard with a written key, and else 0.
+	recordedEpoch int64
 
 	participant *participant
 	// interrupted is the state of a participant of the client's transaction, which the round restores. It is nil for any other.
@@ -135,6 +137,9 @@ func planCandidateSearches(shardMap *shardmap.Map, reports *indexReports) (searc
 			search.keys = nil
 			search.assertsRanges = destination.Ranges != nil
 		}
+		if writers[destination.Shard] {
+			search.recordedEpoch = getRecordedEpoch(shardMap.Move)
+		}
 		searches = append(searches, search)
 	}
 	slices.SortFunc(searches, func(left, right *shardSearch) int {
@@ -183,11 +188,19 @@ func (k *keySearch) runRound(reports *indexReports, searches []*shardSearch) (er
 	for _, search := range searches {
 		skipsValues := search.rowsJSON == nil && column.KeyType != keyspace.TypeUUID
 		hasQuery := search.keys != nil || search.assertsRanges
-		if !hasQuery && !skipsValues {
+		recordsEpoch := search.recordedEpoch != 0 && !k.omitsWait
+		if recordsEpoch {
+			if _, err = k.shards.router.loadShardSecret(k.shards.request.ctx, search.destination.Shard); err != nil {
+				break
+			}
+		} else if !hasQuery && !skipsValues {
 			continue
 		}
 		if err = k.beginSearch(search); err != nil {
 			break
+		}
+		if recordsEpoch {
+			search.queueEpochRecord()
 		}
 		if skipsValues { // The search must find each value that the sequence has issued until then.
 			search.queueSkip(reports.table.GetRootName(), column.Name)
@@ -273,7 +286,9 @@ func (s *shardSearch) readMatches(reports *indexReports) (err error) {
 	for message := range p.readRows {
 		err = cmp.Or(err, s.addMatch(reports, message))
 	}
-	err = cmp.Or(err, p.confirmResult())
+	if err = cmp.Or(err, p.confirmResult()); p.forgetRefusedSecret() {
+		err = &transientError{cause: p.serverError}
+	}
 	if s.interrupted == nil {
 		p.releaseConnection()
 	} else {

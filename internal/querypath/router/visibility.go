@@ -87,9 +87,6 @@ func (c *visibilityCheck) checkSnapshots() error {
 			return errNewerMap
 		}
 	}
-	if c.hasUnsearchedShard() {
-		return errNewerMap
-	}
 	if c.hasNewRelocation() || !c.isConsistent() {
 		return errPartialCommit
 	}
