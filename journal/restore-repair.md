@@ -55,6 +55,8 @@ Repeating the migration automatically would need its statements, parameters and 
 During a move, the first version left the repeated tables out of the publication and the shard's record of its schema. Every `verify`, `rollback` and `abort` then reported direct DDL, so the move could not end
 (`migration-lost-during-move-blocks-its-end`). It also reopened a follower without the migration, and a rollback does not compare the layouts' schemas (`follower-reopens-without-lost-migration`).
 
+A rollback then gave its ranges to that closed follower, once its definitions were equal, and no statement succeeded until `cluster acknowledge`. Each cut now waits until its followers are open (`rollback-cuts-to-closed-follower`).
+
 ## Partial transactions
 
 Both shards of each pair already store the XOR of their common transactions' tags, so a difference is exact once nothing is prepared.

@@ -161,7 +161,10 @@ func (d *driver) resolveCut(ctx context.Context, shardMap *shardmap.Map) error {
 
 // runCut freezes nothing unless a probe has just passed through every stream that the cut will drain.
 func (d *driver) runCut(ctx context.Context, cluster cutover.Cluster, shardMap *shardmap.Map, batch cutover.Batch) error {
-	err := d.prepareLookups(ctx, shardMap, batch.Ranges, batch.IsRollback)
+	err := d.checkFollowersAreOpen(shardMap, batch)
+	if err == nil {
+		err = d.prepareLookups(ctx, shardMap, batch.Ranges, batch.IsRollback)
+	}
 	if err == nil {
 		err = d.probeCut(ctx, shardMap, batch)
 	}
@@ -202,6 +205,18 @@ func (d *driver) runCut(ctx context.Context, cluster cutover.Cluster, shardMap *
 		_ = timeutil.Sleep(ctx, failedCutDelayFactor*timing.WritePause)
 	}
 	return err
+}
+
+// checkFollowersAreOpen keeps the ranges of batch on their owners while no router would use the next one.
+func (d *driver) checkFollowersAreOpen(shardMap *shardmap.Map, batch cutover.Batch) error {
+	_, followers := shardMap.ListOwnersAndFollowers(batch.Ranges, batch.IsRollback)
+	groups := d.Shuffle.View.GetState().Groups
+	for _, shard := range followers {
+		if group := groups[shard]; group != nil && group.NeedsRepair {
+			return fmt.Errorf("%s was restored, and gets no range until its repair has finished; `pgrekey cluster status` names what that waits for", shard)
+		}
+	}
+	return nil
 }
 
 // probeCut also probes the streams of a forward cut's followers, so a range moves only while it could
