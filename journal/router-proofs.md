@@ -46,8 +46,9 @@ it writes nothing, it uses only built-in functions that ignore the caller's righ
 
 These proofs were checked, by reading only, by a model that did not write them. The first and the third hold. The second holds while pgrekey keeps that state in sequences.
 The last two hold only for attached shards, where pgrekey has no superuser. On a managed shard, a `SECURITY DEFINER` function could read the secret from a file for each marker,
-and an event trigger could refuse the replacement of a function. The [event trigger](object-digests.md) now exists. The file does not, so for a role that `postgres.direct_logins` admits, the secret is a known issue.
-The difficulty is an upgrade during a move, whose WAL has markers under both secrets.
+and an event trigger could refuse the replacement of a function. The [event trigger](object-digests.md) now exists. The file does not, because an upgrade during a move would have markers under both secrets in its WAL.
+Instead, `plan` and each cut refuse a login that can both read the secret and write a table, on both kinds of shards (`data-reader-hides-own-writes-from-stream`). A backup role cannot write, and is accepted.
+Administrators are exempt, since the login that a hosting service gives its customer can have all these rights. The check is one catalog query on each owner before a cut, outside its write pause.
 
 That routers refuse every change of pgrekey's sequences was wrong: they refuse `setval`, but `nextval` can have a computed name. The two sequences whose values decide a result now have an increment above their maximum, so `nextval` fails
 (`data-writer-changes-own-sequences`). A call on `has_row_returns` only enables a slower check, and one on `script_run` can fail a running migration.

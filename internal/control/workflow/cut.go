@@ -84,7 +84,10 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 	if !slices.Equal(versions, move.VerifiedCatalogVersions) {
 		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.IsVerified = false })
 	}
-	if err := d.checkParity(ctx, shardMap, slices.Concat(owners, followers)); err != nil {
+	if err = d.checkParity(ctx, shardMap, slices.Concat(owners, followers)); err == nil {
+		err = d.checkSecretReaders(ctx, owners)
+	}
+	if err != nil {
 		d.cuts.recordFailure(move, batch, err)
 		return d.failOnDrift(ctx, shardMap, err)
 	}
@@ -128,6 +131,9 @@ func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map) err
 		}
 		if err == nil {
 			err = d.checkRollbackParity(ctx, shardMap, slices.Concat(owners, followers))
+		}
+		if err == nil {
+			err = d.checkSecretReaders(ctx, owners)
 		}
 		if err != nil {
 			d.cuts.recordFailure(shardMap.Move, batch, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/refusal"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shard/drift"
 )
@@ -82,7 +83,8 @@ func (d *driver) failOnDrift(ctx context.Context, shardMap *shardmap.Map, err er
 	if difference, isParity := errors.AsType[*parityError](err); isParity {
 		return d.updateMove(ctx, shardMap, difference.failRequest)
 	}
-	if _, isDrift := errors.AsType[*drift.Error](err); !isDrift {
+	_, isRefusal := errors.AsType[*refusal.Error](err)
+	if _, isDrift := errors.AsType[*drift.Error](err); !isDrift && !isRefusal {
 		return fmt.Errorf("check the schema of %w", err)
 	}
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {

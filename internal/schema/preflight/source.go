@@ -136,6 +136,11 @@ func (s *source) inspectShard(ctx context.Context, connector *postgres.Connector
 	if s.unsupported, err = ListUnsupported(ctx, s.conn); err != nil {
 		return err
 	}
+	secretReaders, err := ListSecretReaders(ctx, s.adminConn)
+	if err != nil {
+		return err
+	}
+	s.unsupported = append(s.unsupported, secretReaders...)
 	if err := s.checkOwners(ctx); err != nil {
 		return err
 	}
