@@ -19,6 +19,9 @@ Archiving before each acknowledgement only adds a fourth replica. What other sha
 Only a durable write outside the shard for each commit would differ. Older snapshots are [found by probed positions](restore-repair.md), on managed shards as on attached ones.
 The proof needs every node that saw the write to forget it. A router that keeps running knows a later heartbeat than the stored position, and could learn each commit's position at a cost to every write.
 So a snapshot from the last 2 s before the shard stopped is undecidable only if those routers restart too. Otherwise it is a known issue.
+That cost is necessary. After a router's last heartbeat, let its client add 1 to a row, and take the snapshot. Or let a client of another router, which then restarts, send the same statement, take the snapshot, and then let the first client send its own.
+The restored disks are equal, and so is every reply that the first router has received. Only the second history has lost a commit. So each write must carry or return an identifier, or both histories must be repaired, the first of which is any power loss.
+Nobody else has checked this paragraph. [The options](restore-repair.md#snapshots-that-are-newer-than-the-last-probe) are costly, but not impossible, so this is no assumption.
 
 **A refused restore of the map.** After a cut, a write is acknowledged once the new shard has it, and reaches the old shard later. With the new shard lost, the old one is equal whether or not such a write exists.
 Serving it could return a stale row. A synchronous reverse stream would avoid that, but only by making the old shard a further replica in every commit (`restore-is-refused-without-owning-shards`).

@@ -46,6 +46,17 @@ File copies or snapshots of all replicas have none of those marks. Several repli
 | An only replica: give it a watermark | Needs four probes a second from every controller, and a watermark cannot decrease when the copy continues its timeline |
 | **An only replica: the leader's health probe stores its flush position, and the agent looks for it in `pg_wal` before each start** | Chosen. It adds no statement, and at most one etcd write a second for all such shards |
 
+### Snapshots that are newer than the last probe
+
+These remain a known issue. The options were compared by reading, and none was built.
+
+| Option | Verdict |
+|---|---|
+| Routers report the positions of their heartbeats | A heartbeat is up to 333 ms old. A running leader probes replicated shards every 250 ms and attached ones every 200 ms, so only an only replica, or a restart of the controllers, gains. No window closes |
+| Routers learn the position or the ID of each commit | Exact while they run. Every write pays, and the shard must stay closed until each router has answered |
+| Repair whenever no replica has its recorded disk | Exact, and free for writes. After a reboot of its hosts, the shard would need all other shards, and would lose its part of the lookup index |
+| Compare only the tags in that case | It misses lost lookup entries, which have no tag |
+
 ## Lost migrations
 
 Each shard stores the ID of its last migration, so the repair compares it with the map and the shard's peers. A new layout starts with 0, so the map also records the last layout that committed one.
