@@ -10,25 +10,44 @@ Rewriting casts had covered some forms, and each test found another. [No mechani
 | Declare `now` as a time zone abbreviation, which PostgreSQL looks up first, so that the conversion fails | Not built or tried. It needs a file in each server's installation or, from version 18, another `TimeZone`. An exception handler or `NULL ON ERROR` would turn the error into a wrong value. |
 | Search the text of each written row for the shard's time | Not built. It would cover arrays and JSON, but reads every TOAST value of the row. |
 | Replace the shard's time in the row | Not built. A `BEFORE UPDATE` trigger on every table changes its row locks, and code that has already used the value keeps the old one. |
-| **The row trigger refuses a new timestamp that equals the shard's start time** | Built. |
+| A cast from `text` to each time type, created with `CREATE CAST` | Not built or tried. It needs a superuser, appears in dumps, and misses `jsonb_populate_record`, which calls the input function. |
+| The row trigger refuses a new timestamp that equals the shard's start time | Built in 25f4d8f and replaced. |
+| **The shard reports such a value, and the router decides** | Built. |
 
-The trigger exists on every sharded table anyway. It compares only under a setting, which the router sends with a write unless one of these holds:
+## Why the refusal was replaced
 
-- The statement has no stored code, no call with arguments and no cast of a computed value, so the router sees every text that it converts.
-- The shard has the transaction's time. The first shard of a write that could convert a text is made that shard, so a transaction on one shard sends nothing more, unless it has read the time before.
+A refusal aborts the statement, so the router had to know beforehand which shard may store its own time. The first version adopted the time of the first shard whose write could convert a text.
+After a delay, `now()` was then the time of that write instead of `BEGIN`, and `CHECK (run_at >= now())` on a second shard was refused (`write-with-a-call-decides-the-time`).
+The second version repeated such a write under a savepoint, at up to three pipelined statements for each write, and still had to adopt the time where a write cannot be repeated.
 
-Adopting that shard's time in every case was wrong. After a delay, `now()` was the time of the write instead of `BEGIN`, and `CHECK (run_at >= now())` on a second shard was refused (`write-with-a-call-decides-the-time`).
-So a write that starts 10 ms or more after `BEGIN`, or whose schema has code that needs its shard's time, is checked instead, and is repeated if it has stored the shard's time.
-Until the transaction has a time, each such write costs the setting and, on a pinned shard, a savepoint: up to three pipelined statements, and no round trip. Their CPU was not measured.
-The shard's time is still adopted where the write cannot be repeated: above `READ COMMITTED`, in `COPY`, with deferred triggers or reads of the transaction ID, and after 32 savepoints.
+## The report
 
-A fan-out often has rows on one shard. If it is refused before the transaction has a time, it is repeated like any statement that needs its shard's time, and is accepted if only one shard has rows.
+A write that can convert a text enables the report, unless its shard already has the transaction's time. Such a write has stored code, a call with arguments or a cast of a computed value.
+The row trigger then searches the text of the columns that can contain a time with microseconds for the shard's start time, so arrays, ranges, composite values and domains need no cases.
+The first match sends a notice and disables the report. The triggers of reference tables do the same, and the functions that format the values of an evaluated insert send the notice for each match.
 
-**False matches.** A client's clock can equal the shard's to the microsecond. The error has the shard's time, so the router searches the statement and its parameters for it, and repeats the statement without the check.
-Where it cannot repeat, the client gets `40001`. Columns with less precision are not compared, because a rounded `now()` would match in up to one of 1,000 transactions.
+The router adopts a reported time if the transaction has none, and else fails the statement. So only a value that was really stored decides the time, and nothing is repeated.
+A report during the commit would come too late. A shard with deferred writes and without the transaction's time therefore gets one statement before the commit, after which the trigger raises an error instead.
 
-**Not noticed:** comparisons, computed or rounded values, elements of arrays and ranges, reference tables, a value that the router evaluates before it routes an insert,
-a default that computes the text from constants alone, and a table whose timestamp column was renamed without a router.
+One exotic case that the repetition served is now refused: a fan-out that calls `now()` and also stores a converted `now`, in rows of only one shard.
 
-**Cost.** Reads are unchanged. A written row of a table with a timestamp column evaluates one more `current_setting`: 6.5 instead of 6.0 µs for a one-row transaction inside a server (best of 300 rounds with a model of the trigger; medians 9.6 and 8.9; shared machine at a load of 100).
-A write that can convert a text sends one pipelined statement to each shard but the first.
+**False matches.** Another clock can equal the shard's to the microsecond. The router ignores a report of a time that is in the statement, in its parameters, or is the shared time of the transaction or the statement.
+A value that the statement computes from other inputs can still match, and is then refused. Columns with less precision are not searched: a client's own timestamp, or `clock_timestamp()`, often rounds to the same value as the shard's time.
+The stored row cannot tell those histories apart, so only a test of the conversion's operand could cover such a column.
+
+**Not noticed:** values that are only returned, compared, rounded, computed with or stored as text, a default that computes the text from constants alone, and a table whose timestamp column was renamed without a router.
+Each remaining visible conversion would need its own rewrite: `jsonb_populate_record` and its relatives need the fields of their row type, and assignments need PL/pgSQL's types.
+
+## Cost
+
+| Write | Refusal | Report |
+|---|---|---|
+| A single statement on one shard, or one that cannot convert a text | Nothing | Nothing |
+| Each write that can, on a shard without the transaction's time | One statement | One `set_config` inside the shard's first write assertion. If the shard already has the lock, one statement, once |
+| Each such write before the transaction has a time | Nothing within 10 ms of `BEGIN`, and else up to three statements | As in the previous row |
+| The commit of a shard with deferred writes and without the transaction's time | Nothing | One statement |
+| Such a write as the last statement of an implicit transaction that has read the time | Not checked | One round trip for a separate commit |
+
+Every written row of a table with a time column evaluates one `current_setting`, as before (about 0.5 µs). With the report enabled, an updated row with two timestamps and an enum took 3.96 instead of 2.66 µs
+(best of 60 updates of 200 rows inside one server, on a shared machine at a load of 130). Unlike before, the first shard of a transaction also pays that until it has the transaction's time.
+The CPU time of whole statements through a router was not measured. Reads are unchanged.

@@ -48,7 +48,7 @@ So a fix must replace each conversion, and a refusal must notice it. A conversio
 Take such a function that converts a text from its own table and stores the result plus one hour, and two histories: the text is `now`, or it is the timestamp at which that shard's transaction will start.
 The definitions, the statements, the replies and the written rows are equal, and the conversion sets nothing that SQL can read. The first history needs another value or a refusal, and the second needs this value.
 Only the text differs, and since the function can compute it from any data in any way, no test of that data finds it. Refusing both refuses every write on several shards that parses a timestamp in stored code or from JSON, which is ordinary.
-This proves that no complete mechanism exists without a library or a file on the servers. It does not prove that no further single form could be rewritten. [What is built](converted-now.md) refuses the stored value in any form (`converted-now-of-any-form-is-time-of-each-shard`).
+This proves that no complete mechanism exists without a library or a file on the servers. It does not prove that no further single form could be rewritten. [What is built](converted-now.md) adopts or refuses the unchanged stored value (`converted-now-of-any-form-is-time-of-each-shard`).
 
 ## Verdicts
 
@@ -61,5 +61,5 @@ The proofs were checked by a model that did not write them, by reading alone.
 | A cut during an outage | It holds for the ranges that are already closed. |
 | A restore without a trace | It holds only for a snapshot that is newer than everything that other nodes know. Older snapshots of managed shards were detectable, and are now repaired. A router's heartbeats can be up to 2 s newer than the stored position, and are not used, which is a known issue. |
 | A failover that needs a rewind | It holds only for the rewind. The election's wait is 5 of the 8 to 9 s, so the script keeps its limit of 3 s and remains a known issue. |
-| The text `now` | It holds only for a compiled function or dynamic SQL that compares or changes the converted value, and the assumption now says so. Arrays, ranges, reference tables and evaluated inserts have the shard's time unchanged, so a check could find it. Casts in views, `jsonb_populate_record` and PL/pgSQL assignments are visible, so their operands could be tested. Those forms are a known issue (`converted-now-in-array-is-time-of-each-shard`). Checked by a model that did not write it. |
+| The text `now` | It holds only for a compiled function or dynamic SQL that compares or changes the converted value, and the assumption now says so. Arrays, ranges, reference tables and evaluated inserts have the shard's time unchanged, so a check could find it. Casts in views, `jsonb_populate_record` and PL/pgSQL assignments are visible, so their operands could be tested. Checked by a model that did not write it. The stored forms have [since been covered](converted-now.md). The remaining visible conversions are a known issue (`rounded-converted-now-is-time-of-each-shard`). |
 | A password change | It holds for attached shards. On managed shards it is a choice against routers that can be every role, so it is a known issue. |

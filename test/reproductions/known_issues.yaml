@@ -1,7 +1,7 @@
 # The scripts that are expected to fail, under the titles of the known issues in README.md. See test/README.md#reproductions.
 - title: "The text `now` without a cast"
   failures:
-    - script: time/converted-now-in-array-is-time-of-each-shard
+    - script: time/rounded-converted-now-is-time-of-each-shard
       verdict: "expected count of times 1, got 2"
 - title: "An open reuse of a key"
   failures:

@@ -8,10 +8,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 )
 
-// CheckedTimeSetting makes the row trigger refuse a value that is the start time of the shard's transaction, unless the setting is empty
-// or that time. It is the transaction's time, or infinity if that is unknown.
-const CheckedTimeSetting = "pgrekey.checked_time"
-
 // TimeCorrection gives an updated row whose Column has the shard's time that of the transaction. Table must have HasTimeWriter.
 type TimeCorrection struct {
 	Table  *catalog.Table

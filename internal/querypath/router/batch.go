@@ -99,7 +99,7 @@ func (p *participant) receiveMessage() pgwire.Message {
 			p.endReplyWithoutSync()
 		default:
 			if p.storeSignal(message) || p.storeOriginReport(message) || p.collectEntry(message) || p.keyCheck.collectReport(p, message) ||
-				p.conflictReports.storeReport(message) || p.storeObjectToken(message) || p.storeRowReturnCount(message) {
+				p.conflictReports.storeReport(message) || p.storeObjectToken(message) || p.storeRowReturnCount(message) || p.storeTimeReport(message) {
 				continue
 			}
 			if p.isClientMessage(messageType) {

@@ -78,6 +78,9 @@ func (c *commitCoordinator) commitPinned() error {
 		return err
 	}
 	tx := c.transaction
+	if err := tx.clock.reviewReports(tx.Pinned, nil); err != nil {
+		return err
+	}
 	switch {
 	case c.request.markCommitting(tx.Pinned):
 		return errBlockedCut
@@ -113,7 +116,8 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	p.queueCommand(disableTimeoutSQL)
 	p.commitsWrite, p.seesLaterCommits = true, true
 	assertions := p.listDeferredAssertions()
-	runsTriggers := p.hasDeferredCommitSetting || p.needsDeferredWriteCheck || assertions != nil && !p.deferredAssertions.needsPlainCommit
+	runsTriggers := p.hasDeferredCommitSetting || p.needsDeferredWriteCheck ||
+		assertions != nil && !p.deferredAssertions.needsPlainCommit && !p.needsPlainCommit
 	if runsTriggers { // The guard restores the setting, and a returned row must fail the transaction before it commits.
 		p.statementStep = p.stepCount
 		p.queueSingleUseCommand(p.shards.transaction.formatDeferredTriggerRun())

@@ -2,92 +2,99 @@ package router
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"errors"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/model/fencesql"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
-// A conversion of the text 'now' reads the start time of the shard's transaction. So the first shard on which a write converts
-// it gives the transaction its time, and every other shard refuses a row that has its own. See journal/converted-now.md.
+// A conversion of the text 'now' reads the start time of the shard's transaction. A shard reports a stored value that has this time.
+// The report gives the transaction its time, or fails the statement if it has another. See journal/converted-now.md.
 
-const (
-	setCheckedTimeSQL = "SELECT pg_catalog.set_config('" + fencesql.CheckedTimeSetting + "', $1, true)"
-	convertedTimeRead = "the statement converts the text 'now' to a time"
-)
+const convertedTimeRead = "the statement converts the text 'now' to a time"
 
-// shardTimePattern captures the shard's time in the message of pgrekey.refuse_shard_time.
-var shardTimePattern = regexp.MustCompile(`^a row of table .* would get the time of one shard \((\S+)\) instead of that of the transaction$`)
-
-var errStoredShardTime = errors.New("a row has the start time of its shard's transaction")
-
-// conversionCheck is the part of an execution that concerns such conversions.
-type conversionCheck struct {
-	// convertsNow is true once an attempt has stored a shard's time, and suppliesShardTime if the client has sent that value.
-	convertsNow, suppliesShardTime bool
-	// wasTimeDecided is transactionClock.isDecided before the current attempt.
-	wasTimeDecided bool
-	// needsConversionSavepoint is true if the current attempt gives the transaction no time unless the check fails it.
-	needsConversionSavepoint bool
+// timeReport is the part of a participant that concerns those reports.
+type timeReport struct {
+	// isTimeReportEnabled is true if fence.EnableTimeReport is certainly in effect, and isTimeReportRequested if the current attempt has sent it.
+	isTimeReportEnabled, isTimeReportRequested bool
+	// reportedTime is the text of a report that transactionClock.reviewReports has not seen yet, or empty.
+	reportedTime string
+	// hasSuppliedShardTime is true once a report was caused by a value that only equals the shard's time.
+	hasSuppliedShardTime bool
 }
 
 func (e *execution) canStoreConvertedText() bool {
 	return e.getKind() == sqlroute.KindWrite && e.getTimeEffects().CanConvertText
 }
 
-// selectConversionSource is selectTimeSource for a statement without a visible read of the time. Adopting the time of its only shard
-// costs nothing. But a late shard would delay now(), and stored code can need another shard's time. Then the check decides, if e can be repeated.
-func (t *timeSelector) selectConversionSource(e *execution) {
-	tx, plan := t.transaction, e.portal.statement.plan
-	if tx.clock.isDecided() || len(e.route.Targets) != 1 || e.mode != txn.ModeJoin || e.isStep || !e.canStoreConvertedText() {
-		return
-	}
-	pinned := tx.FindPinned(e.route.Targets[0].Shard)
-	isRepeatable := !tx.KeepsSnapshot() && e.copy == nil && !plan.CanQueueDeferredWrite() &&
-		!e.getTimeEffects().TransactionID.IsRead && // A savepoint would change xmin.
-		(pinned == nil || pinned.savepointCount < maxLockWaitSavepointCount)
-	if isRepeatable && (t.router.readClock()-tx.clock.startTime >= txn.MaxStartDelay || plan.GetSchemaEffects().CanNeedShardTime()) {
-		e.needsConversionSavepoint = true
-	} else {
-		e.timeSource = txn.TimeOfShard
-	}
+// requestTimeReport reports whether the statement of e must follow fence.EnableTimeReport.
+func (p *participant) requestTimeReport(e *execution) bool {
+	isOwner := p == p.shards.transaction.clock.owner || e.timeSource == txn.TimeOfShard && len(e.route.Targets) == 1
+	p.isTimeReportRequested = !p.isTimeReportEnabled && !isOwner && e.mode == txn.ModeJoin && e.canStoreConvertedText()
+	return p.isTimeReportRequested
 }
 
-// queueShardTimeCheck precedes the statement of e on p. The setting stays for the deferred triggers, so each later write renews it.
-func (c *transactionClock) queueShardTimeCheck(e *execution, p *participant) {
-	if e.mode != txn.ModeJoin || e.getKind() != sqlroute.KindWrite {
-		return
+// storeTimeReport reports whether message has fence.CodeShardTime. The shard has then disabled further reports.
+func (r *timeReport) storeTimeReport(message pgwire.Message) bool {
+	if pgwire.FindNoticeField(message, pgwire.FieldCode) != fence.CodeShardTime {
+		return false
 	}
-	isExempt := p == c.owner || e.timeSource == txn.TimeOfShard || e.suppliesShardTime
-	if isExempt && p.hasCheckedTimeSetting {
-		p.queueTextStep(setCheckedTimeSQL, "")
-	} else if !isExempt && (p.hasCheckedTimeSetting || e.canStoreConvertedText()) {
-		p.hasCheckedTimeSetting = true
-		p.queueTextStep(setCheckedTimeSQL, cmp.Or(string(c.value), "infinity"))
-	}
+	r.reportedTime, r.isTimeReportEnabled, r.isTimeReportRequested = pgwire.FindNoticeField(message, pgwire.FieldMessage), false, false
+	return true
 }
 
-// reviewShardTime returns a transientError if the error of failed is that of the check and a further attempt can succeed, and else cause.
-func (c *transactionClock) reviewShardTime(e *execution, failed *participant, cause error) error {
-	shardTime, err := time.Parse(time.RFC3339Nano, shardTimePattern.ReplaceAllString(failed.serverError.Message, "$1"))
-	switch {
-	case err != nil:
-		return cause
-	case e.containsTime(shardTime): // The client's clock can match the shard's to the microsecond.
-		e.suppliesShardTime = true
-	case !e.wasTimeDecided && !e.convertsNow && e.copy == nil && canUndoStatement(e):
-		e.convertsNow, c.value, e.statementTime = true, nil, nil
-	default:
-		return cause
+// finishTimeReport follows each attempt. A failed one has lost its setting and its rows.
+func (r *timeReport) finishTimeReport(isSuccess bool) {
+	r.isTimeReportEnabled = r.isTimeReportEnabled || isSuccess && r.isTimeReportRequested
+	r.reportedTime, r.isTimeReportRequested = "", false
+}
+
+// reviewReports adopts or refuses the reported times of participants. e has caused the reports, or is nil if SET CONSTRAINTS has.
+func (c *transactionClock) reviewReports(participants []*participant, e *execution) error {
+	for _, p := range participants {
+		text := p.reportedTime
+		if p.reportedTime = ""; text == "" || p == c.owner {
+			continue
+		}
+		shardTime, err := time.Parse(time.RFC3339Nano, text)
+		switch {
+		case err != nil:
+			return txn.NewShardTimeError(convertedTimeRead)
+		case canResultIn(c.value, shardTime), e != nil && e.canSupplyTime(shardTime):
+			p.hasSuppliedShardTime = true
+		case c.isDecided():
+			return txn.NewShardTimeError(convertedTimeRead)
+		case e == nil || e.mode == txn.ModeJoin:
+			c.owner = p
+		default: // The transaction of an evaluator's query has ended.
+			c.value = []byte(text)
+		}
 	}
-	return &transientError{cause: errStoredShardTime}
+	return nil
+}
+
+// needsDeferredTimeCheck reports whether the commit must run fence.RefuseDeferredShardTime, because the router sees its report too late.
+func (p *participant) needsDeferredTimeCheck() bool {
+	tx := p.shards.transaction
+	return p.hasDeferredMarker && p != tx.clock.owner && !p.hasSuppliedShardTime && (tx.clock.isDecided() || len(tx.Pinned) > 1)
+}
+
+// canResultIn reports whether timeText, which may be nil, is shardTime, also after rounding to milliseconds.
+func canResultIn(timeText []byte, shardTime time.Time) bool {
+	return slices.ContainsFunc([]string{timeLayout, time.RFC3339Nano}, func(layout string) bool {
+		value, err := time.Parse(layout, string(timeText))
+		return err == nil && (value.Equal(shardTime) || value.Round(time.Millisecond).Equal(shardTime))
+	})
+}
+
+// canSupplyTime reports whether the statement can have shardTime without a conversion. Another clock can match the shard's to the microsecond.
+func (e *execution) canSupplyTime(shardTime time.Time) bool {
+	return !e.getTimeEffects().CanConvertText || canResultIn(e.statementTime, shardTime) || e.containsTime(shardTime)
 }
 
 // containsTime reports whether the text or a parameter of the statement can have the value instant, as a timestamp or as epoch seconds.

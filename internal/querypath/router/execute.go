@@ -108,6 +108,7 @@ func (x *executor) finishAttempt(e *execution) {
 			tx.PinParticipant(p, e.shardMap)
 		}
 		tx.identity.recordSource(e, p)
+		p.finishTimeReport(true)
 		if target := e.findTarget(p.shard); e.takesLock && p.isPinned() && target.Ranges == nil && !p.holdsLock(target) {
 			p.lockedRanges = append(p.lockedRanges, target.Range)
 		}

@@ -97,6 +97,9 @@ func (e *execution) selectMode(tx *transaction) (err error) {
 	if len(e.route.Targets) == 1 && e.checksObjectsBeforeCommit(tx) {
 		e.deferCommit()
 	}
+	if tx.clock.isDecided() && len(e.route.Targets) == 1 && e.canStoreConvertedText() {
+		e.deferCommit() // reviewReports must precede the commit.
+	}
 	e.isBuffered = e.isStep || e.isPrefetch
 	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{
 		Kind: e.getKind(), Targets: e.route.Targets, IsLast: e.isLast, HasRowLimit: e.rowLimit > 0, WasHeld: e.wasHeld,
@@ -117,6 +120,7 @@ func (e *execution) undoAttempt(cause error) {
 			p.connection.Interrupt()
 		}
 		p.drainBatch()
+		p.finishTimeReport(false)
 		if p.isPinned() && p.hasRetrySavepoint && (isTransient(cause) || errors.Is(cause, errSuspectedDeadlock)) {
 			p.hasRetrySavepoint = false
 			failedBatch := p.batch

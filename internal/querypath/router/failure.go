@@ -23,8 +23,6 @@ func (x *executor) concludeFailure(e *execution, err error) error {
 		if failed.isPinned() && x.transaction.KeepsSnapshot() && e.canConflict() {
 			err = refuseRetry(err)
 		}
-	case shardTimePattern.MatchString(failed.serverError.Message):
-		err = x.transaction.clock.reviewShardTime(e, failed, err)
 	case e.route.OmitsAssignments && canResultFromOmission(failed.serverError.Code):
 		e.keepsAssignments, err = true, errOmittedAssignment
 	case e.mayNeedRowMove(x.transaction) || e.conflicts.mustReview(e, failed) || canMissReturnedRow(x.transaction, failed):

@@ -93,7 +93,7 @@ func (m *migrator) runWithPgx(participants []*participant, run migration.ShardFu
 	for index, p := range participants {
 		running.Go(func() {
 			onNotice := func(notice *pgconn.Notice) {
-				if index == 0 && notice.Code != fence.CodeSignal {
+				if index == 0 && notice.Code != fence.CodeSignal && notice.Code != fence.CodeShardTime {
 					m.client.sendMessage(new(pgproto3.NoticeResponse(convertPgError((*pgconn.PgError)(notice)))))
 				}
 			}

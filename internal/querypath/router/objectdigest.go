@@ -125,8 +125,11 @@ func (d *deferredAssertions) addAssertion(digests, token string, needsPlainCommi
 	d.tokens[digests], d.needsPlainCommit = token, d.needsPlainCommit || needsPlainCommit
 }
 
-// listDeferredAssertions returns none for a migration, whose own DDL can have changed the objects.
+// listDeferredAssertions returns none of the objects for a migration, whose own DDL can have changed them.
 func (p *participant) listDeferredAssertions() (statements []string) {
+	if p.needsDeferredTimeCheck() {
+		statements = append(statements, fence.RefuseDeferredShardTime)
+	}
 	if p.shards.transaction.migration == nil {
 		for digests, token := range p.deferredAssertions.tokens {
 			statements = append(statements, fence.FormatRepeatedObjectAssertion(digests, token))

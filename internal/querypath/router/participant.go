@@ -53,13 +53,12 @@ type participant struct {
 	// With needsPlainCommit, which is true once a statement had sqlroute.Plan.NeedsPlainCommit, the commit itself checks instead.
 	needsDeferredWriteCheck, needsPlainCommit bool
 	deferredModes                             sqlroute.DeferredModes
-	// hasCheckedTimeSetting is true once a statement was preceded by setCheckedTimeSQL.
-	hasCheckedTimeSetting bool
 	// hasDeferredCommitSetting is true if the commit can run a trigger that changes synchronous_commit.
 	hasDeferredCommitSetting bool
 	deferredAssertions       deferredAssertions
 	relocationRole
 	notifierRole
+	timeReport
 	// savepointCount is the number of retry savepoints so far.
 	savepointCount int
 	// holdsCommits is true if the connection may have the session locks of a commitHold.

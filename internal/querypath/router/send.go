@@ -84,7 +84,7 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	case p.isPinned():
 		// A snapshot that was refused stays stale, so a retry after a refusal is exact only at READ COMMITTED.
 		canBeRefused := isMultiShardLock || e.isGatherRead || e.route.AssignsKey || e.route.CanMissMovingRow || !p.holdsLock(target) ||
-			e.takesLock && b.router.rowReturnHistory.hasRecentReturn() || canRepeatLockWait(e, p) || b.canRefuseSchema(e) || e.needsConversionSavepoint
+			e.takesLock && b.router.rowReturnHistory.hasRecentReturn() || canRepeatLockWait(e, p) || b.canRefuseSchema(e)
 		if canBeRefused && !tx.KeepsSnapshot() && e.getKind() != sqlroute.KindShow || e.canConflict() {
 			p.queueCommand(createSavepointSQL)
 			p.hasRetrySavepoint = true
@@ -107,17 +107,28 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	p.hasDeferredCommitSetting = p.hasDeferredCommitSetting || e.portal.statement.plan.CanDeferCommitSetting()
 	p.canCatchSignal = p.canCatchSignal || canCatchSignal(e.portal.statement.plan)
 	p.queueLockTimeout(e)
-	if e.route.CanMissMovingRow {
-		p.recordLockRequest(target.Range)
-		p.queueStep(pool.Statement{SQL: fence.WriteAssertionWithDepartures}, &b.fenceArguments.Arguments)
-	} else if !p.holdsLock(target) { // Under the lock, the result of the first assertion stays true.
-		p.recordLockRequest(target.Range)
-		p.queueStep(pool.Statement{SQL: fencesql.SelectWriteAssertion(&target.Destination)}, &b.fenceArguments.Arguments)
-	}
+	b.queueWriteAssertion(e, p, target)
 	p.queueDeferredMarker(e)
 	if e.prologueSQL != "" {
 		p.queueSingleUseCommand(e.prologueSQL)
 	}
+}
+
+func (b *batchSender) queueWriteAssertion(e *execution, p *participant, target *sqlroute.Target) {
+	needsTimeReport, sql := p.requestTimeReport(e), fencesql.SelectWriteAssertion(&target.Destination)
+	if e.route.CanMissMovingRow {
+		sql = fence.WriteAssertionWithDepartures
+	} else if p.holdsLock(target) { // Under the lock, the result of the first assertion stays true.
+		if needsTimeReport {
+			p.queueCommand(fence.EnableTimeReport)
+		}
+		return
+	}
+	if needsTimeReport {
+		sql = fence.AddTimeReport(sql)
+	}
+	p.recordLockRequest(target.Range)
+	p.queueStep(pool.Statement{SQL: sql}, &b.fenceArguments.Arguments)
 }
 
 // appendShardArguments appends the parameters of a statement's rewritten text to arguments.

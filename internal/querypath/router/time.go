@@ -73,7 +73,6 @@ type statementClock struct {
 	statementTime []byte
 	// routedPlan is the plan of the current attempt, with the transaction's hint.
 	routedPlan *sqlroute.Plan
-	conversionCheck
 }
 
 func (e *execution) getTimeEffects() *sqlroute.Effects {
@@ -91,16 +90,18 @@ type timeSelector struct {
 func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 	c := &t.transaction.clock
 	c.forgetUndoneOwner()
+	if err := c.reviewReports(t.transaction.Pinned, nil); err != nil {
+		return err
+	}
 	plan, targets := e.portal.statement.plan, e.route.Targets
 	effects, isAlone := e.getTimeEffects(), t.transaction.IsSingleStatement(e.isLast)
-	e.timeSource, e.wasTimeDecided, e.needsConversionSavepoint = txn.TimeUnused, c.isDecided(), false
+	e.timeSource = txn.TimeUnused
 	if isAlone && len(targets) == 1 && !c.isDecided() {
 		return nil
 	}
 	e.shardTimeRead, err = t.findShardTimeRead(e)
 	e.hasRelativeDay = slices.ContainsFunc(e.portal.arguments.Values, sqlroute.IsRelativeDay) && e.routedPlan != nil
 	if err != nil || e.shardTimeRead == "" && effects.SetTimeSQL == "" && !e.hasRelativeDay {
-		t.selectConversionSource(e)
 		return err
 	}
 	e.timeSource, err = txn.SelectTimeSource(c.isDecided(), txn.TimeDemand{
@@ -129,9 +130,6 @@ func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 
 // findShardTimeRead returns txn.TimeDemand.ShardRead.
 func (t *timeSelector) findShardTimeRead(e *execution) (string, error) {
-	if e.convertsNow {
-		return convertedTimeRead, nil
-	}
 	st := e.portal.statement
 	for index, value := range e.portal.arguments.Values {
 		if !sqlroute.IsNowText(value) && !sqlroute.IsNowRange(value) {
@@ -189,7 +187,6 @@ func (r *router) formatClock(reading time.Duration) []byte {
 
 // queueTime precedes the statement of e on p.
 func (c *transactionClock) queueTime(e *execution, p *participant) {
-	c.queueShardTimeCheck(e, p)
 	effects := e.getTimeEffects()
 	sql := effects.SetTimeSQL
 	if e.timeSource != txn.TimeShared && c.value != nil && sql != "" {
@@ -224,7 +221,7 @@ func addTimeArgument(shardStatement pool.Statement, arguments *pgwire.Arguments,
 // confirmSource follows a successful attempt. It refuses one whose rows have several times, and else adopts the time that they have.
 func (c *transactionClock) confirmSource(e *execution) error {
 	if e.timeSource != txn.TimeOfShard {
-		return nil
+		return c.reviewReports(e.participants, e)
 	}
 	owner := c.owner
 	for _, p := range e.participants {
@@ -237,5 +234,5 @@ func (c *transactionClock) confirmSource(e *execution) error {
 		}
 	}
 	c.owner = owner
-	return nil
+	return c.reviewReports(e.participants, e)
 }

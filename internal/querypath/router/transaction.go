@@ -38,8 +38,10 @@ type pinnedShards struct{}
 
 func (pinnedShards) SendCommand(p *participant, sql string) { p.sendCommands(sql) }
 func (pinnedShards) ReceiveResult(p *participant) error     { return p.receiveCommands() }
-func (pinnedShards) ForgetRangeLocks(p *participant)        { p.lockedRanges = nil }
-func (pinnedShards) ReleaseParticipant(p *participant)      { p.releaseConnection() }
+func (pinnedShards) ForgetRangeLocks(p *participant) {
+	p.lockedRanges, p.isTimeReportEnabled = nil, false
+}
+func (pinnedShards) ReleaseParticipant(p *participant) { p.releaseConnection() }
 
 // canContinue reports whether the transaction is still open and unfailed on each of its shards.
 func (tx *transaction) canContinue() bool {

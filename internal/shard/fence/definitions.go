@@ -56,6 +56,7 @@ var definitions = []string{
 	migrationSQL,
 	valueSQL,
 	gatherSQL,
+	storedTimeSQL,
 	evaluationSQL,
 	dumpSQL,
 	referenceSQL,

@@ -2,9 +2,14 @@
 
 -- An SQL constant with the exact value and the base type of value.
 CREATE OR REPLACE FUNCTION pgrekey.format_constant(value anyelement) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT pg_catalog.format(CASE pg_catalog.num_nulls(value) WHEN 0 THEN '''%s''::%s' ELSE 'NULL%s::%s' END,
+    SELECT pgrekey.report_shard_time(pg_catalog.format(CASE pg_catalog.num_nulls(value) WHEN 0 THEN '''%s''::%s' ELSE 'NULL%s::%s' END,
         pg_catalog.replace(pgrekey.encode_value(value) COLLATE pg_catalog."C", '''', ''''''),
-        pg_catalog.format_type(pg_catalog.pg_typeof(COALESCE(value, NULL)), -1))
+        pg_catalog.format_type(pg_catalog.pg_typeof(COALESCE(value, NULL)), -1)))
+$$;
+
+-- The text of a value of a shard key.
+CREATE OR REPLACE FUNCTION pgrekey.format_key(value anyelement) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT pgrekey.report_shard_time(pgrekey.format_value(value))
 $$;
 
 -- The next values of an identity column. Like an INSERT, it needs no privilege on the sequence.

@@ -87,6 +87,7 @@ BEGIN
             'reference table %s is written after the end of the statement, as by a deferred trigger, so its other copies would not change',
             relation), 'Run SET CONSTRAINTS ALL IMMEDIATE before the statement.');
     END IF;
+    PERFORM pgrekey.check_reference_time(relation, old_row, new_row);
     PERFORM set_config('pgrekey.reference_change_count', (current_setting('pgrekey.reference_change_count')::bigint + 1)::text, true);
     IF current_setting('pgrekey.new_reference_copies', true) = 'omitted' THEN
         PERFORM pgrekey.log_reference_rows(nspname, relname, ARRAY[pgrekey.format_value(old_row), pgrekey.format_value(new_row)])

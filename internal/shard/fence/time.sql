@@ -28,21 +28,6 @@ BEGIN
         MESSAGE = 'the statement reads the date on a shard that has joined the transaction on another day';
 END $$;
 
--- Raises for a row that has the start time of the shard's transaction, unless that is the time in fencesql.CheckedTimeSetting.
--- A domain can have rounded that time to milliseconds.
-CREATE OR REPLACE FUNCTION pgrekey.refuse_shard_time(schema_name name, table_name name) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    transaction_time CONSTANT timestamptz := current_setting('pgrekey.checked_time');
-BEGIN
-    IF now() NOT IN (transaction_time, transaction_time::timestamptz(3)) THEN
-        PERFORM pgrekey.raise_refusal('0A000',
-            format('a row of table %I.%I would get the time of one shard (%s) instead of that of the transaction',
-                schema_name, table_name, to_json(now()) #>> '{}'),
-            'Call now() instead of converting the text ''now'', or keep the transaction''s uses of the time on one shard.');
-    END IF;
-END $$;
-
 -- Raises unless each check that reads the time has the same result for checked_row under the shard's time and the transaction's.
 -- The pattern matches now, transaction_timestamp, statement_timestamp, and CURRENT_TIME to LOCALTIMESTAMP(n).
 CREATE OR REPLACE FUNCTION pgrekey.check_time(table_oid oid, schema_name name, table_name name, checked_row anyelement) RETURNS void

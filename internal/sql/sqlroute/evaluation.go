@@ -17,11 +17,11 @@ import (
 // The functions of schema pgrekey that those queries call.
 const (
 	formatConstantName   = "format_constant"
-	formatValueName      = "format_value"
+	formatKeyName        = "format_key"
 	generateIdentityName = "generate_identity_values"
 )
 
-var evaluationFunctionNames = []string{formatConstantName, formatValueName, generateIdentityName}
+var evaluationFunctionNames = []string{formatConstantName, formatKeyName, generateIdentityName}
 
 // ErrEvaluationLimit is the refusal of a write whose evaluated rows are too large.
 var ErrEvaluationLimit = &Error{

@@ -161,7 +161,7 @@ func (e *insertEvaluator) addRow(values []string, reference *tableReference, in 
 			if _, isExact := reference.findConstraint(e.columnNames[index]).evaluateSingle(in); isExact || isDefaultKeyword(value) {
 				continue
 			}
-			expression.sql = "pgrekey." + formatValueName + "(" + formatKeyCast(value, e.keyColumns[keyIndex]) + ")"
+			expression.sql = "pgrekey." + formatKeyName + "(" + formatKeyCast(value, e.keyColumns[keyIndex]) + ")"
 		case containsWord(value, "select"), containsWord(value, "table"):
 			expression.sql = "pgrekey." + formatConstantName + "(" + value + ")"
 		default:

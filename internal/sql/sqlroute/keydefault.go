@@ -36,7 +36,7 @@ func (e *insertEvaluator) formatDefaultsQuery(column *catalog.Column, countSQL s
 			generateIdentityName, sqltext.QuoteLiteral(e.table.FormatName()), sqltext.QuoteLiteral(column.Name), countSQL)
 	}
 	if value = formatKeyCast(value, column); isText {
-		value = "pgrekey." + formatValueName + "(" + value + ")"
+		value = "pgrekey." + formatKeyName + "(" + value + ")"
 	}
 	return "SELECT " + value + " FROM " + source + " AS pgrekey_value"
 }

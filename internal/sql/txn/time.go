@@ -2,8 +2,8 @@ package txn
 
 import "time"
 
-// MaxStartDelay is how long after BEGIN a shard's start time may stand for the transaction's, unless stored code depends on that.
-const MaxStartDelay = 10 * time.Millisecond
+// maxStartDelay is how long after BEGIN a shard's start time may stand for the transaction's, unless stored code depends on that.
+const maxStartDelay = 10 * time.Millisecond
 
 // TimeSource says which time one attempt of a statement reads.
 type TimeSource int
@@ -36,7 +36,7 @@ func SelectTimeSource(isDecided bool, demand TimeDemand) (TimeSource, error) {
 	switch {
 	case demand.IsOnOwner, canAdopt && demand.IsAlone:
 		return TimeUnused, nil
-	case canAdopt && (demand.ShardRead != "" || demand.PrefersShard || demand.PinsShard && demand.StartDelay < MaxStartDelay):
+	case canAdopt && (demand.ShardRead != "" || demand.PrefersShard || demand.PinsShard && demand.StartDelay < maxStartDelay):
 		return TimeOfShard, nil
 	case demand.ShardRead == "":
 		return TimeShared, nil
