@@ -37,6 +37,7 @@ The stored row cannot tell those histories apart, so only a test of the conversi
 
 **Not noticed:** values that are only returned, compared, rounded, computed with or stored as text, a default that computes the text from constants alone, and a table whose timestamp column was renamed without a router.
 Each remaining visible conversion would need its own rewrite: `jsonb_populate_record` and its relatives need the fields of their row type, and assignments need PL/pgSQL's types.
+A cast in a view is tested like one in a statement if the router can replace the view by its query (`view-casts-computed-now`). Any other view would need a stored wrapper.
 
 ## Cost
 

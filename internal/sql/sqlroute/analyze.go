@@ -56,6 +56,8 @@ type analyzer struct {
 	referenceLevels []referenceLevel
 	arrayQueries    []*pg.SelectStmt
 	hasTextTimeCast bool
+	// hasViewTimeCast is true if a view has a cast of timecast.go, which can be tested only if canExpandViews is true.
+	hasViewTimeCast bool
 	// viewDepth is the number of views around the current node, and viewBytes the length of all their queries.
 	viewDepth, viewBytes int
 	// viewHasRowSecurity is true if a view reads a table that has policies.

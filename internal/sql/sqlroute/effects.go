@@ -216,6 +216,8 @@ func (a *analyzer) finishEffects() {
 			view := a.schema.findRelation(expanded.reference, a.searchPath).view
 			a.effects.addEffects(scanTimeReads(normalizeCode(view.ViewQuery)), "view "+view.Name)
 		}
+	} else if a.hasViewTimeCast {
+		a.effects.hasTimeText = true
 	}
 	if a.effects.sessionChange != "" {
 		a.recordRefusal(newRefusal("Limit the change to the transaction, with SET LOCAL, set_config(..., true) or ON COMMIT DROP.",

@@ -20,11 +20,15 @@ var timeOrNumberTypePattern = regexp.MustCompile(`^(date|time|timestamp|interval
 
 // inspectTimeCast records whether node can be such a cast.
 func (a *analyzer) inspectTimeCast(level *scope, node *pg.Node) {
-	if a.viewDepth > 0 || !a.canCastNowText(node.GetTypeCast()) {
+	if !a.canCastNowText(node.GetTypeCast()) {
 		return
 	}
 	column := a.findOperandColumn(level, node.GetTypeCast().Arg)
-	if column == nil || !timeOrNumberTypePattern.MatchString(cmp.Or(column.BaseTypeName, column.TypeName)) {
+	switch {
+	case column != nil && timeOrNumberTypePattern.MatchString(cmp.Or(column.BaseTypeName, column.TypeName)):
+	case a.viewDepth > 0:
+		a.hasViewTimeCast, a.hasTextTimeCast = true, true
+	default:
 		a.effects.hasTimeText, a.hasTextTimeCast = true, true
 	}
 }

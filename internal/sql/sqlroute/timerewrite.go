@@ -118,7 +118,7 @@ func (a *analyzer) canExpandViews() bool {
 func (a *analyzer) canExpandTimeViews() bool {
 	return a.canExpandViews() && slices.ContainsFunc(a.expandedViews, func(expanded expandedView) bool {
 		text := normalizeCode(a.schema.findRelation(expanded.reference, a.searchPath).view.ViewQuery)
-		return transactionTimePattern.MatchString(text) || statementTimePattern.MatchString(text)
+		return a.hasViewTimeCast || transactionTimePattern.MatchString(text) || statementTimePattern.MatchString(text)
 	})
 }
 
