@@ -1,4 +1,4 @@
-# A write checks its shard's definitions
+# A statement checks its shard's definitions
 
 **Problem.** Routers reread all definitions every 5 s. Until then a unique index, trigger, function body, policy or sequence from DDL on a shard gave duplicates and wrong stored values.
 Code was accepted by its name, a sequence by its name and bounds, and a constraint without a generated column was never noticed. Event triggers need a superuser.
@@ -81,13 +81,29 @@ The first version counted the overloads of built-in names too, in one query with
 
 The second digest adds no step to any statement. A router's read of all definitions computes it twice, each time in 6 ms, or 27 ms with 1,000 tables, on a shared machine.
 
-**Not covered.** The first three are fixable, so they are known issues.
+**Reads of tables alone.** They asserted nothing. The shard applies a new policy or view by itself, so the answer was wrong only if the new text
+reads a sharded table, which each shard answers from its own rows, or reads the time. A view can also aggregate, or give the key's name to another column.
 
-- A read of tables alone asserts nothing, so a router still compares a hash of one shard's catalogs every 5 s. An `IMMUTABLE` call with the table's digest, inside the statement, would cost nothing with a generic plan, but runs for each custom plan. It is not built.
-  It would put a new backend's first comparison, about 20 ms, into the reads after a failover. It cannot return a token, so above `READ COMMITTED` it needs a step of its own.
-  A new cast or overload invalidates no plan, so each planning would also have to query `pg_cast` and `pg_proc`.
+PostgreSQL plans a statement again after such DDL, under the table's lock. So the read's first condition is an `IMMUTABLE` call, which the planner evaluates and removes.
+Backend CPU of a point read without the fence, as the minimum of 7 rounds of 300 on one server, and its first execution on a backend, as the median of 5. The machine's load was about 50.
+
+| Read | Check | Generic plan | Planned each time | First execution |
+|---|---|---|---|---|
+| Unchecked | | 12 µs | 54 µs | 1.0 to 1.5 ms |
+| **A table without policies** | `check_plain_table` reads the catalog caches, so no snapshot limits it | 12 µs | 67 µs | 1.8 to 2.4 ms |
+| **Policies without a user's function or a subquery** | `check_policies` calls the assertion | 13 µs | 99 µs | 17 to 19 ms |
+| **Other policies, and any above `READ COMMITTED`** | The separate assertion, which also keeps the read out of batches | 34 µs | not measured | 28 ms |
+
+A plan does not depend on the functions that a function calls, and a condition cannot return a token, so the last row keeps its step.
+A first version nested its conditions in one `AND`, which the deparser flattens, so the router refused every join.
+The session's default level counts too, because the reads of a `READ COMMITTED` transaction run at that level until it is pinned.
+Writes keep the separate assertion: an `INSERT` has no clause for a condition, and a write's plan depends neither on trigger functions nor on the tables of cascades.
+
+**Not covered.** All but the last are fixable, so they are known issues.
+
+- A changed operator or cast. A router still compares a hash of one shard's catalogs every 5 s.
 - A new function with the name of a built-in one, on a connection that has already checked the statement's objects. The 5 s comparison finds it.
 - A function that is replaced while the commit runs, if the deferred triggers cannot run before the assertion: with code that sets constraint modes, reads `current_query()` or queues further deferred triggers.
 - While two shards have different definitions of one table, the router alternates between them, and that table's writes wait about 0.1 to 0.2 s.
 
-**Tests:** `warm-connection-misses-direct-ddl`, `other-router-misses-new-policy`, `directly-indexed-generated-key-is-not-checked`, `recreated-sequence-gets-bounds-of-dropped-scheme`.
+**Tests:** `table-read-misses-direct-ddl`, `warm-connection-misses-direct-ddl`, `other-router-misses-new-policy`, `directly-indexed-generated-key-is-not-checked`, `recreated-sequence-gets-bounds-of-dropped-scheme`.

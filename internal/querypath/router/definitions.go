@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// definitionsInterval is how long a statement without an object assertion can miss a policy that was changed without a router.
+	// definitionsInterval is how long a router can lack an object that was created without a router.
 	definitionsInterval = 5 * time.Second
 	// definitionsReadTimeout doubles after each read that exceeds it, up to maxDefinitionsReadTimeout.
 	definitionsReadTimeout    = 5 * time.Second

@@ -48,6 +48,7 @@ func (x *executor) routeExecution(e *execution) error {
 	request := e.portal.buildRequest()
 	request.Redirects, request.KeepsAssignments = e.keys.redirects, e.keepsAssignments || e.isStep
 	request.IsRowList, request.Role = e.isShardCopy(), x.transaction.Effective.CurrentUser
+	request.NeedsPlanCheck = e.needsPlanCheck(x.transaction)
 	switch st.plan.Kind {
 	case sqlroute.KindShow:
 		destination := shardmap.Destination{Shard: x.shards.selectAnyShard(e.shardMap), Range: shardmap.NoRange}

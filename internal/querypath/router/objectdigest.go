@@ -9,6 +9,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
 // The router's side of fence/objectdigest.go. A write's assertion follows the statement in its round trip, so it sees
@@ -34,10 +35,22 @@ func newObjectChecks() (checks objectChecks) {
 	return checks
 }
 
+// checksObjects reports whether the shard must compare the statement's objects, by an assertion or while it plans the statement.
+func (e *execution) checksObjects(tx *transaction) bool {
+	return e.computeRoute == nil && tx.migration == nil && (len(e.shardMap.Current.Shards) > 1 || e.shardMap.Move != nil)
+}
+
+// canKeepSnapshot includes the session's default level, which the reads of a READ COMMITTED transaction get until it is pinned.
+func (tx *transaction) canKeepSnapshot() bool {
+	return tx.KeepsSnapshot() || txn.KeepsSnapshotAt(tx.Initial.IsolationLevel) || txn.KeepsSnapshotAt(tx.Effective.IsolationLevel)
+}
+
 func (e *execution) needsObjectAssertion(tx *transaction) bool {
-	plan := e.portal.statement.plan
-	return (e.getKind() == sqlroute.KindWrite || plan.ReadsSequence() || plan.UsesDefinitions()) && e.computeRoute == nil && tx.migration == nil &&
-		(len(e.shardMap.Current.Shards) > 1 || e.shardMap.Move != nil)
+	return e.portal.statement.plan.NeedsObjectAssertion(tx.canKeepSnapshot()) && e.checksObjects(tx)
+}
+
+func (e *execution) needsPlanCheck(tx *transaction) bool {
+	return !e.portal.statement.plan.NeedsObjectAssertion(tx.canKeepSnapshot()) && e.checksObjects(tx)
 }
 
 // checksObjectsBeforeCommit reports whether a write needs a separate commit, for the confirmation of its token or for deferredAssertions.

@@ -74,7 +74,7 @@ func (e *execution) canJoinBatch(tx *transaction) bool {
 		return false
 	}
 	return e.mode == txn.ModeAutocommit && e.rowLimit == 0 && e.copy == nil && !e.wasHeld && len(e.route.Targets) == 1 &&
-		!e.route.CanMissMovingRow &&
+		!e.route.CanMissMovingRow && !e.needsObjectAssertion(tx) &&
 		e.computeRoute == nil && st.plan.IsPointRead() && !st.hasOversizedReply && !tx.KeepsSnapshot() && !e.portal.canReturnOIDs()
 }
 

@@ -42,7 +42,7 @@ func (e *execution) needsSchemaAssertion(tx *transaction) bool {
 // canRefuseSchema reports whether a transaction needs a savepoint to repeat the statement after queueSchemaAssertion.
 func (b *batchSender) canRefuseSchema(e *execution) bool {
 	isOutdated := e.portal.statement.definitionsVersion != e.shardMap.SchemaVersion
-	return (e.shardMap.Migration != nil || isOutdated) && (e.needsSchemaAssertion(b.transaction) || e.needsObjectAssertion(b.transaction))
+	return (e.shardMap.Migration != nil || isOutdated) && (e.needsSchemaAssertion(b.transaction) || e.checksObjects(b.transaction))
 }
 
 // queueSchemaAssertion belongs between the Bind of the statement, which waits for the locks of a migration, and its Execute.

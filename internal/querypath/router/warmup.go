@@ -94,6 +94,7 @@ func (o *trafficObserver) sampleStatement(e *execution) {
 		key: key, plan: st.plan, statement: o.sender.buildShardStatement(st, &sqlroute.Target{}),
 		request: sqlroute.Request{Formats: slices.Clone(request.Formats), TypeOIDs: slices.Clone(request.TypeOIDs)},
 	}
+	sample.request.NeedsPlanCheck = e.needsPlanCheck(o.transaction)
 	for _, value := range request.Values {
 		sample.request.Values = append(sample.request.Values, bytes.Clone(value))
 	}

@@ -200,3 +200,30 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'PR002' THEN
     RAISE serialization_failure USING MESSAGE = 'DDL has changed an object that a deferred trigger of the transaction can use';
 END $$;
+
+-- The conditions of fencesql/plancheck.go. They are IMMUTABLE, so that they run only when their statement is planned, under its table locks.
+
+-- It has the caller's role and search_path. It reads only the catalog caches, which no snapshot limits and the parser has just filled.
+CREATE OR REPLACE FUNCTION pgrekey.check_plain_table(table_name text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+DECLARE
+    table_oid CONSTANT pg_catalog.oid := pg_catalog.to_regclass(table_name);
+BEGIN
+    -- Only views, foreign tables and partitioned tables have no file. 1259 is pg_class.
+    IF pg_catalog.row_security_active(table_oid) OR pg_catalog.pg_relation_filenode(table_oid) IS NULL
+        AND pg_catalog.texteq((pg_catalog.pg_identify_object(1259, table_oid, 0)).type, 'view')
+    THEN
+        RAISE EXCEPTION 'the router lacks the present definition of %', table_name USING ERRCODE = 'PR002', TABLE = 'object_digest';
+    END IF;
+    RETURN true;
+END $$;
+
+-- The prepared statement of assert_objects spares a custom plan the comparison.
+CREATE OR REPLACE FUNCTION pgrekey.check_policies(digests jsonb) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+        RAISE EXCEPTION 'pgrekey.check_policies requires READ COMMITTED, but transaction_isolation is %', current_setting('transaction_isolation');
+    END IF;
+    PERFORM pgrekey.assert_objects('pgrekey_policies_' || to_hex(jsonb_hash_extended(digests, 0)), digests);
+    RETURN true;
+END $$;

@@ -13,6 +13,12 @@ import (
 type schemaDependence struct {
 	// usesDefinitions is true if the statement reads a view or calls a user's function.
 	usesDefinitions bool
+	// reachesStoredCode is true if it can run a user's function in any way, or a policy that is not self-contained.
+	reachesStoredCode bool
+	// plainTableNames has the tables without policies, in the SQL form in which the statement names them.
+	plainTableNames []string
+	// policyTableNames has the unqualified names of the other tables.
+	policyTableNames []string
 	// hasImplicitColumns is true for *, a natural join, and an INSERT without a column list.
 	hasImplicitColumns bool
 	sortsByOrdinal     bool

@@ -138,6 +138,9 @@ func (a *analyzer) findTable(reference *pg.RangeVar) *catalog.Table {
 	case found.policies != nil:
 		a.addHiddenSQL(found.policies, "a policy of table "+name)
 		a.viewHasRowSecurity = a.viewHasRowSecurity || a.viewDepth > 0
+		a.dependence.policyTableNames = appendDistinct(a.dependence.policyTableNames, reference.Relname)
+	default:
+		a.dependence.plainTableNames = appendDistinct(a.dependence.plainTableNames, formatRelationName(reference))
 	}
 	return found.table
 }

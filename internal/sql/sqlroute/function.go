@@ -34,6 +34,8 @@ type hiddenSQL struct {
 	readsReferenceTable bool
 	callsNextval        bool
 	hasOwnSearchPath    bool
+	// isSelfContained is true for policies that name no relation and no user's function.
+	isSelfContained bool
 	// texts has the SQL of each overload.
 	texts []string
 	// effects omits those of calledFunctions.
@@ -253,6 +255,7 @@ func (a *analyzer) addHiddenSQL(hidden *hiddenSQL, description string) {
 	a.effects.addEffects(hidden.collectEffects(), description)
 	a.readsReferenceTable = a.readsReferenceTable || hidden.readsReferenceTable
 	a.callsNextval = a.callsNextval || hidden.callsNextval
+	a.dependence.reachesStoredCode = a.dependence.reachesStoredCode || !hidden.isSelfContained
 	a.addSequenceTexts(hidden)
 	if hidden.refusalCause != "" {
 		a.recordRefusal(newRefusal("Send that SQL as statements of the application.",

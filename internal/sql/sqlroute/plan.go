@@ -170,6 +170,9 @@ type Request struct {
 	Role string
 	// KeepsAssignments rules out Route.OmitsAssignments.
 	KeepsAssignments bool
+	// NeedsPlanCheck makes the shard compare the definitions of the statement's tables whenever it plans the statement.
+	// It requires that Plan.NeedsObjectAssertion is false.
+	NeedsPlanCheck bool
 	// hasUsedLookup is true once a lookup has answered.
 	hasUsedLookup bool
 	// Lookups reads the lookup indexes. If it is nil, the route is the one without them.
@@ -219,6 +222,8 @@ type Route struct {
 	LocksWholeShard bool
 	// OmitsAssignments is true if the SQL leaves unique columns unassigned. After an error, repeat it with Request.KeepsAssignments.
 	OmitsAssignments bool
+	// hasPlanCheck is true if the SQL has the condition of Request.NeedsPlanCheck.
+	hasPlanCheck bool
 	// AssignsKey is true for an UPDATE or ON CONFLICT DO UPDATE that sets a key column.
 	AssignsKey bool
 	// CanMissMovingRow is true if a row can move between two Targets, or from a Target to a shard that

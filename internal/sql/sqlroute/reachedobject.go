@@ -42,15 +42,14 @@ func (p *Plan) FormatObjectDigests(request *Request) string {
 	if cached, isCached := p.query.objectDigests.byNames.Load(key); isCached {
 		return cached.(string)
 	}
-	search := objectSearch{objects: p.schema.objects, rootNames: p.schema.rootNames, digests: map[string]string{}}
-	search.isRead = p.Kind != KindWrite && !p.query.callsNextval
+	search := p.schema.newObjectSearch(p.Kind != KindWrite && !p.query.callsNextval)
 	search.scanSQL(p.SQL, false)
 	for _, name := range sequenceNames {
 		search.addName(name, true)
 	}
-	encoded, _ := json.Marshal(search.digests) //nolint:errchkjson // A map of strings cannot fail.
-	p.query.objectDigests.byNames.Store(key, string(encoded))
-	return string(encoded)
+	digests := search.formatDigests()
+	p.query.objectDigests.byNames.Store(key, digests)
+	return digests
 }
 
 var nextvalArgumentPattern = regexp.MustCompile(`(?i)nextval\s*\(+\s*'(?:[^'.]*\.)?([^'.]+)'`)
@@ -78,6 +77,15 @@ type objectSearch struct {
 	rootNames map[string][]string
 	digests   map[string]string
 	isRead    bool
+}
+
+func (s *schema) newObjectSearch(isRead bool) *objectSearch {
+	return &objectSearch{objects: s.objects, rootNames: s.rootNames, digests: map[string]string{}, isRead: isRead}
+}
+
+func (s *objectSearch) formatDigests() string {
+	encoded, _ := json.Marshal(s.digests) //nolint:errchkjson // A map of strings cannot fail.
+	return string(encoded)
 }
 
 func (s *objectSearch) addName(name string, includesAbsent bool) {

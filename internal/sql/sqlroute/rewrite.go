@@ -16,6 +16,8 @@ import (
 // variant says what is added to a statement. The zero value adds nothing.
 type variant struct {
 	hasAssertion bool
+	// hasPlanCheck applies analyzer.addPlanCheck.
+	hasPlanCheck bool
 	// hasFilter hides the rows outside the asserted set of ranges of layout filterLayoutID.
 	hasFilter      bool
 	filterLayoutID int
@@ -59,6 +61,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 		hintColumns:      p.hint.columns,
 		omitsAssignments: route.OmitsAssignments,
 		reportsCommits:   route.ReportsCommits,
+		hasPlanCheck:     route.hasPlanCheck,
 	}
 	selected.omitsReferenceRows = p.query.hasReferenceFragment && destination.Shard != route.destinations[0].Shard
 	if selected.hasFilter {
@@ -137,6 +140,9 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	}
 	if selected.reportsCommits {
 		a.addSnapshotCondition(statement, p.Kind, a.formatReportCondition(expandsViews || p.query.hasReferenceFragment))
+	}
+	if selected.hasPlanCheck {
+		a.addPlanCheck(statement)
 	}
 	if selected.omitsReferenceRows {
 		a.omitReferenceRows()

@@ -81,6 +81,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 	route.ConflictRisk = p.query.assessConflictRisk(shardMap.Move)
 	route.LocksWholeShard = shardMap.Move.NeedsSingleCut() && p.Kind != KindRead && p.hasUnreadableKey(shardMap.Move.Target, in.request.Role)
 	route.OmitsAssignments = !in.request.KeepsAssignments && p.query.needsOmission(shardMap)
+	route.hasPlanCheck = in.request.NeedsPlanCheck && p.query.dependence.tables != nil
 	var previous rewrittenText
 	for index, destination := range route.destinations {
 		if variant := p.selectVariant(shardMap, destination, route); index == 0 || variant != previous.variant {

@@ -120,6 +120,7 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 			s.scanHiddenSQL(policies, relation.PolicySQL, nil)
 			policies.refusalCause = cmp.Or(policies.refusalCause, s.findTypeCode(contextQuery, relation.PolicySQL, relation.Name))
 			policies.addEffectsOfCalls()
+			policies.isSelfContained = policies.calledFunctions == nil && !policies.readsReferenceTable && !policies.callsNextval
 		}
 	}
 	return s

@@ -80,8 +80,11 @@ func (tx *State[P]) GetStatus() byte {
 }
 
 // KeepsSnapshot reports whether the level is REPEATABLE READ or SERIALIZABLE.
-func (tx *State[P]) KeepsSnapshot() bool {
-	return tx.IsolationLevel == "repeatable read" || tx.IsSerializable()
+func (tx *State[P]) KeepsSnapshot() bool { return KeepsSnapshotAt(tx.IsolationLevel) }
+
+// KeepsSnapshotAt is State.KeepsSnapshot for isolationLevel, in lower case.
+func KeepsSnapshotAt(isolationLevel string) bool {
+	return isolationLevel == "repeatable read" || isolationLevel == "serializable"
 }
 
 // IsSerializable reports whether the level is SERIALIZABLE.
