@@ -14,9 +14,10 @@ build:
 release:
 	scripts/release $(VERSION)
 
-# Rewrites docs/reference.md from the commands' help.
+# Rewrites docs/reference.md from the commands' help, and the journal's index.
 reference:
 	go test ./cmd/pgrekey -run TestReference_HasEveryCommandAndFlag -update
+	go test ./test/architecture -run TestJournal_IndexListsEveryEntry -update
 
 postgres:
 	@scripts/install-postgres
@@ -50,8 +51,10 @@ fuzz: postgres
 # The long set of fault tests.
 faults: test-packages
 	go run ./bench faults
+	go run ./bench faults --partial --moves 24
 	PGREKEY_TEST_FULL_SIZE=1 go test -count 1 -timeout 60m -v -run 'LargeTransactions|LaggingSource|PausedApplier|TestCommit_' ./test/faults ./internal/control/workflow
 	PGREKEY_TEST_FULL_SIZE=1 go test -count 1 -timeout 60m -v -run TestMigration_ ./test/faults
+	PGREKEY_TEST_FULL_SIZE=1 go test -count 1 -v -run TestCutover_GuardStops ./test/e2e
 
 audit: test-packages
 	go test -count 1 -timeout 0 -v ./test/audit -seed $(AUDIT_SEED) -duration $(AUDIT_DURATION) $(AUDIT_FLAGS)

@@ -18,7 +18,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand(), newClusterSuperviseCommand(),
 		newClusterCredentialsCommand(), newClusterInitCommand(), newClusterAttachCommand(), newClusterDetachCommand(),
 		newClusterSwitchoverCommand(), newClusterRestartCommand(), newClusterReplaceHostCommand(), newClusterRestoreCommand(),
-		newClusterAcknowledgeCommand(),
+		newClusterAcknowledgeCommand(), newClusterBackupCommand(), newClusterRestorePointCommand(),
 	)
 	return command
 }

@@ -14,8 +14,8 @@ func completeFlags(command *cobra.Command, complete cobra.CompletionFunc, flagNa
 
 // fetchStatusOrEmpty returns an empty status after an error, which a shell could not show.
 func (f *clientFlags) fetchStatusOrEmpty(command *cobra.Command) *clusterstatus.Status {
-	if status, err := fetchClusterStatus(command.Context(), f); err == nil {
-		return status
+	if status, err := fetchClusterReport(command.Context(), f); err == nil {
+		return status.Status
 	}
 	return &clusterstatus.Status{}
 }

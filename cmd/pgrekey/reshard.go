@@ -59,7 +59,7 @@ func newReshardCommand() *cobra.Command {
 	}
 	for _, create := range []func(reshardFactory) *cobra.Command{
 		newPlanCommand, newStartCommand, newRunCommand, newReshardStatusCommand, newPauseCommand, newResumeCommand, newThrottleCommand,
-		newVerifyCommand, newCutoverCommand, newRollbackCommand, newAbortCommand, newRetireCommand, newResyncCommand,
+		newVerifyCommand, newMirrorCommand, newCutoverCommand, newRollbackCommand, newAbortCommand, newRetireCommand, newResyncCommand,
 		newConflictsCommand, newCleanupCommand,
 	} {
 		group.AddCommand(create(newCommand))

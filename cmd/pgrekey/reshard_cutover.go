@@ -19,29 +19,39 @@ const maxPrintedNeighborCount = 20
 
 func newCutoverCommand(newCommand reshardFactory) *cobra.Command {
 	var command *cobra.Command
-	var percent int
+	request := shardmap.Request{Command: shardmap.CommandCutover}
 	var tenant string
 	var isDryRun bool
 	command = newCommand("cutover", "Move traffic to the new layout, range by range; verifies first unless that has been done",
 		func(ctx context.Context, r *reshardInvocation) error {
 			switch {
 			case command.Flags().Changed("tenant"):
-				return r.cutOverTenant(ctx, tenant, isDryRun)
+				return r.cutOverTenant(ctx, request, tenant, isDryRun)
 			case isDryRun:
 				return errors.New("--dry-run needs --tenant")
 			}
-			return r.cutOverPercent(ctx, percent)
+			return r.cutOverPercent(ctx, request)
 		})
 	flags := command.Flags()
-	flags.IntVar(&percent, "percent", 100, "stop when this share of all ranges has moved")
+	flags.IntVar(&request.Percent, "percent", 100, "stop when this share of all ranges has moved")
 	flags.StringVar(&tenant, "tenant", "", "move only the ranges that hold this value of the first key column")
 	flags.BoolVar(&isDryRun, "dry-run", false, "with --tenant, only show the ranges and the other values in them")
+	addGuardFlags(command, &request)
 	command.MarkFlagsMutuallyExclusive("percent", "tenant")
 	return command
 }
 
+func addGuardFlags(command *cobra.Command, request *shardmap.Request) {
+	flags := command.Flags()
+	flags.DurationVar(&request.Hold, "hold", 0, "observe the traffic for this long after each step, also after the last")
+	flags.IntVar(&request.StepPercent, "step", 0, "with --hold, end a step at each multiple of this percentage (default: one step)")
+	flags.StringVar((*string)(&request.OnRegression), "on-regression", "",
+		"`action` when statements get slower or fail on the new layout: stop (the default), rollback or continue")
+}
+
 // cutOverPercent succeeds if the share is already exceeded, so that a script can be repeated.
-func (r *reshardInvocation) cutOverPercent(ctx context.Context, percent int) error {
+func (r *reshardInvocation) cutOverPercent(ctx context.Context, request shardmap.Request) error {
+	percent := request.Percent
 	status, err := r.client.GetStatus(ctx)
 	if err != nil {
 		return err
@@ -52,10 +62,10 @@ func (r *reshardInvocation) cutOverPercent(ctx context.Context, percent int) err
 			"%d of %d ranges have already moved, which is more than --percent %d. A cutover moves no range back; `pgrekey reshard rollback` does.\n",
 			status.MovedRangeCount, status.RangeCount, percent)
 	}
-	return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Percent: percent})
+	return r.runRequest(ctx, request)
 }
 
-func (r *reshardInvocation) cutOverTenant(ctx context.Context, value string, isDryRun bool) error {
+func (r *reshardInvocation) cutOverTenant(ctx context.Context, request shardmap.Request, value string, isDryRun bool) error {
 	location, err := r.client.LocateTenant(ctx, value)
 	switch {
 	case err != nil:
@@ -70,7 +80,8 @@ func (r *reshardInvocation) cutOverTenant(ctx context.Context, value string, isD
 			location.Column, preflight.QuoteLabel(value))
 	}
 	fmt.Fprint(r.stderr, formatTenantLocation(location))
-	return r.runRequest(ctx, shardmap.Request{Command: shardmap.CommandCutover, Span: location.Span})
+	request.Percent, request.Span = 0, location.Span
+	return r.runRequest(ctx, request)
 }
 
 func formatTenantLocation(location *workflow.TenantLocation) string {

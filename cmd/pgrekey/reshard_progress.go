@@ -54,6 +54,8 @@ func describeActivity(status *workflow.Status) activity {
 		return activity{name: "resynchronizing"}
 	case status.AssumptionCheck.CheckedCount < status.AssumptionCheck.ConstraintCount && request.Command != shardmap.CommandAbort:
 		return activity{name: "checking the assumptions"}
+	case status.HoldSeconds > 0:
+		return activity{name: fmt.Sprintf("holding at %d ranges for %s", movedCount, request.Hold)}
 	case request.Command == shardmap.CommandCutover && status.IsVerified && status.VerificationTotalBytes == 0:
 		return activity{
 			"cutting over", movedCount, max(movedCount, int64(cutover.CountRangesAtPercent(status.RangeCount, request.Percent))), formatRanges,

@@ -74,6 +74,13 @@ func (r *reshardInvocation) runRequest(ctx context.Context, request shardmap.Req
 	err = r.watchStatus(ctx, func(status *workflow.Status) (bool, error) {
 		duplicateRowCount = status.DuplicateRowCount
 		switch newest := status.Request; {
+		case newest != nil && newest.CutoverID == accepted.ID && newest.Error != "":
+			return true, fmt.Errorf("the cutover has stopped: %s\nIts rollback has failed: %s", newest.Regression, newest.Error)
+		case newest != nil && newest.CutoverID == accepted.ID:
+			if !newest.IsDone {
+				return false, nil
+			}
+			return true, fmt.Errorf("the cutover was rolled back: %s", newest.Regression)
 		case newest == nil || newest.ID != accepted.ID:
 			return true, fmt.Errorf("another command replaced this %s; see `pgrekey reshard status`", request.Command)
 		case newest.Error != "":

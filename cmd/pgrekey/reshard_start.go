@@ -21,21 +21,25 @@ func newPlanningCommand(newCommand reshardFactory, name, description string,
 	var request preflight.Request
 	var key, planPath string
 	var readTargets func() (*shardmap.ServerSet, error)
+	var readPartial func() *preflight.PartialRequest
 	var readTableKeys func(...string) ([]catalog.TableKey, error)
 	command := newCommand(name, description, func(ctx context.Context, r *reshardInvocation) (err error) {
 		if request.Targets, err = readTargets(); err != nil {
 			return err
 		}
 		if planPath != "" {
-			ignoresDiskSpace, allowsBrokenTraffic := request.IgnoresDiskSpace, request.AllowsBrokenTraffic
+			flagged := request
 			if request, err = preflight.LoadPlan(planPath, request.Targets); err != nil {
 				return fmt.Errorf("--plan: %w", err)
 			}
-			request.IgnoresDiskSpace, request.AllowsBrokenTraffic = request.IgnoresDiskSpace || ignoresDiskSpace, allowsBrokenTraffic
+			request.IgnoresDiskSpace = request.IgnoresDiskSpace || flagged.IgnoresDiskSpace
+			request.AllowsBrokenTraffic, request.AllowsOverload = flagged.AllowsBrokenTraffic, flagged.AllowsOverload
 			return run(ctx, r, request)
 		}
-		if request.KeyColumns, err = parseKeyFlag(key); err != nil {
-			return err
+		if request.Partial = readPartial(); request.Partial == nil {
+			if request.KeyColumns, err = parseKeyFlag(key); err != nil {
+				return err
+			}
 		}
 		if request.TableKeys, err = readTableKeys(); err != nil {
 			return err
@@ -48,7 +52,7 @@ func newPlanningCommand(newCommand reshardFactory, name, description string,
 	readTargets = addTargetFlags(command)
 	readTableKeys = addTableKeyFlag(command)
 	flags := command.Flags()
-	flags.IntVar(&request.ShardCount, "shards", 0, "number of shards of the new layout")
+	flags.IntVar(&request.ShardCount, "shards", 0, "number of new shards")
 	flags.StringVar(&key, "key", "", "comma-separated columns of the new shard key")
 	flags.StringArrayVar(&request.AssumeUnique, "assume-unique", nil,
 		"a unique constraint without the new key that the application enforces, or all")
@@ -59,16 +63,44 @@ func newPlanningCommand(newCommand reshardFactory, name, description string,
 	addLookupFlags(command, &request.Lookups)
 	flags.BoolVar(&request.AllowsBrokenTraffic, "allow-broken-traffic", false,
 		"accept a move during or after which the routers refuse statements that they run now")
+	flags.BoolVar(&request.AllowsOverload, "allow-overload", false,
+		"accept a move after which the present traffic would saturate the new primaries")
 	flags.BoolVar(&request.IgnoresDiskSpace, "ignore-disk-space", false, "accept a move whose estimated size exceeds the free space")
 	flags.StringVar(&planPath, "plan", "", "a file from 'plan --out', which replaces the flags that describe the move")
-	command.MarkFlagsOneRequired("shards", "targets", "target", "plan")
-	command.MarkFlagsOneRequired("key", "plan")
+	readPartial = addPartialFlags(command, &request.ShardCount)
+	command.MarkFlagsOneRequired("shards", "targets", "target", "plan", "add-shards", "isolate-tenant")
+	command.MarkFlagsOneRequired("key", "plan", "source-shards", "add-shards", "isolate-tenant")
 	for _, name := range []string{
 		"shards", "key", "hosts", "table-key", "assume-unique", "assume-colocated", "lookup", "no-default-lookups", "omit-library",
 	} {
 		command.MarkFlagsMutuallyExclusive(name, "plan")
 	}
 	return command
+}
+
+// addPartialFlags returns the function that reads the flags of a partial move, and sets *shardCount if they imply it.
+func addPartialFlags(command *cobra.Command, shardCount *int) func() *preflight.PartialRequest {
+	flags := command.Flags()
+	sources := flags.StringSlice("source-shards", nil, "comma-separated shards that the new ones replace: a split, a merge or a drain")
+	addedCount := flags.Int("add-shards", 0, "number of new shards to fill from the others, which keep serving")
+	tenant := flags.String("isolate-tenant", "", "a value of the first key column that gets its own shard")
+	for _, name := range []string{"key", "plan", "table-key", "lookup", "no-default-lookups"} {
+		command.MarkFlagsMutuallyExclusive("source-shards", "add-shards", "isolate-tenant", name)
+	}
+	command.MarkFlagsMutuallyExclusive("shards", "add-shards", "isolate-tenant")
+	return func() *preflight.PartialRequest {
+		switch {
+		case flags.Changed("source-shards"):
+			return &preflight.PartialRequest{SourceShards: *sources}
+		case flags.Changed("add-shards"):
+			*shardCount = *addedCount
+			return &preflight.PartialRequest{AddsShards: true}
+		case flags.Changed("isolate-tenant"):
+			*shardCount = 1
+			return &preflight.PartialRequest{Tenant: &shardmap.IsolatedTenant{Value: *tenant}}
+		}
+		return nil
+	}
 }
 
 func addLookupFlags(command *cobra.Command, request *lookupindex.Request) {
@@ -139,6 +171,7 @@ func (r *reshardInvocation) startMove(ctx context.Context, request preflight.Req
 		if status.Phase == shardmap.PhaseAborting || status.Phase == shardmap.PhaseAborted {
 			return true, errors.New("the move was aborted by another command")
 		}
-		return status.Phase == shardmap.PhaseStreaming || status.Phase == shardmap.PhaseRetiring || status.Phase == shardmap.PhaseRetired, nil
+		return status.Phase == shardmap.PhaseStreaming || status.Phase == shardmap.PhasePurging ||
+			status.Phase == shardmap.PhaseRetiring || status.Phase == shardmap.PhaseRetired, nil
 	})
 }

@@ -31,7 +31,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.shard }} was restored and does not serve yet. `pgrekey cluster status` names what its repair waits for."
+          summary: "{{ $labels.shard }} can have lost commits and does not serve yet. `pgrekey cluster status` names what its repair waits for."
       - alert: PgrekeyPartialTransactions
         expr: max by (job, shard) (pgrekey_shard_inconsistent) == 1
         labels: {severity: critical}

@@ -19,7 +19,7 @@ var (
 	anchorPunctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
 	// linkPattern matches a relative Markdown link, and pageReferencePattern the path of a page in any other file.
 	linkPattern          = regexp.MustCompile(`\]\(([^):# ]*)(?:#([^)]*))?\)`)
-	pageReferencePattern = regexp.MustCompile(`\b((?:docs|journal|test|bench)/[\w.-]+\.md)(?:#([\w-]+))?`)
+	pageReferencePattern = regexp.MustCompile(`\b((?:docs|journal(?:/\w+)?|test|bench)/[\w.-]+\.md)(?:#([\w-]+))?`)
 )
 
 // readSourceFiles returns the content of each source file by its path from rootDirectory.

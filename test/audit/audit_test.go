@@ -32,7 +32,7 @@ var (
 	seed     = flag.Uint64("seed", 1, "selects the clients' operations, the commands and the faults")
 	duration = flag.Duration("duration", 0, "time after which no further move begins; one move always runs")
 	binary   = flag.String("binary", "", "the pgrekey to audit; by default the work tree is built")
-	// isExtended is off by default, because one of its faults takes up to 15 s. Use it before a release; see journal/audit.md.
+	// isExtended is off by default, because one of its faults takes up to 15 s. Use it before a release; see journal/measurements/audit.md.
 	isExtended = flag.Bool("extended", false, "adds faults during rewinds and base backups, and migrations of a busy reference table")
 )
 

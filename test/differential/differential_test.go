@@ -63,6 +63,17 @@ var retireSteps = []step{
 	{"abort", tempcluster.PhaseAborted, tempcluster.LayoutCurrent},
 }
 
+// partialSteps follow a re-key, whose lookup indexes they inherit. The first shard is replaced, and sources keep serving.
+var partialSteps = []step{
+	{startCommand + " --wait; cutover; retire --yes; cleanup --yes", tempcluster.PhaseRetired, tempcluster.LayoutCurrent},
+	{"start --allow-broken-traffic --source-shards shard2_001 --shards 2; pause", "copying", tempcluster.LayoutCurrent},
+	{"resume; cutover --percent 50", tempcluster.PhaseStreaming, ""},
+	{"abort; cleanup --yes; run --allow-broken-traffic --source-shards shard2_000,shard2_002 --shards 1", tempcluster.PhaseStreaming, ""},
+	{"retire --yes; cleanup --yes; start --allow-broken-traffic --add-shards 2; cutover --percent 60", tempcluster.PhaseStreaming, ""},
+	{"rollback; cutover", tempcluster.PhaseStreaming, ""},
+	{"retire --yes", tempcluster.PhaseRetired, tempcluster.LayoutCurrent},
+}
+
 // refusalPattern matches a row of the table of refusals in docs/sql.md.
 var refusalPattern = regexp.MustCompile("(?m)^\\| `(\\w{5})` \\| `([^`]+)` \\|")
 
@@ -82,15 +93,24 @@ type comparison struct {
 }
 
 func TestRouter_MatchesPostgreSQLThroughAMove(t *testing.T) {
+	compareSchemas(t, abortSteps, retireSteps)
+}
+
+func TestRouter_MatchesPostgreSQLThroughPartialMoves(t *testing.T) {
+	compareSchemas(t, partialSteps, nil)
+}
+
+// compareSchemas runs firstSteps for each seed, and then evenSteps for an even one.
+func compareSchemas(t *testing.T, firstSteps, evenSteps []step) {
 	shorttest.SkipServerTest(t)
 	t.Parallel()
 	binary, err := harness.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	for seed := *firstSeed; seed < *firstSeed+*schemaCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c, steps := startComparison(t, binary, newGenerator(seed), []string{"--assume-unique", "all"}), abortSteps
+			c, steps := startComparison(t, binary, newGenerator(seed), []string{"--assume-unique", "all"}), firstSteps
 			if seed%2 == 0 {
-				steps = slices.Concat(steps, retireSteps)
+				steps = slices.Concat(steps, evenSteps)
 			}
 			for range initialRowCount {
 				c.compareStatement(c.generator.generateInitialInsert())

@@ -26,7 +26,6 @@ const (
 	newShardCount = 3
 	datasetBytes  = 20e6
 
-	testTimeout  = 6 * time.Minute
 	waitTimeout  = 90 * time.Second
 	pollInterval = 100 * time.Millisecond
 	// soakDuration is the time under load between two steps, so that each state receives requests.
@@ -60,7 +59,7 @@ func startFixture(t *testing.T, shardCount int, shape workload.Shape, extraSchem
 func createFixture(t *testing.T, shardCount int, shape workload.Shape, extraSchemas ...string) *fixture {
 	t.Helper()
 	shorttest.SkipServerTest(t)
-	ctx, cancel := context.WithTimeout(interruptContext, testTimeout)
+	ctx, cancel := context.WithTimeout(interruptContext, *testTimeout)
 
 	options := tempcluster.ClusterOptions{
 		Binary: binaryPath, ShardCount: shardCount, ExtraSchema: documentSchema + strings.Join(extraSchemas, ""),

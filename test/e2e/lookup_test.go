@@ -56,3 +56,15 @@ func TestLookup_FindsEveryRowAfterFailoversOfIndexShards(t *testing.T) {
 		require.EqualValues(t, 1, f.executeSQL(reader, "SELECT FROM orders WHERE customer_id = $1", customerID), "customer %d", customerID)
 	}
 }
+
+// Both routers get only statements by the old key. Most customers are new to them, and each whale is on several shards.
+func TestLookup_OldKeyHistoryIsLinearizable(t *testing.T) {
+	f := startFixture(t, oldShardCount, workload.ShapeApplication)
+	require.NoError(t, f.StartLoad(f.ctx, workload.Config{WriteRate: 100, ReadRate: 300, IsOldKeyOnly: true}))
+	f.runScript("start --wait; cutover --percent 50; sleep 1s; cutover; rollback; cutover --percent 50")
+	require.NoError(t, harness.KillProcess(f.getClusterStatus().ListShards(tempcluster.LayoutTarget)[0].GetPrimary().PID))
+	f.runScript("sleep 2s; cutover; retire --yes; sleep 1s")
+	report := f.checkData(f.listPrimaryDSNs(tempcluster.LayoutCurrent))
+	require.True(t, report.HasPassed(), report.String())
+	t.Log(report)
+}

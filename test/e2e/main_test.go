@@ -3,13 +3,16 @@ package e2e_test
 
 import (
 	"context"
+	"flag"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/pgrekey/pgrekey/test/harness"
 )
 
 var (
+	testTimeout = flag.Duration("e2e.timeout", 6*time.Minute, "timeout of each test")
 	// binaryPath is $PGREKEY_TEST_BINARY, or a build of the work tree.
 	binaryPath string
 	// clusterSlots has one element for each running cluster.

@@ -32,7 +32,7 @@ func startSchemaFixture(t *testing.T, schema, arguments string) *fixture {
 	shorttest.SkipServerTest(t)
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
-	ctx, cancel := context.WithTimeout(interruptContext, testTimeout)
+	ctx, cancel := context.WithTimeout(interruptContext, *testTimeout)
 	t.Cleanup(cancel)
 	cluster, err := tempcluster.CreateCluster(tempcluster.ClusterOptions{Binary: binaryPath})
 	require.NoError(t, err)

@@ -48,6 +48,7 @@ func TestPlan_ReportsTheTrafficOfAllRouters(t *testing.T) {
 	require.Regexp(t, `lookup +\S+ +1 +up to 3 +SELECT id FROM invoices WHERE customer_id = \?`, output)
 	require.Contains(t, output, "Warning: the routers would refuse `SELECT i.id FROM invoices i JOIN")
 	require.Contains(t, output, "has observed the traffic for only")
+	require.Regexp(t, `needs at least [\d.]+ cores on the primaries now, and [\d.]+ after the move, of [1-9]`, output)
 	require.NotContains(t, output, "987654321")
 
 	runOnRouter(1, joinSQL)

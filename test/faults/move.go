@@ -31,6 +31,8 @@ type MoveOptions struct {
 	// Binary is as in ClusterOptions.
 	Binary string
 	Seed   uint64
+	// IsPartial injects the faults into a partial move, after a re-key without faults.
+	IsPartial bool
 	// Kinds has the faults to draw from.
 	Kinds []Kind
 	// OutputDirectory receives the logs and the history if the move fails.
@@ -47,11 +49,20 @@ type moveRunner struct {
 func RunMove(ctx context.Context, options MoveOptions) *MoveResult {
 	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
-	startTime, steps := time.Now(), planMove(options.Seed, options.Kinds)
+	var startFlags string
+	if options.IsPartial {
+		startFlags = choosePartialFlags(options.Seed)
+	}
+	startTime, steps := time.Now(), planMove(options.Seed, options.Kinds, startFlags)
 	result := &MoveResult{Seed: options.Seed}
 	cluster, err := StartCluster(ctx, ClusterOptions{
 		Binary: options.Binary, DatasetBytes: moveDatasetBytes, ExtraSchema: workload.AccountSchema, HasHostDisks: needsHostDisks(steps),
 	})
+	if err == nil && options.IsPartial {
+		if err = cluster.RunScript(ctx, "run; retire --yes; cleanup --yes"); err == nil {
+			err = cluster.WaitUntilHealthy(ctx)
+		}
+	}
 	if err == nil {
 		err = (&moveRunner{cluster: cluster, result: result}).runMove(ctx, steps)
 	}

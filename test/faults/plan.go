@@ -47,7 +47,7 @@ func hasPrepared(move *shardmap.Move) bool {
 }
 
 func isEnding(move *shardmap.Move) bool {
-	return move.Phase == shardmap.PhaseAborting || move.Phase == shardmap.PhaseRetiring
+	return move.Phase == shardmap.PhaseAborting || move.Phase == shardmap.PhasePurging || move.Phase == shardmap.PhaseRetiring
 }
 
 // planner draws the steps of one move. The seed fixes the commands, the faults, their delays and
@@ -58,16 +58,25 @@ type planner struct {
 	steps  []*step
 }
 
-func planMove(seed uint64, kinds []Kind) []*step {
+// choosePartialFlags returns the flags of the partial move of seed, which follows a re-key. The split replaces a shard that stores lookup entries.
+func choosePartialFlags(seed uint64) string {
+	if seed%2 == 0 {
+		return " --add-shards 1"
+	}
+	return " --source-shards shard2_001 --shards 2"
+}
+
+// planMove appends startFlags to each `start`.
+func planMove(seed uint64, kinds []Kind, startFlags string) []*step {
 	p := &planner{random: rand.New(rand.NewPCG(seed, 0))}
 	for _, kind := range kinds {
 		p.kinds = append(p.kinds, slices.Repeat([]Kind{kind}, 1+kind.extraWeight)...)
 	}
 	const millisecond = time.Millisecond
 	// The pause keeps the short copy from ending during the first fault.
-	p.addStep("start; pause", hasBegun, 1500*millisecond)
+	p.addStep("start"+startFlags+"; pause", hasBegun, 1500*millisecond)
 	p.addStep("sleep 300ms", hasPrepared, 300*millisecond)
-	p.addStep("resume; start --wait", func(move *shardmap.Move) bool { return !move.IsPaused }, 400*millisecond)
+	p.addStep("resume; start --wait"+startFlags, func(move *shardmap.Move) bool { return !move.IsPaused }, 400*millisecond)
 	p.addStep("verify", hasOpenRequest, 100*millisecond)
 	p.addStep("cutover --percent 30", hasCut, 30*millisecond)
 	p.addFailpointStep("cutover --percent 60")

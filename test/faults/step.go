@@ -101,7 +101,7 @@ func (r *moveRunner) waitForTrigger(ctx context.Context, next *step, startMap *s
 	_, err := r.cluster.View.WaitUntil(ctx, func(state *shardmap.State) bool {
 		move := state.Map.Move
 		if move == nil {
-			return state.Map.LastMove != nil
+			return state.Map.LastMove != nil && state.Map.Epoch > startMap.Epoch
 		}
 		return next.isTriggered(move) || move.Request != nil && move.Request.IsDone && move.Request.ID > startMap.Epoch
 	})

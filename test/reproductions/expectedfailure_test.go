@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -14,9 +13,6 @@ import (
 )
 
 const knownIssuesPath = "known_issues.yaml"
-
-// readmeIssuePattern matches the title of an entry in the README's known issues.
-var readmeIssuePattern = regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\*`)
 
 type knownIssue struct {
 	Title    string            `yaml:"title"`
@@ -80,14 +76,14 @@ func TestCheckOutcome_AcceptsOnlyTheExpectedAssertion(t *testing.T) {
 	assert.Error(t, checkOutcome(intermittent, 2, "expected row count"))
 }
 
-func TestKnownIssues_MatchTheScriptsAndTheReadme(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestKnownIssues_MatchTheScriptsAndTheManual(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	var readmeTitles, titles []string
-	for _, match := range readmeIssuePattern.FindAllStringSubmatch(section, -1) {
-		readmeTitles = append(readmeTitles, match[1])
+	var manualTitles, titles []string
+	for _, entry := range strings.Split(string(page), "\n### ")[1:] {
+		if title, body, _ := strings.Cut(entry, "\n"); strings.Contains(body, "- **Test:**") {
+			manualTitles = append(manualTitles, title)
+		}
 	}
 	scripts := listScripts(t)
 	for _, issue := range readKnownIssues(t) {
@@ -98,5 +94,5 @@ func TestKnownIssues_MatchTheScriptsAndTheReadme(t *testing.T) {
 			assert.Regexp(t, `^expected \S`, failure.Verdict, failure.Script)
 		}
 	}
-	assert.Equal(t, titles, readmeTitles)
+	assert.Equal(t, titles, manualTitles)
 }

@@ -125,7 +125,7 @@ func runScripts(t *testing.T, names []string, jobCount int, environment []string
 }
 
 func TestReproductions(t *testing.T) {
-	// Each further thread of the 8 or more pgrekey processes costs CPU time, because Go wakes idle ones (journal/test-stages.md).
+	// Each further thread of the 8 or more pgrekey processes costs CPU time, because Go wakes idle ones (journal/decisions/test-stages.md).
 	runSelectedScripts(t, false, *untimedJobCount, "GOMAXPROCS=2")
 }
 

@@ -15,15 +15,15 @@ import (
 // firstSeed only saves time: it is the first seed that failed, and the search continues from there.
 var revertedFixes = []struct{ name, path, fixedCode, revertedCode, expectedViolation, firstSeed string }{
 	{
-		"journal/bug-resolver-waits-after-failover.md", "shard/twophase/resolver.go",
+		"journal/bugs/resolver-waits-after-failover.md", "shard/twophase/resolver.go",
 		"return group != nil && group.HasPrimary() &&", "return false && group.HasPrimary() &&", "slow write", "823",
 	},
 	{
-		"journal/bug-no-election-during-rewind.md", "model/failover/decider.go",
+		"journal/bugs/no-election-during-rewind.md", "model/failover/decider.go",
 		"rewindingCount++", "", "no recovery", "12",
 	},
 	{
-		"journal/failover.md#old-disks", "model/failover/election.go",
+		"journal/decisions/failover.md#old-disks", "model/failover/election.go",
 		"return (vote.IsCaughtUp || vote.HasRecordedDisk) &&", "return (vote.HasData() || vote.HasRecordedDisk) &&", "lost commit", "6",
 	},
 	{

@@ -83,11 +83,11 @@ type participant struct {
 
 func (p *participant) GetShard() string { return p.host.shard.name }
 
-func (p *participant) Send(statements ...string) {
+func (p *participant) Send(statements ...twophase.Statement) {
 	go func() {
 		p.results <- p.executeOnServer(p.connectionCtx, func(primary *server) error {
 			for _, statement := range statements {
-				if err := p.executeStatement(primary, statement); err != nil {
+				if err := p.executeStatement(primary, statement.SQL); err != nil {
 					return err
 				}
 			}

@@ -30,7 +30,7 @@ type options struct {
 	firstSeed               uint64
 	kindNames               []string
 	binary, outputDirectory string
-	isVerbose               bool
+	isVerbose, isPartial    bool
 }
 
 // NewCommand returns the subcommand of bench.
@@ -47,6 +47,7 @@ func NewCommand() *cobra.Command {
 	flags.StringSliceVar(&o.kindNames, "kinds", nil, "draw only these kinds of fault, besides the failpoints")
 	flags.StringVar(&o.binary, "binary", "", "a pgrekey built with -tags "+faults.FailpointTag+" (default: build the work tree)")
 	flags.StringVar(&o.outputDirectory, "output", "fault-results", "directory for results.json and the logs of failed moves")
+	flags.BoolVar(&o.isPartial, "partial", false, "inject the faults into a split or --add-shards, after a re-key without faults")
 	flags.BoolVar(&o.isVerbose, "verbose", false, "print the fault log of moves that pass, too")
 	return command
 }
@@ -58,7 +59,7 @@ func (o *options) run(ctx context.Context) error {
 	}
 	if faults.IsInSandbox() {
 		return json.NewEncoder(os.Stdout).Encode(faults.RunMove(ctx, faults.MoveOptions{
-			Binary: o.binary, Seed: o.firstSeed, Kinds: kinds,
+			Binary: o.binary, Seed: o.firstSeed, IsPartial: o.isPartial, Kinds: kinds,
 			OutputDirectory: filepath.Join(o.outputDirectory, fmt.Sprintf("seed-%d", o.firstSeed)),
 		}))
 	}
@@ -121,7 +122,7 @@ func (o *options) runMoveInSandbox(ctx context.Context, seed uint64) *faults.Mov
 	result := &faults.MoveResult{Seed: seed}
 	program, err := os.Executable()
 	if err == nil {
-		err = faults.RunSandbox(ctx, &output, os.Stderr, program, "faults",
+		err = faults.RunSandbox(ctx, &output, os.Stderr, program, "faults", "--partial="+strconv.FormatBool(o.isPartial),
 			"--seed", strconv.FormatUint(seed, 10), "--binary", o.binary, "--output", o.outputDirectory, "--kinds", strings.Join(o.kindNames, ","))
 	}
 	if err == nil {

@@ -1,4 +1,4 @@
-// Package fence measures the CPU time that a primary's backends spend on one narrow statement:
+// Package fence measures the CPU time that a primary's backends spend on a narrow statement, and on three in a transaction or a pipeline:
 // directly, behind a router, and behind a router during a move.
 //
 // The direct statements run in another database of the same primary, which has no fence. Both kinds use TLS and prepared statements.
@@ -19,7 +19,9 @@ import (
 const (
 	directDatabase = "direct"
 	schemaSQL      = `CREATE TABLE public.items (customer_id bigint, tenant_id bigint, account_id bigint, total bigint NOT NULL DEFAULT 0,
-		body text NOT NULL DEFAULT repeat('x', 64), PRIMARY KEY (customer_id, tenant_id, account_id)) WITH (fillfactor = 70);`
+		id bigserial UNIQUE, created_at timestamptz NOT NULL DEFAULT now(),
+		body text NOT NULL DEFAULT repeat('x', 64), PRIMARY KEY (customer_id, tenant_id, account_id)) WITH (fillfactor = 70);
+		CREATE TABLE public.notes (id bigserial PRIMARY KEY, customer_id bigint, tenant_id bigint, account_id bigint);`
 )
 
 type options struct {
@@ -58,11 +60,11 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	if err := b.connectEndpoints(ctx, cluster); err != nil {
 		return err
 	}
-	fmt.Printf("%-9s %-5s %9s %9s %6s %s\n", "statement", "move", "direct us", "routed us", "ratio", "range of the ratio")
+	fmt.Printf("%-11s %-5s %9s %9s %6s %s\n", "statement", "move", "direct us", "routed us", "ratio", "range of the ratio")
 	if err := b.compareStatements(ctx, false); err != nil {
 		return err
 	}
-	_, err = cluster.RunCommand(ctx, "reshard", "start", "--shards", "2", "--key", "tenant_id,account_id", "--assume-unique", "all", "--wait")
+	_, err = cluster.RunCommand(ctx, "reshard", "start", "--shards", "2", "--key", "tenant_id,account_id", "--wait")
 	if err != nil {
 		return err
 	}

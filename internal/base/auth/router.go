@@ -12,7 +12,7 @@ import (
 )
 
 // A router's certificate has its own authority, so a listener or a client refuses it unless it opts in. The key
-// of that authority is derived from the cluster's key, so existing credentials can issue one. See journal/router-credentials.md.
+// of that authority is derived from the cluster's key, so existing credentials can issue one. See journal/decisions/router-credentials.md.
 
 const routerAuthorityName = "pgrekey router CA"
 

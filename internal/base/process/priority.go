@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -10,7 +11,7 @@ import (
 
 // Linux divides busy cores equally among sessions (autogroups), unless a cgroup controls the CPU. Every PostgreSQL
 // process starts a session, so all threads of a Go process together get the share of one backend, and
-// each of them waits behind every backend. journal/scheduling.md has the measurements.
+// each of them waits behind every backend. journal/decisions/scheduling.md has the measurements.
 
 const (
 	autogroupPath = "/proc/self/autogroup"
@@ -38,4 +39,11 @@ func RaiseSessionPriority() (restore func(), err error) {
 	}
 	setNiceValue := func(value int) error { return os.WriteFile(autogroupPath, []byte(strconv.Itoa(value)), 0) }
 	return func() { _ = setNiceValue(previous) }, setNiceValue(min(previous, raisedNiceValue))
+}
+
+// RaiseBackendPriority gives the PostgreSQL process pid the CPU share of many others, for the rest of its life. It needs the same privilege.
+// The process's own value counts within a cgroup that controls the CPU, and that of its session otherwise.
+func RaiseBackendPriority(pid int) error {
+	return errors.Join(unix.Setpriority(unix.PRIO_PROCESS, pid, raisedNiceValue),
+		os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), []byte(strconv.Itoa(raisedNiceValue)), 0))
 }

@@ -170,6 +170,44 @@ func TestSwitchover_MovesAndSpreadsPrimariesWithoutAClientError(t *testing.T) {
 	require.Equal(t, len(cluster.acknowledgedIDs), requireValue[int](t, cluster.routerDSN, "SELECT count(*) FROM items"))
 }
 
+func TestFailback_ReturnsAPrimaryUnlessItsHostWasDrained(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t)
+	cluster.startCluster("--shards", "3", "--key", "id", "--routers", "1", "--schema", writeFile(t, testSchema))
+	failOver := func() (previous testReplica) {
+		previous, _ = cluster.getReplicas()
+		previous.takeOffline()
+		cluster.waitForStatus("another replica is the primary", func(status *clusterstatus.Status) bool {
+			return slices.ContainsFunc(status.Shards[0].Replicas, func(replica clusterstatus.Replica) bool {
+				return replica.Role == clusterstatus.RolePrimary && replica.Host != previous.Host
+			})
+		})
+		previous.bringOnline()
+		cluster.waitUntilHealthy()
+		return previous
+	}
+	store := cluster.openStore()
+	getFailbackHost := func() string {
+		state, err := store.LoadState(t.Context())
+		require.NoError(t, err)
+		return state.Groups["shard1_000"].GetFailbackHost()
+	}
+	previous := failOver()
+	require.Equal(t, previous.Host, getFailbackHost())
+	cluster.requireCommand("switchover", "--host", previous.Host)
+	require.Empty(t, getFailbackHost())
+
+	cluster.requireCommand("switchover", "--spread")
+	previous = failOver()
+	stopWriters := cluster.startStrictWriters()
+	cluster.updateConfiguration(func(configuration *config.Cluster) { configuration.FailbackDelaySeconds = new(uint32(1)) })
+	cluster.killControllers(func() {}, 0, 1, 2)
+	waitUntil(t, "the primary has returned", func() bool { return cluster.countPrimaries()[previous.Host] == 1 && getFailbackHost() == "" })
+	stopWriters()
+	require.Equal(t, []int{1, 1, 1}, slices.Collect(maps.Values(cluster.countPrimaries())))
+	require.Equal(t, len(cluster.acknowledgedIDs), requireValue[int](t, cluster.routerDSN, "SELECT count(*) FROM items"))
+}
+
 func TestSwitchover_LeavesAnOpenTransactionAloneUnlessForced(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

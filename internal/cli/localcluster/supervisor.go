@@ -23,7 +23,7 @@ const (
 	// restartDelay applies to a process that ran for less than that. Any other restarts at once.
 	restartDelay = 300 * time.Millisecond
 	// The processes share one machine, and Go wakes an idle thread for each ready goroutine. With a thread
-	// for every core, a router takes 60% more CPU time (journal/scheduling.md).
+	// for every core, a router takes 60% more CPU time (journal/decisions/scheduling.md).
 	coresPerThread, minThreadCount = 8, 2
 )
 

@@ -63,7 +63,11 @@ func PrintStatus(output io.Writer, status *workflow.Status, options Options) err
 		addRow("move", "no move has been started; see `pgrekey reshard plan --help`")
 		return table.Flush()
 	}
-	addRow("move", fmt.Sprintf("to %d shards on (%s)", status.ShardCount, strings.Join(status.KeyColumns, ", ")))
+	description := fmt.Sprintf("to %d shards on (%s)", status.ShardCount, strings.Join(status.KeyColumns, ", "))
+	if len(status.SourceShards) > 0 {
+		description = fmt.Sprintf("partial, from %d of the shards to %d new shards", len(status.SourceShards), status.ShardCount)
+	}
+	addRow("move", description)
 	addRow("phase", fmt.Sprintf("%s (epoch %d)", status.Phase, status.Epoch))
 	addRow("progress", options.Progress)
 	addRow("copied", describeCopy(status))

@@ -60,6 +60,8 @@ type Topology struct {
 	TargetLayoutID  int                        `json:"target_layout_id"`
 	Groups          map[string]*shardmap.Group `json:"groups"`
 	Hosts           map[string]*shardmap.Host  `json:"hosts"`
+	// InheritedShards has the shards of the current layout that a partial move has kept from an earlier one.
+	InheritedShards []string `json:"inherited_shards,omitempty"`
 	// Roles is shardmap.Map.Roles.
 	Roles []auth.Role `json:"roles,omitempty"`
 }
@@ -73,6 +75,11 @@ func ExtractTopology(state *shardmap.State) Topology {
 	if shardMap := state.Map; shardMap != nil {
 		topology.Epoch, topology.KeyColumns, topology.CurrentLayoutID = shardMap.Epoch, shardMap.Current.KeyColumns, shardMap.Current.ID
 		topology.Roles = shardMap.Roles
+		for _, shard := range shardMap.Current.Shards {
+			if group := state.Groups[shard]; group != nil && group.LayoutID != shardMap.Current.ID {
+				topology.InheritedShards = append(topology.InheritedShards, shard)
+			}
+		}
 		if shardMap.Move != nil {
 			topology.TargetLayoutID = shardMap.Move.Target.ID
 		}

@@ -131,7 +131,7 @@ func buildStatus(cluster *config.Cluster, credentials *auth.Credentials, reports
 func buildShard(topology Topology, group *shardmap.Group, credentials *auth.Credentials) Shard {
 	shard := Shard{Name: group.Name, Layout: LayoutRetired, Term: group.Term, IsElecting: group.Election != nil}
 	switch {
-	case group.LayoutID == topology.CurrentLayoutID || topology.Epoch == 0:
+	case group.LayoutID == topology.CurrentLayoutID || topology.Epoch == 0 || slices.Contains(topology.InheritedShards, group.Name):
 		shard.Layout = LayoutCurrent
 	case group.LayoutID == topology.TargetLayoutID:
 		shard.Layout = LayoutTarget

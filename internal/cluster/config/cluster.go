@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 )
@@ -25,6 +26,9 @@ const (
 )
 
 const defaultWALSegmentMegabytes, maxWALSegmentMegabytes = 16, 1024
+
+// defaultFailbackDelay keeps the primaries away from a host that fails repeatedly, and lets its caches fill by replay.
+const defaultFailbackDelay = 5 * time.Minute
 
 var (
 	nodeNamePattern    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -51,6 +55,8 @@ type Cluster struct {
 	Hosts         []Host       `yaml:"hosts"`
 	Routers       []Router     `yaml:"routers,omitempty"`
 	Postgres      Postgres     `yaml:"postgres,omitempty"`
+	// FailbackDelaySeconds is nil for defaultFailbackDelay, and 0 for no failbacks.
+	FailbackDelaySeconds *uint32 `yaml:"failback_delay_seconds,omitempty"`
 	// IsSingleMachine means that all nodes share one machine. The agents then divide its
 	// memory and disk among themselves, and routers and controllers raise their CPU priority.
 	IsSingleMachine bool `yaml:"single_machine,omitempty"`
@@ -112,6 +118,15 @@ func LoadCluster(path string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return cluster, nil
+}
+
+// GetFailbackDelay returns how long all replicas of a shard must be ready before its primary returns to the host that it left
+// in a failover, or 0 if none returns.
+func (c *Cluster) GetFailbackDelay() time.Duration {
+	if c.FailbackDelaySeconds == nil {
+		return defaultFailbackDelay
+	}
+	return time.Duration(*c.FailbackDelaySeconds) * time.Second
 }
 
 func (c *Cluster) applyDefaults(directory string) {

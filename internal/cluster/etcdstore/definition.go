@@ -28,6 +28,7 @@ type mapDefinition struct {
 
 type moveDefinition struct {
 	Target                  *shardmap.Layout `json:"target"`
+	Result                  *shardmap.Layout `json:"result,omitempty"`
 	VerifiedCatalogVersions []int32          `json:"verified_catalog_versions,omitempty"`
 	MinGenerations          map[string]int64 `json:"min_generations,omitempty"`
 }
@@ -56,6 +57,7 @@ func swapDefinition(shardMap *shardmap.Map, definition *mapDefinition) {
 	for index, move := range listMoves(shardMap) {
 		if fields := &definition.Moves[index]; move != nil {
 			swapValues(&move.Target, &fields.Target)
+			swapValues(&move.Result, &fields.Result)
 			swapValues(&move.VerifiedCatalogVersions, &fields.VerifiedCatalogVersions)
 			swapValues(&move.MinGenerations, &fields.MinGenerations)
 		}
@@ -68,7 +70,7 @@ func (d mapDefinition) cloneCollections() mapDefinition {
 		slices.Clone(d.Roles), slices.Clone(d.Tables), slices.Clone(d.Sequences), cloneLayout(d.Current)
 	for index, move := range d.Moves {
 		d.Moves[index] = moveDefinition{
-			Target:                  cloneLayout(move.Target),
+			Target: cloneLayout(move.Target), Result: cloneLayout(move.Result),
 			VerifiedCatalogVersions: slices.Clone(move.VerifiedCatalogVersions), MinGenerations: maps.Clone(move.MinGenerations),
 		}
 	}

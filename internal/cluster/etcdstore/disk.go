@@ -18,7 +18,7 @@ import (
 
 // No content of a disk can prove that it is not an old copy, but a copy cannot reproduce what the kernel
 // knows about the original files. So a voter records a disk ID, and a restart that finds the same ID has
-// forgotten nothing. Every doubt, such as a reboot, changes the ID. See journal/etcd-membership.md.
+// forgotten nothing. Every doubt, such as a reboot, changes the ID. See journal/decisions/etcd-membership.md.
 
 const (
 	// identityFileName is an empty file beside the Raft log, which etcd ignores.

@@ -106,7 +106,7 @@ func (s *Store) PutGroup(ctx context.Context, group *shardmap.Group) error {
 		previous := *stored
 		*stored = *group
 		stored.Term, stored.Restore = max(previous.Term+1, group.Term), previous.Restore
-		stored.IsRestored, stored.NeedsRepair = previous.IsRestored || group.IsRestored, previous.NeedsRepair || group.NeedsRepair
+		stored.MergeLosses(&group.Restore)
 		if previous.Attachment != nil && group.Attachment != nil {
 			stored.Attachment = new(*group.Attachment)
 			stored.Attachment.RowSummary = cmp.Or(group.Attachment.RowSummary, previous.Attachment.RowSummary)

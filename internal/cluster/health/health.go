@@ -24,7 +24,7 @@ const (
 	// StateNoQuorum means that commits wait for a standby.
 	StateNoQuorum  ShardState = "no_quorum"
 	StateNoPrimary ShardState = "no_primary"
-	// StateRepairing means that the shard was restored, and serves only after its repair.
+	// StateRepairing means that the shard can have lost commits, and serves only after its repair.
 	StateRepairing ShardState = "repairing"
 	// StateInconsistent means that the shard serves, but its restore has left partial transactions.
 	StateInconsistent ShardState = "inconsistent"

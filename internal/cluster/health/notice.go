@@ -28,7 +28,7 @@ func (r *Report) listNotices(now time.Time) []Notice {
 	return slices.DeleteFunc([]Notice{
 		{Text: r.describeShards(StateNoPrimary, "has no primary", now), IsOutage: true},
 		{Text: r.describeShards(StateNoQuorum, "lacks the standbys that its commits need", now), IsOutage: true},
-		{Text: r.describeShards(StateRepairing, "was restored, and serves after its repair", now), IsOutage: true},
+		{Text: r.describeShards(StateRepairing, "was restored or has restarted without a proof of its commits, and serves after its repair", now), IsOutage: true},
 		{Text: r.describePartialCommits()},
 		{Text: r.describeArchiveGaps()},
 		{Text: r.describeShards(StateDegraded, "lacks a standby", now)},

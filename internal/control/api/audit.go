@@ -59,11 +59,23 @@ func auditCommand[Arguments, Result any](w *workflow.Workflow, describe func(Arg
 // describeStart includes each flag that waives a check. It omits request.Targets, which has passwords.
 func describeStart(request preflight.Request) string {
 	words := []string{fmt.Sprintf("reshard start --shards %d --key %s", request.ShardCount, strings.Join(request.KeyColumns, ","))}
+	switch partial := request.Partial; {
+	case partial == nil:
+	case partial.Tenant != nil:
+		words[0] = "reshard start --isolate-tenant " + preflight.QuoteLabel(partial.Tenant.Value)
+	case partial.AddsShards:
+		words[0] = fmt.Sprintf("reshard start --add-shards %d", request.ShardCount)
+	default:
+		words[0] = fmt.Sprintf("reshard start --source-shards %s --shards %d", strings.Join(partial.SourceShards, ","), request.ShardCount)
+	}
 	if request.IgnoresDiskSpace {
 		words = append(words, "--ignore-disk-space")
 	}
 	if request.AllowsBrokenTraffic {
 		words = append(words, "--allow-broken-traffic")
+	}
+	if request.AllowsOverload {
+		words = append(words, "--allow-overload")
 	}
 	for _, name := range request.AssumeUnique {
 		words = append(words, "--assume-unique", name)
@@ -79,6 +91,12 @@ func describeStart(request preflight.Request) string {
 
 func describeRequest(request shardmap.Request) string {
 	text := "reshard " + string(request.Command) + describeIgnoredSlots(request.IgnoredSlots)
+	if request.Hold > 0 {
+		text += fmt.Sprintf(" --hold %s --step %d", request.Hold, request.StepPercent)
+	}
+	if request.OnRegression != "" {
+		text += " --on-regression " + string(request.OnRegression)
+	}
 	switch {
 	case request.Span.Count > 0:
 		return fmt.Sprintf("%s (ranges %d to %d)", text, request.Span.First, request.Span.First+request.Span.Count-1)

@@ -18,6 +18,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
 	"github.com/pgrekey/pgrekey/internal/control/workflow"
 	"github.com/pgrekey/pgrekey/internal/datapath/conflict"
+	"github.com/pgrekey/pgrekey/internal/model/regression"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 )
@@ -104,6 +105,11 @@ func (c *Client) LocateTenant(ctx context.Context, value string) (*workflow.Tena
 // ExplainStatement is workflow.Workflow.ExplainStatement.
 func (c *Client) ExplainStatement(ctx context.Context, request workflow.ExplainRequest) ([]workflow.ExplainedRoute, error) {
 	return sendCommand[[]workflow.ExplainedRoute](ctx, c, explainPath, planTimeout, request)
+}
+
+// MirrorReads is workflow.Workflow.MirrorReads.
+func (c *Client) MirrorReads(ctx context.Context, request regression.MirrorRequest) (*regression.MirrorReport, error) {
+	return sendCommand[*regression.MirrorReport](ctx, c, mirrorPath, planTimeout, request)
 }
 
 // ResolveConflict is workflow.Workflow.ResolveConflict.

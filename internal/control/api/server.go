@@ -13,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cluster/latency"
 	"github.com/pgrekey/pgrekey/internal/control/workflow"
 	"github.com/pgrekey/pgrekey/internal/datapath/conflict"
+	"github.com/pgrekey/pgrekey/internal/model/regression"
 	"github.com/pgrekey/pgrekey/internal/schema/preflight"
 )
 
@@ -29,6 +30,7 @@ const (
 	tenantPath    = pathPrefix + "tenant"
 	resolvePath   = pathPrefix + "resolve"
 	explainPath   = pathPrefix + "explain"
+	mirrorPath    = pathPrefix + "mirror"
 	cleanupPath   = pathPrefix + "cleanup"
 
 	jsonMediaType   = "application/json"
@@ -68,6 +70,9 @@ func RegisterHandlers(mux *http.ServeMux, w *workflow.Workflow, history *latency
 	handleCommand(mux, explainPath, func(ctx context.Context, _ int64, request workflow.ExplainRequest) ([]workflow.ExplainedRoute, error) {
 		return w.ExplainStatement(ctx, request)
 	})
+	handleCommand(mux, mirrorPath, func(ctx context.Context, _ int64, request regression.MirrorRequest) (*regression.MirrorReport, error) {
+		return w.MirrorReads(ctx, request)
+	})
 	handleCommand(mux, resolvePath, auditCommand(w, describeResolve, func(ctx context.Context, _ int64, rowID string) (*conflict.Row, error) {
 		return w.ResolveConflict(ctx, rowID)
 	}))
@@ -79,6 +84,7 @@ func RegisterHandlers(mux *http.ServeMux, w *workflow.Workflow, history *latency
 		return eventlog.ListActions(ctx, w.Store, maxCount)
 	})
 	handleCommand(mux, healthPath, func(ctx context.Context, _ int64, _ struct{}) (*health.Report, error) { return w.GetHealth(ctx) })
+	handleCommand(mux, usagePath, func(ctx context.Context, _ int64, _ struct{}) (*preflight.Usage, error) { return w.MeasureUsage(ctx) })
 	handleCommand(mux, overviewPath, (&overviewBuilder{workflow: w, history: history}).buildOverview)
 }
 

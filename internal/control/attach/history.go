@@ -3,6 +3,7 @@ package attach
 import (
 	"context"
 	"maps"
+	"reflect"
 	"sync"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 // A server loses commits only by a start or a promotion, and routers use only the shardmap.Attachment.Incarnation that the leader has recorded.
-// So the leader compares the end of each recovery with the WAL that the shard is known to have had. See journal/restore-repair.md.
+// So the leader compares the end of each recovery with the WAL that the shard is known to have had. See journal/decisions/restore-repair.md.
 
 const (
 	positionStoreInterval = time.Second
@@ -32,6 +33,8 @@ type knownPosition struct {
 	Timeline     uint32 `json:"timeline"`
 	PrimaryBytes int64  `json:"primary_bytes"`
 	StandbyBytes int64  `json:"standby_bytes"`
+	// Standbys is by address, and outlasts Incarnation. A change replaces the map.
+	Standbys map[string]knownStandby `json:"standbys,omitempty"`
 }
 
 // walHistory has the knownPosition of each attached shard.
@@ -56,17 +59,23 @@ func (h *walHistory) loadPositions(ctx context.Context, store eventlog.Store) {
 
 // storePositions returns when ctx ends.
 func (h *walHistory) storePositions(ctx context.Context, store eventlog.Store, view *shardmap.View) {
-	var stored map[string]knownPosition
+	stored := map[string]knownPosition{}
 	for timeutil.Sleep(ctx, positionStoreInterval) == nil {
 		groups := view.GetState().Groups
 		h.mutex.Lock()
 		maps.DeleteFunc(h.positions, func(shard string, _ knownPosition) bool { return groups[shard] == nil })
 		positions := maps.Clone(h.positions)
 		h.mutex.Unlock()
-		if !maps.Equal(positions, stored) && positionLog.PutRecord(ctx, store, 0, positions) == nil {
+		if !reflect.DeepEqual(positions, stored) && positionLog.PutRecord(ctx, store, 0, positions) == nil {
 			stored = positions
 		}
 	}
+}
+
+func (h *walHistory) getPosition(shard string) knownPosition {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.positions[shard]
 }
 
 // recordProbe raises the position of group by result, the probe of any of its servers.
@@ -77,7 +86,7 @@ func (h *walHistory) recordProbe(group *shardmap.Group, result *probe) {
 	position := h.positions[group.Name]
 	isPrimary := result.Timeline != 0 && result.Incarnation == attachment.Incarnation
 	if isPrimary && position.Incarnation != result.Incarnation {
-		position = knownPosition{Incarnation: result.Incarnation, SystemID: result.SystemID, Timeline: result.Timeline}
+		position = knownPosition{Incarnation: result.Incarnation, SystemID: result.SystemID, Timeline: result.Timeline, Standbys: position.Standbys}
 	}
 	if isPrimary {
 		position.PrimaryBytes = raisePosition(position.PrimaryBytes, result.FlushedWALBytes)
@@ -86,6 +95,27 @@ func (h *walHistory) recordProbe(group *shardmap.Group, result *probe) {
 		position.StandbyBytes = raisePosition(position.StandbyBytes, result.ReceivedWALBytes)
 	}
 	h.positions[group.Name] = position
+}
+
+// isAheadOf reports whether result is the same primary with less WAL, as after a snapshot of its memory. p must precede that probe.
+func (p knownPosition) isAheadOf(result *probe) bool {
+	return result.Timeline != 0 && result.Incarnation == p.Incarnation && result.FlushedWALBytes < p.PrimaryBytes
+}
+
+// recordRewind closes the shard of seen, whose primary has lost WAL without a restart, and forgets the lost positions.
+func (m *Monitor) recordRewind(ctx context.Context, seen *shardmap.Group) error {
+	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
+		group.Term++
+		group.MarkRestored()
+		return nil
+	})
+	if err == nil {
+		m.history.mutex.Lock()
+		defer m.history.mutex.Unlock()
+		delete(m.history.positions, seen.Name)
+		m.Logger.Warn("the running primary of an attached shard has lost flushed WAL, as after a restore", "shard", seen.Name)
+	}
+	return err
 }
 
 func raisePosition(knownBytes, flushedBytes int64) int64 {
@@ -100,9 +130,7 @@ func (h *walHistory) lacksWAL(group *shardmap.Group, result *probe) bool {
 	if recorded := group.Attachment.Incarnation; recorded == "" || recorded == result.Incarnation {
 		return false
 	}
-	h.mutex.Lock()
-	position := h.positions[group.Name]
-	h.mutex.Unlock()
+	position := h.getPosition(group.Name)
 	requiredBytes := position.StandbyBytes
 	if result.Timeline <= position.Timeline {
 		// Without a promotion, the server must have all its own WAL. StandbyBytes can exceed RecoveredWALBytes without a loss,
@@ -122,21 +150,32 @@ func (m *Monitor) continuesShard(ctx context.Context, conn *pgx.Conn, group *sha
 	return conn.QueryRow(ctx, "SELECT pgrekey.get_shard_name()").Scan(&shard) == nil && shard == group.Name
 }
 
-// recordRestart lets the routers use result, which is the recorded primary of seen after a start without a promotion.
-func (m *Monitor) recordRestart(ctx context.Context, seen *shardmap.Group, result *probe) error {
+// recordRestart lets the routers use result, which is the recorded primary of seen at address after a start without a promotion.
+func (m *Monitor) recordRestart(ctx context.Context, seen *shardmap.Group, address string, result *probe) error {
 	lacksWAL := m.history.lacksWAL(seen, result)
+	isProven := !lacksWAL && m.isHistoryProven(ctx, seen, address, result)
 	_, err := m.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
 		if group.Term != seen.Term || group.Attachment.Incarnation != seen.Attachment.Incarnation {
 			return errUnchanged
 		}
-		if group.Attachment.Incarnation = result.Incarnation; lacksWAL {
+		if group.Attachment.Incarnation = result.Incarnation; !isProven {
 			group.Term++
-			group.MarkRestored()
 		}
+		markPossibleLoss(group, lacksWAL, isProven)
 		return nil
 	})
 	if err == nil && lacksWAL {
 		m.Logger.Warn("the primary of an attached shard has lost flushed WAL, as after a restore", "shard", seen.Name)
+	} else if err == nil && !isProven {
+		m.Logger.Info("the primary of an attached shard has restarted, and too few standbys kept running, so it needs a repair", "shard", seen.Name)
 	}
 	return err
+}
+
+func markPossibleLoss(group *shardmap.Group, lacksWAL, isProven bool) {
+	if lacksWAL {
+		group.MarkRestored()
+	} else if !isProven {
+		group.MarkUnproven()
+	}
 }

@@ -98,8 +98,9 @@ func (i *Inspector) addWarning(shard, format string, arguments ...any) {
 
 // CreateGroups finds the primary of each of attachments, checks its failover, its privileges
 // and the passwords of roles, and returns the groups of a layout with agents among those of state.
+// names has those of the groups, unless they are numbered from 0.
 func (i *Inspector) CreateGroups(ctx context.Context, state *shardmap.State, layoutID int, attachments []shardmap.Attachment,
-	roles []auth.Role,
+	roles []auth.Role, names ...string,
 ) ([]*shardmap.Group, error) {
 	if len(state.Hosts) == 0 {
 		return nil, errors.New("the cluster has no agent; add a host to its configuration")
@@ -108,6 +109,10 @@ func (i *Inspector) CreateGroups(ctx context.Context, state *shardmap.State, lay
 	var tasks sync.WaitGroup
 	for index, attachment := range attachments {
 		group := &shardmap.Group{Name: shardmap.FormatShardName(layoutID, index), LayoutID: layoutID, Term: 1, Attachment: &attachment}
+		if names != nil {
+			group.Name = names[index]
+			group.LayoutID, _ = shardmap.ParseShardName(group.Name)
+		}
 		groups[index] = group
 		tasks.Go(func() {
 			if err := i.inspectGroup(ctx, group, roles); err != nil {

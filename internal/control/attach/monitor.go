@@ -135,12 +135,15 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	defer cancel()
 	readCtx, cancelRead := context.WithTimeout(ctx, probeTimeout)
 	defer cancelRead()
-	startTime := time.Now()
+	startTime, earlierPosition := time.Now(), m.history.getPosition(s.shard)
 	result, err := readProbe(readCtx, conn)
 	m.recordProbeTime(s.address, startTime, err)
 	seen := m.View.GetState().Groups[s.shard]
 	if err != nil || seen == nil {
 		return err
+	}
+	if result.Incarnation == seen.Attachment.Incarnation && earlierPosition.isAheadOf(&result) {
+		return m.recordRewind(ctx, seen)
 	}
 	result.LastReceivedTimeline, result.LastStandbyName = result.ReceivedTimeline, result.StandbyName
 	if result.Incarnation == previous.Incarnation {
@@ -151,6 +154,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	if primary := m.getLastProbe(seen.Attachment.Addresses[seen.PrimaryIndex]); result.Timeline != 0 || !primary.ignoresStandby(result.LastStandbyName) {
 		m.history.recordProbe(seen, &result)
 	}
+	m.history.recordStandbys(seen, s.address, &result, earlierPosition.Standbys)
 	m.lastProbes.Store(s.address, result)
 	if err := m.storeUnlistedStandbyCount(ctx, seen, s.address, &result); err != nil {
 		return err
@@ -166,7 +170,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 		return m.recordPrimary(ctx, seen, s, &result)
 	case s.address == attachment.Addresses[seen.PrimaryIndex] && result.Incarnation != attachment.Incarnation &&
 		m.continuesShard(ctx, conn, seen, &result):
-		return m.recordRestart(ctx, seen, &result)
+		return m.recordRestart(ctx, seen, s.address, &result)
 	}
 	return m.storeForkedTimeline(ctx, seen, s.address, *forkedTimeline)
 }
@@ -174,6 +178,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 // recordPrimary follows mustRecord.
 func (m *Monitor) recordPrimary(ctx context.Context, seen *shardmap.Group, s server, result *probe) error {
 	lacksWAL := m.history.lacksWAL(seen, result)
+	isProven := !lacksWAL && m.isHistoryProven(ctx, seen, s.address, result)
 	group, err := m.Store.UpdateGroup(ctx, s.shard, func(group *shardmap.Group) error {
 		if group.Term != seen.Term || !slices.Contains(group.Attachment.Addresses, s.address) ||
 			group.Attachment.ForkedTimelines[s.address] != seen.Attachment.ForkedTimelines[s.address] {
@@ -184,16 +189,15 @@ func (m *Monitor) recordPrimary(ctx context.Context, seen *shardmap.Group, s ser
 			lacksWAL = lacksWAL || attachment.CanLoseCommits(result.WasStandby)
 			attachment.UnlistedStandbyCount = result.countUnlistedStandbys(m.listStandbyNames(attachment, s.address))
 		}
-		if attachment.Incarnation = result.Incarnation; lacksWAL {
-			group.MarkRestored()
-		}
+		attachment.Incarnation = result.Incarnation
+		markPossibleLoss(group, lacksWAL, isProven)
 		group.Term, group.PrimaryIndex, attachment.Timeline = group.Term+1, slices.Index(attachment.Addresses, s.address), result.Timeline
 		attachment.SynchronousStandbyCount = result.computeRequiredStandbyCount(attachment)
 		return nil
 	})
 	if err == nil {
 		m.Logger.Info("the primary of an attached shard changed", "shard", s.shard, "address", s.address,
-			"timeline", result.Timeline, "term", group.Term, "can_lack_commits", lacksWAL)
+			"timeline", result.Timeline, "term", group.Term, "can_lack_commits", lacksWAL, "is_history_proven", isProven)
 	}
 	return err
 }

@@ -56,7 +56,7 @@ func CheckMove(ctx context.Context, installation *postgres.Installation, connect
 		i.addProblem("the targets", fmt.Sprintf("%d databases called %q are listed", len(targets.Attachments), targets.Database),
 			fmt.Sprintf("list %d databases called %q, or correct --shards", len(plan.Target.Shards), i.database))
 	default:
-		if plan.AttachedGroups, err = i.CreateGroups(ctx, state, plan.Target.ID, targets.Attachments, plan.Roles); err != nil {
+		if plan.AttachedGroups, err = i.CreateGroups(ctx, state, plan.Target.ID, targets.Attachments, plan.Roles, plan.Target.Shards...); err != nil {
 			return err
 		}
 		sourceConnector, sourceAddress := connector.WithLogin(firstSource.GetLogin()), state.FormatPrimaryAddress(firstSource)

@@ -31,7 +31,7 @@ SELECT system_identifier::text, pg_postmaster_start_time(),
 	` + shardmap.IncarnationSQL + `::text,
 	(SELECT coalesce(max(flush_lsn) - '0/0', 0) FROM walsender WHERE sync_state <> 'async')::bigint,
 	(coalesce(pg_last_wal_replay_lsn(), (pg_control_checkpoint()).checkpoint_lsn) - '0/0')::bigint,
-	coalesce((pg_last_wal_replay_lsn() - '0/0') % pg_size_bytes(current_setting('wal_segment_size')) = 0, false),
+	pg_last_wal_replay_lsn() IS NOT NULL, coalesce((pg_last_wal_replay_lsn() - '0/0') % pg_size_bytes(current_setting('wal_segment_size')) = 0, false),
 	ARRAY(SELECT split_part(application_name, ' ', 1) FROM walsender WHERE sync_state = 'async' AND application_name IS NOT NULL)
 FROM pg_control_system()`
 
@@ -73,6 +73,8 @@ type probe struct {
 	ReplicatedWALBytes int64
 	// RecoveredWALBytes is the end of the server's recovery, or the position of its last checkpoint if it started without one.
 	RecoveredWALBytes int64
+	// HasRecovered is false after a start that followed a clean shutdown.
+	HasRecovered bool
 	// HasRecoveredWholeSegments is true if that recovery ended at the end of a WAL segment.
 	HasRecoveredWholeSegments bool
 	// AsynchronousStandbyNames is CountedStandbyNames for the other standbys.

@@ -260,6 +260,20 @@ func isTargetOfMove(state *shardmap.State, servers *shardmap.ServerSet) bool {
 		state.Groups[move.Target.Shards[0]].Attachment.SharesAddress(&servers.Attachments[0])
 }
 
+// orderAttachments returns attachments, which has one element for each shard of layout, in the order of those shards as far as their
+// addresses show it. A partial move chooses that order itself.
+func orderAttachments(state *shardmap.State, layout *shardmap.Layout, attachments []shardmap.Attachment) []shardmap.Attachment {
+	ordered := slices.Clone(attachments)
+	for index, shard := range layout.Shards {
+		stored := state.Groups[shard].Attachment
+		isSameShard := func(attachment shardmap.Attachment) bool { return stored.SharesAddress(&attachment) }
+		if offset := slices.IndexFunc(ordered[index:], isSameShard); offset > 0 {
+			ordered[index], ordered[index+offset] = ordered[index+offset], ordered[index]
+		}
+	}
+	return ordered
+}
+
 // updateShards replaces what can change without moving a row, in the current layout or in the target of a move.
 // The key function may be omitted.
 func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (err error) {
@@ -272,7 +286,8 @@ func (a *attachment) updateShards(ctx context.Context, stored *shardmap.State) (
 	}
 	a.inspector.StoredGroups = stored.Groups
 	if a.request.Rule.Function == "" {
-		a.groups, err = a.inspector.CreateGroups(ctx, stored, current.ID, servers.Attachments, servers.Roles)
+		attachments := orderAttachments(stored, current, servers.Attachments)
+		a.groups, err = a.inspector.CreateGroups(ctx, stored, current.ID, attachments, servers.Roles, current.Shards...)
 	} else if err = a.buildState(ctx, stored, current.ID); err == nil && !reflect.DeepEqual(a.state.Map.Current, current) {
 		err = ErrAlreadyInitialized
 	}

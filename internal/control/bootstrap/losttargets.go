@@ -18,7 +18,7 @@ func (r *restoration) abortMoveToLostTargets(ctx context.Context, state *shardma
 	r.lostTargets = nil
 	move, missing := newest.Map.Move, newest.ListMissingShards(state.Groups)
 	isRequired := func(shard string) bool { return !move.Target.HasShard(shard) || newest.Groups[shard].SystemID != "" }
-	if move == nil || move.Phase == shardmap.PhaseRetiring || len(missing) == 0 || slices.ContainsFunc(missing, isRequired) ||
+	if move == nil || move.IsRetiring() || len(missing) == 0 || slices.ContainsFunc(missing, isRequired) ||
 		len(r.fetchInventories(ctx)) < len(state.Hosts) {
 		return newest, nil
 	}

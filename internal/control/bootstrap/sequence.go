@@ -30,7 +30,7 @@ func (s *Session) restoreSequences(ctx context.Context, state *shardmap.State, s
 	})
 	shardsByLayout := map[int][]string{}
 	for index, shard := range shards {
-		if layoutID := state.Groups[shard].LayoutID; isFenced[index] {
+		if layoutID := state.FindLayoutID(state.Groups[shard]); isFenced[index] {
 			shardsByLayout[layoutID] = append(shardsByLayout[layoutID], shard)
 		}
 	}

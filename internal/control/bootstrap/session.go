@@ -31,6 +31,9 @@ type Session struct {
 // GetStore returns the store, which the end of the session closes.
 func (s *Session) GetStore() *etcdstore.Store { return s.store }
 
+// GetInstallation returns the PostgreSQL programs of the configuration.
+func (s *Session) GetInstallation() *postgres.Installation { return s.installation }
+
 // GetCredentials returns the cluster's credentials.
 func (s *Session) GetCredentials() *auth.Credentials { return s.node.Credentials }
 

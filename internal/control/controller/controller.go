@@ -21,6 +21,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cluster/latency"
 	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
 	"github.com/pgrekey/pgrekey/internal/control/api"
+	"github.com/pgrekey/pgrekey/internal/control/maintenance"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/adminquery"
@@ -116,6 +117,10 @@ func (c *controller) runLeaderTasks(ctx context.Context, monitor *failoverMonito
 	tasks.Go(func() { c.createMonitor().Run(ctx) })
 	tasks.Go(func() { c.createRepairer().Run(ctx) })
 	tasks.Go(func() { c.monitorHealth(ctx) })
+	tasks.Go(func() {
+		operator := &maintenance.Operator{Store: c.store, View: c.view, Connector: c.connector, Dialer: c.dialer}
+		operator.RunFailbacks(ctx, c.node.GetFailbackDelay(), c.logger)
+	})
 	tasks.Wait()
 	c.logger.Info("stopped leading")
 }

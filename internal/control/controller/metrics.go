@@ -14,7 +14,7 @@ var (
 	hasPrimaryMetric   = monitoring.NewGauge("shard_has_primary", "0 while the shard elects a primary.", "shard")
 	termMetric         = monitoring.NewGauge("shard_term", "Rises with each failover of the shard.", "shard")
 	archiveGapMetric   = monitoring.NewGauge("shard_archive_gap", "1 from a failover that lost unarchived WAL until a base backup.", "shard")
-	repairingMetric    = monitoring.NewGauge("shard_repairing", "1 while a restored shard waits for its repair.", "shard")
+	repairingMetric    = monitoring.NewGauge("shard_repairing", "1 while a shard that can have lost commits waits for its repair.", "shard")
 	inconsistentMetric = monitoring.NewGauge("shard_inconsistent", "1 while a restored shard has unacknowledged partial transactions.", "shard")
 
 	phaseMetric         = monitoring.NewGauge("move_phase", "1 for the phase of the running or the last move.", "phase")
@@ -70,7 +70,7 @@ func (c *controller) registerMonitoring(endpoint *monitoring.Endpoint) {
 
 func collectShardMetrics(scrape monitoring.Scrape, state *shardmap.State) {
 	for shard, group := range state.Groups {
-		if group.LayoutID == state.Map.Current.ID || state.Map.Move.IsFencedByRange() && group.LayoutID == state.Map.Move.Target.ID {
+		if state.FindLayoutID(group) == state.Map.Current.ID || state.Map.Move.IsFencedByRange() && group.LayoutID == state.Map.Move.Target.ID {
 			scrape.AddBool(hasPrimaryMetric, group.HasPrimary(), shard)
 			scrape.AddBool(repairingMetric, group.NeedsRepair, shard)
 			scrape.AddBool(inconsistentMetric, len(group.PartialCommits) > 0, shard)

@@ -11,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
 	"github.com/pgrekey/pgrekey/internal/cluster/health"
+	"github.com/pgrekey/pgrekey/internal/model/failover"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
@@ -21,9 +22,15 @@ const (
 	probeTimeout = 3 * time.Second
 )
 
+// Store also changes a group by compare-and-set.
+type Store interface {
+	eventlog.Store
+	UpdateGroup(ctx context.Context, name string, update func(*shardmap.Group) error) (*shardmap.Group, error)
+}
+
 // Monitor probes every server of the map's layouts, whether managed or attached.
 type Monitor struct {
-	Store     eventlog.Store
+	Store     Store
 	View      *shardmap.View
 	Connector *postgres.Connector
 	// ProbeNodes returns when ctx ends.
@@ -54,6 +61,11 @@ func (m *Monitor) repeatProbes(ctx context.Context, servers *serverProber) error
 		next := m.observeCluster(ctx, state, servers)
 		if time.Since(next.Time) > probeTimeout+probeInterval { // This process was paused, so the timeouts prove nothing.
 			continue
+		}
+		for _, shard := range servers.positions.listRewoundShards(state) {
+			if _, err := m.Store.UpdateGroup(ctx, shard, failover.RecordOldDisk(state.Groups[shard].Term)); err != nil {
+				return err
+			}
 		}
 		if err := servers.positions.storePositions(ctx, m.Store, state); err != nil {
 			return err

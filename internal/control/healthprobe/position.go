@@ -14,6 +14,8 @@ import (
 type positionRecorder struct {
 	// probed has the positions of the last round of probes. stored is nil until it has been loaded.
 	probed, stored health.FlushPositions
+	// repairIDs has the shardmap.Restore.RepairID of each shard when its position was last stored.
+	repairIDs map[string]int64
 }
 
 func hasOnlyReplica(group *shardmap.Group) bool {
@@ -34,6 +36,17 @@ func (r *positionRecorder) recordAnswers(state *shardmap.State, answers map[serv
 	}
 }
 
+// listRewoundShards returns those that have lost WAL although their agents have recorded no restart, as after a snapshot of the memory.
+func (r *positionRecorder) listRewoundShards(state *shardmap.State) (shards []string) {
+	for shard, position := range r.probed {
+		repairID, isKnown := r.repairIDs[shard]
+		if group := state.Groups[shard]; isKnown && repairID == group.RepairID && !group.NeedsRepair && position.Compare(r.stored[shard]) < 0 {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
 // storePositions keeps the stored position of a shard that did not answer.
 func (r *positionRecorder) storePositions(ctx context.Context, store eventlog.Store, state *shardmap.State) error {
 	if len(r.probed) == 0 {
@@ -44,17 +57,19 @@ func (r *positionRecorder) storePositions(ctx context.Context, store eventlog.St
 		if err != nil {
 			return err
 		}
-		r.stored = stored
+		r.stored, r.repairIDs = stored, map[string]int64{}
 	}
 	positions := maps.Clone(r.stored)
 	maps.Copy(positions, r.probed)
 	maps.DeleteFunc(positions, func(shard string, _ shardmap.WALPosition) bool { return !hasOnlyReplica(state.Groups[shard]) })
-	if maps.Equal(positions, r.stored) {
-		return nil
+	if !maps.Equal(positions, r.stored) {
+		if err := health.SaveFlushPositions(ctx, store, positions); err != nil {
+			return err
+		}
 	}
-	err := health.SaveFlushPositions(ctx, store, positions)
-	if err == nil {
-		r.stored = positions
+	r.stored = positions
+	for shard := range r.probed {
+		r.repairIDs[shard] = state.Groups[shard].RepairID
 	}
-	return err
+	return nil
 }

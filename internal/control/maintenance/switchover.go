@@ -44,10 +44,15 @@ func (o *Operator) SwitchShard(ctx context.Context, shard, targetHost string) er
 	return o.switchShards(ctx, []string{shard}, map[string]string{shard: targetHost})
 }
 
-// SwitchHost moves every primary away from host.
+// SwitchHost moves every primary away from host, and lets none return to it by a failback.
 func (o *Operator) SwitchHost(ctx context.Context, host string) error {
 	if err := o.checkHost(host); err != nil {
 		return err
+	}
+	for _, shard := range o.listShards(func(group *shardmap.Group) bool { return group.GetFailbackHost() == host }) {
+		if _, err := o.Store.UpdateGroup(ctx, shard, failover.CancelFailback(host)); err != nil {
+			return fmt.Errorf("shard %s: %w", shard, err)
+		}
 	}
 	shards := o.listShards(func(group *shardmap.Group) bool { return group.GetPrimary().Host == host })
 	return o.switchShards(ctx, shards, o.View.GetState().ChooseStandbys(shards))

@@ -47,7 +47,7 @@ func (v schemaVersions) findLostMigration(shardMap *shardmap.Map, shard string) 
 		return 0, ""
 	}
 	layout := shardMap.FindLayout(shard)
-	if version != 0 || layout.ID <= shardMap.MigratedLayoutID {
+	if firstLayoutID, _ := shardmap.ParseShardName(shard); version != 0 || firstLayoutID <= shardMap.MigratedLayoutID {
 		id = shardMap.SchemaVersion
 	}
 	for _, other := range layout.Shards {
@@ -162,7 +162,7 @@ func finishMigration(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map
 	for tableIndex := range shardMap.Tables {
 		scripts = append(scripts, fence.FormatTriggers(shardMap, shard, &shardMap.Tables[tableIndex]))
 	}
-	if shardMap.Move.IsFencedByRange() {
+	if shardMap.Move.IsFencedByRange() && !shardMap.Move.IsUnaffected(shard) {
 		streamScripts, err := listStreamScripts(ctx, conn, shardMap, shard)
 		if err != nil {
 			return err

@@ -1,8 +1,9 @@
 // Package restore repairs a shard that has lost acknowledged commits, as in a restore from a backup. The leading controller runs it.
 //
 // Whatever detects such a loss calls shardmap.Restore.MarkRestored before a router can use the server, which closes the shard.
+// A restart that cannot be told from a restore calls MarkUnproven, with the same effect.
 // The repair makes it agree with the other shards wherever they still have the lost information, and records the transactions
-// of which they have only a part. Every step is idempotent. See journal/restore-repair.md.
+// of which they have only a part. Every step is idempotent. See journal/decisions/restore-repair.md.
 package restore
 
 import (
@@ -11,12 +12,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
-	"github.com/pgrekey/pgrekey/internal/datapath/verify"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
@@ -42,10 +43,11 @@ type Repairer struct {
 	Logger    *slog.Logger
 }
 
-// repair is one attempt for all closed shards.
+// repair is one attempt for several closed shards.
 type repair struct {
 	*Repairer
 	shardMap *shardmap.Map
+	groups   map[string]*shardmap.Group
 	// owners has the shards that serve rows. Only their data matters: a follower's is verified before it serves.
 	owners []string
 	// restoredOwners has those of owners that are closed.
@@ -54,13 +56,28 @@ type repair struct {
 
 // Run returns when ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { r.rebuildIndexes(ctx) })
+	tasks.Go(func() { r.repairClosedShards(ctx, false) })
+	r.repairClosedShards(ctx, true)
+}
+
+// repairClosedShards repairs the owners if selectsOwners, and otherwise the other shards, so that none of those delays an owner.
+func (r *Repairer) repairClosedShards(ctx context.Context, selectsOwners bool) {
 	for {
-		state, err := r.Primaries.View.WaitUntil(ctx, func(state *shardmap.State) bool { return len(listClosedShards(state)) > 0 })
+		var shards []string
+		state, err := r.Primaries.View.WaitUntil(ctx, func(state *shardmap.State) bool {
+			if shards = listClosedShards(state); len(shards) > 0 {
+				owners := listOwners(state.Map)
+				shards = slices.DeleteFunc(shards, func(shard string) bool { return slices.Contains(owners, shard) != selectsOwners })
+			}
+			return len(shards) > 0
+		})
 		if err != nil {
 			return
 		}
-		shards := listClosedShards(state)
-		partialCommits, err := r.repairShards(ctx, state.Map, shards)
+		partialCommits, err := r.repairShards(ctx, state, shards)
 		for _, shard := range shards {
 			r.storeOutcome(ctx, state.Groups[shard], partialCommits[shard], err)
 		}
@@ -70,9 +87,14 @@ func (r *Repairer) Run(ctx context.Context) {
 	}
 }
 
+// canGuideRepair accepts a nil shardMap.
+func canGuideRepair(shardMap *shardmap.Map) bool {
+	return shardMap != nil && !shardMap.IsDetached && !shardMap.IsUnconfirmed && shardMap.StaleReason == "" && !shardMap.NeedsUpgrade()
+}
+
 // listClosedShards returns nothing while the map cannot guide a repair.
 func listClosedShards(state *shardmap.State) []string {
-	if shardMap := state.Map; shardMap == nil || shardMap.IsDetached || shardMap.IsUnconfirmed || shardMap.StaleReason != "" || shardMap.NeedsUpgrade() {
+	if !canGuideRepair(state.Map) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(state.Map.ListShards()), func(shard string) bool {
@@ -90,8 +112,9 @@ func listOwners(shardMap *shardmap.Map) []string {
 }
 
 // repairShards returns the partial commits of each of shards.
-func (r *Repairer) repairShards(ctx context.Context, shardMap *shardmap.Map, shards []string) (map[string][]shardmap.PartialCommit, error) {
-	attempt := &repair{Repairer: r, shardMap: shardMap, owners: listOwners(shardMap)}
+func (r *Repairer) repairShards(ctx context.Context, state *shardmap.State, shards []string) (map[string][]shardmap.PartialCommit, error) {
+	shardMap := state.Map
+	attempt := &repair{Repairer: r, shardMap: shardMap, groups: state.Groups, owners: listOwners(shardMap)}
 	attempt.restoredOwners = slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return !slices.Contains(attempt.owners, shard) })
 	if err := r.Primaries.RunOnShards(ctx, shards, attempt.upgradeShard); err != nil {
 		return nil, err
@@ -110,61 +133,46 @@ func (r *Repairer) repairShards(ctx context.Context, shardMap *shardmap.Map, sha
 	if err := attempt.checkSchemaVersions(ctx, attempt.restoredOwners, attempt.owners); err != nil {
 		return nil, err
 	}
-	if err := attempt.copyReferenceTables(ctx); err != nil {
+	partialCommits, err := attempt.findPartialCommits(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := attempt.copyReferenceTables(ctx, partialCommits); err != nil {
 		return nil, err
 	}
 	sequences := &sequence.Cluster{Map: shardMap, RunOnPrimaries: r.Primaries.RunOnShards, MaxLockTimeout: sequence.RequiredLockTimeout}
 	if err := sequences.SkipStoredValues(ctx, attempt.owners); err != nil {
 		return nil, err
 	}
-	return attempt.findPartialCommits(ctx)
+	return partialCommits, nil
 }
 
-// copyReferenceTables copies those of the first intact owner, or of the first owner if all are restored.
-func (r *repair) copyReferenceTables(ctx context.Context) error {
-	candidates := r.owners
-	if move := r.shardMap.Move; move.IsFencedByRange() { // The shard that orders the reference writes has each of them first.
-		candidates = append([]string{move.ChooseOwner(move.Target.FindLeaderRange(), r.shardMap.Current.Shards[0])}, candidates...)
-	}
-	source := candidates[max(slices.IndexFunc(candidates, func(shard string) bool { return !slices.Contains(r.restoredOwners, shard) }), 0)]
-	return r.Primaries.RunOnShards(ctx, []string{source}, func(ctx context.Context, sourceConn *pgx.Conn, _ string) error {
-		for _, shard := range slices.DeleteFunc(slices.Clone(r.restoredOwners), func(shard string) bool { return shard == source }) {
-			err := r.Primaries.RunOnShards(ctx, []string{shard}, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-				keyCount, err := verify.RepairReferenceTables(ctx, sourceConn, conn, r.shardMap.Tables)
-				if keyCount > 0 {
-					r.Logger.Warn("replaced the reference rows of a restored shard", "shard", shard, "source", source, "key_count", keyCount)
-				}
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// storeOutcome reopens the shard of seen, or stores repairErr. After a failure to store it, Run repeats the repair.
+// storeOutcome reopens the shard of seen, or stores repairErr. After a failure to store it, the repair is repeated.
 func (r *Repairer) storeOutcome(ctx context.Context, seen *shardmap.Group, partialCommits []shardmap.PartialCommit, repairErr error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	_, err := r.Store.UpdateGroup(ctx, seen.Name, func(group *shardmap.Group) error {
 		switch {
-		case !group.NeedsRepair, group.Term != seen.Term, repairErr != nil && repairErr.Error() == group.RepairError:
+		case !group.NeedsRepair, group.Term != seen.Term, group.RepairID != seen.RepairID,
+			repairErr != nil && repairErr.Error() == group.RepairError:
 			return errUnchanged
 		case repairErr != nil:
 			group.RepairError = repairErr.Error()
 		default:
-			group.Restore = shardmap.Restore{IsRestored: true, PartialCommits: partialCommits}
+			group.Restore = shardmap.Restore{
+				IsRestored: group.IsRestored || len(partialCommits) > 0, RepairID: group.RepairID, PartialCommits: partialCommits,
+			}
 		}
 		return nil
 	})
 	switch {
 	case err != nil:
 	case repairErr != nil:
-		r.Logger.Warn("the repair of a restored shard is waiting", "shard", seen.Name, "error", repairErr)
+		r.Logger.Warn("the repair of a shard is waiting", "shard", seen.Name, "error", repairErr)
 	case len(partialCommits) > 0:
 		r.Logger.Error("reopened a restored shard with partial transactions", "shard", seen.Name, "partial_commits", fmt.Sprint(partialCommits))
+	case seen.IsOnlyUnproven:
+		r.Logger.Info("reopened a shard after an unproven restart; no other shard shows a lost commit", "shard", seen.Name)
 	default:
 		r.Logger.Info("repaired and reopened a restored shard", "shard", seen.Name)
 	}

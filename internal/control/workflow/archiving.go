@@ -56,7 +56,7 @@ func (d *driver) findArchivingProblem(ctx context.Context, shardMap *shardmap.Ma
 		return err
 	})
 	problems = slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
-	if err != nil || len(problems) == 0 || !d.isArchivingConfigured(ctx, shardMap.Current.Shards) {
+	if err != nil || len(problems) == 0 || !d.isArchivingConfigured(ctx, shardMap.ListSources()) {
 		return "", err
 	}
 	return "the old shards archive their WAL and these new ones do not: " + strings.Join(problems, ", "), nil

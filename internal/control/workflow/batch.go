@@ -36,12 +36,14 @@ func (h *cutHistory) chooseBatch(move *shardmap.Move, state *shardmap.State, pro
 	for _, report := range progress.shards {
 		h.writeRate += report.GetReader().GetWriteRate()
 	}
+	var unhealthyShards []string
 	for _, shard := range move.Target.Shards {
 		report := progress.shards[shard]
 		if checkStablePrimaries(state, shard) != nil || !isRollback && (report.GetReader() == nil || !report.GetIsApplierRunning()) {
-			h.scheduler.DeferShard(shard)
+			unhealthyShards = append(unhealthyShards, shard)
 		}
 	}
+	h.scheduler.DeferShards(unhealthyShards...)
 	return h.scheduler.ChooseBatch(move, isRollback, parkedRanges...)
 }
 

@@ -26,7 +26,7 @@ const (
 
 // waitForStreams ends PhaseCopying or PhaseReversing when each stream of that direction has passed a barrier.
 func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) error {
-	sources, destinations, nextPhase := shardMap.Current.Shards, shardMap.Move.Target.Shards, shardmap.PhaseReversing
+	sources, destinations, nextPhase := shardMap.ListSources(), shardMap.Move.Target.Shards, shardmap.PhaseReversing
 	if shardMap.Move.Phase == shardmap.PhaseReversing {
 		sources, destinations, nextPhase = destinations, sources, shardmap.PhaseStreaming
 	}
@@ -40,7 +40,11 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 	}
 	// One flush of every shard's backfill costs each index shard one commit, where the cuts would cost one for each shard.
 	if layout := shardMap.Move.Target; nextPhase == shardmap.PhaseReversing {
-		if err := lookup.FlushQueues(withShardRetries(ctx), d.runOnPrimaries, layout, layout.Shards, d.storeEntries); err != nil {
+		queueShards := layout.Shards
+		if layout.IsPartial() { // Its rows have their entries.
+			queueShards = nil
+		}
+		if err := lookup.FlushQueues(withShardRetries(ctx), d.runOnPrimaries, layout, queueShards, d.storeEntries); err != nil {
 			return err
 		}
 		if err := d.installTimeWrappers(withShardRetries(ctx), shardMap, layout.Shards); err != nil {

@@ -58,7 +58,7 @@ func (w *Workflow) recordCommand(ctx context.Context, seenEpoch int64, update fu
 
 // isEnding reports whether an abort is running, or a retirement has passed its verification.
 func isEnding(move *shardmap.Move) bool {
-	return move.Phase == shardmap.PhaseRetiring || move.Request != nil && !move.Request.IsDone && move.Request.Command == shardmap.CommandAbort
+	return move.IsRetiring() || move.Request != nil && !move.Request.IsDone && move.Request.Command == shardmap.CommandAbort
 }
 
 // SubmitRequest records an operator's command in place of any other that is running,
@@ -67,6 +67,10 @@ func (w *Workflow) SubmitRequest(ctx context.Context, seenEpoch int64, request s
 	request = shardmap.Request{
 		Command: request.Command, Percent: request.Percent, Span: request.Span, SkipVerification: request.SkipVerification,
 		DiscardsFollowerRows: request.DiscardsFollowerRows, IgnoredSlots: request.IgnoredSlots,
+		Hold: request.Hold, StepPercent: request.StepPercent, OnRegression: request.OnRegression,
+	}
+	if err := checkGuardOptions(&request); err != nil {
+		return nil, err
 	}
 	if commandSteps[request.Command] == nil && request.Command != shardmap.CommandAbort {
 		return nil, newRefusalError("unknown command %q", request.Command)
@@ -110,7 +114,7 @@ func acceptRequest(shardMap *shardmap.Map, request shardmap.Request, hasLostOldS
 	}
 	if running := move.Request; running != nil && !running.IsDone {
 		request.ID = running.ID
-		isRemoving := move.Phase == shardmap.PhaseAborting || move.Phase == shardmap.PhaseRetiring
+		isRemoving := move.Phase == shardmap.PhaseAborting || move.IsRetiring()
 		switch {
 		case request == *running, isRemoving && request.Command == running.Command:
 			return running, errUnchanged

@@ -2,12 +2,15 @@ package workflow
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/datapath/conflict"
 	"github.com/pgrekey/pgrekey/internal/model/change"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -51,12 +54,24 @@ func (d *driver) checkNoParkedRows(ctx context.Context, shardMap *shardmap.Map) 
 			return err
 		}
 		defer restricted.Close(ctx)
-		if err := conflict.CheckRangesUnparked(ctx, restricted, schema.RangeLayout, tables, cut.Ranges); err != nil {
+		if err := waitForUnparking(ctx, restricted, schema.RangeLayout, tables, cut.Ranges); err != nil {
 			return err
 		}
 		_, err = fence.EmitBarrier(ctx, conn) // A failover must not undo the unparking that the check has seen.
 		return err
 	})
+}
+
+// waitForUnparking gives the applier's sweep the rest of the cut's time. A writer that parks rows
+// continuously needs their owner's range, so it is held meanwhile. ctx has a deadline.
+func waitForUnparking(ctx context.Context, conn *pgx.Conn, layout *shardmap.Layout, tables []*change.Table, ranges []int) error {
+	const pollInterval = 20 * time.Millisecond
+	for deadline, _ := ctx.Deadline(); ; {
+		err := conflict.CheckRangesUnparked(ctx, conn, layout, tables, ranges)
+		if !errors.Is(err, conflict.ErrParkedRows) || time.Until(deadline) < pollInterval+replyMargin || timeutil.Sleep(ctx, pollInterval) != nil {
+			return err
+		}
+	}
 }
 
 // ListConflicts returns the real duplicates of the running move: those that remain after every stream has passed a barrier.
@@ -74,7 +89,7 @@ func (w *Workflow) ListConflicts(ctx context.Context) ([]conflict.Conflict, erro
 	if shardMap.Move.Phase != shardmap.PhaseStreaming {
 		return nil, newRefusalError("conflicts are known in phase %s, and the move is in phase %s", shardmap.PhaseStreaming, shardMap.Move.Phase)
 	}
-	shards := shardMap.ListShards()
+	shards := shardMap.ListMoveShards()
 	if err := d.probeStreams(ctx, shards, shardMap.Move.Target.ListAllRanges(), verificationProbeTimeout); err != nil {
 		return nil, err
 	}

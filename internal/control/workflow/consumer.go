@@ -50,7 +50,7 @@ func (w *Workflow) readConsumerSlots(ctx context.Context, state *shardmap.State,
 // readLayoutSlots is readConsumerSlots for both layouts of the move of shardMap.
 func (w *Workflow) readLayoutSlots(ctx context.Context, shardMap *shardmap.Map) (oldSlots, newSlots consumer.SlotsByLocation) {
 	oldSlots, newSlots = consumer.SlotsByLocation{}, consumer.SlotsByLocation{}
-	shards := slices.Concat(shardMap.Current.Shards, shardMap.Move.Target.Shards)
+	shards := shardMap.ListMoveShards()
 	for shard, slots := range w.readConsumerSlots(ctx, w.Shuffle.View.GetState(), shards) {
 		if shardMap.Current.HasShard(shard) {
 			oldSlots[shard] = slots
@@ -78,6 +78,15 @@ func (w *Workflow) checkRequestConsumers(ctx context.Context, request *shardmap.
 		receivers, owners = w.readLayoutSlots(ctx, shardMap)
 	}
 	disruptions := consumer.FindEndedFeeds(owners, receivers)
+	if request.Command == shardmap.CommandRetire {
+		servingSources := shardMap.Move.Target.ListServingSources()
+		disruptions = append(disruptions, owners.ListDisruptions(func(shard string, slot consumer.Slot) string {
+			if !slices.Contains(servingSources, shard) || slot.Plugin == "pgoutput" && !slot.IncludesOrigins {
+				return ""
+			}
+			return "can report the rows that have moved as deleted; make its consumer skip the changes that have an origin"
+		})...)
+	}
 	if request.Command != shardmap.CommandRetire && shardMap.Move.HasMovedRanges() {
 		disruptions = append(disruptions, consumer.FindDuplicatedFeeds(receivers, owners)...)
 	}
@@ -103,7 +112,7 @@ func requireConsumers(next step) step {
 		}
 		// The first verification waits for every shard, and the first cut for every old one. No cut waits for another new shard.
 		if move.EverMoved.CountRanges() > 0 ||
-			len(oldSlots) == len(shardMap.Current.Shards) && (move.IsVerified || len(newSlots) == len(move.Target.Shards)) {
+			len(oldSlots) == len(shardMap.ListSources()) && (move.IsVerified || len(newSlots) == len(move.Target.Shards)) {
 			d.consumerRequestID = move.Request.ID
 		}
 		return next(d, ctx, shardMap)

@@ -52,7 +52,7 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 	case !move.IsVerified:
 		return d.verifyForCutover(ctx, shardMap)
 	case move.EverMoved.CountRanges() == 0:
-		if err := d.runOnPrimaries(ctx, shardMap.Current.Shards, checkDirectWriters); err != nil {
+		if err := d.runOnPrimaries(ctx, shardMap.ListSources(), checkDirectWriters); err != nil {
 			return err
 		}
 	}
@@ -219,7 +219,8 @@ func (d *driver) checkFollowersAreOpen(shardMap *shardmap.Map, batch cutover.Bat
 	groups := d.Shuffle.View.GetState().Groups
 	for _, shard := range followers {
 		if group := groups[shard]; group != nil && group.NeedsRepair {
-			return fmt.Errorf("%s was restored, and gets no range until its repair has finished; `pgrekey cluster status` names what that waits for", shard)
+			return fmt.Errorf("%s can have lost commits, and gets no range until its repair has finished; "+
+				"`pgrekey cluster status` names what that waits for", shard)
 		}
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 )
 
 // After a cut, the next write of a row replaces its version in the old layout, so no later verification finds a change that
-// the forward stream has lost. Each cutover therefore compares the ranges that it moves. See journal/verification-before-each-cutover.md.
+// the forward stream has lost. Each cutover therefore compares the ranges that it moves. See journal/decisions/verification-before-each-cutover.md.
 
 // listUncomparedRanges returns the ranges that the running cutover could move, but has yet to verify.
 func listUncomparedRanges(move *shardmap.Move) shardmap.RangeSet {

@@ -28,7 +28,7 @@ func (d *driver) excludeBeforeFirstCut(ctx context.Context, shardMap *shardmap.M
 	if shardMap.Move.EverMoved.CountRanges() > 0 {
 		return nil
 	}
-	return d.runOnPrimaries(ctx, shardMap.Current.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	return d.runOnPrimaries(ctx, shardMap.ListSources(), func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		_, err := d.excludeDirectClients(ctx, conn, shardMap, shard)
 		return err
 	})
@@ -64,7 +64,7 @@ func (w *Workflow) admitDirectClients(ctx context.Context, conn *pgx.Conn, shard
 	return err
 }
 
-// listOutdatedShards returns the old shards of a move that has had a cut, and the shards that a retirement or an abort has closed.
+// listOutdatedShards returns the sources of a move that has had a cut, and the shards that a retirement or an abort has closed.
 func listOutdatedShards(state *shardmap.State) []string {
 	shardMap := state.Map
 	if shardMap.IsUnconfirmed || shardMap.StaleReason != "" {
@@ -72,7 +72,7 @@ func listOutdatedShards(state *shardmap.State) []string {
 	}
 	hasCut := shardMap.Move.IsFencedByRange() && shardMap.Move.EverMoved.CountRanges() > 0
 	return slices.DeleteFunc(slices.Collect(maps.Keys(state.Groups)), func(shard string) bool {
-		return shardMap.FindLayout(shard) != nil && (!hasCut || !shardMap.Current.HasShard(shard))
+		return shardMap.FindLayout(shard) != nil && (!hasCut || !shardMap.Current.HasShard(shard) || shardMap.Move.IsUnaffected(shard))
 	})
 }
 

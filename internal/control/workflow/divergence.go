@@ -49,7 +49,7 @@ func (d *driver) drainEvictions(ctx context.Context, shardMap *shardmap.Map) err
 	if !move.MayHaveEvictions {
 		return nil
 	}
-	err := d.probeStreams(ctx, shardMap.ListShards(), move.Target.ListAllRanges(), verificationProbeTimeout)
+	err := d.probeStreams(ctx, shardMap.ListMoveShards(), move.Target.ListAllRanges(), verificationProbeTimeout)
 	if err == nil {
 		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.MayHaveEvictions, newest.Move.Verification = false, nil })
 	} else if move.Request.Command == shardmap.CommandCutover {

@@ -57,7 +57,7 @@ type duplicateCut struct {
 
 // prepareDuplicateCut does the work that grows with the number of duplicates, while no write is held.
 func (d *driver) prepareDuplicateCut(ctx context.Context, shardMap *shardmap.Map) (*duplicateCut, error) {
-	shards, ranges := shardMap.Current.Shards, shardMap.Move.ListMovedRanges()
+	shards, ranges := shardMap.ListSources(), shardMap.Move.ListMovedRanges()
 	c := &duplicateCut{driver: d, minTransactionIDs: make([]uint32, len(shards))}
 	err := d.runProbes(ctx, shards, verificationProbeTimeout, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		return conn.QueryRow(ctx, "SELECT pg_snapshot_xmin(pg_current_snapshot())::xid").Scan(&c.minTransactionIDs[slices.Index(shards, shard)])
@@ -74,7 +74,7 @@ func (d *driver) prepareDuplicateCut(ctx context.Context, shardMap *shardmap.Map
 func (c *duplicateCut) checkParkedRows(ctx context.Context, shardMap *shardmap.Map,
 	check func(context.Context, *pgx.Conn, *change.Schema) error,
 ) error {
-	err := c.runOnPrimaries(ctx, shardMap.Current.Shards, runRestricted(func(ctx context.Context, conn *pgx.Conn, shard string) error {
+	err := c.runOnPrimaries(ctx, shardMap.ListSources(), runRestricted(func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		schema, err := change.NewSchema(shardMap, shard)
 		if err != nil {
 			return err
@@ -95,7 +95,7 @@ func (c *duplicateCut) WaitForBarrier(ctx context.Context, shard string, barrier
 // PrepareFollowers implements cutover.Cluster.
 func (c *duplicateCut) PrepareFollowers(ctx context.Context, shardMap *shardmap.Map) error {
 	err := c.checkParkedRows(ctx, shardMap, func(ctx context.Context, conn *pgx.Conn, schema *change.Schema) error {
-		minTransactionID := c.minTransactionIDs[slices.Index(shardMap.Current.Shards, schema.Shard)]
+		minTransactionID := c.minTransactionIDs[slices.Index(shardMap.ListSources(), schema.Shard)]
 		err := conflict.RecheckParkedRows(ctx, conn, schema, minTransactionID, duplicateRecheckTimeout)
 		if err != nil || !needsAbortVerification(shardMap.Move) {
 			return err

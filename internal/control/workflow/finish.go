@@ -60,22 +60,29 @@ func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
 	case problem != "":
 		return failRequest("the retirement is refused, because " + problem + "; make them archive, and take their base backups")
 	}
-	if shardMap.Move.Request.SkipVerification {
-		return d.enterPhase(ctx, shardMap, shardmap.PhaseRetiring)
+	if needsLookupTransfer(shardMap.Move) {
+		return d.transferLookupEntries(ctx, shardMap)
 	}
-	return d.verifyRanges(ctx, shardMap, nil, func(newest *shardmap.Map) { setPhase(newest, shardmap.PhaseRetiring) })
+	nextPhase := shardmap.PhaseRetiring
+	if shardMap.Move.Target.HasServingSource() {
+		nextPhase = shardmap.PhasePurging
+	}
+	if shardMap.Move.Request.SkipVerification {
+		return d.enterPhase(ctx, shardMap, nextPhase)
+	}
+	return d.verifyRanges(ctx, shardMap, nil, func(newest *shardmap.Map) { setPhase(newest, nextPhase) })
 }
 
 // hasLostOldShard returns the argument of checkRetirement. It asks the shards only if the result matters. shardMap may be nil.
 func (w *Workflow) hasLostOldShard(ctx context.Context, shardMap *shardmap.Map, request *shardmap.Request) bool {
 	return request.Command == shardmap.CommandRetire && request.SkipVerification && shardMap != nil && shardMap.Move != nil &&
-		shardMap.Move.DifferingRanges.CountRanges() > 0 && len(w.listShardsWithoutCommit(ctx, shardMap.Current.Shards)) > 0
+		shardMap.Move.DifferingRanges.CountRanges() > 0 && len(w.listShardsWithoutCommit(ctx, shardMap.ListSources())) > 0
 }
 
 // checkRetirement lets request skip its verification if the last comparison of every range has matched. Each range has had one,
 // since no range moves before it. Without an old shard no later one can match, so it then suffices that the new layout lacked no row.
 func checkRetirement(move *shardmap.Move, request *shardmap.Request, hasLostOldShard bool) error {
-	if movedCount, rangeCount := move.CountMovedRanges(), move.Target.CountRanges(); movedCount < rangeCount {
+	if movedCount, rangeCount := move.CountMovedRanges(), move.Target.CountAssignedRanges(); movedCount < rangeCount {
 		return fmt.Errorf("only %d of %d ranges have moved; run `pgrekey reshard cutover` first", movedCount, rangeCount)
 	}
 	differingCount := move.DifferingRanges.CountRanges()
@@ -95,18 +102,13 @@ func checkRetirement(move *shardmap.Move, request *shardmap.Request, hasLostOldS
 // removeMove takes the streams and the range fences off the serving layout and ends
 // the move. The other layout keeps its data, and its ranges stay closed for good.
 func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
-	serving, closed, finalPhase := shardMap.Current, shardMap.Move.Target, shardmap.PhaseAborted
+	serving, finalPhase := shardMap.GetServingLayout(), shardmap.PhaseAborted
 	if shardMap.Move.Phase == shardmap.PhaseRetiring {
-		serving, closed, finalPhase = closed, serving, shardmap.PhaseRetired
+		finalPhase = shardmap.PhaseRetired
 	}
-	// A worker that is still running could create its slot again.
-	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
-	if index := slices.IndexFunc(serving.Shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() == 0 }); index >= 0 {
-		return fmt.Errorf("the agent of shard %s does not answer", serving.Shards[index])
-	}
-	if slices.ContainsFunc(serving.Shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() < shardMap.Move.PhaseEpoch }) {
-		_ = timeutil.Sleep(ctx, progressInterval) // The caller checks ctx.
-		return waitingError{errors.New("the agents are stopping the streams")}
+	closedShards := slices.DeleteFunc(shardMap.ListShards(), serving.HasShard)
+	if err := d.checkStreamsAreStopped(ctx, shardMap, serving.Shards); err != nil {
+		return err
 	}
 	err := d.removeMoveFromShards(ctx, shardMap, serving.Shards)
 	if err != nil {
@@ -117,7 +119,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 		return err
 	}
 	// A closed shard takes no writes, so what a failure leaves there retains no WAL.
-	fanout.RunOnAll(closed.Shards, func(shard string) {
+	fanout.RunOnAll(closedShards, func(shard string) {
 		err := d.runOnClosedShard(ctx, shardMap, shard, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 			if err := closeUnpreparedTarget(ctx, conn, shardMap, shard); err != nil {
 				return err
@@ -132,7 +134,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)
 		}
 	})
-	closedBounds := d.readClosedBounds(ctx, shardMap, closed.Shards)
+	closedBounds := d.readClosedBounds(ctx, shardMap, closedShards)
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
 		for _, bounds := range closedBounds {
 			bounds.RecordIn(newest.Sequences)
@@ -143,10 +145,26 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 	})
 }
 
+// checkStreamsAreStopped fails until the agents of shards have seen the move's phase. A worker that is still running could create its slot again.
+func (d *driver) checkStreamsAreStopped(ctx context.Context, shardMap *shardmap.Map, shards []string) error {
+	progress := d.collectProgress(ctx, d.Shuffle.View.GetState())
+	if index := slices.IndexFunc(shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() == 0 }); index >= 0 {
+		return fmt.Errorf("the agent of shard %s does not answer", shards[index])
+	}
+	if slices.ContainsFunc(shards, func(shard string) bool { return progress.hosts[shard].GetEpoch() < shardMap.Move.PhaseEpoch }) {
+		_ = timeutil.Sleep(ctx, progressInterval) // The caller checks ctx.
+		return waitingError{errors.New("the agents are stopping the streams")}
+	}
+	return nil
+}
+
 // removeMoveFromShards removes the streams and the range fences of shards, which are of the serving layout.
 func (d *driver) removeMoveFromShards(ctx context.Context, shardMap *shardmap.Map, shards []string) error {
 	return d.runExclusively(ctx, shardMap, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		if err := removeStreams(ctx, conn, shardMap, shard); err != nil {
+			return err
+		}
+		if err := repeatLostPurge(ctx, conn, shardMap, shard); err != nil {
 			return err
 		}
 		if err := fence.InstallSchema(ctx, conn, shardMap, shard); err != nil {
@@ -164,6 +182,9 @@ func removeStreams(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, 
 	// The coordinator of a prepared transaction can be in the layout that is about to become deletable.
 	if err := twophase.WaitUntilFinished(ctx, conn, twophase.ResolutionTimeout); err != nil {
 		return err
+	}
+	if shardMap.Move.IsUnaffected(shard) {
+		return drift.RemoveRecords(ctx, conn)
 	}
 	if err := reader.RemoveStream(ctx, conn, schema); err != nil {
 		return fmt.Errorf("remove the outgoing stream: %w", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -75,6 +76,20 @@ func (s *memoryStore) LoadState(context.Context) (*shardmap.State, error) {
 func (s *memoryStore) CreateGroups(context.Context, *shardmap.Layout) error { return nil }
 
 func (s *memoryStore) DeleteGroup(context.Context, string) error { return nil }
+
+func (s *memoryStore) UpdateGroup(_ context.Context, name string, update func(*shardmap.Group) error) (*shardmap.Group, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := *s.view.GetState()
+	group := *state.Groups[name]
+	if err := update(&group); err != nil {
+		return nil, err
+	}
+	state.Groups = maps.Clone(state.Groups)
+	state.Groups[name] = &group
+	s.view.SetState(&state)
+	return &group, nil
+}
 
 func (s *memoryStore) UpdateMap(_ context.Context, update func(*shardmap.Map) error) (*shardmap.Map, error) {
 	s.mutex.Lock()

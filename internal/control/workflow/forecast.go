@@ -78,7 +78,7 @@ func (s *Status) estimateRemainingSeconds() *float64 {
 // describeCleanupStep names detach for the attached shards that a retirement has closed, because it cannot reach them after a cleanup.
 func describeCleanupStep(state *shardmap.State) string {
 	for _, group := range state.Groups {
-		if group.Attachment != nil && group.LayoutID < state.Map.Current.ID {
+		if group.Attachment != nil && state.FindLayoutID(group) < state.Map.Current.ID {
 			return "`pgrekey cluster detach` removes pgrekey's objects from the retired attached shards"
 		}
 	}
@@ -129,6 +129,12 @@ func (s *Status) describeNextStep(state *shardmap.State, progress clusterProgres
 	case slices.ContainsFunc(s.Sources, func(source SourceStatus) bool { return source.DivergenceReason != "" }):
 		return "check the named shards with `pgrekey cluster status`; `pgrekey reshard throttle --max-rate RATE` leaves " +
 			"them more capacity during a backfill"
+	case s.HoldSeconds > 0:
+		return fmt.Sprintf("`pgrekey reshard cutover` holds this step for another %.0f s", s.HoldSeconds)
+	case request != nil && request.Regression != "":
+		return "remove the cause before the next cutover; the last one requested a rollback: " + request.Regression
+	case s.Phase == shardmap.PhasePurging:
+		return "wait while the sources delete the rows that have moved; `pgrekey reshard throttle` and `pause` apply"
 	case request != nil && !request.IsDone:
 		return fmt.Sprintf("`pgrekey reshard %s` is running", request.Command)
 	case s.Phase != shardmap.PhaseStreaming:

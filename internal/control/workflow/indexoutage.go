@@ -73,7 +73,8 @@ func listOutageShards(move *shardmap.Move) []string {
 // listWatchedIndexShards returns the shards with an outage, and those without a range that a write to another new shard can need.
 func listWatchedIndexShards(shardMap *shardmap.Map) []string {
 	move := shardMap.Move
-	if move == nil || move.Phase != shardmap.PhaseStreaming || len(move.Target.Lookups) == 0 || shardMap.IsUnconfirmed || shardMap.StaleReason != "" {
+	if move == nil || move.Phase != shardmap.PhaseStreaming || len(move.Target.Lookups) == 0 || move.IsPartial() ||
+		shardMap.IsUnconfirmed || shardMap.StaleReason != "" {
 		return nil
 	}
 	owners := move.Target.ListShards(move.ListMovedRanges())

@@ -28,6 +28,9 @@ const (
 // cut finds an unavailable index shard, and leaves only the newest entries for the call that holds writes.
 func (d *driver) prepareLookups(ctx context.Context, shardMap *shardmap.Map, ranges []int, isRollback bool) error {
 	move := shardMap.Move
+	if move.IsPartial() { // Both layouts use one index.
+		return nil
+	}
 	_, followers := shardMap.ListOwnersAndFollowers(ranges, isRollback)
 	if !isRollback {
 		return lookup.FlushQueues(ctx, d.runOnPrimaries, move.Target, followers, d.newSkippingStore(shardMap, followers))

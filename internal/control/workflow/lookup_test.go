@@ -198,10 +198,11 @@ func TestLookup_CostsOneLookupAndTheShardsWithRows(t *testing.T) {
 		source                            string
 		rowCount, lookupCount, shardCount int
 	}{
+		{"orders WHERE customer_id = 3", 1, 2, 1}, // The lookup that follows the read is the only one once the value is cached.
 		{"orders WHERE customer_id = 3", 1, 1, 1},
 		{"orders WHERE customer_id = 11", 50, 1, newShardCount},
-		{"orders WHERE customer_id = 404", 0, 1, 1},
-		{"orders WHERE id = -30", 1, 1, 1},
+		{"orders WHERE customer_id = 404", 0, 2, 1},
+		{"orders WHERE id = -30", 1, 2, 1},
 		{"orders WHERE id = -30 AND customer_id = 11", 1, 1, 1},
 		{"orders LEFT JOIN events USING (customer_id) WHERE customer_id = 3", 1, 1, 1},
 		{"orders WHERE tenant_id = 3 AND customer_id = 3", 1, 0, 1},

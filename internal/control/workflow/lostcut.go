@@ -17,7 +17,7 @@ import (
 
 // An asynchronous failover of an attached shard can lose the steps of finished cuts, so that its fence contradicts the map.
 // The leader therefore compares the two once in each term of such a shard.
-// A managed shard can be restored only outside a move, but from an archive that lacks the end of the last one.
+// A managed shard can lose them to a snapshot, or to an archive that lacks the end of the last move.
 
 // fenceRepairTimeout bounds one attempt on one shard.
 const fenceRepairTimeout = 5 * time.Second
@@ -35,7 +35,7 @@ func (w *Workflow) repairLostCuts(ctx context.Context) {
 		}
 		return slices.DeleteFunc(state.Map.ListShards(), func(shard string) bool {
 			group := state.Groups[shard]
-			return group == nil || !canLoseCuts(state.Map, group) || group.Term == checkedTerms[shard]
+			return group == nil || !canLoseCuts(group) || group.Term == checkedTerms[shard]
 		})
 	}
 	for {
@@ -67,8 +67,8 @@ func (w *Workflow) repairLostCuts(ctx context.Context) {
 	}
 }
 
-func canLoseCuts(shardMap *shardmap.Map, group *shardmap.Group) bool {
-	return group.Attachment != nil || group.IsRestored && hasEndedMove(shardMap)
+func canLoseCuts(group *shardmap.Group) bool {
+	return group.Attachment != nil || group.CanHaveLostCommits()
 }
 
 // isBetweenCuts accepts a nil move.
@@ -90,7 +90,7 @@ func (d *driver) repeatMoveRemoval(ctx context.Context, shardMap *shardmap.Map, 
 	ending.Move = new(*shardMap.LastMove)
 	ending.Move.Phase = shardmap.PhaseAborting
 	if shardMap.LastMove.Phase == shardmap.PhaseRetired {
-		ending.Move.Phase = shardmap.PhaseRetiring
+		ending.Move.Phase, ending.Move.Result = shardmap.PhaseRetiring, shardMap.Current
 	}
 	return d.removeMoveFromShards(ctx, &ending, []string{shard})
 }

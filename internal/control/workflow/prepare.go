@@ -59,7 +59,11 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 	targets := shardMap.Move.Target.Shards
 	overlapCount := min(len(targets), runtime.NumCPU()/2)
 	var creating errgroup.Group
-	creating.Go(func() error { return d.createTables(ctx, shardMap, targets[:overlapCount], schema) })
+	creating.Go(func() error {
+		return d.runOnUnpreparedTargets(ctx, shardMap, targets[:overlapCount], func(ctx context.Context, _ *pgx.Conn, shard string) error {
+			return d.createTables(ctx, shardMap, shard, schema)
+		})
+	})
 	err = d.runExclusively(ctx, shardMap, shardMap.Current.Shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
 		if err := recordOldSchema(ctx, conn, shardMap); err != nil {
 			return err
@@ -70,10 +74,12 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 	if err != nil {
 		return err
 	}
-	if err := d.createTables(ctx, shardMap, targets[overlapCount:], schema); err != nil {
-		return err
-	}
 	err = d.runOnUnpreparedTargets(ctx, shardMap, targets, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		if !slices.Contains(targets[:overlapCount], shard) {
+			if err := d.createTables(ctx, shardMap, shard, schema); err != nil {
+				return err
+			}
+		}
 		return d.prepareTarget(ctx, conn, shardMap, shard, schema.PostData)
 	})
 	if err != nil {
@@ -90,14 +96,12 @@ func (d *driver) prepareShards(ctx context.Context, shardMap *shardmap.Map) erro
 	return d.enterPhase(ctx, shardMap, shardmap.PhaseCopying)
 }
 
-func (d *driver) createTables(ctx context.Context, shardMap *shardmap.Map, targets []string, schema *schemacopy.Schema) error {
-	return d.runOnUnpreparedTargets(ctx, shardMap, targets, func(ctx context.Context, _ *pgx.Conn, shard string) error {
-		connector, address, err := d.findPrimary(shard)
-		if err != nil {
-			return err
-		}
-		return schemacopy.CreateTables(ctx, connector, address, shardMap.Database, schema)
-	})
+func (d *driver) createTables(ctx context.Context, shardMap *shardmap.Map, shard string, schema *schemacopy.Schema) error {
+	connector, address, err := d.findPrimary(shard)
+	if err != nil {
+		return err
+	}
+	return schemacopy.CreateTables(ctx, connector, address, shardMap.Database, schema)
 }
 
 func (d *driver) runOnUnpreparedTargets(ctx context.Context, shardMap *shardmap.Map, targets []string, run shardFunc) error {
@@ -153,7 +157,7 @@ func installMove(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, sh
 			return err
 		}
 	}
-	if _, err := drift.RecordDigests(ctx, conn, drift.ScopeShard); err != nil {
+	if _, err := drift.RecordDigests(ctx, conn, drift.ScopeShard); err != nil || shardMap.Move.IsUnaffected(shard) {
 		return err
 	}
 	if ddl != nil {

@@ -48,7 +48,7 @@ func (w *Workflow) ResynchronizeRows(ctx context.Context, seenEpoch int64, reque
 	if move == nil || move.Phase != shardmap.PhaseStreaming {
 		return newRefusalError("only a move in phase %s can be resynchronized", shardmap.PhaseStreaming)
 	}
-	shards, sources := state.Map.ListShards(), request.Sources
+	shards, sources := state.Map.ListMoveShards(), request.Sources
 	if len(sources) == 0 {
 		sources = shards
 	}

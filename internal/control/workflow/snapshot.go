@@ -28,7 +28,7 @@ const (
 // Snapshot is a Status with the ranges and shards of the same map.
 type Snapshot struct {
 	Status *Status `json:"status"`
-	// RangeOwners has one character for each range of the target layout, and RangeShards its index in NewShards.
+	// RangeOwners has one character for each range that moves, and RangeShards its index in NewShards.
 	RangeOwners string   `json:"range_owners"`
 	RangeShards []int    `json:"range_shards"`
 	NewShards   []string `json:"new_shards"`
@@ -71,7 +71,11 @@ func (w *Workflow) GetSnapshot(ctx context.Context) (*Snapshot, error) {
 	if move.Cut != nil {
 		markRanges(move.Cut.Ranges, OwnerCutting)
 	}
-	snapshot.RangeOwners, snapshot.RangeShards, snapshot.NewShards = string(owners), move.Target.RangeShards, move.Target.Shards
+	var assignedOwners []byte
+	for _, rangeIndex := range move.Target.ListAllRanges() {
+		assignedOwners, snapshot.RangeShards = append(assignedOwners, owners[rangeIndex]), append(snapshot.RangeShards, move.Target.RangeShards[rangeIndex])
+	}
+	snapshot.RangeOwners, snapshot.NewShards = string(assignedOwners), move.Target.Shards
 	return snapshot, nil
 }
 
@@ -84,7 +88,7 @@ func (w *Workflow) MeasureFlow(ctx context.Context) *Flow {
 	if !move.IsFencedByRange() {
 		return nil
 	}
-	flow := &Flow{LayoutID: move.Target.ID, OldShards: state.Map.Current.Shards, Bytes: make([][]int64, len(move.Target.Shards))}
+	flow := &Flow{LayoutID: move.Target.ID, OldShards: state.Map.ListSources(), Bytes: make([][]int64, len(move.Target.Shards))}
 	var queries errgroup.Group
 	queries.SetLimit(flowConnectionCount)
 	for shardIndex, shard := range move.Target.Shards {

@@ -29,6 +29,13 @@ func (w *Workflow) CreatePlan(ctx context.Context, request preflight.Request) (*
 	if err := checkHosts(state, request); err != nil {
 		return nil, err
 	}
+	if request.Partial != nil && request.Partial.Tenant != nil {
+		d, tenant := &driver{Workflow: w}, request.Partial.Tenant
+		defer d.connections.CloseConnections(ctx)
+		if tenant.Interval, err = d.computeTenantInterval(ctx, state.Map, state.Map.Current, tenant.Value); err != nil {
+			return nil, err
+		}
+	}
 	plan, err := w.planInTerms(ctx, state, request)
 	if _, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
 		return nil, w.confirmRefusal(ctx, state.Map, err)
@@ -118,7 +125,8 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 		return nil, err
 	}
 	if move := state.Map.Move; move != nil && !isEnding(move) &&
-		len(move.Target.Shards) == request.ShardCount && slices.Equal(move.Target.KeyColumns, request.KeyColumns) {
+		len(move.Target.Shards) == request.ShardCount && request.Partial.IsRequestOf(move.Target) &&
+		(request.Partial != nil || slices.Equal(move.Target.KeyColumns, request.KeyColumns)) {
 		if err := checkRepeatedStart(state, request); err != nil {
 			return nil, newRefusalError("%w: %w", err, refuseSecondMove(move))
 		}

@@ -20,20 +20,22 @@ const PhaseNone shardmap.Phase = "none"
 
 // Status describes the running move or, without one, the last. docs/resharding.md explains the fields.
 type Status struct {
-	Phase           shardmap.Phase `json:"phase"`
-	Epoch           int64          `json:"epoch"`
-	LayoutID        int            `json:"layout_id"`
-	ShardCount      int            `json:"shard_count"`
-	KeyColumns      []string       `json:"key_columns"`
-	RangeCount      int            `json:"range_count"`
-	MovedRangeCount int            `json:"moved_range_count"`
-	CopiedBytes     int64          `json:"copied_bytes"`
-	EstimatedBytes  int64          `json:"estimated_bytes"`
-	MaxLagSeconds   float64        `json:"max_lag_seconds"`
-	MaxWritePauseMS float64        `json:"max_write_pause_ms"`
-	IsPaused        bool           `json:"is_paused"`
-	IsVerified      bool           `json:"is_verified"`
-	BlockedReason   string         `json:"blocked_reason"`
+	Phase      shardmap.Phase `json:"phase"`
+	Epoch      int64          `json:"epoch"`
+	LayoutID   int            `json:"layout_id"`
+	ShardCount int            `json:"shard_count"`
+	KeyColumns []string       `json:"key_columns"`
+	// SourceShards is empty unless the move is partial. ShardCount is then the number of its new shards.
+	SourceShards    []string `json:"source_shards,omitempty"`
+	RangeCount      int      `json:"range_count"`
+	MovedRangeCount int      `json:"moved_range_count"`
+	CopiedBytes     int64    `json:"copied_bytes"`
+	EstimatedBytes  int64    `json:"estimated_bytes"`
+	MaxLagSeconds   float64  `json:"max_lag_seconds"`
+	MaxWritePauseMS float64  `json:"max_write_pause_ms"`
+	IsPaused        bool     `json:"is_paused"`
+	IsVerified      bool     `json:"is_verified"`
+	BlockedReason   string   `json:"blocked_reason"`
 	// Mismatch is the result of the last verification that failed, until its ranges have passed another.
 	Mismatch        string                   `json:"mismatch"`
 	AssumptionCheck shardmap.AssumptionCheck `json:"assumption_check,omitzero"`
@@ -42,6 +44,8 @@ type Status struct {
 	SingleCutReasons []string `json:"single_cut_reasons,omitempty"`
 	// DuplicateRowCount is as in shardmap.Move.
 	DuplicateRowCount int64 `json:"duplicate_row_count"`
+	// HoldSeconds is the time for which the running cutover still holds its step.
+	HoldSeconds float64 `json:"hold_seconds,omitempty"`
 	// NextStep tells the operator what to do or to run.
 	NextStep string `json:"next_step"`
 	// ETASeconds is the time until the rows are copied or, after that, until the streams catch up.
@@ -164,10 +168,13 @@ func buildStatus(state *shardmap.State, progress clusterProgress, downShards []s
 func (s *Status) addMove(move *shardmap.Move) {
 	s.Phase, s.LayoutID, s.ShardCount, s.KeyColumns = move.Phase, move.Target.ID, len(move.Target.Shards), move.Target.KeyColumns
 	s.SingleCutReasons = move.SingleCutReasons
-	s.RangeCount, s.MovedRangeCount = move.Target.CountRanges(), move.CountMovedRanges()
+	if move.IsPartial() {
+		s.SourceShards = move.Target.ListSources()
+	}
+	s.RangeCount, s.MovedRangeCount = move.Target.CountAssignedRanges(), move.CountMovedRanges()
 	s.CopiedBytes, s.EstimatedBytes, s.Mismatch = move.CopiedBytes, move.EstimatedBytes, move.Mismatch
 	s.MaxWritePauseMS = float64(move.MaxWritePause.Microseconds()) / 1000
-	s.DuplicateRowCount = move.DuplicateRowCount
+	s.DuplicateRowCount, s.HoldSeconds = move.DuplicateRowCount, move.GetRemainingHold(time.Now()).Seconds()
 	s.MedianWritePauseMS, s.Prediction = move.WritePauses.ComputeMedianMS(), move.Prediction
 	s.IsPaused, s.IsVerified, s.BlockedReason, s.Request =
 		move.IsPaused && !s.HasEnded(), move.IsVerified, cmp.Or(describeFullDisks(move), move.BlockedReason), move.Request
@@ -190,8 +197,8 @@ func (s *Status) addProgress(shardMap *shardmap.Map, progress clusterProgress) {
 	if move.Phase == shardmap.PhaseCopying {
 		s.CopiedBytes = progress.sumCopiedBytes(move.Target)
 	}
-	s.BlockedReason = progress.describeBlocker(shardMap.ListShards(), s.BlockedReason)
-	for _, shard := range shardMap.ListShards() {
+	s.BlockedReason = progress.describeBlocker(shardMap.ListMoveShards(), s.BlockedReason)
+	for _, shard := range shardMap.ListMoveShards() {
 		report := progress.shards[shard]
 		source := SourceStatus{Shard: shard, Direction: DirectionForward, ScannedRole: report.GetScannedRole()}
 		if shardMap.GetVerification() != nil {
@@ -200,7 +207,7 @@ func (s *Status) addProgress(shardMap *shardmap.Map, progress clusterProgress) {
 			s.VerificationScannedBytes += source.VerificationScannedBytes
 		}
 		layout := shardMap.FindLayout(shard)
-		if hasStream, _ := shardMap.FindStreams(layout.ID); !hasStream {
+		if hasStream, _ := shardMap.FindStreams(shard); !hasStream {
 			continue
 		} else if layout == move.Target {
 			source.Direction = DirectionReverse

@@ -50,11 +50,14 @@ func (w *Workflow) LocateTenant(ctx context.Context, value string) (*TenantLocat
 	}
 	d := &driver{Workflow: w}
 	defer d.connections.CloseConnections(ctx)
-	ids, err := d.computeTenantInterval(ctx, state.Map, value)
+	ids, err := d.computeTenantInterval(ctx, state.Map, move.Target, value)
 	if err != nil {
 		return nil, err
 	}
 	ranges := move.Target.ListRanges(ids)
+	if move.Target.ListShards(ranges) == nil {
+		return nil, newRefusalError("the running move does not take the rows of tenant %q", value)
+	}
 	location := &TenantLocation{
 		Column: move.Target.KeyColumns[0], Value: value, Span: shardmap.RangeSpan{First: ranges[0], Count: len(ranges)},
 		Shards: move.Target.ListShards(ranges), IsSearched: move.Phase == shardmap.PhaseStreaming, Neighbors: []string{},
@@ -64,21 +67,22 @@ func (w *Workflow) LocateTenant(ctx context.Context, value string) (*TenantLocat
 	}
 	// Standbys and followers lag, so only the owners can prove that the value has no row.
 	if err == nil && location.IsSearched && !location.HasRows && !location.IsSampled {
-		err = d.searchRanges(ctx, move.Target, location, ids, slices.Concat(state.Map.Current.Shards, location.Shards), d.runOnRestrictedPrimaries)
+		err = d.searchRanges(ctx, move.Target, location, ids, slices.Concat(state.Map.ListSources(), location.Shards), d.runOnRestrictedPrimaries)
 	}
 	return location, err
 }
 
 // computeTenantInterval lets a server parse value, so that every notation of a value has the same ids.
-func (d *driver) computeTenantInterval(ctx context.Context, shardMap *shardmap.Map, value string) (ids keyspace.Interval, _ error) {
+func (d *driver) computeTenantInterval(ctx context.Context, shardMap *shardmap.Map, layout *shardmap.Layout, value string,
+) (ids keyspace.Interval, _ error) {
 	var key keyspace.Key
-	for _, tableKey := range shardMap.Move.Target.TableKeys {
+	for _, tableKey := range layout.TableKeys {
 		if len(tableKey.Columns) > len(key.Columns) { // A shorter key has only the first of the value's ids.
 			key = tableKey
 		}
 	}
 	if len(key.Columns) == 0 {
-		return ids, newRefusalError("no table has the key column %q", shardMap.Move.Target.KeyColumns[0])
+		return ids, newRefusalError("no table has the key column %q", layout.KeyColumns[0])
 	}
 	column := key.Columns[0]
 	err := d.runOnPrimary(ctx, shardMap.Current.Shards[0], func(ctx context.Context, conn *pgx.Conn, _ string) error {
@@ -92,7 +96,7 @@ func (d *driver) computeTenantInterval(ctx context.Context, shardMap *shardmap.M
 		return err
 	})
 	if strings.HasPrefix(postgres.GetSQLState(err), dataExceptionClass) {
-		return ids, newRefusalError("--tenant %q is not a value of the key column %q: %w", value, shardMap.Move.Target.KeyColumns[0], err)
+		return ids, newRefusalError("tenant %q is not a value of the key column %q: %w", value, layout.KeyColumns[0], err)
 	}
 	return ids, err
 }

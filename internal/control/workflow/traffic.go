@@ -20,7 +20,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
-// checkTraffic is preflight.Plan.CheckTraffic for the routers' traffic.
+// checkTraffic is preflight.Plan.CheckTraffic and CheckCPU for the routers' traffic.
 func (w *Workflow) checkTraffic(ctx context.Context, request preflight.Request, plan *preflight.Plan) error {
 	if w.Traffic == nil {
 		return nil
@@ -29,7 +29,10 @@ func (w *Workflow) checkTraffic(ctx context.Context, request preflight.Request, 
 	if err != nil {
 		return err
 	}
-	return plan.CheckTraffic(traffic, request.AllowsBrokenTraffic)
+	if err := plan.CheckTraffic(traffic, request.AllowsBrokenTraffic); err != nil || request.AllowsOverload {
+		return err
+	}
+	return plan.CheckCPU()
 }
 
 // ExplainRequest asks for the routes of one statement.

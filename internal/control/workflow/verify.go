@@ -27,7 +27,7 @@ func (d *driver) verifyMove(ctx context.Context, shardMap *shardmap.Map) error {
 // After the last, it applies onMatch to the map if they match, and fails the request if they differ.
 func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, ranges shardmap.RangeSet, onMatch func(*shardmap.Map)) error {
 	if layout := shardMap.Move.Target; ranges == nil {
-		ranges = shardmap.NewRangeSet(layout.CountRanges(), layout.ListAllRanges()...)
+		ranges = layout.GetAssignedRanges()
 	}
 	if shardMap.Move.IsVerificationPaused() {
 		return errPaused
@@ -216,7 +216,7 @@ func (d *driver) finishVerification(ctx context.Context, shardMap *shardmap.Map,
 			newest.Move.Request.IsDone, newest.Move.Request.Error = true, mismatch+"\n"+describeMismatchRemedy(newest.Move)
 			return
 		}
-		if running.Ranges.CountRanges() == move.Target.CountRanges() && !newest.Move.MayHaveEvictions && !running.IsForRollback {
+		if running.Ranges.CountRanges() == move.Target.CountAssignedRanges() && !newest.Move.MayHaveEvictions && !running.IsForRollback {
 			newest.Move.IsVerified, newest.Move.VerifiedCatalogVersions = true, catalogVersions
 		}
 		onMatch(newest)

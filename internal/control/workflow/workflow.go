@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
@@ -37,6 +38,7 @@ type Store interface {
 	eventlog.Store
 	LoadState(ctx context.Context) (*shardmap.State, error)
 	CreateGroups(ctx context.Context, layout *shardmap.Layout) error
+	UpdateGroup(ctx context.Context, name string, update func(*shardmap.Group) error) (*shardmap.Group, error)
 	DeleteGroup(ctx context.Context, name string) error
 }
 
@@ -76,6 +78,8 @@ type driver struct {
 	consumerRequestID int64
 	// checkedShards has the shards that compareEpochs has read.
 	checkedShards map[string]bool
+	// trafficVerdict is the newest result of judgeTraffic, or nil.
+	trafficVerdict atomic.Pointer[trafficVerdict]
 }
 
 // step advances the move of a map by one unit.
@@ -114,6 +118,7 @@ func (w *Workflow) Run(ctx context.Context) {
 	tasks.Go(func() { w.balanceSequences(ctx) })
 	tasks.Go(func() { w.checkAssumptions(ctx) })
 	tasks.Go(func() { w.manageIndexOutages(ctx) })
+	tasks.Go(func() { w.judgeTraffic(ctx, &d.trafficVerdict) })
 	for {
 		state, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
 			return state.Map != nil && !state.Map.IsUnconfirmed && state.Map.Epoch >= d.writtenEpoch &&
@@ -145,6 +150,8 @@ func chooseStep(move *shardmap.Move) step {
 		return (*driver).resolveCut
 	case move.Phase == shardmap.PhaseAborting, move.Phase == shardmap.PhaseRetiring:
 		return (*driver).removeMove
+	case move.Phase == shardmap.PhasePurging:
+		return (*driver).waitForPurge
 	case command == shardmap.CommandAbort:
 		return (*driver).abortMove
 	case needsRollbackRequest(move):
@@ -164,7 +171,7 @@ func chooseStep(move *shardmap.Move) step {
 
 var commandSteps = map[shardmap.Command]step{
 	shardmap.CommandVerify:   requireAssumptions((*driver).verifyMove),
-	shardmap.CommandCutover:  requireConsumers(requireAssumptions((*driver).cutOver)),
+	shardmap.CommandCutover:  requireHealthyTraffic(requireConsumers(requireAssumptions((*driver).cutOver))),
 	shardmap.CommandRollback: (*driver).rollBack,
 	shardmap.CommandRetire:   (*driver).retireMove,
 }
@@ -263,6 +270,9 @@ func (d *driver) updateMove(ctx context.Context, expected *shardmap.Map, update 
 func setPhase(shardMap *shardmap.Map, phase shardmap.Phase) {
 	move := shardMap.Move
 	move.Phase, move.PhaseEpoch, move.PhaseStartTimes[phase] = phase, shardMap.Epoch, time.Now()
+	if move.Result = nil; phase == shardmap.PhaseRetiring && move.IsPartial() {
+		move.Result = move.Target.BuildResult(shardMap.Current)
+	}
 	if phase != shardmap.PhaseProvisioning {
 		move.AttachedGroups, move.ReplicaLimits = nil, nil
 	}

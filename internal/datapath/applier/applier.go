@@ -56,6 +56,10 @@ type Options struct {
 	Pacer   Pacer
 	Shuffle *shuffle.Client
 	Logger  *slog.Logger
+	// OnRunning is called when Run begins to serve requests.
+	OnRunning func()
+	// AdmitBuild, unless nil, precedes each deferred statement of a large shard. finish follows it.
+	AdmitBuild func(context.Context) (finish func(), err error)
 }
 
 // environment is what the parts of an Applier share.
@@ -139,6 +143,7 @@ func (a *Applier) Run(ctx context.Context) error {
 		return err
 	}
 	a.isRunning.Store(true)
+	a.OnRunning()
 	for _, run := range []func(context.Context) error{
 		a.purger.purgeStreams, a.loader.serveCalls, a.loader.vacuum.freezeLoadedRows, a.tail.serveCalls, a.runCatchUp,
 		a.lookups.serveCalls, a.lookups.forwardQueue,
@@ -216,6 +221,9 @@ func (a *Applier) checkRunning() error {
 	}
 	return context.Cause(a.ctx)
 }
+
+// IsRunning reports whether the Applier serves requests.
+func (a *Applier) IsRunning() bool { return a.checkRunning() == nil }
 
 // Progress describes a running Applier.
 type Progress struct {

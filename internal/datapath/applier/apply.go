@@ -2,6 +2,7 @@ package applier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -53,10 +54,8 @@ type applyTransaction struct {
 	refusal error
 	// compressionMethod replaces the default unless it is empty.
 	compressionMethod string
-	// hasReferenceChanges is true once it has called lockReferrers for its changes.
+	// hasReferenceChanges is true once it has called prepareReferenceChanges.
 	hasReferenceChanges bool
-	// isReferrerLockContended is true if lockReferrers has timed out, in this attempt or an earlier one.
-	isReferrerLockContended bool
 }
 
 // recordParkedRows follows the commit of another transaction that has parked rows.
@@ -80,14 +79,11 @@ func (a *changeApplier) commitDeliveries(ctx context.Context, s *session, delive
 	if a.hasUnsweptRows.Swap(false) {
 		a.isParking, a.sweep = true, newSweepOfUnknownRows(a.Schema.RangeLayout.CountRanges())
 	}
-	screensRows, t := false, &applyTransaction{}
+	screensRows := false
 	compressionMethod, untriedMethods, wait := "", compressionMethods, blocker.NewWait(ctx)
 	defer wait.End()
 	commit := func() error {
-		t = &applyTransaction{
-			changeApplier: a, session: s, parked: tupleSet{}, screensRows: screensRows, isReferrerLockContended: t.isReferrerLockContended,
-		}
-		t.compressionMethod = compressionMethod
+		t := &applyTransaction{changeApplier: a, session: s, parked: tupleSet{}, screensRows: screensRows, compressionMethod: compressionMethod}
 		return postgres.ExecuteDurably(s.conn.PgConn(), func() error { return t.runSteps(ctx, deliveries, recordProgress) })
 	}
 	for conflictCount := 0; ; {
@@ -95,6 +91,8 @@ func (a *changeApplier) commitDeliveries(ctx context.Context, s *session, delive
 		switch {
 		case isConflict(err) && conflictCount < maxConflictCount:
 			conflictCount, a.isParking = conflictCount+1, true
+		case errors.Is(err, errOpenKeyReuse):
+			a.isParking = true
 		case !screensRows && exemption.CanResolve(err):
 			if !a.isParking {
 				a.Logger.Warn("parking rows that the schema refuses, until later changes replace them", "error", err)
@@ -116,16 +114,14 @@ func (t *applyTransaction) runSteps(ctx context.Context, deliveries []*delivery,
 	if err := t.beginTransaction(ctx); err != nil {
 		return err
 	}
-	if err := t.lockContendedReferrers(ctx); err != nil {
-		return err
-	}
 	if err := t.applyDeliveries(ctx, deliveries); err != nil {
 		return err
 	}
 	if err := recordProgress(); err != nil {
 		return err
 	}
-	if t.isParking || t.hasReferenceChanges || len(t.parked) > 0 || len(t.sweep.ranges) > 0 || time.Since(t.sweepTime) > unparkInterval {
+	if t.isParking || t.hasReferenceChanges || len(t.parked) > 0 || len(t.sweep.ranges) > 0 || t.sweep.hasBacklog ||
+		time.Since(t.sweepTime) > unparkInterval {
 		return t.commitWithSweep(ctx)
 	}
 	_, err := t.session.conn.Exec(ctx, "COMMIT")
@@ -238,7 +234,7 @@ func (t *applyTransaction) checkNotClosing(changes []*change.NetChange) error {
 func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetChange) (missing []*change.NetChange, err error) {
 	referenceChanges, changes := t.splitReferenceChanges(changes)
 	removals := changes
-	if !t.isParking && !t.isReferrerLockContended && len(changes) > 0 && !t.Schema.Tables[changes[0].TableIndex].IsKeyless() {
+	if !t.isParking && len(changes) > 0 && !t.Schema.Tables[changes[0].TableIndex].IsKeyless() {
 		if removals, changes, missing, err = t.applyInParallel(ctx, changes); err != nil {
 			return nil, err
 		}
@@ -246,7 +242,7 @@ func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetC
 	removals, changes = slices.Concat(removals, referenceChanges), slices.Concat(changes, referenceChanges)
 	if t.owned.CountRanges() > 0 && len(changes) > 0 {
 		if len(referenceChanges) > 0 {
-			t.hasReferenceChanges, err = true, t.lockReferrers(ctx)
+			err = t.prepareReferenceChanges(ctx)
 		} else {
 			_, err = t.session.conn.Exec(ctx, limitIdleTimeSQL)
 		}

@@ -44,6 +44,12 @@ func (a *Applier) OpenStream(_ context.Context, request *shufflepb.Stream) (*shu
 	if err := a.checkRunning(); err != nil {
 		return nil, err
 	}
+	if s, err := a.streams.findStream(request.GetSource()); err == nil && s.isOpenWithoutCommit(request) {
+		// The record can have changed since.
+		if state := a.streams.describeStream(request.GetSource()); state.GetGeneration() == s.generation {
+			return state, nil
+		}
+	}
 	var tables map[int32]*shufflepb.TableProgress
 	state, err := a.control.changeStream(request.GetSource(), func(r streamRecord, conn *pgx.Conn, batch *pgx.Batch) (streamRecord, error) {
 		next, err := r.openTerm(request)
@@ -72,11 +78,18 @@ func (a *Applier) BeginGeneration(_ context.Context, request *shufflepb.BeginGen
 	source := request.GetStream().GetSource()
 	return a.control.changeStream(source, func(r streamRecord, conn *pgx.Conn, batch *pgx.Batch) (streamRecord, error) {
 		next, err := r.beginGeneration(request)
-		if err != nil || next == r {
-			return r, err
+		if err != nil || next.generation == r.generation {
+			return next, err
 		}
 		if err := a.checkFollowedRanges(conn, request.GetCopiedRanges()); err != nil {
 			return r, err
+		}
+		if next.needsNoCopy() {
+			// Its inbox is empty, so it has nothing to drain unless statements are pending or rows are parked.
+			if next.stage = stageDraining; len(a.builder.listPendingStatements()) == 0 && !a.changes.hasParkedRows() {
+				next.stage = stageStreaming
+			}
+			return next, nil
 		}
 		batch.Queue("DELETE FROM pgrekey.copy_progress WHERE source = $1", source)
 		return next, nil

@@ -13,6 +13,9 @@ import (
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
+// minAdmittedDatabaseBytes is the size from which the statements take long enough to delay other work.
+const minAdmittedDatabaseBytes = 32 << 20
+
 // pendingStatement is one row of pgrekey.pending_ddl.
 type pendingStatement struct {
 	Ordinal int
@@ -34,8 +37,10 @@ type schemaBuilder struct {
 	sessionMutex sync.Mutex
 	session      *session
 	// isSerial is true after concurrent statements have failed.
-	isSerial  bool
-	violation foreignKeyViolation
+	isSerial bool
+	// databaseBytes is the size after the load, or 0 before the first statement.
+	databaseBytes int64
+	violation     foreignKeyViolation
 
 	mutex sync.Mutex
 	// pending is replaced, never modified.
@@ -72,11 +77,16 @@ func (b *schemaBuilder) runStatements(ctx context.Context, pending []pendingStat
 	}
 	b.sessionMutex.Lock()
 	defer b.sessionMutex.Unlock()
+	if b.databaseBytes == 0 {
+		if err := b.session.conn.QueryRow(ctx, "SELECT pg_database_size(current_database())").Scan(&b.databaseBytes); err != nil {
+			return false, err
+		}
+	}
 	switch first := pending[0]; {
 	case first.IsIndex:
 		return false, b.buildIndexes(ctx, pending)
 	case first.LookupScan != nil:
-		if err := b.lookups.scanTables(ctx, *first.LookupScan); err != nil {
+		if err := b.runAdmitted(ctx, func() error { return b.lookups.scanTables(ctx, *first.LookupScan) }); err != nil {
 			return false, err
 		}
 		return false, b.commitStatement(ctx, b.session, first)
@@ -112,13 +122,28 @@ func (b *schemaBuilder) runCheckedStatement(ctx context.Context, statement pendi
 	return true, nil
 }
 
-func (b *schemaBuilder) commitStatement(ctx context.Context, s *session, statement pendingStatement) error {
-	err := s.runTransaction(ctx, func() error {
-		if _, err := s.conn.PgConn().Exec(ctx, statement.SQL).ReadAll(); err != nil {
-			return err
-		}
-		_, err := s.conn.Exec(ctx, "DELETE FROM pgrekey.pending_ddl WHERE ordinal = $1", statement.Ordinal)
+// runAdmitted calls run when the machine has cores for it.
+func (b *schemaBuilder) runAdmitted(ctx context.Context, run func() error) error {
+	if b.AdmitBuild == nil || b.databaseBytes < minAdmittedDatabaseBytes {
+		return run()
+	}
+	finish, err := b.AdmitBuild(ctx)
+	if err != nil {
 		return err
+	}
+	defer finish()
+	return run()
+}
+
+func (b *schemaBuilder) commitStatement(ctx context.Context, s *session, statement pendingStatement) error {
+	err := b.runAdmitted(ctx, func() error {
+		return s.runTransaction(ctx, func() error {
+			if _, err := s.conn.PgConn().Exec(ctx, statement.SQL).ReadAll(); err != nil {
+				return err
+			}
+			_, err := s.conn.Exec(ctx, "DELETE FROM pgrekey.pending_ddl WHERE ordinal = $1", statement.Ordinal)
+			return err
+		})
 	})
 	if err != nil {
 		return err

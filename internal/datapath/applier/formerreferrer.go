@@ -2,7 +2,9 @@ package applier
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -16,16 +18,21 @@ import (
 // A foreign key without the new key lets a follower row refer to an owned row that has taken the key of its parent.
 // The owner has changed that follower row already, and triggers and cascades must not find it. The writer that takes
 // the key parks the present ones (fence/formerreferrer.sql). The applier parks those that arrive later, and keeps all parked.
+//
+// Such a writer parks the parent, and then shares an advisory lock until it commits. The applier never waits for that lock.
+// With it, no such writer is open, and new ones wait for the applier's rows. Without it, every changed row passes
+// through its parked table, and returns only with a row lock on each of its parents.
 
-// lockReferrersSQL waits for the writers that have parked referring rows, and makes others wait for the transaction's rows.
-const lockReferrersSQL = "SELECT pg_advisory_xact_lock(1380339267, -8)"
+const tryLockReferrersSQL = "SELECT pg_try_advisory_xact_lock(1380339267, -8)"
 
-// contendedLockTimeout is how long lockContendedReferrers waits for open writers, and so how long it delays a new one.
-const contendedLockTimeout = "800ms"
+// errOpenKeyReuse makes commitDeliveries repeat the transaction with isParking.
+var errOpenKeyReuse = errors.New("an open transaction has taken a referenced key from a follower row")
 
-// referrerQuery returns, for each foreign key to the table $1, the index of each table in $2 that has it, and its join condition.
+// referrerQuery returns, for each foreign key to the table $1, the index of each table in $2 that has it,
+// its OID, the condition that a referring row has no parent, and its join condition.
 // A parked table has no generated column.
-const referrerQuery = `SELECT ordinal - 1, string_agg(comparison ||
+const referrerQuery = `SELECT ordinal - 1, key_oid, 'num_nulls(' || string_agg(format('referring.%I', child_column), ', ') || ') > 0',
+	string_agg(comparison ||
 		CASE WHEN child.attcollation NOT IN (0, parent.attcollation) AND parent.attcollation <> 0
 		THEN ' COLLATE ' || parent.attcollation::regcollation ELSE '' END, ' AND ')
 	FROM pgrekey.list_referring_columns($1::text::regclass) JOIN pg_constraint ON pg_constraint.oid = key_oid
@@ -120,73 +127,106 @@ func (j referrerJoin) formatTupleQuery(keyQuery, relation string) string {
 		FROM referred, ONLY %s AS referring WHERE EXISTS (SELECT FROM referred) AND %s)`, keyQuery, relation, j.condition)
 }
 
-// formerReferrers has the joins by the index of the referring table.
-type formerReferrers map[int][]referrerJoin
+// formerReferrers describes the foreign keys by the index of the referring table.
+type formerReferrers struct {
+	// joins has those whose parent table has a parked row.
+	joins map[int][]referrerJoin
+	// parentLocks is nil if the transaction has the advisory lock. Otherwise it has, by the OID of the foreign key,
+	// conditions of which one is true if the row called referring has no parent or has locked it.
+	parentLocks map[int]map[uint32][]string
+}
 
 func (t *applyTransaction) isAbortRunning() bool {
 	move := t.Shuffle.View.GetState().Map.Move
 	return move == nil || move.Request != nil && move.Request.Command == shardmap.CommandAbort && !move.Request.IsDone
 }
 
-// lockReferrers runs limitIdleTimeSQL and lockReferrersSQL. An abort parks no referrers, so it omits a contended lock.
-func (t *applyTransaction) lockReferrers(ctx context.Context) error {
-	statements := limitIdleTimeSQL
-	if !t.isReferrerLockContended || !t.isAbortRunning() {
-		statements += "; " + lockReferrersSQL
+// tryLockReferrers runs limitIdleTimeSQL and tryLockReferrersSQL.
+func (t *applyTransaction) tryLockReferrers(ctx context.Context) (isLocked bool, err error) {
+	batch := &pgx.Batch{}
+	batch.Queue(limitIdleTimeSQL)
+	batch.Queue(tryLockReferrersSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&isLocked) })
+	err = t.session.conn.SendBatch(ctx, batch).Close()
+	return isLocked, err
+}
+
+// prepareReferenceChanges precedes the changes of the involved tables. An abort parks no referrers.
+func (t *applyTransaction) prepareReferenceChanges(ctx context.Context) error {
+	t.hasReferenceChanges = true
+	isLocked, err := t.tryLockReferrers(ctx)
+	if err == nil && !isLocked && !t.isParking && !t.isAbortRunning() {
+		return errOpenKeyReuse
 	}
-	_, err := t.session.conn.Exec(ctx, statements)
-	t.isReferrerLockContended = t.isReferrerLockContended || isLockFailure(err)
 	return err
 }
 
-// lockContendedReferrers keeps overlapping writers from starving the applier. It precedes
-// the transaction's row locks, so it can wait longer than applyLockTimeout without a deadlock.
-func (t *applyTransaction) lockContendedReferrers(ctx context.Context) error {
-	if !t.isReferrerLockContended || t.isAbortRunning() {
-		return nil
-	}
-	_, err := t.session.conn.Exec(ctx, fmt.Sprintf("%s; SET LOCAL lock_timeout = '%s'; %s; SET LOCAL lock_timeout = '%s'",
-		limitIdleTimeSQL, contendedLockTimeout, lockReferrersSQL, applyLockTimeout))
-	return err
-}
-
-// lockFormerReferrers describes the rows that refer to a parked row of the tables with parkedIndexes.
+// lockFormerReferrers describes the rows that must be parked, if one of the tables with parkedIndexes is involved.
 // It returns none during an abort, which may leave only real duplicates parked.
-func (t *applyTransaction) lockFormerReferrers(ctx context.Context, parkedIndexes []int) (formerReferrers, error) {
-	referrers, references := formerReferrers{}, t.findAssumedReferences()
+func (t *applyTransaction) lockFormerReferrers(ctx context.Context, parkedIndexes []int) (referrers formerReferrers, err error) {
+	references := t.findAssumedReferences()
 	if t.isAbortRunning() || !slices.ContainsFunc(parkedIndexes, func(tableIndex int) bool { return references.isInvolved[tableIndex] }) {
 		return referrers, nil
 	}
-	if err := t.lockReferrers(ctx); err != nil {
-		return nil, err
+	isLocked, err := t.tryLockReferrers(ctx)
+	if err != nil {
+		return referrers, err
 	}
-	var names []string
-	for _, table := range t.Schema.Tables {
-		names = append(names, table.QuotedName)
+	// A writer can have committed a parked parent just before the lock.
+	if parkedIndexes, err = listParkedTables(ctx, t.session.conn, t.Schema); err != nil {
+		return referrers, err
 	}
-	for _, parentIndex := range parkedIndexes {
-		parent, indexes := t.Schema.Tables[parentIndex], references.indexes[parentIndex]
-		if len(indexes) == 0 {
-			continue
-		}
-		var childIndex int
-		join := newReferrerJoin(t.Schema.RangeLayout, parent, indexes)
-		rows, _ := t.session.conn.Query(ctx, referrerQuery, parent.QuotedName, names)
-		if _, err := pgx.ForEachRow(rows, []any{&childIndex, &join.condition}, func() error {
-			referrers[childIndex] = append(referrers[childIndex], join)
-			return nil
-		}); err != nil {
-			return nil, err
+	referrers.joins = map[int][]referrerJoin{}
+	if !isLocked {
+		referrers.parentLocks = map[int]map[uint32][]string{}
+	}
+	for parentIndex, indexes := range references.indexes {
+		if hasParkedRows := slices.Contains(parkedIndexes, parentIndex); hasParkedRows || !isLocked {
+			if err := t.addForeignKeys(ctx, referrers, t.Schema.Tables[parentIndex], indexes, hasParkedRows); err != nil {
+				return referrers, err
+			}
 		}
 	}
 	return referrers, nil
 }
 
-// formatParkedCondition returns the SQL condition that a parked row of table must stay parked.
+// addForeignKeys adds the foreign keys to parent to referrers.
+func (t *applyTransaction) addForeignKeys(ctx context.Context, referrers formerReferrers, parent *change.Table,
+	indexes []catalog.UniqueIndex, hasParkedRows bool,
+) error {
+	var names []string
+	for _, table := range t.Schema.Tables {
+		names = append(names, table.QuotedName)
+	}
+	var childIndex int
+	var keyOID uint32
+	var nullCondition string
+	join := newReferrerJoin(t.Schema.RangeLayout, parent, indexes)
+	rows, _ := t.session.conn.Query(ctx, referrerQuery, parent.QuotedName, names)
+	_, err := pgx.ForEachRow(rows, []any{&childIndex, &keyOID, &nullCondition, &join.condition}, func() error {
+		if hasParkedRows {
+			referrers.joins[childIndex] = append(referrers.joins[childIndex], join)
+		}
+		if referrers.parentLocks == nil {
+			return nil
+		} else if referrers.parentLocks[childIndex] == nil {
+			referrers.parentLocks[childIndex] = map[uint32][]string{}
+		}
+		referrers.parentLocks[childIndex][keyOID] = append(referrers.parentLocks[childIndex][keyOID], nullCondition,
+			fmt.Sprintf("EXISTS (SELECT FROM ONLY %s AS referred WHERE %s AND %s FOR KEY SHARE SKIP LOCKED)",
+				parent.QuotedName, join.condition, formatFollowedCondition(t.Schema.RangeLayout, parent)))
+		return nil
+	})
+	return err
+}
+
+// formatParkedCondition returns the SQL condition that the row called parked, of table, must stay parked.
 func (r formerReferrers) formatParkedCondition(table *change.Table) string {
 	terms := []string{"false"}
-	for _, join := range r[table.Index] {
+	for _, join := range r.joins[table.Index] {
 		terms = append(terms, "ctid IN "+join.formatTupleQuery(join.takenKeys, table.FormatParkedName()))
+	}
+	for _, keyOID := range slices.Sorted(maps.Keys(r.parentLocks[table.Index])) {
+		terms = append(terms, "NOT (SELECT "+strings.Join(r.parentLocks[table.Index][keyOID], " OR ")+" FROM (SELECT parked.*) AS referring)")
 	}
 	return "(" + strings.Join(terms, " OR ") + ")"
 }
@@ -194,9 +234,9 @@ func (r formerReferrers) formatParkedCondition(table *change.Table) string {
 // queueParking parks the referring follower rows, and appends the range of each to ranges. It must follow the
 // unparking of their parents, which waits for the writers that are taking those keys.
 func (r formerReferrers) queueParking(batch *pgx.Batch, schema *change.Schema, ranges *[]int32) {
-	for _, table := range slices.DeleteFunc(slices.Clone(schema.Tables), func(table *change.Table) bool { return len(r[table.Index]) == 0 }) {
+	for _, table := range slices.DeleteFunc(slices.Clone(schema.Tables), func(table *change.Table) bool { return len(r.joins[table.Index]) == 0 }) {
 		var queries []string
-		for _, join := range r[table.Index] {
+		for _, join := range r.joins[table.Index] {
 			queries = append(queries, join.formatTupleQuery(join.takenKeys, table.QuotedName), join.formatTupleQuery(join.hiddenKeys, table.QuotedName))
 		}
 		condition := "ctid = ANY (ARRAY(" + strings.Join(queries, " UNION ALL ") + ")) AND " + formatFollowedCondition(schema.RangeLayout, table)

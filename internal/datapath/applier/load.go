@@ -11,8 +11,11 @@ import (
 
 // LoadRows implements shufflepb.ShuffleServer.
 func (a *Applier) LoadRows(ctx context.Context, request *shufflepb.LoadRowsRequest) (*shufflepb.LoadRowsResponse, error) {
-	if tableIndex := int(request.GetTableIndex()); tableIndex < 0 || tableIndex >= len(a.Schema.Tables) {
-		return nil, fmt.Errorf("%w: table index %d does not exist", shuffle.ErrStreamMismatch, tableIndex)
+	for _, part := range request.ListParts() {
+		if tableIndex := int(part.GetTableIndex()); tableIndex < 0 || tableIndex >= len(a.Schema.Tables) {
+			return nil, fmt.Errorf("%w: table index %d does not exist", shuffle.ErrStreamMismatch, tableIndex)
+		}
+		part.Stream = request.GetStream()
 	}
 	lock, err := a.findSourceLock(request.GetStream())
 	if err != nil {
@@ -68,7 +71,7 @@ func (l *loader) serveCalls(ctx context.Context) error {
 		select {
 		case next := <-queue:
 			calls = append(calls, next)
-			schedule.recordRequest(next.request.CountRowBytes())
+			schedule.recordRequest(next.request.CountMergedRowBytes())
 		case duration := <-durations:
 			schedule.recordEnd(duration)
 		case <-timeout:

@@ -47,21 +47,33 @@ type loadBatch struct {
 	*loader
 	session *session
 	// requests is in the order of the locks.
-	requests []*loadCall
+	requests []loadPart
 	// claimsFirst is set if a request turns out to be a repetition, and isParking if a unique index must not see the rows.
 	claimsFirst, isParking bool
 	// claimed has the requests whose blocks were not loaded before.
 	claimed []*shufflepb.LoadRowsRequest
 }
 
+// loadPart is one of the requests that call has merged.
+type loadPart struct {
+	call    *loadCall
+	request *shufflepb.LoadRowsRequest
+}
+
 func newLoadBatch(l *loader, s *session, calls []*loadCall) *loadBatch {
-	slices.SortStableFunc(calls, func(left, right *loadCall) int {
+	var parts []loadPart
+	for _, next := range calls {
+		for _, request := range next.request.ListParts() {
+			parts = append(parts, loadPart{call: next, request: request})
+		}
+	}
+	slices.SortStableFunc(parts, func(left, right loadPart) int {
 		return cmp.Or(cmp.Compare(left.request.GetStream().GetSource(), right.request.GetStream().GetSource()),
 			cmp.Compare(left.request.GetTableIndex(), right.request.GetTableIndex()))
 	})
 	isParking := l.builder.hasIndexes.Load() &&
-		slices.ContainsFunc(calls, func(next *loadCall) bool { return l.Schema.Tables[next.request.GetTableIndex()].HasDeferrableIndex() })
-	return &loadBatch{loader: l, session: s, requests: calls, isParking: isParking}
+		slices.ContainsFunc(parts, func(next loadPart) bool { return l.Schema.Tables[next.request.GetTableIndex()].HasDeferrableIndex() })
+	return &loadBatch{loader: l, session: s, requests: parts, isParking: isParking}
 }
 
 func (b *loadBatch) commitRows(ctx context.Context) error {
@@ -153,7 +165,7 @@ func (b *loadBatch) claimBlocks(ctx context.Context) error {
 			var isLoaded bool
 			err := row.Scan(&isLoaded)
 			if !isLoaded {
-				next.err = fmt.Errorf("%w: an earlier request loaded a part of blocks %d to %d",
+				next.call.err = fmt.Errorf("%w: an earlier request loaded a part of blocks %d to %d",
 					shuffle.ErrStreamMismatch, blocks.GetFirst(), blocks.GetEnd())
 			}
 			return err

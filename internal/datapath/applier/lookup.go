@@ -81,6 +81,9 @@ func (x *lookupExchange) collectEntries(next *call[*shufflepb.LookupEntries]) ([
 
 // sendEntries returns when entries are durable on their index shards.
 func (x *lookupExchange) sendEntries(ctx context.Context, entries *lookupindex.Batch) error {
+	if x.Schema.RangeLayout.IsPartial() { // The owner of a row has stored its entry in the same index.
+		return nil
+	}
 	batches := lookupindex.Batches{}
 	for index, hash := range entries.Hashes {
 		batches.Add(x.Schema.OwnLayout, lookupindex.Entry{Hash: hash, RangeIndex: entries.RangeIndexes[index]})

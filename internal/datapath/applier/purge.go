@@ -13,6 +13,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
+	"github.com/pgrekey/pgrekey/internal/model/change"
 )
 
 const (
@@ -34,10 +35,14 @@ type purger struct {
 	saveTime time.Time
 }
 
-func (p *purger) purgeStreams(ctx context.Context) error {
-	err := p.sessions.runWithSession(ctx, func(s *session) error {
+func (p *purger) loadPass(ctx context.Context) error {
+	return p.sessions.runWithSession(ctx, func(s *session) error {
 		return s.conn.QueryRow(ctx, "SELECT pass FROM pgrekey.purge_progress").Scan(&p.pass)
 	})
+}
+
+func (p *purger) purgeStreams(ctx context.Context) error {
+	err := p.loadPass(ctx)
 	for deleter := newRowDeleter(p.environment); err == nil; {
 		recordChanged, purging := p.streams.watchRecords(), p.streams.selectPurging()
 		if len(purging) > 0 {
@@ -72,7 +77,12 @@ func (p *purger) runStep(ctx context.Context, deleter *rowDeleter, purging map[s
 	if len(finished) > 0 {
 		return p.finishStreams(ctx, finished)
 	}
-	if err := p.purgeChunk(ctx, deleter, describeStaleRows(p.Schema, purging)); err != nil || time.Since(p.saveTime) < purgeSaveInterval {
+	return p.advancePass(ctx, deleter, describeStaleRows(p.Schema, purging).formatCondition)
+}
+
+// advancePass deletes the follower rows of one chunk that satisfy formatCondition, and stores the progress from time to time.
+func (p *purger) advancePass(ctx context.Context, deleter *rowDeleter, formatCondition func(*change.Table) string) error {
+	if err := p.purgeChunk(ctx, deleter, formatCondition); err != nil || time.Since(p.saveTime) < purgeSaveInterval {
 		return err
 	}
 	p.saveTime = time.Now()
@@ -81,7 +91,7 @@ func (p *purger) runStep(ctx context.Context, deleter *rowDeleter, purging map[s
 	})
 }
 
-func (p *purger) purgeChunk(ctx context.Context, deleter *rowDeleter, stale staleRows) error {
+func (p *purger) purgeChunk(ctx context.Context, deleter *rowDeleter, formatCondition func(*change.Table) string) error {
 	if err := p.Pacer.WaitUntilResumed(ctx); err != nil {
 		return err
 	}
@@ -97,7 +107,7 @@ func (p *purger) purgeChunk(ctx context.Context, deleter *rowDeleter, stale stal
 	p.remainingCost.Store((p.pass.blockCount - next.Block) * scannedBlockCost)
 	// No cut passes a stream that is copying. Even so, an owned row is never deleted.
 	condition := fmt.Sprintf("CASE WHEN %s THEN get_bit((SELECT readable FROM pgrekey.shard_state), %s) = 0 END",
-		stale.formatCondition(table), formatRangeExpression(p.Schema.RangeLayout, table))
+		formatCondition(table), formatRangeExpression(p.Schema.RangeLayout, table))
 	chunk := bulkread.Chunk{
 		Relation: table.QuotedName, FileNode: next.FileNode, Condition: condition,
 		FirstBlock: next.Block, EndBlock: min(next.Block+purgeChunkBlockCount, p.pass.blockCount),

@@ -57,7 +57,7 @@ func PrepareShard(ctx context.Context, conn *pgx.Conn, schema *change.Schema, dd
 		_, err = tx.Exec(ctx, `INSERT INTO pgrekey.pending_ddl SELECT ordinal, ordinal <= cardinality($1::text[]) + 1, statement
 			FROM unnest($1::text[] || $2::text || $3::text[]) WITH ORDINALITY AS deferred (statement, ordinal)`,
 			append([]string{}, ddl.Indexes...), "ANALYZE "+strings.Join(tableNames, ", "), ddl.Others)
-		if err == nil && len(schema.OwnLayout.Lookups) > 0 {
+		if err == nil && len(schema.OwnLayout.Lookups) > 0 && !schema.RangeLayout.IsPartial() { // Otherwise the rows have their entries.
 			_, err = tx.Exec(ctx, "INSERT INTO pgrekey.pending_ddl SELECT max(ordinal) + 1, false, '', '{}' FROM pgrekey.pending_ddl")
 		}
 		return err

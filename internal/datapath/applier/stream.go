@@ -7,6 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
 	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const (
@@ -70,6 +71,17 @@ func (r streamRecord) checkContinuity(request *shufflepb.ApplyChangesRequest) er
 	return fmt.Errorf("%w: the changes start after %s, but the watermark is %s", shuffle.ErrStreamMismatch, from, r.getPosition())
 }
 
+// isOpenWithoutCommit reports whether OpenStream has nothing to record, and no loaded blocks to return.
+// Before the first generation a lower term can only begin one, which makes the BeginGeneration of this term fail or continue it.
+func (r streamRecord) isOpenWithoutCommit(request *shufflepb.Stream) bool {
+	return r.generation == 0 && request.GetTerm() >= r.term || request.GetTerm() == r.term && r.stage != stageCopying
+}
+
+// needsNoCopy reports whether the generation has no rows to load and none to delete, like the first one of a reverse stream.
+func (r streamRecord) needsNoCopy() bool {
+	return !r.isPurging && shardmap.RangeSet(r.copiedRanges).CountRanges() == 0
+}
+
 func (r streamRecord) openTerm(request *shufflepb.Stream) (streamRecord, error) {
 	err := r.checkTerm(request)
 	r.term = max(r.term, request.GetTerm())
@@ -80,12 +92,12 @@ func (r streamRecord) beginGeneration(request *shufflepb.BeginGenerationRequest)
 	generation, start := request.GetStream().GetGeneration(), request.GetStart()
 	startLSN := start.GetPosition().GetLsn()
 	if err := r.checkTerm(request.GetStream()); err != nil || generation == r.generation && startLSN == r.startLSN {
-		return r, err
+		return r.openTerm(request.GetStream())
 	} else if generation <= r.generation {
 		return r, fmt.Errorf("%w: generation %d is not above %d", shuffle.ErrStreamMismatch, generation, r.generation)
 	}
 	return streamRecord{
-		term: r.term, generation: generation, stage: stageCopying, isPurging: r.generation > 0,
+		term: request.GetStream().GetTerm(), generation: generation, stage: stageCopying, isPurging: r.generation > 0,
 		startLSN: startLSN, startTransactionID: request.GetStartTransactionId(), copiedRanges: string(request.GetCopiedRanges()),
 		watermark: &shufflepb.Watermark{
 			SystemId: start.GetSystemId(), Timeline: start.GetTimeline(), Position: &shufflepb.Position{Lsn: startLSN},

@@ -3,6 +3,7 @@ package applier
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 )
 
 const (
-	// idleCommitInterval is how often idle watermarks are recorded and parked rows retried without other work.
+	// idleCommitInterval is how often parked rows are retried without other work.
 	idleCommitInterval = 500 * time.Millisecond
+	// Idle watermarks alone are committed less often the more sources there are, because some source has always just polled.
+	watermarkIntervalPerSource, maxWatermarkInterval = 30 * time.Millisecond, 2 * time.Second
 	// groupDelay is how long a request waits for those of other sources, which send at the same times.
 	groupDelay = 3 * time.Millisecond
 )
@@ -56,6 +59,8 @@ type tailWriter struct {
 	// mutex guards session, and is held by every transaction that changes a stream's row or appends to the inbox.
 	mutex   sync.Mutex
 	session *session
+	// watermarkTime is when the idle watermarks were last included in a transaction. mutex guards it.
+	watermarkTime time.Time
 }
 
 // tailBatch is the part of a request that one transaction commits.
@@ -115,8 +120,8 @@ func (t *tailWriter) collectBatches(first *call[*tailBatch]) []*call[*tailBatch]
 type tailCommit struct {
 	batches    []*tailBatch
 	deliveries []*delivery
-	// watermarks is by source.
-	watermarks map[string]*shufflepb.Watermark
+	// idleWatermarks has those of listIdleWatermarks that are due, and watermarks all that were stored. Both are by source.
+	idleWatermarks, watermarks map[string]*shufflepb.Watermark
 }
 
 // commitBatches applies the new changes of calls, or stores them in the inbox, and advances the watermarks.
@@ -142,7 +147,11 @@ func (t *tailWriter) commitBatches(ctx context.Context, calls []*call[*tailBatch
 }
 
 func (t *tailWriter) runTransaction(ctx context.Context, commit *tailCommit) error {
-	hasWork := len(commit.batches) > 0 || len(t.streams.listIdleWatermarks()) > 0
+	interval := min(watermarkIntervalPerSource*time.Duration(len(t.Schema.PeerLayout.Shards)), maxWatermarkInterval)
+	if len(commit.batches) > 0 || time.Since(t.watermarkTime) >= interval {
+		commit.idleWatermarks, t.watermarkTime = t.streams.listIdleWatermarks(), time.Now()
+	}
+	hasWork := len(commit.batches) > 0 || len(commit.idleWatermarks) > 0
 	recordProgress := func() error { return t.recordProgress(ctx, commit) }
 	// From the first cut on, writers can park rows that only a sweep finds. Without such rows the transaction writes nothing.
 	move := t.Shuffle.View.GetState().Map.Move
@@ -196,7 +205,8 @@ func (b *tailBatch) decodeRequest(schema *change.Schema, record streamRecord) er
 // recordProgress stores the inbox's changes and the watermarks, and sets commit.watermarks.
 func (t *tailWriter) recordProgress(ctx context.Context, commit *tailCommit) error {
 	statements := &pgx.Batch{}
-	commit.watermarks = t.streams.listIdleWatermarks()
+	commit.watermarks = map[string]*shufflepb.Watermark{}
+	maps.Copy(commit.watermarks, commit.idleWatermarks)
 	for _, next := range commit.batches {
 		if len(next.stored) > 0 {
 			if statements.Len() == 0 { // It has the effect of stopIdleTimer, also after the driver has prepared the others.

@@ -3,6 +3,7 @@ package applier
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -31,6 +32,25 @@ func (t *applyTransaction) unparkRows(ctx context.Context) (parkedSweep, error) 
 	if err != nil {
 		return parkedSweep{}, err
 	}
+	// Without the advisory lock, a row can return only after its parents.
+	for previousCount := math.MaxInt; ; previousCount = len(step.remainingRanges) {
+		if step.remainingRanges, err = t.attemptUnparking(ctx, tableIndexes, referrers); err != nil {
+			return parkedSweep{}, err
+		}
+		if count := len(step.remainingRanges); referrers.parentLocks == nil || count == 0 || count == previousCount {
+			break
+		}
+	}
+	batch := &pgx.Batch{}
+	referrers.queueParking(batch, t.Schema, &step.remainingRanges)
+	if batch.Len() > 0 {
+		err = t.session.conn.SendBatch(ctx, batch).Close()
+	}
+	return t.sweep.addStep(step), wrapWriteError(t.Schema, err, tableIndexes...)
+}
+
+// attemptUnparking moves back those of t.parked that can return, and returns the range of each other one.
+func (t *applyTransaction) attemptUnparking(ctx context.Context, tableIndexes []int, referrers formerReferrers) (ranges []int32, err error) {
 	batch, stale := &pgx.Batch{}, describeStaleRows(t.Schema, t.streams.selectPurging())
 	for _, tableIndex := range tableIndexes {
 		table := t.Schema.Tables[tableIndex]
@@ -38,19 +58,18 @@ func (t *applyTransaction) unparkRows(ctx context.Context) (parkedSweep, error) 
 		condition := "NOT " + stale.formatCondition(table) + " AND NOT " + referrers.formatParkedCondition(table)
 		acceptedIDs, err := t.omitFailingRows(ctx, table, t.parked.listTuples(tableIndex), condition)
 		if err != nil {
-			return parkedSweep{}, err
+			return nil, err
 		}
 		queueUnparking(batch, t.Schema.RangeLayout, table, acceptedIDs, condition)
 		query := fmt.Sprintf("SELECT %s FROM %s WHERE ctid = ANY ($1)",
 			formatRangeExpression(t.Schema.RangeLayout, table), table.FormatParkedName())
 		batch.Queue(query, t.parked.listTuples(tableIndex)).Query(func(rows pgx.Rows) (err error) {
-			step.remainingRanges, err = pgx.AppendRows(step.remainingRanges, rows, pgx.RowTo[int32])
+			ranges, err = pgx.AppendRows(ranges, rows, pgx.RowTo[int32])
 			return err
 		})
 	}
-	referrers.queueParking(batch, t.Schema, &step.remainingRanges)
 	err = t.session.conn.SendBatch(ctx, batch).Close()
-	return t.sweep.addStep(step), wrapWriteError(t.Schema, err, tableIndexes...)
+	return ranges, wrapWriteError(t.Schema, err, tableIndexes...)
 }
 
 // addSweptRows adds sweepRowCount rows after the sweep's cursor to t.parked, and returns sweepStep.end.

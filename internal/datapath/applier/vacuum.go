@@ -15,7 +15,7 @@ import (
 const (
 	maxVacuumBytes = 128 << 20
 	vacuumInterval = 20 * time.Second
-	// A page that leaves shared_buffers before it is frozen is written twice, on every replica. See journal/load-throughput.md.
+	// A page that leaves shared_buffers before it is frozen is written twice, on every replica. See journal/decisions/load-throughput.md.
 	sharedBufferDivisor = 8
 	// Each checkpoint doubles the WAL of the pages that are not frozen yet. Checkpoints are half of max_wal_size apart.
 	maxWALDivisor = 64

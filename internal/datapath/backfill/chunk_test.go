@@ -60,9 +60,11 @@ func TestChunkPlanner_ListLaterBlocks_AfterATruncation(t *testing.T) {
 func TestJoinStatus_CanStart(t *testing.T) {
 	t.Parallel()
 	for status, expected := range map[joinStatus]bool{
-		{joinedCount: 4, hasPurge: true}:        true,
-		{joinedCount: 3, elapsed: time.Second}:  false,
-		{joinedCount: 3, elapsed: stallTimeout}: true,
+		{joinedCount: 4, hasPurge: true}:                                                                 true,
+		{joinedCount: 3, elapsed: time.Second}:                                                           false,
+		{joinedCount: 3, elapsed: stallTimeout}:                                                          true,
+		{joinedCount: 3, elapsed: stallTimeout, lastJoinElapsed: time.Second}:                            false,
+		{joinedCount: 3, elapsed: maxCallDuration, lastJoinElapsed: maxCallDuration}:                     true,
 		{joinedCount: 3, hasPurge: true, elapsed: 15 * time.Minute, halfJoinedElapsed: 10 * time.Minute}: false,
 		{joinedCount: 3, hasPurge: true, elapsed: time.Minute, halfJoinedElapsed: time.Second}:           true,
 	} {

@@ -45,6 +45,8 @@ type Copier struct {
 	ReadBytes atomic.Int64
 
 	destinations []*destination
+	// deliveries has the calls in flight, so a worker reads on while earlier chunks commit.
+	deliveries sync.WaitGroup
 	// generationState is the state of any one destination. It is set before the first chunk is planned.
 	generationState atomic.Pointer[shufflepb.StreamState]
 	// purgeTime is when a destination last reported shufflepb.StreamState.IsPurging, or nil.
@@ -81,7 +83,7 @@ func (c *Copier) CopyTables(ctx context.Context, sessions []*bulkread.Session, t
 		supervisors.Go(func() { cancel(c.superviseDestination(ctx, peerIndex, copies, onJoin)) })
 	}
 	c.waitForJoins(ctx, joins)
-	runCopies(ctx, cancel, sessions, copies)
+	c.runCopies(ctx, cancel, sessions, copies)
 	return context.Cause(ctx)
 }
 
@@ -91,7 +93,7 @@ func (c *Copier) waitForJoins(ctx context.Context, joins <-chan struct{}) {
 		isBelowHalf := 2*status.joinedCount < status.destinationCount
 		select {
 		case <-joins:
-			status.joinedCount++
+			status.joinedCount, status.lastJoinElapsed = status.joinedCount+1, time.Since(startTime)
 		case <-time.After(maxPollInterval):
 		case <-ctx.Done():
 			return
@@ -105,23 +107,28 @@ func (c *Copier) waitForJoins(ctx context.Context, joins <-chan struct{}) {
 }
 
 // runCopies returns when every chunk has been read, and each of its batches delivered or discarded. It passes any error to cancel.
-func runCopies(ctx context.Context, cancel context.CancelCauseFunc, sessions []*bulkread.Session, copies []*tableCopy) {
-	// The group also runs the deliveries, so a worker reads on while earlier chunks commit.
-	group := &sync.WaitGroup{}
+func (c *Copier) runCopies(ctx context.Context, cancel context.CancelCauseFunc, sessions []*bulkread.Session, copies []*tableCopy) {
 	for _, next := range copies {
-		next.skipLaterBlocks(group)
+		next.skipLaterBlocks()
 	}
+	var workers sync.WaitGroup
 	for _, session := range sessions {
-		group.Go(func() {
+		workers.Go(func() {
 			for _, next := range copies {
-				if err := next.copyChunks(ctx, session, group); err != nil {
+				if err := next.copyChunks(ctx, session); err != nil {
 					cancel(fmt.Errorf("table %s: %w", next.table.QuotedName, err))
 					return
 				}
 			}
 		})
 	}
-	group.Wait()
+	finished := make(chan struct{})
+	go func() {
+		workers.Wait()
+		close(finished)
+	}()
+	c.flushMergersUntil(finished)
+	c.deliveries.Wait()
 }
 
 // EstimateRemainingBytes returns the size on disk of what has yet to be read.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
@@ -39,6 +40,7 @@ type destination struct {
 	membership atomic.Pointer[membership]
 	// pendingCount is the number of batches that are in flight or wait for budget.
 	pendingCount atomic.Int64
+	merger       requestMerger
 }
 
 // membership lasts from a destination's joining a pass to its suspension, which cancels ctx and so discards its batches.
@@ -52,7 +54,7 @@ type membership struct {
 // isIdle reports whether d takes part in the pass and waits for rows.
 func (d *destination) isIdle() bool {
 	joined := d.membership.Load()
-	return joined != nil && joined.ctx.Err() == nil && joined.lacksRows && d.pendingCount.Load() == 0
+	return joined != nil && joined.ctx.Err() == nil && joined.lacksRows && d.pendingCount.Load() == 0 && d.merger.isEmpty()
 }
 
 // superviseDestination includes the destination at peerIndex in the pass whenever it answers, until ctx ends. It calls onJoin each time.
@@ -106,11 +108,21 @@ func (c *Copier) waitForGeneration(ctx context.Context, stream *shufflepb.Stream
 	}
 }
 
+// startDelivery sends the request of next to d in the background, and then releases its resources.
+func (c *Copier) startDelivery(d *destination, next delivery) {
+	next.request.Stream = d.stream
+	d.pendingCount.Add(1)
+	c.deliveries.Go(func() {
+		defer c.Budget.Release(next.budgetBytes)
+		defer pool.Put(next.pooledRows) // The request has been encoded when its call returns.
+		defer d.pendingCount.Add(-1)
+		c.sendRows(d, next.request)
+	})
+}
+
 // sendRows delivers request to d, or suspends d. The blocks of a discarded request remain missing there, so a later pass reads them.
 func (c *Copier) sendRows(d *destination, request *shufflepb.LoadRowsRequest) {
-	joined, byteCount := d.membership.Load(), min(int64(request.CountRowBytes()), c.getPairBudgetBytes())
-	d.pendingCount.Add(1)
-	defer d.pendingCount.Add(-1)
+	joined, byteCount := d.membership.Load(), min(int64(request.CountMergedRowBytes()), c.getPairBudgetBytes())
 	if d.budget.Acquire(joined.ctx, byteCount) != nil {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
@@ -30,12 +29,12 @@ func resolveItems(blocks bulkread.Chunk) bulkread.Chunk {
 }
 
 // copyBlocks is copyChunk, but copies a single block in parts if it is too large, or if an earlier pass has loaded a part of it.
-func (c *tableCopy) copyBlocks(ctx context.Context, session *bulkread.Session, deliveries *sync.WaitGroup, blocks bulkread.Chunk,
+func (c *tableCopy) copyBlocks(ctx context.Context, session *bulkread.Session, blocks bulkread.Chunk,
 	isNeeded []bool,
 ) error {
 	items, err := getInterval(blocks).GetItems(), bulkread.ErrChunkTooLarge
 	if !c.planner.hasLoadedAny(items) {
-		err = c.copyChunk(ctx, session, deliveries, newRowSplitter(c, blocks, isNeeded))
+		err = c.copyChunk(ctx, session, newRowSplitter(c, blocks, isNeeded))
 	}
 	if !errors.Is(err, bulkread.ErrChunkTooLarge) || blocks.CountBlocks() > 1 {
 		return err
@@ -45,7 +44,7 @@ func (c *tableCopy) copyBlocks(ctx context.Context, session *bulkread.Session, d
 	for next, exists := parts.planner.takeChunk(); exists; next, exists = parts.planner.takeChunk() {
 		blocks.FirstBlock, blocks.EndBlock = next.firstBlock, next.endBlock
 		err := bulkread.SplitUntilRead(blocks, func(part bulkread.Chunk) error {
-			return parts.copyChunk(ctx, session, deliveries, newRowSplitter(&parts, part, next.isNeeded))
+			return parts.copyChunk(ctx, session, newRowSplitter(&parts, part, next.isNeeded))
 		})
 		if err != nil {
 			return err

@@ -9,9 +9,11 @@ type joinStatus struct {
 	hasPurge bool
 	// elapsed is the time since the start, and halfJoinedElapsed its value when half of the destinations had joined.
 	elapsed, halfJoinedElapsed time.Duration
+	// lastJoinElapsed is its value when the last destination joined.
+	lastJoinElapsed time.Duration
 }
 
-// canStart waits briefly for an absent destination. It waits for a purge until that has taken twice as long as most.
+// canStart waits while destinations keep joining, and briefly for an absent one. It waits for a purge until that has taken twice as long as most.
 func (s joinStatus) canStart() bool {
 	switch {
 	case s.joinedCount == s.destinationCount:
@@ -19,5 +21,5 @@ func (s joinStatus) canStart() bool {
 	case s.hasPurge:
 		return s.elapsed >= 2*s.halfJoinedElapsed+maxCallDuration
 	}
-	return s.elapsed >= stallTimeout
+	return s.elapsed >= min(s.lastJoinElapsed+stallTimeout, maxCallDuration)
 }

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-
-	pool "github.com/libp2p/go-buffer-pool"
 
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
@@ -65,15 +62,15 @@ func (c *tableCopy) addDestination(peerIndex int, state *shufflepb.StreamState) 
 
 // skipLaterBlocks records the blocks after the end of the table as loaded. The stream has every
 // row that is written there, and a copy from later snapshots might never catch up with them.
-func (c *tableCopy) skipLaterBlocks(deliveries *sync.WaitGroup) {
+func (c *tableCopy) skipLaterBlocks() {
 	for peerIndex := range c.copier.destinations {
 		for _, blocks := range c.planner.listLaterBlocks(peerIndex) {
-			deliveries.Go(func() { c.loadRows(peerIndex, blocks.GetFirst(), blocks.GetEnd(), &rowBatch{}) })
+			c.loadRows(peerIndex, blocks, rowBatch{}, 0)
 		}
 	}
 }
 
-func (c *tableCopy) copyChunks(ctx context.Context, session *bulkread.Session, deliveries *sync.WaitGroup) error {
+func (c *tableCopy) copyChunks(ctx context.Context, session *bulkread.Session) error {
 	for exists := true; exists; {
 		err := c.schedule.runInSlot(ctx, func() error {
 			if err := c.copier.Pacer.WaitUntilResumed(ctx); err != nil {
@@ -85,7 +82,7 @@ func (c *tableCopy) copyChunks(ctx context.Context, session *bulkread.Session, d
 			}
 			blocks := bulkread.Chunk{Relation: c.table.QuotedName, FileNode: c.fileNode, FirstBlock: next.firstBlock, EndBlock: next.endBlock}
 			return bulkread.SplitUntilRead(blocks, func(blocks bulkread.Chunk) error {
-				return c.copyBlocks(ctx, session, deliveries, blocks, next.isNeeded)
+				return c.copyBlocks(ctx, session, blocks, next.isNeeded)
 			})
 		})
 		if err != nil {
@@ -96,7 +93,7 @@ func (c *tableCopy) copyChunks(ctx context.Context, session *bulkread.Session, d
 }
 
 // copyChunk reads the chunk of splitter and starts its deliveries.
-func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, deliveries *sync.WaitGroup, splitter *rowSplitter) error {
+func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, splitter *rowSplitter) error {
 	budget, chunkBytes := c.copier.Budget, c.planner.targetBytes
 	if err := budget.Acquire(ctx, chunkBytes); err != nil {
 		return err
@@ -121,12 +118,12 @@ func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, de
 			return err
 		}
 	}
-	return c.deliverBatches(ctx, deliveries, splitter, chunkBytes)
+	return c.deliverBatches(ctx, splitter, chunkBytes)
 }
 
 // deliverBatches starts the deliveries of a chunk at the permitted rate. It takes
 // over the chunk's chunkBytes of the budget, of which each delivery returns its share.
-func (c *tableCopy) deliverBatches(ctx context.Context, deliveries *sync.WaitGroup, splitter *rowSplitter, chunkBytes int64) error {
+func (c *tableCopy) deliverBatches(ctx context.Context, splitter *rowSplitter, chunkBytes int64) error {
 	budget, unusedBytes := c.copier.Budget, chunkBytes
 	defer func() { budget.Release(unusedBytes) }()
 	c.schedule.deliveryMutex.Lock()
@@ -138,22 +135,21 @@ func (c *tableCopy) deliverBatches(ctx context.Context, deliveries *sync.WaitGro
 		if err := c.copier.Pacer.WaitForBytes(ctx, batch.byteCount); err != nil {
 			return err
 		}
-		share := int64(batch.byteCount) * chunkBytes / max(splitter.byteCount, chunkBytes)
+		share := min(unusedBytes, requestOverheadBytes+int64(batch.byteCount)*chunkBytes/max(splitter.byteCount, chunkBytes))
 		unusedBytes -= share
-		blocks := splitter.blocks
-		deliveries.Go(func() {
-			defer budget.Release(share)
-			defer pool.Put(batch.rows) // The request has been encoded when its call returns.
-			c.loadRows(peerIndex, blocks.FirstBlock, blocks.EndBlock, &batch)
-		})
+		c.loadRows(peerIndex, getInterval(splitter.blocks), batch, share)
 	}
 	return nil
 }
 
-func (c *tableCopy) loadRows(peerIndex int, firstBlock, endBlock int64, batch *rowBatch) {
+// loadRows takes over the buffer of batch, and budgetBytes of the budget.
+func (c *tableCopy) loadRows(peerIndex int, blocks *shufflepb.BlockInterval, batch rowBatch, budgetBytes int64) {
+	request := &shufflepb.LoadRowsRequest{
+		TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
+		Blocks: blocks, Rows: batch.rows, RecentRows: batch.recentRows,
+	}
 	d := c.copier.destinations[peerIndex]
-	c.copier.sendRows(d, &shufflepb.LoadRowsRequest{
-		Stream: d.stream, TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
-		Blocks: &shufflepb.BlockInterval{First: firstBlock, End: endBlock}, Rows: batch.rows, RecentRows: batch.recentRows,
-	})
+	if next, isDue := d.merger.addDelivery(delivery{request: request, pooledRows: batch.rows, budgetBytes: budgetBytes}); isDue {
+		c.copier.startDelivery(d, next)
+	}
 }

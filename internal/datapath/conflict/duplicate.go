@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -42,6 +43,9 @@ func ListAllocatedParkedTables(ctx context.Context, conn *pgx.Conn, schema *chan
 	return filterTables(ctx, conn, schema, conditions)
 }
 
+// ErrParkedRows is the cause of a failed CheckRangesUnparked.
+var ErrParkedRows = errors.New("parked rows in the ranges of the cut, which the applier has not moved back yet")
+
 // CheckRangesUnparked fails if one of tables has a parked row in ranges of layout.
 func CheckRangesUnparked(ctx context.Context, conn *pgx.Conn, layout *shardmap.Layout, tables []*change.Table, ranges []int) error {
 	batch, rangeSet := &pgx.Batch{}, shardmap.NewRangeSet(layout.CountRanges(), ranges...)
@@ -53,7 +57,7 @@ func CheckRangesUnparked(ctx context.Context, conn *pgx.Conn, layout *shardmap.L
 			if err := row.Scan(&hasRows); err != nil || !hasRows {
 				return err
 			}
-			return fmt.Errorf("table %s has parked rows in the ranges of the cut, which the applier has not moved back yet", table.QuotedName)
+			return fmt.Errorf("table %s has %w", table.QuotedName, ErrParkedRows)
 		})
 	}
 	return conn.SendBatch(ctx, batch).Close()

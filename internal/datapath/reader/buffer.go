@@ -32,6 +32,9 @@ type buffer struct {
 	unreleasedBytes int64
 	// decoded is the position up to which every change is queued or acknowledged.
 	decoded change.Position
+	// transactionEnd is the last value of decoded that is not inside a transaction. completeBytes is the part of unreleasedBytes before it.
+	transactionEnd change.Position
+	completeBytes  int64
 	// released never passes decoded, the position that the standbys have, or a change that is invisible on the primary.
 	released change.Position
 	// lastQueued is the position of the newest change of any queue.
@@ -64,7 +67,7 @@ type segment struct {
 func newBuffer(now time.Time, streams []*shufflepb.Stream, slotLSN walpos.LSN, budgetBytes int64) *buffer {
 	start := change.Position{LSN: slotLSN}
 	b := &buffer{
-		budgetBytes: budgetBytes, decoded: start, released: start, progressed: make(chan struct{}),
+		budgetBytes: budgetBytes, decoded: start, transactionEnd: start, released: start, progressed: make(chan struct{}),
 		releaseSignal: newSignal(), flushSignal: newSignal(), confirmSignal: newSignal(), spaceSignal: newSignal(),
 	}
 	for peerIndex, stream := range streams {
@@ -128,13 +131,19 @@ func (b *buffer) advanceDecoded(position change.Position) {
 	if b.hold != nil && b.hasBarrierBetween(b.decoded, position) {
 		b.announceProgress()
 	}
-	b.decoded = position
+	if b.decoded = position; position.Ordinal == 0 {
+		b.transactionEnd, b.completeBytes = position, b.unreleasedBytes
+	}
 }
 
-// beginRelease returns the arguments of the next advanceReleased.
+// beginRelease returns the arguments of the next advanceReleased. It divides a transaction only if something waits for that,
+// because a part of one can leave a follower row without its parent, whose key a writer can then take unnoticed.
 func (b *buffer) beginRelease() (candidate change.Position, isBacklogged bool) {
-	candidate, isBacklogged = b.decoded, b.isBacklogged()
-	b.unreleasedBytes = 0
+	candidate, isBacklogged = b.transactionEnd, b.isBacklogged()
+	b.unreleasedBytes, b.completeBytes = b.unreleasedBytes-b.completeBytes, 0
+	if isBacklogged || b.isBudgetExhausted || len(b.barriers) > 0 {
+		candidate, b.unreleasedBytes = b.decoded, 0
+	}
 	b.flushSignal.consume()
 	b.releaseSignal.consume()
 	return candidate, isBacklogged

@@ -71,6 +71,19 @@ func (s *scenario) writeSpool() []spoolWrite {
 	return writes
 }
 
+func TestBuffer_DividesOnlyALargeTransaction(t *testing.T) {
+	t.Parallel()
+	s := newOpenScenario()
+	s.budgetBytes = 10 * flushDivisor * entryBytes
+	s.decodeTransaction(s.a, 10)
+	for ordinal := uint64(1); s.released.Ordinal == 0; ordinal++ {
+		require.True(t, s.addEntry(s.a, queueEntry{position: change.Position{LSN: 20, Ordinal: ordinal}, encoded: make([]byte, entryBytes)}))
+		if s.releaseAll(); ordinal <= 2 {
+			require.Equal(t, change.Position{LSN: 11}, s.released)
+		}
+	}
+}
+
 func TestBuffer_FlushesOnlyTheQueuesOfABarrier(t *testing.T) {
 	t.Parallel()
 	for _, isReleasedFirst := range []bool{false, true} {

@@ -68,21 +68,21 @@ func (m *meter) measureConvergence(now time.Time, lag time.Duration) Convergence
 	return result
 }
 
-// predictDelivery returns when the log that some destination lacks will be gone,
-// unless it is at its peak of the window.
+// predictDelivery returns when the backlog will be gone, at the rate since its last peak.
+// An earlier sample can precede a burst or a stall, and would hide the recovery. A growing backlog also falls
+// with each delivery, so the peak must be laggingThreshold old.
 func (m *meter) predictDelivery(now time.Time) (remainingTime time.Duration, isShrinking bool) {
-	computeBacklog := func(sample rateSample) float64 { return max(0, float64(sample.logEnd)-float64(sample.delivered)) }
-	first, last := m.rateSamples[0], m.rateSamples[len(m.rateSamples)-1]
-	// After a stall the window starts anew, since the backlog at its start would hide the recovery.
+	peak, last := m.rateSamples[0], m.rateSamples[len(m.rateSamples)-1]
 	for _, sample := range m.rateSamples {
-		if sample.delivered == first.delivered {
-			first = sample
+		if sample.backlogBytes >= peak.backlogBytes {
+			peak = sample
 		}
 	}
-	if computeBacklog(last) >= computeBacklog(first) || m.measureReleaseStall(now) >= laggingThreshold {
+	elapsed := last.time.Sub(peak.time)
+	if elapsed < laggingThreshold || m.measureReleaseStall(now) >= laggingThreshold {
 		return 0, false
 	}
-	return extrapolateToZero(computeBacklog(first), computeBacklog(last), last.time.Sub(first.time)), true
+	return extrapolateToZero(float64(peak.backlogBytes), float64(last.backlogBytes), elapsed), true
 }
 
 // extrapolateToZero returns how long a quantity that fell from before to after within elapsed needs to reach 0.

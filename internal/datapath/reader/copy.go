@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
@@ -20,8 +21,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
-// passDelay spaces the passes of the backfill for a destination that answers but loads nothing.
-const passDelay = 100 * time.Millisecond
+const (
+	// passDelay spaces the passes of the backfill for a destination that answers but loads nothing.
+	passDelay = 100 * time.Millisecond
+	// The barriers that end the copies are spaced like the replies that lead to them.
+	barrierIntervalPerDestination, maxBarrierInterval = time.Millisecond, 250 * time.Millisecond
+)
 
 // Backfill reads the shard once, and sends the rows that the destinations of a generation lack.
 // A destination that is absent or slow meanwhile still lacks some afterwards.
@@ -107,8 +112,7 @@ func (c *copyCoordinator) completeCopy(ctx context.Context, q *queue) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	var isCopying bool
-	if c.runLocked(func() { isCopying = q.state.GetStage() == shufflepb.StreamState_STAGE_COPYING }); !isCopying {
+	if c.getState(q).GetStage() != shufflepb.StreamState_STAGE_COPYING {
 		return nil
 	}
 	if c.reader.keyless != nil {
@@ -124,7 +128,7 @@ func (c *copyCoordinator) completeCopy(ctx context.Context, q *queue) error {
 		return err
 	}
 	// The rows satisfy their foreign keys once the stream has passed the last snapshot.
-	barrier, err := c.reader.Servers.EmitBarrier(ctx)
+	barrier, err := c.emitSharedBarrier(ctx)
 	if err == nil {
 		err = c.waitUntilDelivered(ctx, q, barrier)
 	}
@@ -134,10 +138,28 @@ func (c *copyCoordinator) completeCopy(ctx context.Context, q *queue) error {
 	return err
 }
 
+func (c *copyCoordinator) getState(q *queue) (state *shufflepb.StreamState) {
+	c.runLocked(func() { state = q.state })
+	return state
+}
+
+// emitSharedBarrier waits for the next multiple of an interval, so that the destinations of a pass share a few commits.
+func (c *copyCoordinator) emitSharedBarrier(ctx context.Context) (walpos.LSN, error) {
+	interval := min(barrierIntervalPerDestination*time.Duration(len(c.buffer.queues)), maxBarrierInterval)
+	if err := timeutil.Sleep(ctx, time.Until(time.Now().Truncate(interval).Add(interval))); err != nil {
+		return 0, err
+	}
+	return c.reader.Servers.EmitBarrier(ctx)
+}
+
 // loadTables calls runPass until the destination of q has the keyless or the keyed tables. It starts no pass while that is absent.
 func (c *copyCoordinator) loadTables(ctx context.Context, q *queue, isKeyless bool, runPass func(context.Context) error) error {
 	for delay := time.Duration(0); ; delay = passDelay {
-		state, err := shuffle.CallAgent(ctx, c.reader.Shuffle, q.stream.GetDestination(), shufflepb.ShuffleClient.OpenStream, q.stream)
+		var err error
+		state := c.getState(q)
+		if delay > 0 || !c.reader.hasBegunGeneration { // Otherwise only a pass that is still running can have loaded rows.
+			state, err = shuffle.CallAgent(ctx, c.reader.Shuffle, q.stream.GetDestination(), shufflepb.ShuffleClient.OpenStream, q.stream)
+		}
 		isMissing := func(table *change.Table) bool { return table.IsKeyless() == isKeyless && !hasTable(state, table) }
 		if err != nil || !slices.ContainsFunc(c.reader.Schema.Tables, isMissing) {
 			return err

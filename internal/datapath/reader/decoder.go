@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/model/change"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // errSchemaChanged means that the log has rows whose definition is not the map's.
@@ -280,7 +281,7 @@ func (d *decoder) routeChange(kind change.Kind, table *change.Table, values []ch
 		return nil
 	}
 	location, err := d.schema.LocateRow(table, values)
-	if err != nil || d.rowMoveRanges.IsDeparting(location) {
+	if err != nil || location.PeerIndex == shardmap.NoShard || d.rowMoveRanges.IsDeparting(location) {
 		return err
 	}
 	if kind == change.KindDelete {

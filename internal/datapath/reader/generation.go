@@ -41,7 +41,7 @@ func (r *Reader) openGeneration(ctx context.Context, conn *pgx.Conn) (slotLSN wa
 	if err := r.endGeneration(ctx, conn); err != nil {
 		return 0, err
 	}
-	r.sender.Generation = max(r.sender.Generation+1, r.MinGeneration)
+	r.sender.Generation, r.hasBegunGeneration = max(r.sender.Generation+1, r.MinGeneration), true
 	return r.beginGeneration(ctx, conn)
 }
 
@@ -98,6 +98,7 @@ func (r *Reader) beginGeneration(ctx context.Context, conn *pgx.Conn) (walpos.LS
 	if err != nil {
 		return 0, err
 	}
+	ownedRanges = ownedRanges.Intersect(r.Schema.RangeLayout.GetAssignedRanges())
 	var startID uint64
 	if ownedRanges.CountRanges() > 0 {
 		if startID, err = r.prepareCopy(ctx, conn, ownedRanges); err != nil {

@@ -28,8 +28,11 @@ type meter struct {
 // rateSample has the counters of a buffer at one time.
 type rateSample struct {
 	time                       time.Time
-	logEnd, decoded, delivered walpos.LSN
+	logEnd, decoded            walpos.LSN
 	decodedCount, appliedCount int64
+	// backlogBytes is the undecoded WAL and the unacknowledged changes. The WAL after the delivered
+	// position would not do, because the spool adds to it as fast as a slow destination receives changes.
+	backlogBytes int64
 	// drainingCounts has, for each queue, the shufflepb.StreamState.DrainingChangeCount.
 	drainingCounts []int64
 }
@@ -39,15 +42,16 @@ func (m *meter) recordLogEnd(now time.Time, logEnd, restartLSN walpos.LSN) {
 	m.logEnd, m.restartLSN = logEnd, restartLSN
 	m.clock.recordSample(now, logEnd, delivered)
 	if count := len(m.rateSamples); count == 0 || now.Sub(m.rateSamples[count-1].time) >= sampleInterval {
-		m.recordRates(now, delivered)
+		m.recordRates(now)
 	}
 }
 
-func (m *meter) recordRates(now time.Time, delivered walpos.LSN) {
+func (m *meter) recordRates(now time.Time) {
 	b := m.buffer
 	sample := rateSample{
-		time: now, logEnd: m.logEnd, decoded: b.decoded.LSN, delivered: delivered,
-		decodedCount: b.decodedCount, appliedCount: b.acknowledgedCount,
+		time: now, logEnd: m.logEnd, decoded: b.decoded.LSN, decodedCount: b.decodedCount, appliedCount: b.acknowledgedCount,
+		//nolint:gosec // A difference of positions is small.
+		backlogBytes: int64(max(m.logEnd, b.decoded.LSN)-b.decoded.LSN) + b.queuedBytes + b.countSpooledBytes(),
 	}
 	for _, q := range b.queues {
 		sample.appliedCount -= q.state.GetInboxChangeCount()

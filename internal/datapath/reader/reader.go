@@ -38,6 +38,8 @@ type Options struct {
 	SynchronousStandbyCount int
 	// IsAttached lets PostgreSQL synchronize the slot, for standbys that the map does not list. All others have a spare slot.
 	IsAttached bool
+	// OnWalsenderStart, unless nil, receives the process ID of each walsender that decodes the slot.
+	OnWalsenderStart func(pid int)
 	// MinGeneration forces a new generation if the destinations have a lower one.
 	MinGeneration int64
 	Shuffle       *shuffle.Client
@@ -64,6 +66,9 @@ type Reader struct {
 	keyless *keylessSnapshot
 	// beginRequest has no stream. It is nil if the generation has no record, and every destination must then have begun it.
 	beginRequest *shufflepb.BeginGenerationRequest
+
+	// hasBegunGeneration is true if this Reader has created the slot. It too is constant once tail is set.
+	hasBegunGeneration bool
 
 	isBeginningGeneration atomic.Bool
 	// tail is nil until the stream is open.

@@ -50,6 +50,9 @@ func (t *tail) decodeLog(ctx context.Context) error {
 	if err := pglogrepl.StartReplication(ctx, conn, slotName, pglogrepl.LSN(t.findConfirmedLSN()), options); err != nil {
 		return fmt.Errorf("start logical replication: %w", err)
 	}
+	if t.reader.OnWalsenderStart != nil {
+		t.reader.OnWalsenderStart(int(conn.PID()))
+	}
 	socket := conn.Conn()
 	group, groupCtx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(groupCtx, func() { _ = socket.Close() })()

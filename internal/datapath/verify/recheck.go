@@ -64,9 +64,9 @@ func (v *Verifier) recheckRows(ctx context.Context, identities [][]byte, finding
 		if err != nil {
 			return err
 		}
-		owner := v.Schema.PeerLayout.Shards[location.PeerIndex]
-		if location.IsMisplaced {
-			owner = ""
+		var owner string
+		if !location.IsMisplaced && location.PeerIndex != shardmap.NoShard {
+			owner = v.Schema.PeerLayout.Shards[location.PeerIndex]
 		}
 		if v.Verification.Ranges.Contains(location.Range) {
 			rowsByOwner[owner] = append(rowsByOwner[owner], unmatchedRow{identity: identity, table: table, rangeIndex: location.Range})

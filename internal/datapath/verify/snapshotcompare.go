@@ -49,7 +49,7 @@ func (r *snapshotRun) findDifferences(tableIndex int, ranges shardmap.RangeSet, 
 	}
 	sumShards := func(first, end int) map[string]total { return sumGroups(r.shards[first:end], responses[first:end]) }
 	if !r.shardMap.Tables[tableIndex].IsReference {
-		oldCount := len(r.shardMap.Current.Shards)
+		oldCount := len(r.shardMap.ListSources())
 		return compareTotals(sumShards(0, oldCount), sumShards(oldCount, len(r.shards)), oldLayoutName, newLayoutName), nil
 	}
 	var differences []difference

@@ -50,6 +50,9 @@ func compareTables(ctx context.Context, shardMap *shardmap.Map, open OpenFunc, s
 		return nil
 	}
 	r := &snapshotRun{snapshotScope: scope, shardMap: shardMap, shards: shardMap.Move.Verification.ListShards(shardMap)}
+	if first := shardMap.Current.Shards[0]; shardMap.Move.IsUnaffected(first) && shardMap.Tables[scope.tableIndexes[0]].IsReference {
+		r.shards = slices.Insert(r.shards, 0, first) // It orders the writes.
+	}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	defer r.cancel(nil)
 	for _, shard := range r.shards {

@@ -1,8 +1,10 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -17,7 +19,21 @@ const (
 )
 
 // Store keeps a shard's digests and progress in its database, so that they survive a failover.
-type Store struct{ postgres.LazyConn }
+type Store struct {
+	postgres.LazyConn
+	// commitMutex is held by the call of StoreDigests that commits a digestGroup.
+	commitMutex sync.Mutex
+	// waitingGroups has, by verification ID, the digests of the next commit.
+	waitingGroups map[int64]*digestGroup
+	groupMutex    sync.Mutex
+}
+
+// digestGroup has the batches that arrive during one commit, and share the next. Store.commitMutex guards isDone and err.
+type digestGroup struct {
+	batches [][]byte
+	isDone  bool
+	err     error
+}
 
 // comparisonProgress is the result for the identities whose hash is below EndHash.
 type comparisonProgress struct {
@@ -62,28 +78,67 @@ func (s *Store) DeleteEnded(ctx context.Context, lastID int64) error {
 	})
 }
 
+// deleteBatchesStatement truncates only a large table. That changes the catalog, so the next cut describes the whole shard again.
+// The lock waits for the transactions that still add digests to the ended verification.
+const deleteBatchesStatement = `DO $$ BEGIN
+	LOCK TABLE pgrekey.digest_batch IN ACCESS EXCLUSIVE MODE;
+	IF pg_total_relation_size('pgrekey.digest_batch') > 4 << 20 THEN TRUNCATE pgrekey.digest_batch; ELSE DELETE FROM pgrekey.digest_batch; END IF;
+END $$`
+
 func deleteVerification(ctx context.Context, tx pgx.Tx, lastID int64) error {
 	tag, err := tx.Exec(ctx, "DELETE FROM pgrekey.verification WHERE id <= $1", lastID)
 	if tag.RowsAffected() > 0 {
-		_, err = tx.Exec(ctx, "TRUNCATE pgrekey.digest_batch")
+		_, err = tx.Exec(ctx, deleteBatchesStatement)
 	}
 	return err
 }
 
-// StoreDigests adds a batch to the verification with id.
+// StoreDigests adds a batch to the verification with id. Concurrent calls share a commit.
 func (s *Store) StoreDigests(ctx context.Context, id int64, batch []byte) error {
-	parts := digest.NewInitialPartitioner()
-	if err := digest.VisitBatch(batch, parts.AddDigest); err != nil {
-		return err
+	s.groupMutex.Lock()
+	if s.waitingGroups == nil {
+		s.waitingGroups = map[int64]*digestGroup{}
 	}
+	group := cmp.Or(s.waitingGroups[id], &digestGroup{})
+	group.batches, s.waitingGroups[id] = append(group.batches, batch), group
+	s.groupMutex.Unlock()
+
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if !group.isDone {
+		s.groupMutex.Lock()
+		delete(s.waitingGroups, id)
+		s.groupMutex.Unlock()
+		group.isDone, group.err = true, s.insertBatches(ctx, id, group.batches) // If ctx ends, the other callers repeat their calls.
+	}
+	return group.err
+}
+
+// insertBatches uses one statement for each batch, so the memory of a statement does not grow with their number.
+func (s *Store) insertBatches(ctx context.Context, id int64, batches [][]byte) error {
 	return s.runTransaction(ctx, id, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, digest.InsertStatement, parts.ListInsertArguments(id)...)
-		return err
+		for _, batch := range batches {
+			parts := digest.NewInitialPartitioner()
+			if err := digest.VisitBatch(batch, parts.AddDigest); err != nil {
+				return err
+			}
+			if _, err := tx.Exec(ctx, digest.InsertStatement, parts.ListInsertArguments(id)...); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
-// loadProgress decodes column into progress. NULL is the zero value.
+// loadProgress decodes column into progress, which NULL leaves unchanged. Only a stored value needs a commit to be durable.
 func (s *Store) loadProgress(ctx context.Context, id int64, column string, progress any) error {
+	var isNull bool
+	err := s.Run(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgrekey.verification WHERE id = $1 AND "+column+" IS NULL)", id).Scan(&isNull)
+	})
+	if err != nil || isNull {
+		return err
+	}
 	return s.runTransaction(ctx, id, func(tx pgx.Tx) error {
 		return tx.QueryRow(ctx, "SELECT coalesce((SELECT "+column+" FROM pgrekey.verification), '{}')").Scan(progress)
 	})

@@ -51,7 +51,7 @@ func (s Step) Run(ctx context.Context, cluster *tempcluster.Cluster) error {
 
 // ParseScript parses a name in NamedScripts, or steps separated by semicolons. A step
 // is `sleep DURATION` or the arguments of `pgrekey reshard`. In plan, start and
-// run, --shards defaults to targetShardCount and --key to workload.NewKey, and planArguments are added.
+// run, --shards defaults to targetShardCount and --key to workload.NewKey unless the move is partial, and planArguments are added.
 // A step's own --hosts replaces a "--hosts=NAMES" among them.
 func ParseScript(script string, targetShardCount int, planArguments ...string) ([]Step, error) {
 	if named, isNamed := NamedScripts[script]; isNamed {
@@ -72,6 +72,9 @@ func ParseScript(script string, targetShardCount int, planArguments ...string) (
 		case slices.Contains(reshardCommands[:3], words[0]):
 			// The last occurrence of a flag applies.
 			defaults := []string{"reshard", words[0], "--shards", strconv.Itoa(targetShardCount), "--key", workload.NewKey}
+			if slices.ContainsFunc(words, isPartialFlag) {
+				defaults = defaults[:2]
+			}
 			step.Arguments = slices.Concat(defaults, removeOverriddenHosts(planArguments, words), words[1:])
 		case slices.Contains(reshardCommands, words[0]):
 			step.Arguments = slices.Concat([]string{"reshard"}, words)
@@ -84,6 +87,10 @@ func ParseScript(script string, targetShardCount int, planArguments ...string) (
 		return nil, fmt.Errorf("script %q has no step", script)
 	}
 	return steps, nil
+}
+
+func isPartialFlag(argument string) bool {
+	return slices.Contains([]string{"--source-shards", "--add-shards", "--isolate-tenant"}, argument)
 }
 
 // removeOverriddenHosts is needed because the occurrences of --hosts accumulate.

@@ -57,6 +57,7 @@ type ClusterStatus struct {
 type MoveStatus struct {
 	Phase              string             `json:"phase"`
 	Epoch              int64              `json:"epoch"`
+	SourceShards       []string           `json:"source_shards"`
 	RangeCount         int                `json:"range_count"`
 	MovedRangeCount    int                `json:"moved_range_count"`
 	CopiedBytes        int64              `json:"copied_bytes"`
@@ -188,6 +189,8 @@ func (c *Cluster) ListOwnerDSNs(ctx context.Context) ([]string, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case status.IsCutOver() && len(status.SourceShards) > 0:
+		return nil, fmt.Errorf("the move from %v is partial, so neither layout owns every row; retire or roll back first", status.SourceShards)
 	case status.IsCutOver():
 		return c.ListPrimaryDSNs(ctx, LayoutTarget)
 	case status.Phase == PhaseStreaming && status.MovedRangeCount > 0:

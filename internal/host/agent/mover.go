@@ -14,7 +14,7 @@ import (
 // startMover runs the readers and appliers of the host's primaries.
 func (a *agent) startMover(ctx context.Context, group *errgroup.Group, server *grpc.Server) {
 	hostMover := mover.New(mover.Options{
-		Host: a.node.Name, DataDirectory: a.node.GetDirectory(),
+		Host: a.node.Name, DataDirectory: a.node.GetDirectory(), RaisesWalsenderPriority: !a.node.IsSingleMachine,
 		Store: a.store, Shuffle: &shuffle.Client{View: a.view, Dialer: a.dialer}, Connector: a.connector, Logger: a.logger,
 	}, server)
 	a.monitoring.AddCollector(hostMover.CollectMetrics)

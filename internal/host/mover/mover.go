@@ -38,10 +38,12 @@ type Options struct {
 	Host string
 	// DataDirectory has the host's instances.
 	DataDirectory string
-	Store         Store
-	Shuffle       *shuffle.Client
-	Connector     *postgres.Connector
-	Logger        *slog.Logger
+	// RaisesWalsenderPriority is true if the host has a machine of its own.
+	RaisesWalsenderPriority bool
+	Store                   Store
+	Shuffle                 *shuffle.Client
+	Connector               *postgres.Connector
+	Logger                  *slog.Logger
 }
 
 // Mover keeps the host's workers in step with the map.
@@ -50,9 +52,11 @@ type Mover struct {
 	// scanBudget bounds the memory of the backfills, and digestBudget that of the verifications, which can wait for them.
 	scanBudget, digestBudget *semaphore.Weighted
 	// scanJobs has each running *scanJob as a key.
-	scanJobs   sync.Map
-	pacer      *pacer
-	pacerMeter throttle.Meter
+	scanJobs      sync.Map
+	applierStarts startSignals
+	pacer         *pacer
+	pacerMeter    throttle.Meter
+	builds        *buildGate
 	// diskLevel is the host's shardmap.DiskLevel during a move.
 	diskLevel atomic.Int32
 	// busyMillicores is the result of watchCores.
@@ -68,7 +72,7 @@ type Mover struct {
 // New returns a Mover whose services are registered with server.
 func New(options Options, server grpc.ServiceRegistrar) *Mover {
 	m := &Mover{
-		Options: options, pacer: newPacer(), shards: map[string]*shardWorkers{},
+		Options: options, pacer: newPacer(), builds: newBuildGate(), shards: map[string]*shardWorkers{},
 		scanBudget: semaphore.NewWeighted(backfill.BudgetBytes), digestBudget: semaphore.NewWeighted(verify.BudgetBytes),
 	}
 	shufflepb.RegisterShuffleServer(server, &shuffleServer{mover: m})
@@ -114,11 +118,17 @@ func (m *Mover) reconcileShards(ctx context.Context, state *shardmap.State) {
 			delete(m.shards, shard)
 		}
 	}
+	streamCount := 0
+	for shard := range required {
+		if !state.Map.Move.IsUnaffected(shard) {
+			streamCount++
+		}
+	}
 	for shard, next := range required {
 		if m.shards[shard] == nil {
 			m.shards[shard] = &shardWorkers{shardAccess: newShardAccess(m, state, shard), primary: next.primary}
 		}
-		m.shards[shard].startAssigned(ctx, next, len(required), state.Map.Epoch)
+		m.shards[shard].startAssigned(ctx, next, streamCount, state.Map.Epoch)
 	}
 	if state.Map != nil {
 		m.epoch = state.Map.Epoch
@@ -131,18 +141,25 @@ func (m *Mover) listAssignments(state *shardmap.State) map[string]assignment {
 		return nil
 	}
 	move, assignments := state.Map.Move, map[string]assignment{}
+	var purgedShards []string
+	if move.Phase == shardmap.PhasePurging {
+		purgedShards = move.Target.ListServingSources()
+	}
 	for shard, group := range state.Groups {
-		if !m.isHostOf(group) || group.LayoutID != state.Map.Current.ID && group.LayoutID != move.Target.ID {
+		if !m.isHostOf(group) || state.Map.FindLayout(shard) == nil {
 			continue
 		}
-		hasOutgoing, hasIncoming := state.Map.FindStreams(group.LayoutID)
+		hasOutgoing, hasIncoming := state.Map.FindStreams(shard)
 		next := assignment{
 			primary: primaryKey{
 				layoutID: move.Target.ID, term: group.Term, replicaIndex: group.PrimaryIndex, schemaVersion: state.Map.SchemaVersion,
 			},
 			hasReader: hasOutgoing && !move.AreStreamsStopped(), hasApplier: hasIncoming && !move.AreStreamsStopped(),
 			minGeneration: move.MinGenerations[shard],
-			hasVerifier:   move.IsFencedByRange() && !move.AreStreamsStopped(),
+			hasVerifier:   (hasOutgoing || hasIncoming) && !move.AreStreamsStopped(),
+		}
+		if slices.Contains(purgedShards, shard) {
+			next.purgeEpoch = move.PhaseEpoch
 		}
 		if running := state.Map.GetVerification(); running != nil && !slices.Contains(running.OmittedShards, shard) {
 			next.verification = verificationKey{id: running.ID, step: running.Step}

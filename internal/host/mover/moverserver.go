@@ -42,6 +42,7 @@ func (w *shardWorkers) getProgress() *moverpb.ShardProgress {
 	}
 	addError("reader", w.readerWorker.getError())
 	addError("applier", w.applierWorker.getError())
+	addError("deleter", w.deleterWorker.getError())
 	addError("verifier", w.verifierWorker.getError())
 	if reader := w.reader.Load(); reader != nil {
 		lastDelivery := w.lastDelivery.Load()

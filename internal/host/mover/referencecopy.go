@@ -28,7 +28,7 @@ func (s *moverServer) CopyReferenceTables(ctx context.Context, request *moverpb.
 	if err != nil {
 		return nil, err
 	}
-	move, oldShards := state.Map.Move, state.Map.Current.Shards
+	move, oldShards := state.Map.Move, state.Map.ListSources()
 	if move == nil || move.Phase != shardmap.PhasePreparing || !move.Target.HasShard(request.GetShard()) {
 		return nil, fmt.Errorf("no move is preparing shard %s", request.GetShard())
 	}

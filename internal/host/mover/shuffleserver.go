@@ -36,6 +36,7 @@ func (m *Mover) findReader(shard string) (*shardWorkers, *reader.Reader, error) 
 }
 
 func (s *shuffleServer) OpenStream(ctx context.Context, request *shufflepb.Stream) (*shufflepb.StreamState, error) {
+	s.mover.waitForApplier(ctx, request.GetDestination())
 	return callApplier(ctx, s.mover, request, (*applier.Applier).OpenStream, request)
 }
 

@@ -2,6 +2,7 @@ package mover
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -92,12 +93,15 @@ func (m *Mover) runKeeper(ctx context.Context, state *shardmap.State, key keeper
 		Primary:    connector.BuildConfig(state.FormatPrimaryAddress(group), state.Map.Database),
 		Server:     connector.BuildConfig(key.address, state.Map.Database),
 		IsAttached: group.Attachment != nil, IsRequired: key.isRequired,
+		IsManagedPrimary:     group.Attachment == nil && key.address == state.FormatPrimaryAddress(group),
 		RequestStreamAdvance: func(position walpos.LSN) { m.requestSlotAdvance(key.shard, position) },
 	}
 	const warningFailureCount = 120
 	for failureCount, delay := 0, time.Duration(0); timeutil.Sleep(ctx, delay) == nil; {
 		err := keeper.Run(ctx)
 		switch {
+		case errors.Is(err, spareslot.ErrFinished):
+			return
 		case err == nil || ctx.Err() != nil:
 			delay = idleKeeperDelay
 		case !key.isRequired:

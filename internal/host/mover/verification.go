@@ -138,10 +138,11 @@ func (s *moverServer) Verify(stream moverpb.Mover_VerifyServer) error {
 		return err
 	}
 	_, shardReader, err := s.mover.findReader(request.GetShard())
-	if err != nil {
+	state := s.mover.Shuffle.View.GetState()
+	// An unaffected shard has no reader, and takes part only if it orders the writes to reference tables.
+	if err != nil && (state.Map == nil || !request.GetIsReference() || !state.Map.Move.IsUnaffected(request.GetShard())) {
 		return shuffle.EncodeError(err)
 	}
-	state := s.mover.Shuffle.View.GetState()
 	if _, err := state.FindGroup(request.GetShard()); err != nil {
 		return shuffle.EncodeError(err)
 	}

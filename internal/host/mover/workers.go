@@ -38,6 +38,8 @@ type assignment struct {
 	minGeneration         int64
 	hasVerifier           bool
 	verification          verificationKey
+	// purgeEpoch is the epoch at which shardmap.PhasePurging began if the shard must delete moved rows, and otherwise 0.
+	purgeEpoch int64
 }
 
 // shardWorkers are the workers of one primary.
@@ -50,7 +52,7 @@ type shardWorkers struct {
 	// verification is that of the running verifier.
 	verification verificationKey
 
-	readerWorker, applierWorker, verifierWorker, watchdogWorker worker
+	readerWorker, applierWorker, verifierWorker, deleterWorker, watchdogWorker worker
 	// blockers has the errors that the workers retry without returning.
 	blockers blocker.Registry
 	// sessionWait is the last result of describeSessionWait.
@@ -80,6 +82,9 @@ func (w *shardWorkers) stopUnassigned(next assignment) {
 	if isReplaced || !next.hasApplier {
 		w.applierWorker.stopTask()
 	}
+	if isReplaced || next.purgeEpoch == 0 {
+		w.deleterWorker.stopTask()
+	}
 	if isReplaced {
 		w.watchdogWorker.stopTask()
 		w.close()
@@ -90,6 +95,11 @@ func (w *shardWorkers) startAssigned(ctx context.Context, next assignment, shard
 	w.watchdogWorker.startTask(ctx, w.logger.With("worker", "watchdog"), w.runWatchdog)
 	if next.hasApplier {
 		w.applierWorker.startTask(w.blockers.AttachTo(ctx, "applier"), w.logger.With("worker", "applier"), w.runApplier)
+	}
+	if next.purgeEpoch != 0 {
+		w.deleterWorker.startTask(w.blockers.AttachTo(ctx, "deleter"), w.logger.With("worker", "deleter"), func(ctx context.Context) error {
+			return w.runDeleter(ctx, next.purgeEpoch)
+		})
 	}
 	if next.hasVerifier {
 		w.verification = next.verification
@@ -131,7 +141,8 @@ func (w *shardWorkers) runReader(ctx context.Context, minGeneration, tailBudgetB
 		Schema: schema, Config: w.config, WalsenderConfig: w.buildTCPConfig(w.servers.Primary.Address), IsAttached: w.group.Attachment != nil,
 		Term: w.primary.term, SynchronousStandbyCount: w.group.CountSynchronousStandbys(), MinGeneration: minGeneration,
 		Shuffle: w.mover.Shuffle, Servers: w.servers, Backfill: w, TailBudgetBytes: tailBudgetBytes, Logger: w.logger,
-		RecordRecopy: w.recordRecopy, IsDiskLow: func() bool { return w.findDiskLevel() != shardmap.DiskNormal },
+		OnWalsenderStart: w.raiseWalsenderPriority,
+		RecordRecopy:     w.recordRecopy, IsDiskLow: func() bool { return w.findDiskLevel() != shardmap.DiskNormal },
 		RecordInboxBytes: func(byteCount int64) { w.mover.pacer.inboxSentBytes.Add(byteCount) },
 	})
 	w.readBytes.Store(0)

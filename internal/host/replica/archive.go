@@ -19,7 +19,7 @@ import (
 )
 
 // PostgreSQL's standby assumes that the primary archives every segment, so each failover could leave a gap in the archive.
-// Here a standby retains what the primary has not archived, and archives it after a promotion. See journal/wal-archiving.md.
+// Here a standby retains what the primary has not archived, and archives it after a promotion. See journal/decisions/wal-archiving.md.
 
 const (
 	archiveCheckInterval = 5 * time.Second

@@ -20,7 +20,7 @@ import (
 // A replica that has restarted may have been restored from an old copy, which lacks commits that it
 // acknowledged. Nothing in the data can disprove that, but a copy cannot reproduce what the kernel knows
 // about the original files. So a replica that is known to be complete records a disk ID in its group, and a later
-// vote with the same ID is complete too. Every doubt changes the ID, which only makes an election wait.
+// vote with the same ID is complete too. Every doubt changes the ID, which only makes an election wait, or causes a repair.
 
 const (
 	// identityFileName is written only when the data directory is created. pg_rewind skips it, and removes no acknowledged commit.
@@ -34,8 +34,6 @@ type diskIdentity struct {
 	instance   *postgres.Instance
 	self       *groupMember
 	supervisor *supervisor
-	// checkedDiskID is the disk ID of the last start of an only replica, or "".
-	checkedDiskID string
 }
 
 // readDiskID returns a value that changes with a reboot, a new mount and a replacement of the data directory, or "" if there is none.
@@ -53,7 +51,7 @@ func (d *diskIdentity) hasRecordedDisk(group *shardmap.Group) bool {
 func (d *diskIdentity) recordDisk(ctx context.Context, group *shardmap.Group) {
 	diskID := d.readDiskID()
 	// The last check shows that the ID is that of the running instance's directory.
-	if diskID == group.DiskIDs[d.self.index] || len(group.Replicas) == 1 || !d.instance.IsLockedBy(d.supervisor.server.postmaster) {
+	if diskID == group.DiskIDs[d.self.index] || !d.instance.IsLockedBy(d.supervisor.server.postmaster) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)

@@ -11,7 +11,7 @@ import (
 
 // Of the six copies of a row that a backfill writes, only the primary's table is read again. The others would displace
 // that one and the serving shards from the page cache, and a virtual machine pays for each page that it touches first.
-// See journal/separate-machines.md.
+// See journal/measurements/separate-machines.md.
 const (
 	evictionInterval = 250 * time.Millisecond
 	// walEvictionDelay leaves a segment to its senders and its replay.

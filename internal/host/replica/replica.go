@@ -174,7 +174,6 @@ func (r *replica) discardReaddressedServer() error {
 // recordRestore precedes the start of a data directory, and so the election that would adopt its timeline.
 func (r *replica) recordRestore(ctx context.Context, group *shardmap.Group) error {
 	if r.supervisor.server.postmaster != nil {
-		r.disk.rememberFirstDisk()
 		return nil
 	}
 	directory := r.files.getDataDirectory()

@@ -14,15 +14,28 @@ type Definitions struct {
 	CompositeFields map[string][]string `json:"composite_fields"`
 	// TimeDomains has the unqualified names of the domains over date and time types.
 	TimeDomains []string `json:"time_domains"`
+	// TimeTypes has the domains, ranges and composite types with a date or time as a component. It omits the row types of relations.
+	TimeTypes []TimeType `json:"time_types"`
 	// DomainTimeDefaults has, by name and schema, the default of each domain that reads the time or calls a user's function.
 	// Any other type with such a name has an empty string.
 	DomainTimeDefaults map[string]map[string]string `json:"domain_time_defaults"`
-	// TypeCode has an element for each operator and cast of ImplicitCode.
+	// TypeCode has an element for each operator and cast of ImplicitCode, and for each default and check of a domain with a user's function.
 	TypeCode []TypeCode `json:"type_code"`
 	// OwnerLimits is by ImplicitCode.LimitedOwner.
 	OwnerLimits map[string]OwnerLimits `json:"owner_limits"`
 	// Objects is by unqualified name. Only routers read it.
 	Objects map[string]Object `json:"objects,omitempty"`
+}
+
+// TypeCodeName is the key of the Object that stands for all operators, casts, domains and overloads of built-in functions.
+const TypeCodeName = "::"
+
+// TimeType is an element of Definitions.TimeTypes.
+type TimeType struct {
+	// Name is unqualified.
+	Name string `json:"name"`
+	// Fields is nil unless the type is composite.
+	Fields []Argument `json:"fields"`
 }
 
 // Object stands for the tables, views, sequences and functions that have one name.
@@ -34,6 +47,8 @@ type Object struct {
 	// ReadDigest and ReadSQL cover only the views, policies and functions, so a read works while shards differ in a trigger or an index.
 	ReadDigest string `json:"read_digest"`
 	ReadSQL    string `json:"read_sql"`
+	// RelationSchema is empty unless the name has exactly one relation, without partitions, and no function.
+	RelationSchema string `json:"relation_schema"`
 }
 
 // The values of TypeCode.CastContext for a cast that needs no syntax.
@@ -42,12 +57,12 @@ const (
 	CastImplicit   = "i"
 )
 
-// TypeCode says which SQL can call an operator or a cast.
+// TypeCode says which SQL can call an operator, a cast or the code of a domain.
 type TypeCode struct {
 	// Kind and Name are those of the ImplicitCode.
 	Kind string `json:"kind"`
 	Name string `json:"name"`
-	// CastContext is pg_cast.castcontext, or empty for an operator.
+	// CastContext is pg_cast.castcontext. It is CastImplicit for the check of a domain that another type contains, and else empty.
 	CastContext string `json:"cast_context"`
 	// TypeSources has the unqualified names of the types, relations and functions through which SQL can get an operand's type.
 	// It is nil if SQL needs none of them.
@@ -168,6 +183,8 @@ type Function struct {
 	ResultColumns []string `json:"result_columns"`
 	// Arguments includes the output arguments.
 	Arguments []Argument `json:"arguments"`
+	// ResultTypeName is the type of the result, or of each of its rows.
+	ResultTypeName string `json:"result_type_name"`
 	// DefaultSQL is the start of Body that has the defaults of the arguments.
 	DefaultSQL string `json:"default_sql"`
 }

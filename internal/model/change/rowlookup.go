@@ -12,7 +12,7 @@ import (
 // The planner estimates one row for a whole key, and often also for a part of it. It then prefers the smaller index, which can
 // have a whole tenant under one value. So a lookup by a composite key asks for the order of its last column, which an index on
 // the other columns cannot supply. That column is compared as an interval, because an equality would imply the order.
-// See journal/row-lookups.md.
+// See journal/decisions/row-lookups.md.
 
 // PlannerSettings has the settings of a session that reads chunks of blocks, or rows by their identity.
 // With a disabled plan type, any statement could exceed the cost threshold of jit.

@@ -52,9 +52,10 @@ type boundKey struct {
 // NewSchema returns the schema of shard in the running move of shardMap.
 func NewSchema(shardMap *shardmap.Map, shard string) (*Schema, error) {
 	target := shardMap.Move.Target
-	schema := &Schema{Shard: shard, OwnLayout: shardMap.Current, PeerLayout: target, RangeLayout: target, Version: shardMap.SchemaVersion}
+	sources := target.BuildSourceLayout(shardMap.Current)
+	schema := &Schema{Shard: shard, OwnLayout: sources, PeerLayout: target, RangeLayout: target, Version: shardMap.SchemaVersion}
 	if target.HasShard(shard) {
-		schema.OwnLayout, schema.PeerLayout = target, shardMap.Current
+		schema.OwnLayout, schema.PeerLayout = target, sources
 	}
 	for tableIndex := range shardMap.Tables {
 		definition := &shardMap.Tables[tableIndex]
@@ -123,7 +124,7 @@ func (k *boundKey) computeID(values []Value) (keyspace.ID, error) {
 // Location is where a row of Schema.Shard belongs.
 type Location struct {
 	Range int
-	// PeerIndex is the index in PeerLayout.Shards of the row's shard there.
+	// PeerIndex is the index in PeerLayout.Shards of the row's shard there, or shardmap.NoShard if a partial move does not take it.
 	PeerIndex int
 	// IsMisplaced is true if OwnLayout does not assign the row to Schema.Shard.
 	IsMisplaced bool
@@ -140,10 +141,11 @@ func (s *Schema) LocateRow(table *Table, values []Value) (Location, error) {
 		return Location{}, fmt.Errorf("table %s: %w", table.QuotedName, err)
 	}
 	ownRange, peerRange := s.OwnLayout.FindRange(ownID), s.PeerLayout.FindRange(peerID)
+	ownIndex := s.OwnLayout.RangeShards[ownRange]
 	location := Location{
 		Range:       ownRange,
 		PeerIndex:   s.PeerLayout.RangeShards[peerRange],
-		IsMisplaced: s.OwnLayout.Shards[s.OwnLayout.RangeShards[ownRange]] != s.Shard,
+		IsMisplaced: ownIndex == shardmap.NoShard || s.OwnLayout.Shards[ownIndex] != s.Shard,
 	}
 	if s.IsForward() {
 		location.Range = peerRange

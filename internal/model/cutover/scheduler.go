@@ -10,7 +10,7 @@ import (
 
 // A write waits for the one cut of its range, so the number of delayed writes does not depend
 // on the size of the batches. Their size decides the total time, how many writes are held at
-// once, and how many ranges a fault during a cut affects. journal/cut-speed.md has the figures.
+// once, and how many ranges a fault during a cut affects. journal/decisions/cut-speed.md has the figures.
 const (
 	// The size of a batch is from 1/maxBatchCount to 1/minBatchCount of all ranges, and starts at the minimum. A rollback is urgent.
 	maxForwardBatchCount  = 32
@@ -39,7 +39,7 @@ func ListPendingRanges(move *shardmap.Move, request *shardmap.Request, isRollbac
 	if isRollback || request.Span.Count > 0 {
 		return ranges, len(ranges)
 	}
-	return ranges, max(0, CountRangesAtPercent(move.Target.CountRanges(), request.Percent)-move.CountMovedRanges())
+	return ranges, max(0, CountRangesAtPercent(move.Target.CountAssignedRanges(), request.Percent)-move.CountMovedRanges())
 }
 
 // Scheduler chooses the order and the size of the batches of one request, from the outcomes of its
@@ -70,6 +70,9 @@ func (s *Scheduler) ChooseBatch(move *shardmap.Move, isRollback bool, blockedRan
 		}
 		return Batch{LayoutID: target.ID, Ranges: ranges, IsRollback: isRollback}
 	}
+	if movedCount := move.CountMovedRanges(); !isRollback {
+		count = min(count, findEndOfStep(move, movedCount+1)-movedCount)
+	}
 	getFailureNumber := func(rangeIndex int) int { return s.failureNumbers[target.Shards[target.RangeShards[rangeIndex]]] }
 	slices.SortStableFunc(ranges, func(a, b int) int {
 		return cmp.Or(cmp.Compare(getFailureNumber(a), getFailureNumber(b)), cmp.Compare(target.RangeShards[a], target.RangeShards[b]))
@@ -85,7 +88,7 @@ func (s *Scheduler) ChooseBatch(move *shardmap.Move, isRollback bool, blockedRan
 }
 
 func (s *Scheduler) computeBatchSize(target *shardmap.Layout, isRollback bool) int {
-	rangeCount, batchCount, shardCount := target.CountRanges(), maxForwardBatchCount, maxForwardShardCount
+	rangeCount, batchCount, shardCount := target.CountAssignedRanges(), maxForwardBatchCount, maxForwardShardCount
 	if isRollback {
 		batchCount, shardCount = maxRollbackBatchCount, maxRollbackShardCount
 	}
@@ -117,9 +120,10 @@ func (s *Scheduler) RecordFailure(suspects ...string) {
 	s.share, s.isIsolating = 0, len(suspects) > 1
 }
 
-// DeferShard makes a new shard that reports a problem come last, unless it has failed before.
-func (s *Scheduler) DeferShard(shard string) {
-	if s.failureNumbers[shard] == 0 {
-		s.RecordFailure(shard)
+// DeferShards makes the new shards that report a problem come last, except those that have failed before.
+// They can share a batch, because one late report of an agent covers all shards of its host.
+func (s *Scheduler) DeferShards(shards ...string) {
+	if shards = slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return s.failureNumbers[shard] != 0 }); len(shards) > 0 {
+		s.RecordFailure(shards...)
 	}
 }

@@ -81,3 +81,18 @@ func TestScheduler_LimitsNewShardsOfABatch(t *testing.T) {
 	}
 	require.Len(t, move.Target.ListShards(scheduler.ChooseBatch(move, false).Ranges), 8)
 }
+
+func TestScheduler_KeepsItsBatchesAfterALateReport(t *testing.T) {
+	t.Parallel()
+	move, scheduler := createMove(t, 256), cutover.Scheduler{}
+	scheduler.DeferShards(move.Target.Shards[:85]...)
+	batchCount := 0
+	for ; !move.IsFullyMoved(); batchCount++ {
+		batch := scheduler.ChooseBatch(move, false)
+		for _, rangeIndex := range batch.Ranges {
+			move.Moved.Add(rangeIndex)
+		}
+		scheduler.RecordCut(50*time.Millisecond, 900)
+	}
+	require.LessOrEqual(t, batchCount, 34) // A batch for each deferred shard would make it over 85.
+}

@@ -86,6 +86,8 @@ type Decider struct {
 	replicas []replicaHistory
 	// watermark is a position that a quorum has reached in the timeline's own term. Every later primary has it.
 	watermark shardmap.WALPosition
+	// rewoundTimeline is the last timeline whose primary has lost flushed WAL without a restart, as in a snapshot of its memory, or 0.
+	rewoundTimeline uint32
 
 	// The following are the times at which the decider first saw each condition in term. Zero means not yet.
 	term                                        int64
@@ -115,6 +117,9 @@ func (d *Decider) GetAnswerTime(replicaIndex int) time.Time {
 // RecordProbe records an answer of the replica at replicaIndex.
 func (d *Decider) RecordProbe(now time.Time, group *shardmap.Group, replicaIndex int, probe Probe) {
 	history := &d.replicas[replicaIndex]
+	if probe.IsPrimary && history.probe.IsPrimary && probe.Timeline == history.probe.Timeline && probe.FlushLSN < history.probe.FlushLSN {
+		d.rewoundTimeline = probe.Timeline
+	}
 	switch {
 	case now.Sub(history.answerTime) > maxProbeGap || probe.IsPrimary != history.probe.IsPrimary:
 		*history = replicaHistory{probe: history.probe, responsiveSince: now}
@@ -187,9 +192,11 @@ func (d *Decider) countSyncingStandbys(now time.Time, group *shardmap.Group) (co
 // Decide returns the next step for group, if any.
 func (d *Decider) Decide(now time.Time, group *shardmap.Group) Decision {
 	if group.Term != d.term {
-		*d = Decider{replicas: d.replicas, watermark: d.watermark, term: group.Term, termTime: now}
+		*d = Decider{replicas: d.replicas, watermark: d.watermark, rewoundTimeline: d.rewoundTimeline, term: group.Term, termTime: now}
 	}
 	switch {
+	case group.HasPrimary() && group.TimelineStart.Timeline == d.rewoundTimeline:
+		return Decision{Step: replaceRewoundPrimary(group.Term), Reason: "the primary has lost flushed WAL, as after a restore"}
 	case group.HasPrimary():
 		return d.checkPrimary(now, group)
 	case group.Election == nil:

@@ -38,7 +38,7 @@ const tickInterval = 50 * time.Millisecond
 //	fetch I J|none                             replica I must fetch the WAL of replica J
 //	promoted                                   the winner is published
 //	accept [refused]                           the operator accepts old disks
-//	repair needed|none                         the value of NeedsRepair
+//	repair needed|unproven|none                the shard is closed after a loss, is closed after an unproven restart, or is open
 //	expect TEXT                                the description of the group contains TEXT
 type scenario struct {
 	t           *testing.T
@@ -120,7 +120,8 @@ func (s *scenario) executeCommand(line string) {
 	case "accept":
 		require.Equal(s.t, hasWord("refused"), failover.AcceptOldDisks(s.decider.GetWatermark())(s.group) != nil)
 	case "repair":
-		require.Equal(s.t, hasWord("needed"), s.group.NeedsRepair)
+		require.Equal(s.t, hasWord("needed"), s.group.IsClosedAfterLoss())
+		require.Equal(s.t, !hasWord("none"), s.group.NeedsRepair)
 	case "expect":
 		require.Contains(s.t, s.describeGroup(), arguments)
 	default:

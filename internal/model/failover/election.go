@@ -113,7 +113,10 @@ func PublishWinner(term int64) Step {
 	return newStep(term, func(group *shardmap.Group) {
 		if canWinnerLackCommits(group) {
 			group.MarkRestored()
+		} else if !isHistoryProven(group) {
+			group.MarkUnproven()
 		}
+		group.FailbackIndex = findFailbackIndex(group)
 		group.PrimaryIndex = *group.Election.WinnerIndex
 		group.TimelineStart = shardmap.WALPosition{Timeline: group.LastTimeline, LSN: group.Election.Votes[group.PrimaryIndex].Position.LSN}
 		group.ParentEnd = group.Election.Votes[group.PrimaryIndex].GetReceivedEnd()

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -129,6 +130,25 @@ func getPreferredIndex(group *shardmap.Group) int {
 		return group.Switchover.TargetIndex
 	}
 	return group.PrimaryIndex
+}
+
+// findFailbackIndex returns Group.FailbackIndex for the winner of the election of group.
+func findFailbackIndex(group *shardmap.Group) *int {
+	index := cmp.Or(group.FailbackIndex, new(group.PrimaryIndex))
+	if isPlanned(group) || *index == *group.Election.WinnerIndex {
+		return nil
+	}
+	return index
+}
+
+// CancelFailback clears Group.FailbackIndex if that replica is on host.
+func CancelFailback(host string) Step {
+	return func(group *shardmap.Group) error {
+		if group.GetFailbackHost() == host {
+			group.FailbackIndex = nil
+		}
+		return nil
+	}
 }
 
 func isPlanned(group *shardmap.Group) bool {

@@ -17,7 +17,7 @@ var errNoOldDisks = errors.New("--old-disks requires an election in which every 
 func IsUnrecordedRestore(group *shardmap.Group, timeline uint32, isBackup bool) bool {
 	isRecorded := group.IsRestored
 	if len(group.Replicas) == 1 {
-		isRecorded = group.NeedsRepair && timeline <= group.LastTimeline
+		isRecorded = group.IsClosedAfterLoss() && timeline <= group.LastTimeline
 	}
 	return !isRecorded && group.TimelineStart.Timeline != 0 && (timeline > group.LastTimeline || isBackup)
 }
@@ -50,11 +50,18 @@ func canWinnerLackCommits(group *shardmap.Group) bool {
 	return isOnlyCopy && !hasProvenDisk(winner) && len(group.DiskIDs) > 1 // With one recorded disk, no standby has ever had data.
 }
 
-// findRestoredWinner returns the longest WAL if every replica has restarted, and has voted with data of the group below watermark.
+// isHistoryProven reports whether the disks that are known to be no copies have every acknowledged commit.
+// The previous primary has flushed each of them, and so has a member of every quorum.
+func isHistoryProven(group *shardmap.Group) bool {
+	proven := listVoters(group, hasProvenDisk)
+	return len(proven) >= countQuorum(group) || slices.Contains(proven, group.PrimaryIndex) && group.Election.Votes[group.PrimaryIndex].HasData()
+}
+
+// findRestoredWinner returns the longest WAL if every replica has voted with data of the group below watermark.
 // No replica is then left to wait for. An empty or foreign disk can instead be a missing mount.
 func findRestoredWinner(group *shardmap.Group, watermark shardmap.WALPosition) (replicaIndex int, areAllOld bool) {
 	voters := listVoters(group, func(vote *shardmap.Vote) bool {
-		return vote.HasData() && !vote.HasForeignWAL && !vote.IsCaughtUp && vote.Position.Compare(watermark) < 0
+		return vote.HasData() && !vote.HasForeignWAL && vote.Position.Compare(watermark) < 0
 	})
 	if len(voters) < len(group.Replicas) {
 		return 0, false
@@ -84,7 +91,7 @@ func decideForOldDisks(group *shardmap.Group, position, watermark shardmap.WALPo
 	switch winner, areAllOld := findRestoredWinner(group, watermark); {
 	case !areAllOld:
 		return Decision{Reason: cause + "; start the other replicas"}
-	case !group.NeedsRepair:
+	case !group.IsClosedAfterLoss():
 		return Decision{Reason: cause + "; start a replica with its newest disk or, to lose the later commits, " +
 			"run `pgrekey cluster acknowledge --old-disks --shard " + group.Name + "`"}
 	default:
@@ -95,8 +102,22 @@ func decideForOldDisks(group *shardmap.Group, position, watermark shardmap.WALPo
 	}
 }
 
+// replaceRewoundPrimary also closes the shard, because the primary's new WAL can pass the watermark before its vote.
+func replaceRewoundPrimary(term int64) Step {
+	return func(group *shardmap.Group) error {
+		err := StartElection(term, false)(group)
+		if err == nil {
+			group.MarkUnproven()
+		}
+		return err
+	}
+}
+
 // RecordOldDisk closes a shard whose only replica lacks WAL that it had flushed.
 func RecordOldDisk(term int64) Step { return newStep(term, (*shardmap.Group).MarkRestored) }
+
+// RecordUnprovenDisk closes a shard whose only replica is about to start with another disk than the recorded one.
+func RecordUnprovenDisk(term int64) Step { return newStep(term, (*shardmap.Group).MarkUnproven) }
 
 // RecordArchiveGap sets Group.HasArchiveGap.
 func RecordArchiveGap(term int64, hasGap bool) Step {

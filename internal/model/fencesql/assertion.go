@@ -18,18 +18,39 @@ const writeAssertionCall = "pgrekey.assert_writable($1::bigint, $2::integer, $3:
 // But xmax is read from the tuple header after the lock, so a row without an updater is the one that a later snapshot has too.
 // A row whose creator had locked its previous version has that creator as its xmax. Every other case calls the function.
 const (
-	shardWriteAssertion = `SELECT CASE WHEN assigned IS NULL AND epoch <= $1::bigint
+	shardWriteAssertion = "SELECT " + shardLock
+	shardLock           = `CASE WHEN assigned IS NULL AND epoch <= $1::bigint
 		AND pg_catalog.pg_try_advisory_xact_lock_shared(1380339267, -1)
 		THEN xmax = xmin OR xmax = '0'::xid END OR ` + writeAssertionCall + " FROM pgrekey.shard_state"
-	rangeWriteAssertion = `SELECT (SELECT CASE WHEN pg_catalog.pg_try_advisory_xact_lock_shared(1380339267, range_index)
+	rangeLock = `SELECT (SELECT CASE WHEN pg_catalog.pg_try_advisory_xact_lock_shared(1380339267, range_index)
 		THEN xmax = '0'::xid END FROM pgrekey.range_state
-		WHERE range_index = $2::integer AND mode = 'serving' AND epoch <= $1::bigint) OR ` + writeAssertionCall +
-		", pg_catalog.set_config('" + LockedRangeSetting + "', $2::integer::text, true)"
+		WHERE range_index = $2::integer AND mode = 'serving' AND epoch <= $1::bigint) OR ` + writeAssertionCall
+	rangeWriteAssertion = rangeLock + ", pg_catalog.set_config('" + LockedRangeSetting + "', $2::integer::text, true)"
+
+	// These also disable the row trigger.
+	skipRowTrigger              = "pg_catalog.set_config('" + LockedRangeSetting + "', '" + everyRange + "', true)"
+	skippingRangeWriteAssertion = rangeLock + ", " + skipRowTrigger
+	skippingShardWriteAssertion = "SELECT " + skipRowTrigger + ", " + shardLock
 )
 
 // LockedRangeSetting has the range of the transaction's latest assertion, which the row trigger need not lock again.
 // A rollback to a savepoint ends it together with the lock.
 const LockedRangeSetting = "pgrekey.locked_range"
+
+// everyRange is the value of LockedRangeSetting with which the row trigger does not fire, by RowTriggerCondition.
+const (
+	everyRange          = "*"
+	RowTriggerCondition = "pg_catalog.current_setting('" + LockedRangeSetting + "', true) IS DISTINCT FROM '" + everyRange + "'"
+)
+
+// SelectSkippingWriteAssertion is SelectWriteAssertion for a destination without a set of ranges, and disables the row trigger for the
+// rest of the transaction. That must then only update rows of destination, and change none of their keys and unique values.
+func SelectSkippingWriteAssertion(destination *shardmap.Destination) string {
+	if destination.Range != shardmap.NoRange {
+		return skippingRangeWriteAssertion
+	}
+	return skippingShardWriteAssertion
+}
 
 // SelectWriteAssertion returns the cheapest equivalent of WriteAssertion for destination.
 func SelectWriteAssertion(destination *shardmap.Destination) string {

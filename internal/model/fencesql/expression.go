@@ -20,7 +20,7 @@ func FormatPlacementCondition(layout *shardmap.Layout, shard, tableName, qualifi
 	// The bounds at which the shard's intervals start and end: an odd bucket is inside one.
 	var bounds []keyspace.ID
 	for rangeIndex, shardIndex := range layout.RangeShards {
-		if isInside := len(bounds)%2 == 1; isInside != (layout.Shards[shardIndex] == shard) {
+		if isInside := len(bounds)%2 == 1; isInside != (shardIndex != shardmap.NoShard && layout.Shards[shardIndex] == shard) {
 			bounds = append(bounds, layout.LowerBounds[rangeIndex])
 		}
 	}
@@ -33,9 +33,14 @@ func FormatMembershipCondition(ranges shardmap.RangeSet, rangeIndex string) stri
 }
 
 func formatBucketExpression(id string, bounds []keyspace.ID) string {
+	return "pg_catalog.width_bucket(" + id + ", " + FormatBounds(bounds) + ")"
+}
+
+// FormatBounds returns a constant of type bigint[].
+func FormatBounds(bounds []keyspace.ID) string {
 	elements := make([]string, len(bounds))
 	for index, bound := range bounds {
 		elements[index] = strconv.FormatInt(bound, 10)
 	}
-	return fmt.Sprintf("pg_catalog.width_bucket(%s, '{%s}'::bigint[])", id, strings.Join(elements, ","))
+	return "'{" + strings.Join(elements, ",") + "}'::bigint[]"
 }

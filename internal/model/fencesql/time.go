@@ -17,10 +17,14 @@ type TimeCorrection struct {
 // FormatSetTime returns the statement that sets the results of pgrekey.now() and pgrekey.statement_timestamp()
 // to $1 and $2, until the end of the transaction. With checksDate, it fails if CURRENT_DATE is not the date of $1.
 // The rows of checkedTables, which are root tables with HasTimeWriter, must then pass pgrekey.check_time.
-func FormatSetTime(corrections []TimeCorrection, checkedTables []string, checksDate bool) string {
+// It also fails if one of convertedSettings has the text 'now'.
+func FormatSetTime(corrections []TimeCorrection, checkedTables, convertedSettings []string, checksDate bool) string {
 	sql := "SELECT pg_catalog.set_config('pgrekey.transaction_time', $1, true), pg_catalog.set_config('pgrekey.statement_time', $2, true)"
 	if checksDate {
 		sql += ", CURRENT_DATE = pgrekey.now()::pg_catalog.date OR pgrekey.refuse_changed_date()"
+	}
+	for _, name := range convertedSettings {
+		sql += ", pgrekey.refuse_now_text(pg_catalog.current_setting(" + sqltext.QuoteLiteral(name) + ", true), 'text')"
 	}
 	if len(corrections)+len(checkedTables) == 0 {
 		return sql

@@ -22,6 +22,9 @@ type ID = int64
 // Interval is the set of ids from First to Last, inclusive.
 type Interval struct{ First, Last ID }
 
+// Contains reports whether id is in i.
+func (i Interval) Contains(id ID) bool { return i.First <= id && id <= i.Last }
+
 // FullInterval contains every id.
 var FullInterval = Interval{First: math.MinInt64, Last: math.MaxInt64}
 

@@ -23,6 +23,11 @@ const (
 	FindRangesSQL = "SELECT pgrekey.find_lookup_ranges($1::bigint, $2::varbit, $3::bigint[], $4::text)"
 	// AddEntriesSQL has the arrays of a Batch and a proof, which the administrator omits, as parameters. It needs READ COMMITTED.
 	AddEntriesSQL = "SELECT pgrekey.add_lookup_entries($1::bigint[], $2::integer[], $3::text)"
+	// LockEntriesSQL and AssertEpochSQL, whose parameter is the router's epoch, precede AddEntriesSQL on a shard that leaves in a
+	// partial move. Once lookup.RaiseEpochs has returned, it then has no new entry from a router that omits its successor.
+	LockEntriesSQL = "SELECT pg_catalog.pg_advisory_xact_lock_shared(1380339267, -9)"
+	AssertEpochSQL = "SELECT pgrekey.raise_refusal('PR001', 'this shard does not store lookup entries at the map epoch of the router') " +
+		"FROM pgrekey.shard_state WHERE epoch > $1::bigint"
 	// QueueEntriesSQL has the parameters of AddEntriesSQL and the router's epoch. It runs on the shard of the entries' rows.
 	QueueEntriesSQL = "SELECT pgrekey.queue_lookup_entries($1::bigint[], $2::integer[], $3::text, $4::bigint)"
 )
@@ -60,11 +65,12 @@ func ComputeHash(position int, id keyspace.ID) int64 {
 	return id ^ int64(uint64(position)*goldenRatio) //nolint:gosec // Two's complement.
 }
 
-// FindIndexShard returns the shard of layout that stores the entries with hash.
+// FindIndexShard returns the shard that stores the entries of layout with hash.
 // It ignores the layout's ranges, whose bounds follow the skew of the rows.
 func FindIndexShard(layout *shardmap.Layout, hash int64) string {
-	shardIndex, _ := bits.Mul64(uint64(hash)*goldenRatio, uint64(len(layout.Shards))) //nolint:gosec // Two's complement.
-	return layout.Shards[shardIndex]
+	shards := layout.GetLookupPlacement().Shards
+	bucket, _ := bits.Mul64(uint64(hash)*goldenRatio, uint64(len(shards))) //nolint:gosec // Two's complement.
+	return shards[bucket]
 }
 
 // Batches has entries by index shard.
@@ -83,25 +89,41 @@ func (b Batches) AddToShard(shard string, entry Entry) {
 	b[shard].Append(entry)
 }
 
+// AddToSuccessors repeats the entries of each leaving shard for its successor, during a shardmap.LookupTransfer. move may be nil.
+func (b Batches) AddToSuccessors(move *shardmap.Move) {
+	if move == nil || move.GetLookupTransfer() == nil {
+		return
+	}
+	for _, shard := range move.ListLeavingIndexShards() {
+		if batch := b[shard]; batch != nil {
+			for index, hash := range batch.Hashes {
+				b.AddToShard(move.Target.FindSuccessor(shard), Entry{Hash: hash, RangeIndex: batch.RangeIndexes[index]})
+			}
+		}
+	}
+}
+
 // IsComplete reports whether the indexes of layout have an entry for every row that shardMap assigns to layout.
 //
 // Rows that the old layout takes after a rollback have no entry in the target's indexes. While
 // the old layout owns a range, a statement also runs on old shards, which refuse a router that missed
 // the rollback. Otherwise only the index shards can refuse it, so the first rollback cut raises their epochs.
+// Both layouts of a partial move share one index.
 func IsComplete(shardMap *shardmap.Map, layout *shardmap.Layout) bool {
 	cut := shardMap.Move.GetCut()
-	return layout == shardMap.Current || cut == nil || !cut.IsRollback || !shardMap.Move.IsFullyMoved()
+	return layout == shardMap.Current || shardMap.Move.IsPartial() || cut == nil || !cut.IsRollback || !shardMap.Move.IsFullyMoved()
 }
 
 // ListAssertedRanges returns the ranges that an index shard of layout must serve, or nil for the whole shard.
 // An old shard asserts the ranges that have not moved. A new shard asserts none, and so only the epoch.
+// So does every shard in a partial move, whose entries do not depend on the owners.
 func ListAssertedRanges(shardMap *shardmap.Map, layout *shardmap.Layout) shardmap.RangeSet {
 	move := shardMap.Move
 	switch {
 	case !move.IsFencedByRange():
 		return nil
-	case layout == move.Target:
-		return shardmap.NewRangeSet(layout.CountRanges())
+	case layout == move.Target, move.IsPartial():
+		return shardmap.NewRangeSet(move.Target.CountRanges())
 	}
 	return move.GetOwnedRanges(layout.Shards[0])
 }

@@ -1,5 +1,5 @@
 // Package maprestore derives the cluster's state from what the shards and the hosts store,
-// after all controllers have lost their disks. It does no I/O. See journal/map-restore.md.
+// after all controllers have lost their disks. It does no I/O. See journal/decisions/map-restore.md.
 //
 // The state has three sources:
 //
@@ -62,7 +62,10 @@ func NewCopy(state *shardmap.State, shardMap *shardmap.Map) *Copy {
 		created.Map.Move.AttachedGroups = nil
 	}
 	for _, group := range groups {
-		copied := GroupCopy{Term: group.Term, IsRestored: group.IsRestored, NeedsRepair: group.NeedsRepair || len(group.PartialCommits) > 0}
+		copied := GroupCopy{
+			Term: group.Term, IsRestored: group.IsRestored || group.CanLackLookupEntries(),
+			NeedsRepair: group.NeedsRepair || len(group.PartialCommits) > 0,
+		}
 		if attachment := group.Attachment; attachment != nil {
 			copied.SystemID, copied.Timeline, copied.Addresses = attachment.SystemID, attachment.Timeline, attachment.Addresses
 		}

@@ -41,7 +41,7 @@ func (c *Copy) RestoreMap(fences map[string]Fence) (*shardmap.Map, error) {
 	move := new(*restored.Move)
 	restored.Move = move
 	move.Cut, move.DiskLevels, move.IndexOutages, move.BlockedReason = nil, nil, nil, ""
-	isEnding := move.Phase == shardmap.PhaseAborting || move.Phase == shardmap.PhaseRetiring
+	isEnding := move.Phase == shardmap.PhaseAborting || move.IsRetiring()
 	if move.Request != nil && !move.Request.IsDone && !isEnding { // The operator may have replaced it after the copy.
 		move.Request = new(*move.Request)
 		move.Request.IsDone, move.Request.Error = true, "the map was restored from the shards; run the command again"
@@ -61,7 +61,7 @@ func (c *Copy) RestoreMap(fences map[string]Fence) (*shardmap.Map, error) {
 // restoreIndexOutages assumes an outage of every index shard, because one can have begun after the copy.
 func restoreIndexOutages(shardMap *shardmap.Map) {
 	move := shardMap.Move
-	if len(move.Target.Lookups) == 0 || !move.HasMovedRanges() {
+	if len(move.Target.Lookups) == 0 || move.IsPartial() || !move.HasMovedRanges() {
 		return
 	}
 	move.IndexOutages = map[string]shardmap.IndexOutage{}
@@ -92,6 +92,9 @@ func restoreOwners(shardMap *shardmap.Map, fences map[string]Fence) error {
 	move.Moved, move.EverMoved = shardmap.NewRangeSet(move.Target.CountRanges()), slices.Clone(move.EverMoved)
 	cut := &shardmap.Cut{ID: shardMap.Epoch, Decision: shardmap.DecisionCommitted, DecisionEpoch: shardMap.Epoch}
 	for _, rangeIndex := range move.Target.ListRangesByShard() {
+		if move.Target.RangeShards[rangeIndex] == shardmap.NoShard {
+			continue
+		}
 		oldShards, newShards := shardMap.ListOwnersAndFollowers([]int{rangeIndex}, false)
 		oldState, newState := mergeStates(fences, oldShards, rangeIndex), mergeStates(fences, newShards, rangeIndex)
 		if !oldState.IsClosed && !newState.IsClosed {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -54,9 +55,15 @@ func SumWeights(samples []Sample) Weight {
 //
 // A tenant stays within one range unless canSplitTenants is true and it has more than half of
 // the mean shard's bytes or load. What cannot be split and has more than the mean shard's load
-// gets one of the last shards to itself.
+// gets one of the last shards to itself, and so does each of layout.IsolatedTenants.
 func BalanceRanges(layout shardmap.Layout, samples []Sample, canSplitTenants bool) *shardmap.Layout {
-	hotSpots, others := extractHotSpots(samples, len(layout.Shards), canSplitTenants)
+	others := slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool {
+		return slices.ContainsFunc(layout.IsolatedTenants, func(tenant shardmap.IsolatedTenant) bool { return tenant.Interval.Contains(sample.ID) })
+	})
+	hotSpots, others := extractHotSpots(others, len(layout.Shards)-len(layout.IsolatedTenants), canSplitTenants)
+	for _, tenant := range layout.IsolatedTenants {
+		hotSpots = append(hotSpots, HotSpot{Interval: tenant.Interval})
+	}
 	sharedCount := len(layout.Shards) - len(hotSpots)
 	largeTenantThreshold := Weight{math.Inf(1), math.Inf(1)}
 	if canSplitTenants {

@@ -49,7 +49,7 @@ func extractHotSpots(samples []Sample, shardCount int, canSplitTenants bool) (ho
 	})
 }
 
-// isolateInterval makes interval, which is within one range of layout, a range of the shard at shardIndex.
+// isolateInterval gives the ids of interval to the shard at shardIndex.
 func isolateInterval(layout *shardmap.Layout, interval keyspace.Interval, shardIndex int) {
 	splitRange := func(bound keyspace.ID) int {
 		index := layout.FindRange(bound)
@@ -63,18 +63,19 @@ func isolateInterval(layout *shardmap.Layout, interval keyspace.Interval, shardI
 	if interval.Last != math.MaxInt64 {
 		splitRange(interval.Last + 1)
 	}
-	rangeIndex := splitRange(interval.First)
-	layout.RangeShards[rangeIndex] = shardIndex
+	for rangeIndex := splitRange(interval.First); rangeIndex < layout.CountRanges() && layout.LowerBounds[rangeIndex] <= interval.Last; rangeIndex++ {
+		layout.RangeShards[rangeIndex] = shardIndex
+	}
 }
 
 // listIsolated finds the results of isolateInterval in layout.
 func listIsolated(layout *shardmap.Layout, shardWeights []Weight) (isolated []HotSpot) {
 	rangeCounts := make([]int, len(layout.Shards))
-	for _, shardIndex := range layout.RangeShards {
-		rangeCounts[shardIndex]++
+	for _, rangeIndex := range layout.ListAllRanges() {
+		rangeCounts[layout.RangeShards[rangeIndex]]++
 	}
-	for rangeIndex, shardIndex := range layout.RangeShards {
-		interval := layout.GetInterval(rangeIndex)
+	for _, rangeIndex := range layout.ListAllRanges() {
+		interval, shardIndex := layout.GetInterval(rangeIndex), layout.RangeShards[rangeIndex]
 		isIndivisible := interval == getIndivisibleInterval(interval.First, true) || interval == getIndivisibleInterval(interval.First, false)
 		if rangeCounts[shardIndex] == 1 && isIndivisible && shardWeights[shardIndex].Load > 0 {
 			isolated = append(isolated, HotSpot{interval, shardWeights[shardIndex].Load})

@@ -24,7 +24,7 @@ const (
 //
 // A row shows only its last write, so a long window underestimates hot rows, and a
 // short one has too few writes. A weight that falls with age combines both.
-// journal/load-sampling.md compares the alternatives.
+// journal/decisions/load-sampling.md compares the alternatives.
 func EstimateLoad(writes []RecentWrite, rate float64, byteSamples []Sample) []Sample {
 	// A transaction has the same weight however many ids it wrote, so a past bulk load is not mistaken for traffic.
 	idCountsByAge := make(map[int64]float64)

@@ -3,12 +3,14 @@ package replicastep
 import (
 	"fmt"
 	"regexp"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const (
 	// A timeline has 31 bits: 5 for the layout, 10 for the shard's index and 16 for its elections.
 	layoutShift, shardShift = 26, 16
-	distinctLayoutCount     = 32
+	distinctLayoutCount     = shardmap.DistinctLayoutCount
 	// timelineDigitCount is the length of the timeline in a segment's name. The segment's number follows.
 	timelineDigitCount = 8
 )

@@ -75,12 +75,12 @@ func (s *State) measureLoads(layoutID int, replicaLimits map[string]float64) map
 	}
 	for _, group := range s.Groups {
 		for index, replica := range group.Replicas {
-			loads[replica.Host].addReplica(replica.Port, group.LayoutID == layoutID, index == group.PrimaryIndex)
+			loads[replica.Host].addReplica(replica.Port, s.FindLayoutID(group) == layoutID, index == group.PrimaryIndex)
 		}
 		if learner, exists := group.GetLearner(); exists {
-			loads[learner.Host].addReplica(learner.Port, group.LayoutID == layoutID, false)
+			loads[learner.Host].addReplica(learner.Port, s.FindLayoutID(group) == layoutID, false)
 		}
-		if group.LayoutID == layoutID {
+		if s.FindLayoutID(group) == layoutID {
 			addLinks(loads, group)
 		}
 	}
@@ -96,7 +96,7 @@ func (s *State) PlanSuccessor(group *Group, replicaIndex int, candidateHosts []s
 			usedDomains = append(usedDomains, s.Hosts[replica.Host].Domain)
 		}
 	}
-	candidates := slices.DeleteFunc(slices.Collect(maps.Values(s.measureLoads(group.LayoutID, nil))), func(load *hostLoad) bool {
+	candidates := slices.DeleteFunc(slices.Collect(maps.Values(s.measureLoads(s.FindLayoutID(group), nil))), func(load *hostLoad) bool {
 		return !slices.Contains(candidateHosts, load.host.Name) || slices.Contains(usedDomains, load.host.Domain) ||
 			group.FindReplicaIndex(load.host.Name) >= 0
 	})
@@ -175,7 +175,6 @@ func (s *State) WasGroupDeleted(shard string) bool {
 
 // ParseLayoutID returns the first argument of the FormatShardName call that has returned shard.
 func ParseLayoutID(shard string) (layoutID int, isValid bool) {
-	var shardIndex int
-	_, err := fmt.Sscanf(shard, "shard%d_%d", &layoutID, &shardIndex)
-	return layoutID, err == nil && shard == FormatShardName(layoutID, shardIndex)
+	layoutID, shardIndex := ParseShardName(shard)
+	return layoutID, shard == FormatShardName(layoutID, shardIndex)
 }

@@ -14,7 +14,7 @@ const (
 )
 
 // IndexOutage means that a new shard can lack lookup entries of moved ranges, so routers fan out instead of reading it.
-// Each missing entry is in the queue of its row's shard. See journal/absent-index-shard.md.
+// Each missing entry is in the queue of its row's shard. See journal/decisions/absent-index-shard.md.
 type IndexOutage struct {
 	Stage OutageStage `json:"stage"`
 	// Epoch is the epoch at which Stage began.
@@ -34,7 +34,7 @@ func (m *Move) GetOutageStage(shard string) OutageStage {
 // CanSkipIndexShard reports whether the new shard may enter OutageSkipped. At most a quarter of the
 // shards, or one, has an outage, because an overload must not turn every lookup into a fan-out.
 func (m *Move) CanSkipIndexShard(shard string) bool {
-	return m.Phase == PhaseStreaming &&
+	return m.Phase == PhaseStreaming && !m.IsPartial() &&
 		(m.GetOutageStage(shard) != "" || !m.IsFullyMoved() && len(m.IndexOutages) < max(1, len(m.Target.Shards)/4))
 }
 

@@ -22,6 +22,8 @@ const (
 	PhaseStreaming Phase = "streaming"
 	// PhaseAborting removes the move from the old shards, which own every range.
 	PhaseAborting Phase = "aborting"
+	// PhasePurging deletes the moved rows from the sources of a partial move that keep serving. It has no streams and no rollback.
+	PhasePurging Phase = "purging"
 	// PhaseRetiring removes the move from the new shards, which own every range.
 	PhaseRetiring Phase = "retiring"
 	// PhaseAborted is the phase of Map.LastMove after an abort.
@@ -34,6 +36,10 @@ const (
 type Move struct {
 	Target *Layout `json:"target"`
 	Phase  Phase   `json:"phase"`
+	// Result is, in PhaseRetiring of a partial move, the layout that serves every range. See Layout.BuildResult.
+	Result *Layout `json:"result,omitempty"`
+	// LookupTransfer is nil or may have ended; see GetLookupTransfer.
+	LookupTransfer *LookupTransfer `json:"lookup_transfer,omitempty"`
 	// AttachedGroups has, in PhaseProvisioning, the groups of an attached Target.
 	AttachedGroups []*Group `json:"attached_groups,omitempty"`
 	// ReplicaLimits is, in PhaseProvisioning, the argument of State.PlanLimitedGroups.
@@ -87,6 +93,8 @@ type Move struct {
 	MinGenerations map[string]int64 `json:"min_generations,omitempty"`
 	// Request is the operator's most recent command, or nil.
 	Request *Request `json:"request,omitempty"`
+	// Hold is the latest wait after a step of a cutover.
+	Hold Hold `json:"hold,omitzero"`
 	// BlockedReason says why the workflow is waiting, or is empty.
 	BlockedReason string `json:"blocked_reason,omitempty"`
 
@@ -145,6 +153,13 @@ type Request struct {
 	Percent int `json:"percent,omitempty"`
 	// Span, unless empty, has the ranges that CommandCutover moves instead.
 	Span RangeSpan `json:"span,omitzero"`
+	// Hold, unless 0, is how long CommandCutover observes the traffic at each multiple of StepPercent, and at its end.
+	Hold         time.Duration    `json:"hold_ns,omitempty"`
+	StepPercent  int              `json:"step_percent,omitempty"`
+	OnRegression RegressionAction `json:"on_regression,omitempty"`
+	// CutoverID is the request that this CommandRollback has replaced by RegressionRollback, and Regression is the reason.
+	CutoverID  int64  `json:"cutover_id,omitempty"`
+	Regression string `json:"regression,omitempty"`
 	// SkipVerification makes CommandAbort finish without comparing the layouts.
 	SkipVerification bool `json:"skip_verification,omitempty"`
 	// IgnoredSlots names, separated by commas, the slots of logical consumers whose feed the command may end or duplicate.
@@ -188,7 +203,7 @@ const RouterRollbackBlockedCount = 3
 // IsFencedByRange reports whether requests must name ranges. In the other
 // phases one layout owns every range and requests assert the whole shard.
 func (m *Move) IsFencedByRange() bool {
-	return m != nil && slices.Contains([]Phase{PhaseCopying, PhaseReversing, PhaseStreaming}, m.Phase)
+	return m != nil && slices.Contains([]Phase{PhaseCopying, PhaseReversing, PhaseStreaming, PhasePurging}, m.Phase)
 }
 
 // GetCut returns m.Cut, or nil if m is nil.
@@ -198,3 +213,6 @@ func (m *Move) GetCut() *Cut {
 	}
 	return m.Cut
 }
+
+// IsRetiring reports whether a retirement has passed its verification, after which nothing can undo the move.
+func (m *Move) IsRetiring() bool { return m.Phase == PhasePurging || m.Phase == PhaseRetiring }

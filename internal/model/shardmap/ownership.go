@@ -7,7 +7,7 @@ import (
 )
 
 // A range of Move.Target that has moved is owned by its one new shard, and followed by all old shards.
-// For any other range the roles are exchanged. A shard argument is in one of the two layouts.
+// For any other range the roles are exchanged. In a partial move, each range has only one old shard. A shard argument is in one of the two layouts.
 
 // FindLayout returns the layout that shard belongs to, or nil if that is neither Current nor Move.Target.
 func (m *Map) FindLayout(shard string) *Layout {
@@ -25,9 +25,6 @@ func (m *Move) IsMoved(rangeIndex int) bool { return m.Moved.Contains(rangeIndex
 
 // ListMovedRanges returns the ranges that Target owns, in ascending order.
 func (m *Move) ListMovedRanges() []int { return m.Moved.ListRanges() }
-
-// SelectMovedRanges returns those of ranges that Target owns.
-func (m *Move) SelectMovedRanges(ranges RangeSet) RangeSet { return ranges.Intersect(m.Moved) }
 
 // CountMovedRanges returns the number of ranges that Target owns.
 func (m *Move) CountMovedRanges() int { return m.Moved.CountRanges() }
@@ -57,13 +54,15 @@ func (m *Move) TransferRanges(ranges []int, isRollback bool) {
 	}
 }
 
-// IsFullyMoved reports whether Target owns every range.
-func (m *Move) IsFullyMoved() bool { return m.Moved.CountRanges() == m.Target.CountRanges() }
+// IsFullyMoved reports whether Target owns every range that is assigned to it.
+func (m *Move) IsFullyMoved() bool { return m.Moved.CountRanges() == m.Target.CountAssignedRanges() }
 
 // GetAssignedRanges returns the ranges that shard owns or follows.
 func (m *Move) GetAssignedRanges(shard string) RangeSet {
 	if m.Target.HasShard(shard) {
 		return m.Target.GetShardRanges(shard)
+	} else if m.IsPartial() {
+		return m.Target.getOriginLayout().GetShardRanges(shard)
 	}
 	return newIntervalSet(m.Target.CountRanges(), 0, m.Target.CountRanges()-1)
 }
@@ -92,23 +91,26 @@ func (m *Move) ChooseOwner(rangeIndex int, oldShard string) string {
 // ListOwnersAndFollowers returns the shards in each role for ranges, while those are moved or, unless areMoved, are not.
 func (m *Map) ListOwnersAndFollowers(ranges []int, areMoved bool) (owners, followers []string) {
 	oldShards, newShards := m.Current.Shards, m.Move.Target.ListShards(ranges)
+	if m.Move.IsPartial() {
+		oldShards = m.Move.Target.getOriginLayout().ListShards(ranges)
+	}
 	if areMoved {
 		return newShards, oldShards
 	}
 	return oldShards, newShards
 }
 
-// FindStreams reports whether the shards of a layout have a stream to the other layout, and one from it.
+// FindStreams reports whether shard has a stream to the other layout, and one from it.
 // A stream keeps its slot while Move.AreStreamsStopped, but does not run. m may be nil.
-func (m *Map) FindStreams(layoutID int) (hasOutgoing, hasIncoming bool) {
-	if m == nil || !m.Move.IsFencedByRange() {
+func (m *Map) FindStreams(shard string) (hasOutgoing, hasIncoming bool) {
+	if m == nil || !m.Move.IsFencedByRange() || m.Move.Phase == PhasePurging || m.Move.IsUnaffected(shard) {
 		return false, false
 	}
 	hasReverse := m.Move.Phase != PhaseCopying
-	switch layoutID {
-	case m.Current.ID:
+	switch m.FindLayout(shard) {
+	case m.Current:
 		return true, hasReverse
-	case m.Move.Target.ID:
+	case m.Move.Target:
 		return hasReverse, true
 	}
 	return false, false

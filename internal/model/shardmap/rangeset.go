@@ -11,6 +11,9 @@ import (
 // that are combined must have been created for the same range count.
 type RangeSet []byte
 
+// wordBytes is the step of the loops that each statement with a lookup runs.
+const wordBytes = 8
+
 // NewRangeSet returns a set with capacity for rangeCount ranges that contains ranges.
 func NewRangeSet(rangeCount int, ranges ...int) RangeSet {
 	set := make(RangeSet, (rangeCount+7)/8)
@@ -47,6 +50,9 @@ func (s RangeSet) Contains(rangeIndex int) bool {
 // CountRanges returns the number of ranges in the set.
 func (s RangeSet) CountRanges() int {
 	count := 0
+	for ; len(s) >= wordBytes; s = s[wordBytes:] {
+		count += bits.OnesCount64(binary.LittleEndian.Uint64(s))
+	}
 	for _, bitGroup := range s {
 		count += bits.OnesCount8(bitGroup)
 	}
@@ -56,9 +62,14 @@ func (s RangeSet) CountRanges() int {
 // ListRanges returns the range indexes in ascending order.
 func (s RangeSet) ListRanges() []int {
 	ranges := make([]int, 0, s.CountRanges())
-	for rangeIndex := range len(s) * 8 {
-		if s.Contains(rangeIndex) {
-			ranges = append(ranges, rangeIndex)
+	for byteIndex := 0; byteIndex < len(s); byteIndex++ {
+		if len(s)-byteIndex >= wordBytes && binary.LittleEndian.Uint64(s[byteIndex:]) == 0 {
+			byteIndex += wordBytes - 1
+			continue
+		}
+		for bitGroup := s[byteIndex]; bitGroup != 0; {
+			bitIndex := bits.LeadingZeros8(bitGroup)
+			ranges, bitGroup = append(ranges, byteIndex*8+bitIndex), bitGroup&^(0x80>>bitIndex)
 		}
 	}
 	return ranges

@@ -1,6 +1,10 @@
 package shardmap
 
-import "github.com/pgrekey/pgrekey/internal/model/keyspace"
+import (
+	"cmp"
+
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+)
 
 // NoRange is the Destination.Range of a request that does not address exactly one range.
 const NoRange = -1
@@ -20,7 +24,7 @@ type Destination struct {
 // GetServingLayout returns the layout that owns every range while Move.IsFencedByRange is false.
 func (m *Map) GetServingLayout() *Layout {
 	if m.Move != nil && m.Move.Phase == PhaseRetiring {
-		return m.Move.Target
+		return cmp.Or(m.Move.Result, m.Move.Target)
 	}
 	return m.Current
 }
@@ -48,6 +52,8 @@ func (m *Map) AppendDestinations(destinations []Destination, currentIDs, targetI
 	target := move.Target
 	first, last := target.FindRange(targetIDs.First), target.FindRange(targetIDs.Last)
 	switch {
+	case move.IsPartial():
+		return move.appendPartialDestinations(destinations, first, last)
 	case first == last && move.Moved.Contains(first):
 		return append(destinations, Destination{Shard: target.Shards[target.RangeShards[first]], Range: first})
 	case first == last:

@@ -6,15 +6,17 @@ package shardmap
 // NeedsSingleCut reports whether every cut must leave all ranges in one layout. m may be nil.
 func (m *Move) NeedsSingleCut() bool { return m != nil && len(m.SingleCutReasons) > 0 }
 
-// IsPartlyMoved reports whether each layout owns a range.
-func (m *Move) IsPartlyMoved() bool { return m.HasMovedRanges() && !m.IsFullyMoved() }
+// IsPartlyMoved reports whether a shard can own a range and follow another.
+func (m *Move) IsPartlyMoved() bool {
+	return m.HasMovedRanges() && (!m.IsFullyMoved() || m.Target.HasServingSource())
+}
 
 // IsPartialCut reports whether each layout owns a range after a cut of ranges, which have not changed their owner yet.
 func (m *Move) IsPartialCut(ranges []int, isRollback bool) bool {
 	if isRollback {
 		return len(ranges) < m.CountMovedRanges()
 	}
-	return m.CountMovedRanges()+len(ranges) < m.Target.CountRanges()
+	return m.CountMovedRanges()+len(ranges) < m.Target.CountAssignedRanges()
 }
 
 // ExposesFollowerRows reports whether the move is partly moved although it needs a single cut. Only an upgrade, a restored map

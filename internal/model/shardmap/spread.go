@@ -18,22 +18,24 @@ type primaryPlacement struct {
 	groups []*Group
 	hosts  map[string]string
 	counts map[layoutHost]int
+	// findLayoutID is State.FindLayoutID.
+	findLayoutID func(*Group) int
 }
 
 func (s *State) readPrimaryPlacement() *primaryPlacement {
-	placement := &primaryPlacement{hosts: map[string]string{}, counts: map[layoutHost]int{}}
+	placement := &primaryPlacement{hosts: map[string]string{}, counts: map[layoutHost]int{}, findLayoutID: s.FindLayoutID}
 	for _, name := range slices.Sorted(maps.Keys(s.Groups)) {
 		if group := s.Groups[name]; group.Attachment == nil {
 			placement.groups, placement.hosts[name] = append(placement.groups, group), group.GetPrimary().Host
-			placement.counts[layoutHost{group.LayoutID, group.GetPrimary().Host}]++
+			placement.counts[layoutHost{placement.findLayoutID(group), group.GetPrimary().Host}]++
 		}
 	}
 	return placement
 }
 
 func (p *primaryPlacement) movePrimary(group *Group, host string) {
-	p.counts[layoutHost{group.LayoutID, p.hosts[group.Name]}]--
-	p.counts[layoutHost{group.LayoutID, host}]++
+	p.counts[layoutHost{p.findLayoutID(group), p.hosts[group.Name]}]--
+	p.counts[layoutHost{p.findLayoutID(group), host}]++
 	p.hosts[group.Name] = host
 }
 
@@ -46,11 +48,31 @@ func (s *State) ChooseStandbys(shards []string) map[string]string {
 		}
 		standbys := slices.Delete(slices.Clone(group.Replicas), group.PrimaryIndex, group.PrimaryIndex+1)
 		chosenHosts[group.Name] = slices.MinFunc(standbys, func(a, b Replica) int {
-			return cmp.Compare(placement.counts[layoutHost{group.LayoutID, a.Host}], placement.counts[layoutHost{group.LayoutID, b.Host}])
+			return cmp.Compare(placement.counts[layoutHost{placement.findLayoutID(group), a.Host}], placement.counts[layoutHost{placement.findLayoutID(group), b.Host}])
 		}).Host
 		placement.movePrimary(group, chosenHosts[group.Name])
 	}
 	return chosenHosts
+}
+
+// GetFailbackHost returns the host of the replica at FailbackIndex, or "".
+func (g *Group) GetFailbackHost() string {
+	if g.FailbackIndex == nil {
+		return ""
+	}
+	return g.Replicas[*g.FailbackIndex].Host
+}
+
+// ListFailbacks returns the groups of which any one would spread the primaries more evenly by a switchover to its failback host.
+func (s *State) ListFailbacks() (groups []*Group) {
+	placement := s.readPrimaryPlacement()
+	for _, group := range placement.groups {
+		host, primaryCount := group.GetFailbackHost(), placement.counts[layoutHost{s.FindLayoutID(group), group.GetPrimary().Host}]
+		if host != "" && placement.counts[layoutHost{s.FindLayoutID(group), host}] <= primaryCount-2 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // PlanSpread returns, by shard, the new host of each primary that must move so that no host has more primaries of a layout than it has to.
@@ -59,7 +81,7 @@ func (s *State) PlanSpread() map[string]string {
 	for isImproved := true; isImproved; {
 		isImproved = false
 		for _, group := range placement.groups {
-			isImproved = placement.shedPrimary(layoutHost{group.LayoutID, placement.hosts[group.Name]}) || isImproved
+			isImproved = placement.shedPrimary(layoutHost{placement.findLayoutID(group), placement.hosts[group.Name]}) || isImproved
 		}
 	}
 	maps.DeleteFunc(placement.hosts, func(shard, host string) bool { return s.Groups[shard].GetPrimary().Host == host })
@@ -81,7 +103,7 @@ func (p *primaryPlacement) shedPrimary(source layoutHost) bool {
 			return true
 		}
 		for _, group := range p.groups {
-			if group.LayoutID != source.layoutID || p.hosts[group.Name] != queue[0] {
+			if p.findLayoutID(group) != source.layoutID || p.hosts[group.Name] != queue[0] {
 				continue
 			}
 			for _, replica := range group.Replicas {

@@ -44,7 +44,8 @@ type Replica struct {
 
 // Group is the replica group of one shard.
 type Group struct {
-	Name     string    `json:"name"`
+	Name string `json:"name"`
+	// LayoutID is that of the layout for which the group was created. See State.FindLayoutID.
 	LayoutID int       `json:"layout_id"`
 	Replicas []Replica `json:"replicas"`
 	// OriginStoreID is the Settings.StoreID at the creation of a managed group. It distinguishes the groups of two clusters with one name.
@@ -78,6 +79,8 @@ type Group struct {
 	Election *Election `json:"election,omitempty"`
 	// Switchover is the last request in this primary's term, or nil.
 	Switchover *Switchover `json:"switchover,omitempty"`
+	// FailbackIndex is the replica that was the primary before the failovers since the last switchover, or nil if that is the primary.
+	FailbackIndex *int `json:"failback_index,omitempty"`
 	// RestartIndex is the standby that its agent must restart, or nil.
 	RestartIndex *int `json:"restart_index,omitempty"`
 	// Replacement is set while a replica moves to another host.

@@ -65,9 +65,9 @@ func (m *Map) CountAddedColumns() map[string]int {
 	return counts
 }
 
-// ListShards returns the shards of shardMap that take part in v, in the order of Map.ListShards.
+// ListShards returns the shards of shardMap that take part in v, in the order of Map.ListMoveShards.
 func (v *Verification) ListShards(shardMap *Map) []string {
-	return slices.DeleteFunc(shardMap.ListShards(), func(shard string) bool { return slices.Contains(v.OmittedShards, shard) })
+	return slices.DeleteFunc(shardMap.ListMoveShards(), func(shard string) bool { return slices.Contains(v.OmittedShards, shard) })
 }
 
 // ListComparedColumns omits the columns that table has gained since v began, because the earlier digests lack them.
@@ -180,7 +180,7 @@ func (m *Move) RecordComparison(ranges, differingRanges RangeSet, mismatch strin
 
 // MayDifferInReferenceTables is true after a comparison has found them unequal, which makes every range differ.
 func (m *Move) MayDifferInReferenceTables() bool {
-	return m.DifferingRanges.CountRanges() == m.Target.CountRanges()
+	return m.DifferingRanges.CountRanges() == m.Target.CountAssignedRanges()
 }
 
 // ListUnverifiedRanges returns the moved ranges that the request may not roll back yet: those

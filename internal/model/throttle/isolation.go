@@ -10,7 +10,7 @@ import (
 // store the move's rows. machineIDs is by host name, and scanningHosts has the hosts that run a backfill or a verification.
 func IsIsolated(state *shardmap.State, machineIDs map[string]string, scanningHosts []string) bool {
 	serving, following := state.Map.Current, state.Map.Move.Target
-	if state.Map.Move.IsFullyMoved() {
+	if state.Map.Move.IsFullyMoved() && !state.Map.Move.IsPartial() {
 		serving, following = following, serving
 	} else if state.Map.Move.HasMovedRanges() {
 		return false

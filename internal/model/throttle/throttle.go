@@ -5,7 +5,7 @@
 // which all hosts run at the floor. The mean of a few commits on each host follows the queues
 // of disks and cores within one interval, and the 99th percentile rises with it; the
 // percentile itself would take seconds to estimate. There is one loop for all hosts, because most
-// of a host's latency comes from the rows of the others. journal/backfill-pacing.md has the measurements.
+// of a host's latency comes from the rows of the others. journal/decisions/backfill-pacing.md has the measurements.
 package throttle
 
 import (
@@ -171,7 +171,7 @@ func (c *Controller) adjustRate(limits shardmap.Throttle, samples map[string]Sam
 		if shares[name] == 1 {
 			sentRate = max(sentRate, sample.SentRate)
 		}
-		if baseline := c.hosts[name].computeBaseline(); baseline > 0 && len(sample.Latencies) > 0 {
+		if baseline := c.computeBaseline(limits, c.hosts[name]); baseline > 0 && len(sample.Latencies) > 0 {
 			weightedSum += shares[name] * float64(c.computeCappedMean(limits, sample.Latencies,
 				baseline)-baseline) / float64(c.computeMargin(limits, baseline))
 			weightSum += shares[name]
@@ -191,11 +191,12 @@ func (c *Controller) adjustRate(limits shardmap.Throttle, samples map[string]Sam
 	}
 }
 
-// computeBaseline omits the slowest quiet interval, such as the first of a move. It returns 0 before the host's first one.
-func (h *host) computeBaseline() (baseline time.Duration) {
+// computeBaseline returns the mean of the quiet intervals of h, or 0 before its first one.
+// The slowest, such as the first of a move, is capped. Omitting it would count the usual stalls of a noisy host against the backfill.
+func (c *Controller) computeBaseline(limits shardmap.Throttle, h *host) (baseline time.Duration) {
 	latencies := slices.Sorted(slices.Values(h.quietLatencies))
-	if len(latencies) > 1 {
-		latencies = latencies[:len(latencies)-1]
+	if last := len(latencies) - 1; last > 0 {
+		latencies[last] = min(latencies[last], latencies[last-1]+maxError*c.computeMargin(limits, latencies[last-1]))
 	}
 	for _, latency := range latencies {
 		baseline += latency / time.Duration(len(latencies))

@@ -3,6 +3,7 @@ package throttle_test
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -96,6 +97,23 @@ func TestController_AssignRates(t *testing.T) {
 			return 4*time.Millisecond + time.Duration(random.ExpFloat64()*random.ExpFloat64()*float64(3*time.Millisecond))
 		}}
 		require.Greater(t, s.measureRates()["a"], capacity/2)
+	})
+	t.Run("uses the whole margin although whole intervals are slow without the backfill", func(t *testing.T) {
+		t.Parallel()
+		const seedCount, marginRate, probeCount = 20, 80e6, 5
+		const meanLatency = 6.2 * float64(time.Millisecond) // Of the lognormal distribution below. The margin is a fifth of it.
+		var meanRate float64
+		for seed := range uint64(seedCount) {
+			random, callCount, sharedNoise := rand.New(rand.NewPCG(seed, 0)), 0, 0.0
+			s := &simulation{maxRate: 10 * capacity, getLatency: func(rate float64) time.Duration {
+				if callCount++; callCount%probeCount == 1 {
+					sharedNoise = 0.7*sharedNoise + 0.7*random.NormFloat64()
+				}
+				return time.Duration(4*float64(time.Millisecond)*math.Exp(0.5*sharedNoise+0.8*random.NormFloat64()) + meanLatency/5*rate/marginRate)
+			}}
+			meanRate += s.measureRates()["a"] / seedCount
+		}
+		require.InEpsilon(t, marginRate+shardmap.DefaultMinRate, meanRate, 0.2)
 	})
 	t.Run("divides the margin of noisy hosts by their remaining bytes", func(t *testing.T) {
 		t.Parallel()

@@ -48,6 +48,12 @@ DECLARE
     relocation_digest bigint;
 BEGIN
     SELECT * INTO summary FROM pgrekey.commit_summary ORDER BY generation DESC LIMIT 1;
+    IF pg_catalog.cardinality(summary.peers) = 0 THEN
+        PERFORM FROM pgrekey.commit_tag LIMIT 1;
+        IF NOT FOUND THEN
+            RETURN '0 0 0 0'; -- The shard has had no transaction with another.
+        END IF;
+    END IF;
     SELECT coalesce(pg_catalog.bit_xor(tag) FILTER (WHERE peer <@ shards), 0) # (
             SELECT coalesce(pg_catalog.bit_xor(coalesce(summary.prefix_tags[pg_catalog.width_bucket(lower(span) - 1, summary.peers)], 0)
                 # coalesce(summary.prefix_tags[pg_catalog.width_bucket(upper(span) - 1, summary.peers)], 0)), 0)
@@ -180,6 +186,27 @@ BEGIN
     PERFORM pg_catalog.pg_advisory_xact_lock(1380339280, pgrekey.compute_hold_interval());
     RAISE no_data_found; -- Releases the lock.
 EXCEPTION WHEN no_data_found OR lock_not_available OR deadlock_detected THEN
+END $$;
+
+-- Makes routers hold the new writers of this shard for duration_ms. A waiting request for a fence lock refuses them as the lock itself does,
+-- so an open transaction neither delays the hold nor is delayed by it. In a move, the first pass takes the ranges without a writer.
+CREATE OR REPLACE FUNCTION pgrekey.hold_writes(duration_ms integer) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    deadline timestamptz := clock_timestamp() + least(duration_ms, 250) * interval '1 ms';
+    lock_object integer;
+BEGIN
+    FOREACH lock_object IN ARRAY ARRAY(
+        SELECT range_index FROM (SELECT -1 UNION ALL SELECT range_index FROM pgrekey.range_state WHERE mode = 'serving' OFFSET 0) AS fenced (range_index)
+        WHERE NOT pg_try_advisory_xact_lock(1380339267, range_index))
+    LOOP
+        EXIT WHEN clock_timestamp() >= deadline;
+        BEGIN
+            PERFORM set_config('lock_timeout', greatest(1, 1000 * date_part('epoch', deadline - clock_timestamp()))::integer::text, true);
+            PERFORM pg_advisory_xact_lock(1380339267, lock_object);
+        EXCEPTION WHEN lock_not_available THEN
+        END;
+    END LOOP;
+    PERFORM pg_sleep_until(deadline);
 END $$;
 
 -- Moves the visible rows of commit_tag into the summary. One statement, so that its bounds are those of the snapshot of the DELETE.

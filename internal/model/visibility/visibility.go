@@ -1,5 +1,5 @@
 // Package visibility makes a statement see all or none of each transaction that commits on several shards.
-// It has the SQL and the decisions, and does no I/O. See journal/atomic-visibility.md.
+// It has the SQL and the decisions, and does no I/O. See journal/decisions/atomic-visibility.md.
 //
 // Shards commit a transaction at different moments, and a statement takes their snapshots at different moments.
 //
@@ -25,6 +25,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -50,13 +51,18 @@ const (
 	// RequestReportSQL precedes a statement in its transaction. Its parameters are the result of
 	// FormatShardSet, the map epoch, and the result of GetCutEpoch.
 	RequestReportSQL = `SELECT pg_catalog.set_config('pgrekey.statement_shards', $1, true),
-		pg_catalog.set_config('pgrekey.router_epoch', $2, true), pgrekey.assert_commits_finished($3, $1::pg_catalog.int4multirange)`
+		pg_catalog.set_config('pgrekey.router_epoch', $2, true),
+		(SELECT pgrekey.assert_commits_finished($3, $1::pg_catalog.int4multirange) FROM pg_catalog.pg_prepared_xact() LIMIT 1)`
+	// FindPreparedSQL returns a row if a transaction can have committed on another shard and not on this one.
+	FindPreparedSQL = "SELECT FROM pg_catalog.pg_prepared_xact() WHERE pg_catalog.starts_with(gid, 'pgrekey:')"
 	// ReportCondition belongs in the statement's WHERE clause. It sends the requested report before the first row.
 	ReportCondition = "(SELECT pgrekey.report_commits())"
 	// ViewReportFormat is ReportCondition with an expression of type text, whose hash is Report.ViewDigest.
 	ViewReportFormat = "(SELECT pgrekey.report_view_digest(pg_catalog.hashtextextended(%s, 0)))"
 	// AssertDigestSQL raises unless Report.Digest equals its parameter.
 	AssertDigestSQL = "SELECT pgrekey.assert_commit_digest($1)"
+	// RecordSQL stores the tags of a transaction on one of its shards. Its parameters are from ListRecordArguments.
+	RecordSQL = "SELECT pgrekey.record_authorized_commit($1, $2, $3, $4, $5, $6)"
 	// RecordTransferEpochSQL has the parameters of a routerproof.PurposeCommit proof and shardmap.Move.TransferEpoch.
 	RecordTransferEpochSQL = "SELECT pgrekey.record_transfer_epoch($1, $2)"
 	// HoldSQL starts or renews a hold, and sends a report. Its parameter is the result of FormatShardSet.
@@ -82,6 +88,8 @@ func CountOwners(shardMap *shardmap.Map) int {
 		return len(shardMap.GetServingLayout().Shards)
 	case !move.HasMovedRanges():
 		return len(shardMap.Current.Shards)
+	case move.IsPartial():
+		return len(shardMap.AppendDestinations(nil, keyspace.FullInterval, keyspace.FullInterval))
 	case move.IsFullyMoved():
 		return len(move.Target.Shards)
 	default:
@@ -101,9 +109,10 @@ func computeShardNumbers(shardMap *shardmap.Map, shards []string) []int {
 	}
 	numbers := make([]int, len(shards))
 	for _, layout := range layouts {
-		for shardIndex, shard := range layout.Shards {
+		for _, shard := range layout.Shards {
 			if index, isListed := indexes[shard]; isListed {
-				numbers[index] = layout.ID<<16 | shardIndex
+				layoutID, shardIndex := shardmap.ParseShardName(shard) // A partial move changes the layout and the position of a shard.
+				numbers[index] = layoutID<<16 | shardIndex
 			}
 		}
 	}
@@ -133,19 +142,20 @@ func GetCutEpoch(shardMap *shardmap.Map) int64 {
 	return 0
 }
 
-// FormatRecords returns, for each of the shards of one transaction, the statement that stores its tags.
+// ListRecordArguments returns the parameters of RecordSQL for each of the shards of one transaction.
 // proofs has the routerproof.ComputeProof of each shard.
-func FormatRecords(shardMap *shardmap.Map, shards, proofs []string, isRelocation bool) map[string]string {
+func ListRecordArguments(shardMap *shardmap.Map, shards, proofs []string, isRelocation bool) [][]string {
 	epoch := GetCutEpoch(shardMap) // Before the first cut, a router with an older map misses no owner.
 	numbers, seed := computeShardNumbers(shardMap, shards), rand.Int64()
 	var elements []string
 	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
 		elements = append(elements, strconv.Itoa(number))
 	}
-	array, records := strings.Join(elements, ","), make(map[string]string, len(shards))
-	for index, shard := range shards {
-		records[shard] = fmt.Sprintf("SELECT pgrekey.record_authorized_commit('%s', %d, '{%s}', %d, %d, %t)",
-			proofs[index], numbers[index], array, seed, epoch, isRelocation)
+	array, records := "{"+strings.Join(elements, ",")+"}", make([][]string, len(shards))
+	for index, number := range numbers {
+		records[index] = []string{
+			proofs[index], strconv.Itoa(number), array, strconv.FormatInt(seed, 10), strconv.FormatInt(epoch, 10), strconv.FormatBool(isRelocation),
+		}
 	}
 	return records
 }

@@ -82,6 +82,17 @@ func (r *Reader) expectEnd() error {
 	return r.newError("data follows the end marker")
 }
 
+// expectEndAfterEmptyLines is expectEnd for the data of pg_restore, which has empty lines after the end marker.
+func (r *Reader) expectEndAfterEmptyLines() error {
+	for {
+		if character, err := r.source.ReadByte(); err != nil {
+			return err
+		} else if character != '\n' && character != '\r' {
+			return r.newError("data follows the end marker")
+		}
+	}
+}
+
 // skipByte consumes the next byte if it is expected. A later read reports any error.
 func (r *Reader) skipByte(expected byte) bool {
 	next, _ := r.source.Peek(1)
@@ -118,7 +129,7 @@ func (r *Reader) readLine() ([][]byte, error) {
 		case !isEnd && !r.readTerminator(character):
 			err = r.newError("the data has a literal newline or carriage return")
 		case len(current.values) == 0 && !current.hasQuotes && string(current.field) == endMarker:
-			return nil, r.expectEnd()
+			return nil, r.expectEndAfterEmptyLines()
 		default:
 			err = r.finishField(&current)
 			return current.values, err

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 )
 
 const (
@@ -114,6 +115,23 @@ func (r *Reader) PeekType() (byte, error) {
 	}
 	return header[0], nil
 }
+
+// PeekBufferedMessages returns the complete messages that ReadMessage would return without waiting. It consumes none.
+func (r *Reader) PeekBufferedMessages() iter.Seq[Message] {
+	return func(yield func(Message) bool) {
+		rest, _ := r.source.Peek(r.source.Buffered()) // That many bytes are available.
+		for len(rest) >= headerBytes {
+			length := int(binary.BigEndian.Uint32(rest[1:]))
+			if length < lengthBytes || length >= len(rest) || !yield(rest[:1+length]) {
+				return
+			}
+			rest = rest[1+length:]
+		}
+	}
+}
+
+// DiscardBuffered consumes results of PeekBufferedMessages with a total size of byteCount.
+func (r *Reader) DiscardBuffered(byteCount int) { _, _ = r.source.Discard(byteCount) }
 
 // ReadMessage returns the next message. Without an Admitter, memory grows with the bytes received, not with the declared length.
 // For a message that the Admitter refuses, it skips the body and returns both the header and that error.

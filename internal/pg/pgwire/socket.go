@@ -12,7 +12,7 @@ import (
 //
 // These calls never block. But a write that wakes its receiver often takes longer than the 20 µs after which the
 // scheduler passes the processor to another thread, and the first call after an idle period wakes the scheduler's
-// monitor thread. Each of those costs more than the call (journal/router-speed.md).
+// monitor thread. Each of those costs more than the call (journal/decisions/router-speed.md).
 type socket struct {
 	net.Conn
 	raw           syscall.RawConn

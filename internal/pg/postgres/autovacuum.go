@@ -11,7 +11,7 @@ import (
 )
 
 // An autovacuum that prevents wraparound yields to no lock request, and can run for most of the time on a large, busy table.
-// Cancelling it keeps the pages that it has frozen, and PostgreSQL starts it again within autovacuum_naptime. See journal/live-ddl.md.
+// Cancelling it keeps the pages that it has frozen, and PostgreSQL starts it again within autovacuum_naptime. See journal/decisions/live-ddl.md.
 
 const (
 	// isNearWraparoundQuery returns whether table $2 of worker $1 has reached a failsafe age.

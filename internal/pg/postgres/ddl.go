@@ -18,8 +18,9 @@ const (
 	// ddlRetryTimeout is the time without progress after which no attempt begins. It allows one with each lock timeout.
 	ddlRetryTimeout = 8 * time.Second
 	// ddlIdleTimeout bounds how long a paused or partitioned caller keeps the locks that it has.
-	ddlIdleTimeout      = 1500 * time.Millisecond
-	codeLockUnavailable = "55P03"
+	ddlIdleTimeout        = 1500 * time.Millisecond
+	codeLockUnavailable   = "55P03"
+	codeCanceledStatement = "57014"
 )
 
 // DDLSession is a backend that runs DDL on a shard that serves traffic.
@@ -29,10 +30,17 @@ type DDLSession struct {
 	ProcessID   uint32
 }
 
-// RunLiveDDL runs change in a transaction on the administrator's conn, under RetryLockTimeouts.
+// shortLockTimeouts are those of the first attempts of RunLiveDDL. The application's statements queue behind an attempt, so one that
+// meets a slow transaction gives up at once. shortRetryFactor times the timeout then passes. See journal/decisions/live-ddl.md.
+var shortLockTimeouts = []time.Duration{
+	4 * time.Millisecond, 4 * time.Millisecond, 4 * time.Millisecond, 8 * time.Millisecond, 8 * time.Millisecond, 16 * time.Millisecond, 32 * time.Millisecond,
+}
+
+const shortRetryFactor = 5
+
+// RunLiveDDL runs change in a transaction on the administrator's conn, with shortLockTimeouts and then under RetryLockTimeouts.
 func RunLiveDDL(ctx context.Context, conn *pgx.Conn, change func(pgx.Tx) error) error {
-	sessions := []DDLSession{{AdminConfig: conn.Config(), ProcessID: conn.PgConn().PID()}}
-	return RetryLockTimeouts(ctx, sessions, func(prologues []string) error {
+	attempt := func(prologues []string) error {
 		begin := fmt.Sprintf("BEGIN; SET LOCAL idle_in_transaction_session_timeout = %d", ddlIdleTimeout.Milliseconds())
 		return ExecuteDurably(conn.PgConn(), func() error {
 			return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: begin}, func(tx pgx.Tx) error {
@@ -42,7 +50,18 @@ func RunLiveDDL(ctx context.Context, conn *pgx.Conn, change func(pgx.Tx) error) 
 				return change(tx)
 			})
 		})
-	})
+	}
+	for _, lockTimeout := range shortLockTimeouts {
+		// PostgreSQL can report a timeout that expires just as the lock is granted as a cancellation.
+		err := attempt([]string{fmt.Sprintf("SET LOCAL lock_timeout = %d", lockTimeout.Milliseconds())})
+		if !IsLockTimeout(err) && (GetSQLState(err) != codeCanceledStatement || ctx.Err() != nil) {
+			return err
+		}
+		if err := timeutil.Sleep(ctx, shortRetryFactor*lockTimeout); err != nil {
+			return err
+		}
+	}
+	return RetryLockTimeouts(ctx, []DDLSession{{AdminConfig: conn.Config(), ProcessID: conn.PgConn().PID()}}, attempt)
 }
 
 // RetryLockTimeouts calls attempt, in which each of sessions must first run its element of prologues, until no lock wait times out.

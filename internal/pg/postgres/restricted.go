@@ -21,7 +21,7 @@ import (
 //   - A query or a write runs in a session of that role (BuildRestrictedConfig). SET ROLE would not do, since the code can reset it.
 //   - DDL has to share the administrator's transaction, and runs there in a security-restricted operation (FormatOwnerDDL).
 //
-// An attached server has no such role, and everything runs as its one login. See journal/owner-privileges.md.
+// An attached server has no such role, and everything runs as its one login. See journal/decisions/owner-privileges.md.
 
 // RestrictedRole can read and write the application's tables and the applier's state, but not the fence's.
 const RestrictedRole = "pgrekey_restricted"
@@ -70,14 +70,15 @@ func FormatOwnerDDL(owner, schema, sql string) string {
 func FormatOwnerDDLWithOperators(owner, schema, sql string, operatorSchemas []string) string {
 	sql = addOperatorSchemas(sql, operatorSchemas)
 	return formatRestrictedBlock(ownerDDLTemplate, ":owner", "(SELECT oid FROM pg_roles WHERE rolname = "+sqltext.QuoteLiteral(owner)+")",
-		":schema", sqltext.QuoteLiteral(schema), ":sql", sqltext.QuoteLiteral(sql))
+		":keeps_plans", "false", ":schema", sqltext.QuoteLiteral(schema), ":sql", sqltext.QuoteLiteral(sql))
 }
 
 // FormatTableDDL is FormatOwnerDDL for sql that uses the existing table with the quoted name tableName, and creates nothing in its schema.
+// Other sessions keep their plans of other tables.
 func FormatTableDDL(tableName, sql string) string {
 	return formatRestrictedBlock(ownerDDLTemplate,
 		":owner", "(SELECT relowner FROM pg_class WHERE oid = to_regclass("+sqltext.QuoteLiteral(tableName)+"))",
-		":schema", "NULL", ":sql", sqltext.QuoteLiteral(sql))
+		":keeps_plans", "true", ":schema", "NULL", ":sql", sqltext.QuoteLiteral(sql))
 }
 
 // FormatIdentityChange returns the administrator's statement that sets the REPLICA IDENTITY of the table with

@@ -7,7 +7,7 @@ import (
 )
 
 // minMinorVersions has, by major version, the first release in which logical decoding loses no change after
-// ALTER PUBLICATION, and the first commits after a start wait for the standbys. See journal/assumptions.md.
+// ALTER PUBLICATION, and the first commits after a start wait for the standbys. See journal/decisions/assumptions.md.
 var minMinorVersions = map[int]int{15: 13, 16: 9, 17: 5}
 
 // FindRequiredUpdate returns the release to which version, a value of server_version, must at least be updated, or "".

@@ -2,7 +2,7 @@
 //
 // The listening sessions of one role share a hub, which has one feed, and so one connection, for each shard that
 // can serve. A hub that cannot prove that it has received every notification fails, and so do all its
-// subscriptions. Without a subscription there is no hub. See journal/listen-and-notify.md.
+// subscriptions. Without a subscription there is no hub. See journal/decisions/listen-and-notify.md.
 package listen
 
 import (

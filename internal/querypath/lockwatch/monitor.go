@@ -3,7 +3,7 @@
 //
 // Routers do not talk to each other. Each publishes on the shards which backends belong to its slow
 // transactions. That joins the shards' wait graphs, and shows that the router is running.
-// Only progress depends on this package. See journal/write-time-limits.md.
+// Only progress depends on this package. See journal/decisions/write-time-limits.md.
 package lockwatch
 
 import (

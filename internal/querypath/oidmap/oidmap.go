@@ -1,6 +1,6 @@
 // Package oidmap translates between the OIDs of one shard's user-defined types and
 // relations and the OIDs that clients see. A client's OID is a hash of the object's
-// name, so it is the same on every router, shard and layout. See journal/stable-oids.md.
+// name, so it is the same on every router, shard and layout. See journal/decisions/stable-oids.md.
 package oidmap
 
 import (

@@ -12,7 +12,7 @@ import (
 // A primary has one budget of connections for all routers and roles: its max_connections without the sessions of direct clients
 // and the connections that are reserved for pgrekey.
 // Each router counts the primary's sessions, so the budget needs no list of the routers, no controller and no agent.
-// See journal/connection-budget.md.
+// See journal/decisions/connection-budget.md.
 //
 //   - A new connection is closed at once if it exceeds the budget, unless it is the one for heartbeats.
 //   - A role pool may use slotsPerFreeSlot connections for each that stays free, as a tenant may in admission.go.

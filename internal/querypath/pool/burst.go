@@ -10,7 +10,7 @@ import (
 // A move's DDL stalls a table briefly, and makes every backend plan its statements and compile its triggers again.
 // If the requests that queued took all connections of all routers, hundreds of backends would do that at once, which
 // saturates a busy primary for seconds. In the phases with DDL, a role's limit therefore follows its mean usage.
-// Failovers and cuts are not slowed: a new pool has the full limit, as has every pool in PhaseStreaming. See journal/scale.md.
+// Failovers and cuts are not slowed: a new pool has the full limit, as has every pool in PhaseStreaming. See journal/measurements/scale.md.
 
 const (
 	// The burst limit is burstLimitFactor times the mean number of slots in use, and at least minBurstLimit.

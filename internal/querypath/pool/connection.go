@@ -3,6 +3,7 @@ package pool
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"strconv"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type Statement struct {
 	ParserSettings string
 	// SchemaVersion keeps a statement from being reused after a migration, which can change its result type.
 	SchemaVersion int64
+	// ResolutionHash keeps it from being reused after other DDL that gives a name in SQL another overload, cast or default.
+	ResolutionHash uint64
 	// IsSingleUse keeps the statement out of the cache.
 	IsSingleUse bool
 }
@@ -76,6 +79,7 @@ type Connection struct {
 	// logReport is the last size of the server's log that the session has reported since logSizeSQL set logSizeSetting, or nil.
 	logReport  *logReport
 	logSizeSQL string
+	rowAge     rowAge
 	// onNotification is nil unless the connection is that of a Listener.
 	onNotification func(pgproto3.NotificationResponse)
 
@@ -99,6 +103,7 @@ type Connection struct {
 	statementNames     *simplelru.LRU[Statement, string]
 	lastStatementIndex int
 	cachedBytes        int
+	resolutionHash     uint64
 	// warmedStatements has the statements that Pool.WarmUp has attempted.
 	warmedStatements map[Statement]bool
 	// unconfirmed has the Parse messages of the batch without a ParseComplete yet, in order.
@@ -146,6 +151,16 @@ func (c *Connection) IsAlive() bool {
 
 // ClearStatementCache makes later batches prepare their statements again.
 func (c *Connection) ClearStatementCache() { c.statementNames.Purge() }
+
+// SwapResolutionHash records the Statement.ResolutionHash under which the session runs stored code, whose plans the
+// backend keeps. It reports whether that has run under another one, or if ForgetResolutionHash was called.
+func (c *Connection) SwapResolutionHash(hash uint64) (isChanged bool) {
+	isChanged, c.resolutionHash = c.resolutionHash != 0 && c.resolutionHash != hash, hash
+	return isChanged
+}
+
+// ForgetResolutionHash makes the next SwapResolutionHash report a change.
+func (c *Connection) ForgetResolutionHash() { c.resolutionHash = math.MaxUint64 }
 
 // ForgetSettings must follow a statement that changes a setting of the session. The next holder then gets its settings anew.
 func (c *Connection) ForgetSettings() { c.settingsSQL = "unknown" }
@@ -253,8 +268,12 @@ func (c *Connection) ReadMessage() (pgwire.Message, error) {
 			}
 			c.Parameters[parameter.Name] = parameter.Value
 		case pgwire.TypeNoticeResponse:
-			if pgwire.FindNoticeField(message, pgwire.FieldCode) == codeLogSize {
+			switch pgwire.FindNoticeField(message, pgwire.FieldCode) {
+			case codeLogSize:
 				c.recordLogSize(pgwire.FindNoticeField(message, pgwire.FieldMessage))
+				continue
+			case codeRecentRow:
+				c.recordRecentRow(pgwire.FindNoticeField(message, pgwire.FieldMessage))
 				continue
 			}
 			if pgwire.FindNoticeField(message, pgwire.FieldRoutine) != postgres.ReplicationWaitRoutine {

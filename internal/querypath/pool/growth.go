@@ -3,7 +3,7 @@ package pool
 import "time"
 
 // A new backend costs its server as much as a hundred statements. If requests queue because the server lacks CPU,
-// a handshake for each of them turns a delay of milliseconds into seconds. See journal/separate-machines.md.
+// a handshake for each of them turns a delay of milliseconds into seconds. See journal/measurements/separate-machines.md.
 const (
 	// minPacedCount is the number of connections in use from which a pool grows slowly.
 	minPacedCount = 8

@@ -6,7 +6,7 @@ import "sync"
 //
 // The slots beyond admission.lockingLimit are the reserve. A transaction may keep one only while it holds a token, and
 // the Pool has fewer tokens than one reserve has slots. So a holder finds a slot on every shard, finishes, and frees
-// its other slots, which go to the waiting transactions before any new one. See journal/lock-order.md.
+// its other slots, which go to the waiting transactions before any new one. See journal/decisions/lock-order.md.
 
 func countReserveSlots(limit int) int { return max(1, limit/8) }
 

@@ -203,6 +203,9 @@ func (r *rolePool) openWithDialer(dial func() (*Connection, error)) (*Connection
 		// Any failure selects the heartbeats, which are always safe. The connection's first user notices a lost one.
 		values, err := connection.queryWithTimeout("SELECT pgrekey.can_check_postmaster()")
 		connection.lacksPostmasterCheck = err != nil || values[0] != "t"
+		if err == nil && connection.lacksPostmasterCheck {
+			r.server.needsRowAge.Store(true)
+		}
 	}
 	r.openedCount.Add(1)
 	r.server.lastDialedPool.Store(r)
@@ -336,7 +339,7 @@ func (c *Connection) Release() {
 	if c.needsSync && c.isReady() {
 		c.sendLateSync()
 	}
-	if c.status == StatusIdle && !c.needsReset && !c.canStoreLogSize() || c.isBusy || c.isClosed.Load() {
+	if c.status == StatusIdle && !c.needsReset && !c.canStoreLogSize() && !c.canStoreReplicatedID() || c.isBusy || c.isClosed.Load() {
 		c.returnToPool()
 		return
 	}
@@ -357,6 +360,9 @@ func (c *Connection) restoreSession() {
 	}
 	if c.canStoreLogSize() {
 		c.storeLogSize()
+	}
+	if c.canStoreReplicatedID() {
+		c.storeReplicatedID()
 	}
 }
 

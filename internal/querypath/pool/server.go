@@ -37,7 +37,7 @@ func findPrimary(state *shardmap.State, shard string) (primary, error) {
 		return primary{}, fmt.Errorf("shard %s is electing a primary in term %d", shard, group.Term)
 	}
 	if group.NeedsRepair {
-		return primary{}, fmt.Errorf("shard %s was restored, and serves once the leading controller has repaired it; see `pgrekey cluster status`", shard)
+		return primary{}, fmt.Errorf("shard %s can have lost commits, and serves once the leading controller has repaired it; see `pgrekey cluster status`", shard)
 	}
 	if attachment := group.Attachment; attachment != nil {
 		// The term also increases when another agent takes over, which must not end the sessions.
@@ -63,8 +63,10 @@ type server struct {
 	lease atomic.Pointer[lease]
 	// revocationTime is the readClock of the last revokeLease. It requires mutex.
 	revocationTime time.Duration
-	lastLogReport  atomic.Pointer[logReport]
-	sessionCount   atomic.Pointer[sessionCount]
+	// needsRowAge is true once the server has been unable to report exposed commits.
+	needsRowAge   atomic.Bool
+	lastLogReport atomic.Pointer[logReport]
+	sessionCount  atomic.Pointer[sessionCount]
 	// connectionCount is the number of connections that have logged in.
 	connectionCount atomic.Int64
 	// congestionEndTime is a value of readClock.

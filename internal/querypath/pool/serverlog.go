@@ -11,7 +11,7 @@ import (
 
 // A signal that ends a backend's wait for the standbys exposes a commit that a failover can lose. PostgreSQL logs a warning
 // before that commit becomes visible. So each statement compares the size of the server's log with logSizeSetting, and reports
-// a difference. Its answer then waits for a heartbeat that follows the first report of that size. See journal/terminated-commits.md.
+// a difference. Its answer then waits for a heartbeat that follows the first report of that size. See journal/decisions/terminated-commits.md.
 
 const (
 	// logSizeSetting is a size of the log that a committed heartbeat has followed. Without the setting, a session reports nothing.
@@ -34,6 +34,9 @@ type logReport struct {
 // recordLogSize takes the text of a message with codeLogSize.
 func (c *Connection) recordLogSize(text string) {
 	size, _ := strconv.ParseInt(text, 10, 64) // 0 is always safe.
+	if size <= 0 {
+		c.owner.server.needsRowAge.Store(true)
+	}
 	shared := &c.owner.server.lastLogReport
 	report := shared.Load()
 	if report == nil || report.size != size || size <= 0 {

@@ -16,7 +16,7 @@ import (
 //  3. That query or a later one reads that the quorum has flushed Q.
 //
 // The lease then lasts until t + shardmap.ReadLeaseDuration, and the standbys have every commit that was visible at t.
-// All three queries use one session, and so one incarnation. No server's clock is read. See journal/shared-lease.md.
+// All three queries use one session, and so one incarnation. No server's clock is read. See journal/decisions/shared-lease.md.
 
 const (
 	walPositionsSQL = "SELECT " + shardmap.IncarnationSQL + ", insert_position, quorum_position FROM pgrekey.read_wal_positions() AS pgrekey_lease"

@@ -13,7 +13,7 @@ import (
 )
 
 // A cut sends traffic to shards that had none. During a move, each shard of both layouts therefore
-// keeps the connections that its share of the traffic needs. See journal/warm-connections.md.
+// keeps the connections that its share of the traffic needs. See journal/decisions/warm-connections.md.
 
 const (
 	// A shard keeps minWarmConnectionCount, plus burstFactor times its mean number of connections in use.
@@ -47,7 +47,7 @@ func listWarmShards(state *shardmap.State) []string {
 	if state.Map == nil || !state.Map.Move.IsFencedByRange() {
 		return nil
 	}
-	return slices.Concat(state.Map.Move.Target.Shards, state.Map.Current.Shards)
+	return slices.Concat(state.Map.Move.Target.Shards, state.Map.ListSources())
 }
 
 func isWarm(state *shardmap.State, shard string) bool {

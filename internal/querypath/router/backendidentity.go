@@ -7,7 +7,7 @@ var errSecondBackendIdentity = pgwire.NewError(codeNotSupported,
 	AddHint("Call it once, or after the transaction's first write and on one shard.")
 
 // backendIdentity keeps a transaction's statements with Effects.ReadsBackendIdentity on one backend. It pins
-// no connection for them, because that can turn a plain commit into a two-phase one. See journal/single-server-differences.md.
+// no connection for them, because that can turn a plain commit into a two-phase one. See journal/decisions/single-server-differences.md.
 type backendIdentity struct {
 	wasRead bool
 	// owner is the participant that has returned the identity, and stays pinned. It is nil if that participant was not pinned.

@@ -92,11 +92,14 @@ func (p *participant) receiveMessage() pgwire.Message {
 			p.finishReply()
 		case pgwire.TypeErrorResponse:
 			p.recordServerError(message)
+			p.dropOutdatedStatements()
 		case pgwire.TypeCommandComplete, pgwire.TypePortalSuspended:
 			if p.recordCompletion(message) {
 				p.holdsCommits = false
 			}
-			p.endReplyWithoutSync()
+			if p.endReplyWithoutSync(); p.advanceStatement() {
+				return message
+			}
 		default:
 			if p.storeSignal(message) || p.storeOriginReport(message) || p.collectEntry(message) || p.keyCheck.collectReport(p, message) ||
 				p.conflictReports.storeReport(message) || p.storeObjectToken(message) || p.storeRowReturnCount(message) || p.storeTimeReport(message) {

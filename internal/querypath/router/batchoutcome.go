@@ -36,6 +36,7 @@ const (
 	confirmationNone confirmation = iota
 	confirmationLease
 	confirmationRequiredLease
+	confirmationRowAge
 	confirmationHeartbeat
 	confirmationPostmasterCheck
 )
@@ -114,6 +115,8 @@ func (b *batch) chooseConfirmation(result error) confirmation {
 	// The WAL record that covers a sequence's value can belong to another transaction, which no standby may have yet.
 	case result != nil && b.seesLaterCommits && !strings.HasPrefix(code, "40"), result == nil && b.readsSequence:
 		return confirmationHeartbeat
+	case result == nil && b.checksRowAge && isSingleRowTag(b.completion):
+		return confirmationRowAge
 	case result != nil, !b.isLoggedWrite, b.hasCheckedPostmaster:
 		return confirmationLease
 	case b.hasMatchedRows():
@@ -121,6 +124,10 @@ func (b *batch) chooseConfirmation(result error) confirmation {
 	}
 	// An UPDATE that finds its row deleted by another transaction has an ID but no WAL, so its commit does not wait.
 	return confirmationPostmasterCheck
+}
+
+func isSingleRowTag(completion pgwire.Message) bool {
+	return completion != nil && completion.GetType() == pgwire.TypeCommandComplete && parseRowCount(completion) == 1
 }
 
 // classifyUnconfirmed returns the error that replaces result if its confirmation has failed with cause.

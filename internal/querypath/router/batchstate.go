@@ -17,6 +17,8 @@ type batch struct {
 	stepCount, completedCount int
 	// statementStep is the index of the step that the client sees, or noStep.
 	statementStep int
+	// laterStatementSteps has the next values of statementStep in a statement batch.
+	laterStatementSteps []int
 	// effectCheckStep is the index of the step whose result is hasTransactionID, or noStep.
 	effectCheckStep  int
 	hasTransactionID bool
@@ -66,13 +68,25 @@ type batch struct {
 	pendingMessages []pgwire.Message
 	// holdReleaseStep is the index of the step that ends a commitHold, or noStep.
 	holdReleaseStep int
+	// preparedCheckStep is the index of the step whose result is hasPreparedTransaction, or noStep.
+	preparedCheckStep      int
+	hasPreparedTransaction bool
 	// objectCheckStep is the index of the step whose result is objectToken, or noStep.
 	objectCheckStep int
-	objectToken     string
+	// relationCheckStep is the index of the step after the Bind of bindRelationCheck, or noStep.
+	relationCheckStep int
+	// checksRowAge is sqlroute.Target.ChecksRowAge.
+	checksRowAge bool
+	// discardsPlans is true if the batch has DISCARD PLANS.
+	discardsPlans bool
+	objectToken   string
 }
 
 func newBatch() batch {
-	return batch{statementStep: noStep, effectCheckStep: noStep, holdReleaseStep: noStep, objectCheckStep: noStep}
+	return batch{
+		statementStep: noStep, effectCheckStep: noStep, holdReleaseStep: noStep, objectCheckStep: noStep, preparedCheckStep: noStep,
+		relationCheckStep: noStep,
+	}
 }
 
 // markStatement counts the messages that were just queued as the step that the client sees.
@@ -91,6 +105,8 @@ func (b *batch) recordCompletion(message pgwire.Message) (endsCommitHold bool) {
 		}
 	case b.holdReleaseStep:
 		endsCommitHold = true
+	case b.preparedCheckStep:
+		b.hasPreparedTransaction = parseRowCount(message) > 0
 	case b.effectCheckStep:
 		b.hasTransactionID = parseRowCount(message) > 0
 	case b.stepCount - 1:
@@ -98,6 +114,15 @@ func (b *batch) recordCompletion(message pgwire.Message) (endsCommitHold bool) {
 	}
 	b.completedCount++
 	return endsCommitHold
+}
+
+// advanceStatement follows recordCompletion, and reports whether that has ended a statement of the client which another follows.
+func (b *batch) advanceStatement() bool {
+	if len(b.laterStatementSteps) == 0 || b.completedCount != b.statementStep+1 {
+		return false
+	}
+	b.statementStep, b.laterStatementSteps = b.laterStatementSteps[0], b.laterStatementSteps[1:]
+	return true
 }
 
 // recordServerError keeps the first ErrorResponse.

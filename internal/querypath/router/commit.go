@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
@@ -30,8 +32,14 @@ const (
 	lockTimeoutSpread    = time.Second
 )
 
+// setLockTimeoutSQL is SET LOCAL with a parameter, so that it stays prepared.
+const setLockTimeoutSQL = "SELECT pg_catalog.set_config('lock_timeout', $1, true)"
+
 // disableSessionTimeoutSQL is disableTimeoutSQL for COMMIT PREPARED, which runs after every SET LOCAL has ended and allows no new one.
 const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
+
+// guardWithoutTimeoutSQL is disableTimeoutSQL and postgres.CommitGuard in one statement.
+const guardWithoutTimeoutSQL = "SELECT pg_catalog.set_config('statement_timeout', '0', true), " + postgres.CommitGuardCall
 
 // deferredHandlerTimeout replaces the lock timeout for deferred triggers that could catch its error. It also limits their work.
 const deferredHandlerTimeout = time.Minute
@@ -51,8 +59,9 @@ func (tx *transaction) chooseLockTimeout() time.Duration {
 	return timeout + rand.N(lockTimeoutSpread)
 }
 
+// formatLockTimeout returns the parameter of setLockTimeoutSQL.
 func (tx *transaction) formatLockTimeout() string {
-	return fmt.Sprintf("SET LOCAL lock_timeout = %d", tx.chooseLockTimeout().Milliseconds())
+	return strconv.FormatInt(tx.chooseLockTimeout().Milliseconds(), 10)
 }
 
 // commitCoordinator commits the pinned participants of a transaction atomically.
@@ -71,6 +80,9 @@ type commitCoordinator struct {
 
 // commitPinned ends the pinned transaction. Neither a CancelRequest nor a cut interrupts it.
 func (c *commitCoordinator) commitPinned() error {
+	if c.transaction.HasCommonSnapshot { // It has written nothing.
+		return c.transaction.RunOnPinned(pinnedShards{}, "COMMIT")
+	}
 	if err := c.lookups.storeLookupEntries(); err != nil {
 		return err
 	}
@@ -113,14 +125,22 @@ func (p *participant) commitTransaction(client *clientConn) error {
 		}
 	}
 	p.beginBatch()
-	p.queueCommand(disableTimeoutSQL)
 	p.commitsWrite, p.seesLaterCommits = true, true
 	assertions := p.listDeferredAssertions()
 	runsTriggers := p.hasDeferredCommitSetting || p.needsDeferredWriteCheck ||
 		assertions != nil && !p.deferredAssertions.needsPlainCommit && !p.needsPlainCommit
+	guardSQL := guardWithoutTimeoutSQL
+	if runsTriggers || assertions != nil || p.queuesNotifications {
+		p.queueCommand(disableTimeoutSQL)
+		guardSQL = postgres.CommitGuard
+	}
 	if runsTriggers { // The guard restores the setting, and a returned row must fail the transaction before it commits.
 		p.statementStep = p.stepCount
 		p.queueSingleUseCommand(p.shards.transaction.formatDeferredTriggerRun())
+	}
+	needsCursor := !runsTriggers && p.listRepeatedAssertions() != nil
+	if needsCursor {
+		assertions = append(p.listDeferredTimeChecks(), fence.FormatCommitCursor(p.listRepeatedAssertions()))
 	}
 	for _, assertion := range assertions {
 		p.queueCommand(assertion)
@@ -128,11 +148,14 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	if p.queuesNotifications {
 		p.queueCommand(twophase.SendOwnNotificationsSQL)
 	}
-	p.queueCommand(postgres.CommitGuard)
+	p.queueCommand(guardSQL)
 	if !runsTriggers {
 		p.statementStep = p.stepCount
 	}
 	p.queueCommand("COMMIT")
+	if needsCursor {
+		p.connection.QueueClosePortal(fence.CommitCursorName)
+	}
 	p.sendBatch()
 	p.relayNotices(client)
 	if err := p.getResult(); err != nil {
@@ -226,34 +249,39 @@ func moveOwnerFirst(participants []*participant, move *shardmap.Move) {
 
 // listCommitPrologue checks the deferred constraints, which can wait for locks. It then restores synchronous_commit,
 // which a trigger can have disabled, and the role of the connection, because only the role that prepared a transaction may commit it.
-func (c *commitCoordinator) listCommitPrologue() []string {
+func (c *commitCoordinator) listCommitPrologue() (prologue []twophase.Statement) {
 	tx := c.transaction
-	runDeferredTriggersSQL := tx.formatDeferredTriggerRun()
-	prologue := []string{disableTimeoutSQL, runDeferredTriggersSQL, formatSynchronousCommit(tx.Initial, false)}
-	if c.transaction.Initial.HasStatementTimeout {
-		prologue[0] = disableSessionTimeoutSQL
-	}
-	if tx.Initial.TransactionTimeout > 0 || tx.Effective.TransactionTimeout > 0 {
-		prologue = append(prologue, disableTransactionTimeoutSQL)
-	}
+	addCommand := func(sql string) { prologue = append(prologue, twophase.Statement{SQL: sql}) }
+	runDeferredTriggers := twophase.Statement{SQL: tx.formatDeferredTriggerRun(), IsSingleUse: tx.hasDeferredWrite()}
 	switch {
 	case tx.Effective.HasLockTimeout:
 	case slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.hasDeferredHandler }):
-		prologue = slices.Insert(prologue, 0, fmt.Sprint("SET LOCAL statement_timeout = ", deferredHandlerTimeout.Milliseconds()),
-			runDeferredTriggersSQL)
+		addCommand(fmt.Sprint("SET LOCAL statement_timeout = ", deferredHandlerTimeout.Milliseconds()))
+		prologue = append(prologue, runDeferredTriggers)
 	default:
-		prologue = slices.Insert(prologue, 0, tx.formatLockTimeout())
+		prologue = append(prologue, twophase.Statement{SQL: setLockTimeoutSQL, Arguments: []string{tx.formatLockTimeout()}})
 	}
-	if tx.Effective == c.transaction.Initial {
+	if tx.Initial.HasStatementTimeout {
+		addCommand(disableSessionTimeoutSQL)
+	} else {
+		addCommand(disableTimeoutSQL)
+	}
+	prologue = append(prologue, runDeferredTriggers)
+	addCommand(formatSynchronousCommit(tx.Initial, false))
+	if tx.Initial.TransactionTimeout > 0 || tx.Effective.TransactionTimeout > 0 {
+		addCommand(disableTransactionTimeoutSQL)
+	}
+	if tx.Effective == tx.Initial {
 		return prologue
 	}
-	prologue = append(prologue, formatSynchronousCommit(tx.Effective, true))
+	addCommand(formatSynchronousCommit(tx.Effective, true))
 	_, isChanged := txn.FindSetting(tx.Effective.Settings, "session_authorization")
 	if user, isSet := txn.FindSetting(tx.Initial.Settings, "session_authorization"); isSet || isChanged {
-		prologue = append(prologue, txn.FormatSetting(sqlroute.Setting{Name: "session_authorization", Value: user, IsReset: !isSet}, true))
+		addCommand(txn.FormatSetting(sqlroute.Setting{Name: "session_authorization", Value: user, IsReset: !isSet}, true))
 	}
 	role, _ := txn.FindSetting(tx.Initial.Values, "role")
-	return append(prologue, txn.FormatSetting(sqlroute.Setting{Name: "role", Value: role}, true))
+	addCommand(txn.FormatSetting(sqlroute.Setting{Name: "role", Value: role}, true))
+	return prologue
 }
 
 // canCatchDeferredHandlerTimeout reports whether listCommitPrologue sets deferredHandlerTimeout, and a handler can catch its error.
@@ -290,8 +318,12 @@ type committer struct {
 	client *clientConn
 }
 
-func (c committer) Send(statements ...string) {
-	c.sendCommands(statements...)
+func (c committer) Send(statements ...twophase.Statement) {
+	c.beginBatch()
+	for _, statement := range statements {
+		c.queueStep(pool.Statement{SQL: statement.SQL, IsSingleUse: statement.IsSingleUse}, buildTextArguments(statement.Arguments...))
+	}
+	c.sendBatch()
 	c.hasOwnLockTimeout, c.seesLaterCommits = !c.shards.transaction.Effective.HasLockTimeout, true
 }
 

@@ -123,6 +123,9 @@ func (c *conflictCheck) reviewSuccess(shards *shardConnector, e *execution) erro
 
 // mustReview reports whether a follower row can have caused the error of failed.
 func (c *conflictCheck) mustReview(e *execution, failed *participant) bool {
+	if e.shardMap.Move.IsUnaffected(failed.shard) {
+		return false
+	}
 	return c.level != fence.ReportNothing || failed.serverError.ConstraintName == fence.FollowerRowConstraint ||
 		canInvolveFollowerRow(e.shardMap, failed.serverError) || canHideConflict(e, failed)
 }
@@ -182,7 +185,9 @@ func newUnexplainedConflictError(violation *pgwire.Error) error {
 // reviewCommitFailure replaces the violation of a deferred constraint for which no statement of the transaction reported a conflict.
 func (tx *transaction) reviewCommitFailure(shardMap *shardmap.Map, err error) error {
 	violation, isFound := errors.AsType[*pgwire.Error](err)
-	if isFound && !tx.hasVisibleConflict && isMixed(shardMap.Move) && canInvolveFollowerRow(shardMap, violation) {
+	canHaveFollowerRows := func(p *participant) bool { return !shardMap.Move.IsUnaffected(p.shard) }
+	if isFound && !tx.hasVisibleConflict && isMixed(shardMap.Move) && canInvolveFollowerRow(shardMap, violation) &&
+		(tx.Pinned == nil || slices.ContainsFunc(tx.Pinned, canHaveFollowerRows)) {
 		return newUnexplainedConflictError(violation)
 	}
 	return err

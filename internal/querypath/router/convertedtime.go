@@ -14,9 +14,18 @@ import (
 )
 
 // A conversion of the text 'now' reads the start time of the shard's transaction. A shard reports a stored value that has this time.
-// The report gives the transaction its time, or fails the statement if it has another. See journal/converted-now.md.
+// The report gives the transaction its time, or fails the statement if it has another. See journal/decisions/converted-now.md.
 
 const convertedTimeRead = "the statement converts the text 'now' to a time"
+
+// revokeSharedTime reports whether pgrekey.refuse_now_text has failed a statement that can be repeated with the time of its shard.
+func (c *transactionClock) revokeSharedTime(e *execution, failed *participant) bool {
+	if !e.hasDecidedTime || !strings.HasPrefix(failed.serverError.Message, convertedTimeRead) || !canUndoStatement(e) {
+		return false
+	}
+	c.value, e.statementTime, e.hasDecidedTime, e.hasConvertedNow = nil, nil, false, true
+	return true
+}
 
 // timeReport is the part of a participant that concerns those reports.
 type timeReport struct {

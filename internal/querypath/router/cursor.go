@@ -10,7 +10,7 @@ import (
 )
 
 // DECLARE runs its query to the end, and stores the rows in a file of the router. So a cursor holds
-// no connection, snapshot or memory, and no cut or failover affects it. See journal/cursors-and-dumps.md.
+// no connection, snapshot or memory, and no cut or failover affects it. See journal/decisions/cursors-and-dumps.md.
 
 // committedDepth is the sqlCursor.savepointDepth of a cursor that has outlived its transaction.
 const committedDepth = -1

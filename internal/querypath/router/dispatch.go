@@ -52,6 +52,8 @@ func (d *dispatcher) runStatement(e *execution) error {
 	switch plan := e.portal.statement.plan; {
 	case plan.Kind == sqlroute.KindAdvisoryCall:
 		return d.advisoryLocks.executeAdvisoryCall(e)
+	case plan.Kind == sqlroute.KindEveryShard:
+		return d.executor.executeOnEveryShard(e)
 	case plan.ChangesSettings():
 		return d.executeSetConfig(e)
 	case len(d.cursors) > 0 && plan.GetEffects().ReadsCursorView:

@@ -9,7 +9,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
-// schemaDump runs the simple queries of pg_dump on one dedicated connection. pg_dump needs one snapshot, table locks,
+// schemaDump runs the catalog queries of pg_dump on one dedicated connection. pg_dump needs one snapshot, table locks,
 // prepared statements, and OIDs in their shard's order, so the router keeps no state for it and translates no OID.
 type schemaDump struct {
 	shards *shardConnector
@@ -17,6 +17,8 @@ type schemaDump struct {
 
 	// participant is nil before the first query. The end of the session releases it.
 	participant *participant
+	// sequencePositions is the result of readSequencePositions.
+	sequencePositions []byte
 }
 
 func isDumpSession(startupSettings []sqlroute.Setting) bool {
@@ -37,26 +39,15 @@ func (d *schemaDump) connectToShard(shardMap *shardmap.Map) error {
 	return nil
 }
 
-func (d *schemaDump) runStatements(texts []string) (err error) {
-	if d.participant == nil {
-		err = d.shards.runWithRetry(d.connectToShard)
-	}
-	for index := 0; err == nil && index < len(texts); index++ {
-		err = refuseRetry(d.runStatement(texts[index]))
-	}
-	return err
-}
-
-func (d *schemaDump) runStatement(text string) error {
-	p := d.participant
-	sql, err := d.shards.router.planner.RewriteDumpStatement(text)
-	if err == nil {
-		err = p.beginCancelableBatch()
-	}
-	if err != nil {
+func (d *schemaDump) runStatement(dumped sqlroute.DumpStatement) error {
+	p, arguments := d.participant, &pgwire.Arguments{}
+	if err := p.beginCancelableBatch(); err != nil {
 		return err
 	}
-	p.connection.QueueBind("", pool.Statement{SQL: sql, IsSingleUse: true}, &pgwire.Arguments{})
+	if dumped.ReadsSequences {
+		arguments.Append(d.sequencePositions, pgwire.FormatText)
+	}
+	p.connection.QueueBind("", pool.Statement{SQL: dumped.SQL, IsSingleUse: true}, arguments)
 	p.connection.QueueDescribe(pgwire.ObjectPortal, "")
 	p.connection.QueueExecute("", 0)
 	p.markStatement()

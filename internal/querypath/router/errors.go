@@ -29,6 +29,8 @@ const (
 	codeUndefinedStatement   = "26000"
 	codeInvalidAuthorization = "28000"
 	codeInvalidPassword      = "28P01"
+	codeUndefinedSchema      = "3F000"
+	codeUndefinedTable       = "42P01"
 	codeUndefinedPortal      = "34000"
 	codeUndefinedSavepoint   = "3B001"
 	codeUndefinedDatabase    = "3D000"

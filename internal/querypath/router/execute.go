@@ -48,7 +48,7 @@ func (x *executor) routeExecution(e *execution) error {
 	request := e.portal.buildRequest()
 	request.Redirects, request.KeepsAssignments = e.keys.redirects, e.keepsAssignments || e.isStep
 	request.IsRowList, request.Role = e.isShardCopy(), x.transaction.Effective.CurrentUser
-	request.NeedsPlanCheck = e.needsPlanCheck(x.transaction)
+	request.NeedsPlanCheck, request.RowAgeShards = e.needsPlanCheck(x.transaction), e.selectRowAgeShards(x.router, x.transaction)
 	switch st.plan.Kind {
 	case sqlroute.KindShow:
 		destination := shardmap.Destination{Shard: x.shards.selectAnyShard(e.shardMap), Range: shardmap.NoRange}
@@ -79,6 +79,9 @@ func (x *executor) routeExecution(e *execution) error {
 		}
 		request.Redirects = e.keys.redirects
 	}
+	if request.HasEarlierWrite = x.transaction.HasEarlierWrite; e.allowsTentativeRoute(x.transaction) {
+		request.Probes, e.probes.cache, e.probes.lookups = &e.probes, x.router.lookupCache, &e.lookups
+	}
 	if err := x.lookups.routeWithLookups(e, plan, &request); err != nil {
 		return err
 	}
@@ -105,7 +108,7 @@ func (x *executor) runOnSingleShard(e *execution) error {
 func (x *executor) finishAttempt(e *execution) {
 	tx := x.transaction
 	for _, p := range e.participants {
-		if e.mode == txn.ModeJoin && !p.isPinned() && (len(e.participants) == 1 || p.hasEffect() || isOnlyNotifier(e, p)) {
+		if e.mode == txn.ModeJoin && !p.isPinned() && (len(e.participants) == 1 || p.hasEffect() || isOnlyNotifier(e, p) || e.holdWrites != nil) {
 			tx.PinParticipant(p, e.shardMap)
 		}
 		tx.identity.recordSource(e, p)
@@ -148,6 +151,9 @@ func (x *executor) finishRouting(e *execution) error {
 	}
 	if canDisableSynchronousCommit(e.portal.statement.plan.GetEffects()) {
 		e.deferCommit() // A commit at Sync would run deferred triggers after postgres.CommitGuard.
+	}
+	if e.getKind() == sqlroute.KindWrite && e.mustUndoTentativeAttempt() {
+		e.deferCommit()
 	}
 	if len(x.shards.sessionMirrorKeys) > 0 && e.getKind() == sqlroute.KindWrite && len(e.route.Targets) == 1 {
 		e.deferCommit() // lockSessionMirrors must precede the commit.

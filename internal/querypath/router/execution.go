@@ -54,9 +54,12 @@ type execution struct {
 	// isStreamed is true if the client has received a part of the reply, which rules out a retry.
 	isStreamed bool
 	keys       keyCheck
+	probes     probeState
 
 	// The remaining fields describe the current attempt.
 	shardMap *shardmap.Map
+	// usesAttachedShards is true if a shard of the attempt can lack event triggers.
+	usesAttachedShards bool
 	// route is executor.route, which the next attempt or step overwrites.
 	route   *sqlroute.Route
 	mode    txn.Mode
@@ -104,7 +107,13 @@ func (e *execution) selectMode(tx *transaction) (err error) {
 	e.mode, e.takesLock, err = tx.SelectMode(txn.Statement{
 		Kind: e.getKind(), Targets: e.route.Targets, IsLast: e.isLast, HasRowLimit: e.rowLimit > 0, WasHeld: e.wasHeld,
 		ReadsReferenceTable: e.portal.statement.plan.ReadsReferenceCopy(), IsReferenceLock: e.isReferenceLock,
+		OpensCommonSnapshot: e.holdWrites != nil,
 	})
+	// A code-free read cannot write, so it needs no READ ONLY block, and can share a batch with other sessions' reads.
+	if e.mode == txn.ModeRead && len(e.route.Targets) == 1 && tx.Pinned == nil && !tx.canKeepSnapshot() && e.portal.statement.plan.IsCodeFree() &&
+		e.getKind() == sqlroute.KindRead && e.rowLimit == 0 {
+		e.mode = txn.ModeAutocommit
+	}
 	return err
 }
 
@@ -116,7 +125,7 @@ func (e *execution) findTarget(shard string) *sqlroute.Target {
 func (e *execution) undoAttempt(cause error) {
 	isClientLost := !isTransient(cause) && convertError(cause, pgwire.SeverityError) == nil
 	for _, p := range e.participants {
-		if isClientLost {
+		if isClientLost && p.connection != nil {
 			p.connection.Interrupt()
 		}
 		p.drainBatch()

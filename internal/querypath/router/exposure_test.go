@@ -81,6 +81,42 @@ func TestRun_ShutdownExposesNoCommit(t *testing.T) {
 	requireCode(t, "40001", tryExecute(t, conn, "SELECT total FROM items WHERE id = 2 AND customer_id = 1"))
 }
 
+func TestRun_PointReadWithoutFileAccessWaitsOnlyForARecentRow(t *testing.T) {
+	t.Parallel()
+	const readSQL, readCount = "SELECT total FROM items WHERE id = $1 AND customer_id = 1 AND tenant_id = 1", 200
+	for name, exposedSQL := range map[string]string{
+		"update": "UPDATE public.items SET total = 7",
+		"delete": "DELETE FROM public.items",
+		"DDL":    "ALTER TABLE public.items ADD exposed integer",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 0, router.Options{MaxHeldRequestCount: -1})
+			c.attachWithoutFileAccess()
+			conn, writer := c.openConnection(), c.servers[0].Connect(t)
+			executeSQL(t, conn, insertSQL, 1, 1, 1)
+			readNextID := func() int {
+				return queryColumn[int](t, c.admins[onlyShard], "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int")[0]
+			}
+			firstID := readNextID()
+			for range readCount {
+				require.Len(t, queryColumn[int](t, conn, readSQL, 1), 1)
+			}
+			require.Less(t, readNextID()-firstID, readCount/2, "each heartbeat uses a transaction ID")
+
+			c.setStandbyNames("missing")
+			commitResult := executeAsync(t, writer, exposedSQL)
+			c.waitForBackend(onlyShard, blockedCommitCondition+fmt.Sprint(" AND pid = ", writer.PgConn().PID()))
+			executeSQL(t, c.admins[onlyShard], "SELECT pg_cancel_backend($1)", writer.PgConn().PID())
+			require.NoError(t, <-commitResult)
+			result := executeAsync(t, conn, readSQL, 1)
+			requireHeld(t, result)
+			c.setStandbyNames("")
+			require.NoError(t, <-result)
+		})
+	}
+}
+
 // attachWithoutFileAccess makes the only shard an attached one, whose fence belongs to a role without pg_read_server_files.
 func (c *cluster) attachWithoutFileAccess() {
 	executeSQL(c.t, c.admins[onlyShard], `CREATE ROLE mover;

@@ -182,6 +182,11 @@ func (s *session) executePortal(executed *portal, rowLimit int, needsDescription
 	if !executed.isStarted {
 		executed.isStarted = true
 		defer executed.releaseArguments()
+		if rowLimit == 0 && !s.execution.isLast {
+			if isDone, err := s.runStatementBatch(executed, needsDescription); isDone {
+				return err
+			}
+		}
 		return s.executeStatement(&s.execution)
 	}
 	plan := executed.statement.plan
@@ -192,7 +197,7 @@ func (s *session) executePortal(executed *portal, rowLimit int, needsDescription
 	case executed.prefetchedReply != nil:
 		return s.sendPrefetchedReply(executed, rowLimit)
 	case executed.cursor != nil:
-		return s.runWithTimeout(plan, func() error { return s.relay.fetchFromCursor(&s.execution) })
+		return s.runWithTimeout(plan, func() error { return s.dispatcher.executor.continueCursor(&s.execution) })
 	case executed.bufferedReply != nil:
 		s.relay.sendBufferedRows(executed, rowLimit)
 	case plan.Kind == sqlroute.KindEmpty:

@@ -23,6 +23,8 @@ func (x *executor) concludeFailure(e *execution, err error) error {
 		if failed.isPinned() && x.transaction.KeepsSnapshot() && e.canConflict() {
 			err = refuseRetry(err)
 		}
+	case x.transaction.clock.revokeSharedTime(e, failed):
+		err = &transientError{cause: err}
 	case e.route.OmitsAssignments && canResultFromOmission(failed.serverError.Code):
 		e.keepsAssignments, err = true, errOmittedAssignment
 	case e.mayNeedRowMove(x.transaction) || e.conflicts.mustReview(e, failed) || canMissReturnedRow(x.transaction, failed):

@@ -229,7 +229,9 @@ func (f gatherFixture) checkDump(t *testing.T) {
 
 	config := f.buildConfig(f.address)
 	config.RuntimeParams["application_name"] = "pg_dump"
-	for _, sql := range []string{"COPY public.items TO STDOUT", "TABLE items", "SELECT increment_total(1)", "PREPARE p AS DELETE FROM items"} {
+	for _, sql := range []string{
+		"TABLE items", "SELECT increment_total(1)", "PREPARE p AS DELETE FROM items", "WITH RECURSIVE w AS (TABLE items) TABLE w",
+	} {
 		requireCode(t, "0A000", tryExecute(t, f.connectWith(config), sql))
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // One transaction can delete a generated key on shard A, and a later one supply it on shard B. A read whose snapshots are
-// before the first on A and after the second on B has that key twice. See journal/key-reuse.md.
+// before the first on A and after the second on B has that key twice. See journal/decisions/key-reuse.md.
 //
 //   - The read keeps each snapshot until it has all of them, so that no vacuum removes the deleted row's index entry.
 //     For a write, writeCheckPortal does that.
@@ -46,9 +46,9 @@ func (p *participant) endReplyWithoutSync() {
 }
 
 // getRecordedEpoch returns the epoch that a search records on the shards of its written keys, or 0 if it omits no former owner.
-// The old shards lose their last range together, and a new shard only in a rollback.
+// The old shards lose their last range together, and a new shard only in a rollback. A source of a partial move can lose it in any cut.
 func getRecordedEpoch(move *shardmap.Move) int64 {
-	if move != nil && move.TransferEpoch != 0 && (move.IsFullyMoved() || move.CountMovedRanges() < move.EverMoved.CountRanges()) {
+	if move != nil && move.TransferEpoch != 0 && (move.IsPartial() || move.IsFullyMoved() || move.CountMovedRanges() < move.EverMoved.CountRanges()) {
 		return move.TransferEpoch
 	}
 	return 0

@@ -15,7 +15,7 @@ import (
 // That costs round trips, so a first attempt runs in parallel as a probe, which gives up instead of waiting.
 //
 // An ordered statement that compares snapshots takes them all first, and then pauses as turngate.go describes. As on one
-// server, it thus waits with one snapshot, and needs no repetition after the commit that it waited for. See journal/lock-order.md.
+// server, it thus waits with one snapshot, and needs no repetition after the commit that it waited for. See journal/decisions/lock-order.md.
 
 const (
 	probeLockTimeout = 20 * time.Millisecond
@@ -69,7 +69,7 @@ func (p *participant) queueLockTimeout(e *execution) {
 	switch {
 	case !p.hasOwnLockTimeout:
 	case !p.probesLocks:
-		p.queueSingleUseCommand(tx.formatLockTimeout())
+		p.queueTextStep(setLockTimeoutSQL, tx.formatLockTimeout())
 	case tx.Effective.HasLockTimeout:
 		p.queueCommand(limitLockTimeoutSQL)
 	default:

@@ -7,7 +7,7 @@ import (
 )
 
 // The commit of a transaction that has an ID and has written WAL waits for the standbys. Its record follows every commit
-// that the transaction has seen, so its success proves more than fencesql.PostmasterCheck does. See journal/fence-cost.md.
+// that the transaction has seen, so its success proves more than fencesql.PostmasterCheck does. See journal/decisions/fence-cost.md.
 
 // loggedWriteCheckSQL replaces commitCheckSQL after a statement with sqlroute.Plan.LogsCountedRows.
 // It checks the postmaster only if the transaction has no ID, and returns one row if it did.

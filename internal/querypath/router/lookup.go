@@ -17,28 +17,31 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
-// This file reads the lookup indexes, and lookupentry.go writes them. A result is never
-// reused by another request: a row that committed before the request began has an entry by then.
+// This file reads the lookup indexes, and lookupentry.go writes them. A row that committed before a request began has
+// an entry by then. So another request uses the result only for a tentative route, whose answer probe.go proves.
 
 // lookupReader is the sqlroute.LookupResolver of one attempt.
 type lookupReader struct {
 	client   *lookupClient
 	shardMap *shardmap.Map
 	results  []lookupResult
-	// startTime precedes the first of results.
+	// startTime precedes those of results that are not cached.
 	startTime time.Time
 	// expectedDigest is one that the only target of a write had before startTime.
 	expectedDigest int64
 	// outageShard is an index shard whose shardmap.IndexOutage has prevented a lookup, or empty.
 	outageShard string
+	// isAuxiliary is pool.Request.IsAuxiliary of the next lookup.
+	isAuxiliary bool
 	// err is the first failure. It invalidates the route.
 	err error
 }
 
 type lookupResult struct {
-	layout *shardmap.Layout
-	hashes []int64
-	ranges shardmap.RangeSet
+	layout   *shardmap.Layout
+	hashes   []int64
+	ranges   shardmap.RangeSet
+	isCached bool
 }
 
 // lookupClient reads and writes the lookup indexes for one session.
@@ -52,7 +55,8 @@ func (l *lookupClient) routeWithLookups(e *execution, plan *sqlroute.Plan, reque
 	tx := l.transaction
 	e.lookups = lookupReader{client: l, shardMap: e.shardMap}
 	// The shards that a lookup skips would get no predicate locks, which allows write skew. A lone read has none in a fan-out either.
-	if !tx.IsSerializable() || tx.IsSingleStatement(e.isLast) && plan.Kind == sqlroute.KindRead {
+	// An index can have changed since a common snapshot, whose shards are all at hand.
+	if !tx.HasCommonSnapshot && (!tx.IsSerializable() || tx.IsSingleStatement(e.isLast) && plan.Kind == sqlroute.KindRead) {
 		request.Lookups = &e.lookups
 	}
 	if request.PreferredShard == "" && tx.Pinned != nil {
@@ -69,7 +73,10 @@ func (l *lookupClient) routeWithLookups(e *execution, plan *sqlroute.Plan, reque
 }
 
 // FindRanges implements sqlroute.LookupResolver.
-func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shardmap.RangeSet {
+func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64, acceptsCached bool) shardmap.RangeSet {
+	if !acceptsCached {
+		r.results = slices.DeleteFunc(r.results, func(result lookupResult) bool { return result.isCached })
+	}
 	for _, result := range r.results {
 		if result.layout == layout && slices.Equal(result.hashes, hashes) {
 			return result.ranges
@@ -84,13 +91,19 @@ func (r *lookupReader) FindRanges(layout *shardmap.Layout, hashes []int64) shard
 	if r.err != nil || r.hasIncompleteIndexShard(layout, hashes) { // A newer map can have made it queue them.
 		return nil
 	}
-	if r.results == nil {
+	if acceptsCached && len(hashes) == 1 {
+		if ranges := r.client.shards.router.lookupCache.getRanges(layout, hashes[0]); ranges != nil {
+			r.results = append(r.results, lookupResult{layout, hashes, ranges, true})
+			return ranges
+		}
+	}
+	if r.startTime.IsZero() {
 		r.startTime = time.Now()
 	}
-	ranges, err := r.client.readLookupRanges(r.shardMap, layout, hashes)
+	ranges, err := r.readLookupRanges(layout, hashes)
 	switch {
 	case err == nil:
-		r.results = append(r.results, lookupResult{layout, hashes, ranges})
+		r.results = append(r.results, lookupResult{layout, hashes, ranges, false})
 	case isTransient(err) && !areIndexShardsOwners(r.shardMap, layout, hashes):
 		// The fan-out does not need the failed shard.
 	case r.client.transaction.SnapshotMap != nil: // A retry would use the same map.
@@ -106,7 +119,7 @@ func (r *lookupReader) hasIncompleteIndexShard(layout *shardmap.Layout, hashes [
 	state := r.client.shards.router.View.GetState()
 	return slices.ContainsFunc(hashes, func(hash int64) bool {
 		shard := lookupindex.FindIndexShard(layout, hash)
-		if group := state.Groups[shard]; group != nil && group.IsRestored {
+		if group := state.Groups[shard]; group != nil && group.CanLackLookupEntries() {
 			return true
 		} else if state.Map.Move.GetOutageStage(shard) == "" {
 			return false
@@ -127,7 +140,11 @@ func (r *lookupReader) reviewRefusal(err error) error {
 // areIndexShardsOwners reports whether each index shard of hashes owns a range.
 func areIndexShardsOwners(shardMap *shardmap.Map, layout *shardmap.Layout, hashes []int64) bool {
 	move := shardMap.Move
-	if !move.IsFencedByRange() || layout != move.Target {
+	if move.IsFencedByRange() && move.IsPartial() {
+		return !slices.ContainsFunc(hashes, func(hash int64) bool {
+			return move.GetOwnedRanges(lookupindex.FindIndexShard(layout, hash)).CountRanges() == 0
+		})
+	} else if !move.IsFencedByRange() || layout != move.Target {
 		return true
 	}
 	owners := layout.ListShards(move.ListMovedRanges())
@@ -144,7 +161,7 @@ func (l *lookupClient) repeatLookups(e *execution) error {
 		if e.lookups.hasIncompleteIndexShard(result.layout, result.hashes) {
 			return &transientError{cause: errors.New("the index shard of a lookup has become incomplete")}
 		}
-		ranges, err := l.readLookupRanges(e.lookups.shardMap, result.layout, result.hashes)
+		ranges, err := e.lookups.readLookupRanges(result.layout, result.hashes)
 		if err != nil {
 			return err
 		}
@@ -159,8 +176,8 @@ func (l *lookupClient) repeatLookups(e *execution) error {
 }
 
 // readLookupRanges returns the ranges of the entries with hashes.
-func (l *lookupClient) readLookupRanges(shardMap *shardmap.Map, layout *shardmap.Layout, hashes []int64) (shardmap.RangeSet, error) {
-	batches := lookupindex.Batches{}
+func (r *lookupReader) readLookupRanges(layout *shardmap.Layout, hashes []int64) (shardmap.RangeSet, error) {
+	l, shardMap, batches := r.client, r.shardMap, lookupindex.Batches{}
 	for _, hash := range hashes {
 		batches.Add(layout, lookupindex.Entry{Hash: hash})
 	}
@@ -170,32 +187,35 @@ func (l *lookupClient) readLookupRanges(shardMap *shardmap.Map, layout *shardmap
 	}
 	epoch := binary.BigEndian.AppendUint64(nil, uint64(shardMap.Epoch)) //nolint:gosec // Positive.
 	ranges := shardmap.NewRangeSet(layout.CountRanges())
-	err := l.runOnIndexShards(batches, func(p *participant, batch *lookupindex.Batch) {
+	err := l.runOnIndexShards(batches, r.isAuxiliary, func(p *participant, batch *lookupindex.Batch) {
 		p.statementStep = p.stepCount
 		p.queueStep(pool.Statement{SQL: lookupindex.FindRangesSQL},
 			buildBinaryArguments(epoch, assertedRanges, encodeArray(pgtype.Int8OID, batch.Hashes), []byte(p.computeProof(routerproof.PurposeLookup))))
 	}, func(row pgwire.Message) {
-		// The application's code can report an entry, so its range can be out of bounds.
-		if rangeIndex := int(binary.BigEndian.Uint32(row[len(row)-4:])); rangeIndex < layout.CountRanges() {
-			ranges.Add(rangeIndex)
-		}
+		layout.AddEntryRanges(ranges, int(binary.BigEndian.Uint32(row[len(row)-4:])))
 	})
 	if err != nil {
 		return nil, err
+	}
+	if len(hashes) == 1 {
+		l.shards.router.lookupCache.storeRanges(layout, hashes[0], ranges)
 	}
 	return ranges, nil
 }
 
 // runOnIndexShards sends one idempotent batch to each shard of batches, outside the client's transaction, and then reads the replies.
-func (l *lookupClient) runOnIndexShards(batches lookupindex.Batches, queue func(*participant, *lookupindex.Batch),
+func (l *lookupClient) runOnIndexShards(batches lookupindex.Batches, isAuxiliary bool, queue func(*participant, *lookupindex.Batch),
 	handleRow func(pgwire.Message)) (err error) {
 	participants := make([]*participant, 0, len(batches))
 	for _, shard := range slices.Sorted(maps.Keys(batches)) {
 		if _, err = l.shards.router.loadShardSecret(l.shards.request.ctx, shard); err != nil {
 			break
 		}
-		var p *participant
-		if p, err = l.shards.acquireOutsideTransaction(shard); err != nil {
+		p := &participant{shards: l.shards, shard: shard}
+		p.connection, err = l.shards.acquireConnection(pool.Request{
+			Shard: shard, SettingsSQL: l.transaction.Initial.SettingsSQL, IsInTransaction: isAuxiliary, IsAuxiliary: isAuxiliary,
+		})
+		if err != nil {
 			break
 		}
 		participants = append(participants, p)

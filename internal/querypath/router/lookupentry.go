@@ -79,11 +79,11 @@ func (l *lookupClient) storeLookupEntries() error {
 				}
 			}
 		}
-		if err := l.sendEntries(batches, lookupindex.AddEntriesSQL); err != nil {
+		batches.AddToSuccessors(shardMap.Move)
+		if err := l.sendEntries(shardMap, batches, lookupindex.AddEntriesSQL); err != nil {
 			return err
 		}
-		epoch := binary.BigEndian.AppendUint64(nil, uint64(shardMap.Epoch)) //nolint:gosec // Positive.
-		if err := l.sendEntries(queuedBatches, lookupindex.QueueEntriesSQL, epoch); err != nil {
+		if err := l.sendEntries(shardMap, queuedBatches, lookupindex.QueueEntriesSQL, encodeEpoch(shardMap)); err != nil {
 			return err
 		}
 		for _, p := range tx.Pinned {
@@ -93,14 +93,22 @@ func (l *lookupClient) storeLookupEntries() error {
 	})
 }
 
+func encodeEpoch(shardMap *shardmap.Map) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(shardMap.Epoch)) //nolint:gosec // Positive.
+}
+
 // sendEntries commits sql on each shard of batches. Its parameters are the shard's batch, a proof and lastArguments.
-func (l *lookupClient) sendEntries(batches lookupindex.Batches, sql string, lastArguments ...[]byte) error {
-	return l.runOnIndexShards(batches, func(p *participant, batch *lookupindex.Batch) {
+func (l *lookupClient) sendEntries(shardMap *shardmap.Map, batches lookupindex.Batches, sql string, lastArguments ...[]byte) error {
+	return l.runOnIndexShards(batches, false, func(p *participant, batch *lookupindex.Batch) {
 		arguments := [][]byte{
 			encodeArray(pgtype.Int8OID, batch.Hashes), encodeArray(pgtype.Int4OID, batch.RangeIndexes),
 			[]byte(p.computeProof(routerproof.PurposeLookup)),
 		}
 		p.queueCommand(beginInternalWriteSQL)
+		if shardMap.Move.IsLeaving(p.shard) {
+			p.queueCommand(lookupindex.LockEntriesSQL)
+			p.queueStep(pool.Statement{SQL: lookupindex.AssertEpochSQL}, buildBinaryArguments(encodeEpoch(shardMap)))
+		}
 		p.queueStep(pool.Statement{SQL: sql}, buildBinaryArguments(append(arguments, lastArguments...)...))
 		p.queueCommand("COMMIT")
 	}, func(pgwire.Message) {})

@@ -10,7 +10,7 @@ import (
 )
 
 // Half of Options.MemoryBudgetBytes is the planner's, and the other half is for the sessions' messages, results and prepared
-// statements. A session can wait for the planner, but the planner waits for no session. See journal/router-memory.md.
+// statements. A session can wait for the planner, but the planner waits for no session. See journal/decisions/router-memory.md.
 
 // The ratios of the peak memory that data causes to its size.
 const (

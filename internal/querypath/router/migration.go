@@ -45,7 +45,7 @@ type migrator struct {
 // prepareMigrationFor precedes every statement of a migration.
 func (m *migrator) prepareMigrationFor(plan *sqlroute.Plan) error {
 	usesTables := plan.Kind.IsRouted() && !plan.ChangesSettings() && (plan.Kind != sqlroute.KindAnyShard || !plan.UsesCatalog) ||
-		plan.Copy != nil || plan.ReadsSequence()
+		plan.Copy != nil || plan.ReadsSequence() || plan.Kind == sqlroute.KindEveryShard
 	readsOnlyCatalogs := !usesTables && (plan.Kind == sqlroute.KindAnyShard && !plan.ChangesSettings() || plan.Kind == sqlroute.KindShow)
 	if usesTables {
 		if err := m.transaction.migration.SynchronizeSchema(m.request.ctx, transactionClient{m}); err != nil {

@@ -20,6 +20,7 @@ const (
 	maxConfirmedTokenCount  = 1 << 16
 	// firstValueOffset is the size of a DataRow's column count and first length.
 	firstValueOffset = 6
+	objectPortalName = "pgrekey_objects"
 )
 
 // objectChecks is the state that all sessions share.
@@ -46,17 +47,17 @@ func (tx *transaction) canKeepSnapshot() bool {
 }
 
 func (e *execution) needsObjectAssertion(tx *transaction) bool {
-	return e.portal.statement.plan.NeedsObjectAssertion(tx.canKeepSnapshot()) && e.checksObjects(tx)
+	return e.checksObjects(tx) && e.portal.statement.plan.NeedsObjectAssertion(tx.canKeepSnapshot(), e.usesAttachedShards)
 }
 
 func (e *execution) needsPlanCheck(tx *transaction) bool {
-	return !e.portal.statement.plan.NeedsObjectAssertion(tx.canKeepSnapshot()) && e.checksObjects(tx)
+	return e.checksObjects(tx) && !e.needsObjectAssertion(tx)
 }
 
 // checksObjectsBeforeCommit reports whether a write needs a separate commit, for the confirmation of its token or for deferredAssertions.
 func (e *execution) checksObjectsBeforeCommit(tx *transaction) bool {
 	plan := e.portal.statement.plan
-	return e.getKind() == sqlroute.KindWrite && (tx.KeepsSnapshot() || plan.CanQueueDeferredCode() && !plan.NeedsPlainCommit()) && e.needsObjectAssertion(tx)
+	return e.getKind() == sqlroute.KindWrite && (tx.KeepsSnapshot() || plan.CanQueueDeferredCode()) && e.needsObjectAssertion(tx)
 }
 
 // assertsObjectsFirst reports whether the assertion precedes the statement's Execute, because no error can withdraw the rows that a read has sent.
@@ -69,19 +70,78 @@ func (e *execution) formatObjectDigests() string {
 	return e.portal.statement.plan.FormatObjectDigests(&request)
 }
 
-// queueObjectAssertion is called before and after the statement's Execute, and queues the assertion in at most one of the calls.
-func (p *participant) queueObjectAssertion(e *execution, isBeforeExecute bool) {
-	if !e.needsObjectAssertion(p.shards.transaction) || e.assertsObjectsFirst() != isBeforeExecute {
-		return
-	}
+func (p *participant) formatObjectAssertion(e *execution) string {
 	assertions, digests := p.shards.router.objectChecks.assertions, e.formatObjectDigests()
 	sql, isCached := assertions.Peek(digests) // Get would take the exclusive lock.
 	if !isCached {
 		sql = fence.FormatObjectAssertion(digests)
 		assertions.Add(digests, sql)
 	}
+	return sql
+}
+
+// queueEarlyObjectAssertion belongs between the Bind and the Execute of the statement.
+func (p *participant) queueEarlyObjectAssertion(e *execution) {
+	if e.needsObjectAssertion(p.shards.transaction) && e.assertsObjectsFirst() {
+		p.objectCheckStep = p.stepCount
+		p.queueSchemaStep(p.formatObjectAssertion(e), &pgwire.Arguments{})
+	} else if sql := e.portal.statement.plan.GetSeparatePlanCheck(); sql != "" && e.needsPlanCheck(p.shards.transaction) {
+		p.queueSchemaStep(sql, &pgwire.Arguments{})
+	}
+}
+
+// bindObjectAssertion precedes the statement's Bind, so that the assertion's snapshot has the functions from before the statement.
+// It reports whether executeObjectAssertion must follow the statement, as it does unless the statement's locks protect all its objects.
+func (p *participant) bindObjectAssertion(e *execution) bool {
+	if !e.needsObjectAssertion(p.shards.transaction) || e.assertsObjectsFirst() && !e.portal.statement.plan.ReachesStoredCode() {
+		return false
+	}
+	// On a managed shard, the DDL itself has discarded the plans of the functions.
+	if e.usesAttachedShards && p.connection.SwapResolutionHash(e.portal.statement.plan.GetResolutionHash()) {
+		p.discardsPlans = true
+		p.queueSchemaStep("DISCARD PLANS", &pgwire.Arguments{})
+	}
+	p.connection.QueueBind(objectPortalName, pool.Statement{SQL: p.formatObjectAssertion(e)}, &pgwire.Arguments{})
+	return true
+}
+
+func (p *participant) executeObjectAssertion() {
 	p.objectCheckStep = p.stepCount
-	p.queueSchemaStep(sql, &pgwire.Arguments{})
+	p.connection.QueueExecute(objectPortalName, 0)
+	p.connection.QueueClosePortal(objectPortalName)
+	p.stepCount++
+}
+
+// selectRelationCheck returns the statement that replaces the assertion of a write that reaches no function. Otherwise its SQL is empty.
+func (e *execution) selectRelationCheck(tx *transaction) pool.Statement {
+	st := e.portal.statement
+	if e.usesAttachedShards || tx.canKeepSnapshot() || st.plan.Kind != sqlroute.KindWrite || !e.checksObjects(tx) || e.needsOverrides() {
+		return pool.Statement{}
+	}
+	request := e.portal.buildRequest()
+	// Another search_path would make the shard compare the digests again.
+	return pool.Statement{SQL: st.plan.FormatRelationCheck(&request), ParserSettings: string(st.searchPath)}
+}
+
+// bindRelationCheck follows the write. The Bind plans the check again if DDL has invalidated it, and the plan is a constant.
+func (p *participant) bindRelationCheck(check pool.Statement) {
+	p.relationCheckStep = p.stepCount
+	p.connection.QueueBind(objectPortalName, check, &pgwire.Arguments{})
+	p.connection.QueueClosePortal(objectPortalName)
+}
+
+// dropOutdatedStatements follows an error. A shard with other definitions has also prepared the statement under those.
+func (p *participant) dropOutdatedStatements() {
+	if code := p.serverError.Code; p.completedCount == p.relationCheckStep && (code == codeUndefinedTable || code == codeUndefinedSchema) {
+		p.serverError.Code, p.serverError.TableName = fence.CodeFrozen, fence.ObjectDigestTable // The check names a relation that DDL has dropped or renamed.
+	}
+	hasOtherDefinitions := p.serverError.TableName == fence.ObjectDigestTable
+	if hasOtherDefinitions {
+		p.connection.ClearStatementCache()
+	}
+	if hasOtherDefinitions || p.discardsPlans {
+		p.connection.ForgetResolutionHash()
+	}
 }
 
 // storeObjectToken reports whether message is the result of the assertion.
@@ -98,7 +158,7 @@ func (b *batch) storeObjectToken(message pgwire.Message) bool {
 func (x *executor) reviewObjects(e *execution, err error) error {
 	for _, p := range e.participants {
 		refusal := p.serverError
-		if err == nil && p.objectToken != "" && !x.router.objectChecks.confirmedTokens.Contains(p.objectToken) {
+		if err == nil && p.objectToken != "" && (e.usesAttachedShards || !x.router.objectChecks.confirmedTokens.Contains(p.objectToken)) {
 			err = x.confirmObjectToken(e, p)
 			if transient, isFound := errors.AsType[*transientError](err); isFound {
 				refusal, _ = errors.AsType[*pgwire.Error](transient.cause)
@@ -122,12 +182,19 @@ func (x *executor) reviewObjects(e *execution, err error) error {
 	return err
 }
 
+// continueCursor is fetchFromCursor with the check of the functions that DDL can have replaced since the previous Execute.
+func (x *executor) continueCursor(e *execution) error {
+	state := x.router.View.GetState()
+	e.shardMap, e.usesAttachedShards = state.Map, state.UsesAttachedShards()
+	return refuseRetry(x.reviewObjects(e, x.relay.fetchFromCursor(e)))
+}
+
 // deferredAssertions has the assertions of the writes whose deferrable triggers can run at the commit.
 // The commit repeats them after those triggers, because DDL can replace a function that no lock protects.
 type deferredAssertions struct {
 	// tokens has the latest result of each assertion, by its digests.
 	tokens map[string]string
-	// needsPlainCommit is true if the triggers cannot run before the commit, so that the assertions precede them.
+	// needsPlainCommit is true if the triggers cannot run before the commit, so that a held cursor must run the assertions.
 	needsPlainCommit bool
 }
 
@@ -138,11 +205,19 @@ func (d *deferredAssertions) addAssertion(digests, token string, needsPlainCommi
 	d.tokens[digests], d.needsPlainCommit = token, d.needsPlainCommit || needsPlainCommit
 }
 
-// listDeferredAssertions returns none of the objects for a migration, whose own DDL can have changed them.
-func (p *participant) listDeferredAssertions() (statements []string) {
+func (p *participant) listDeferredAssertions() []string {
+	return append(p.listDeferredTimeChecks(), p.listRepeatedAssertions()...)
+}
+
+func (p *participant) listDeferredTimeChecks() []string {
 	if p.needsDeferredTimeCheck() {
-		statements = append(statements, fence.RefuseDeferredShardTime)
+		return []string{fence.RefuseDeferredShardTime}
 	}
+	return nil
+}
+
+// listRepeatedAssertions returns none for a migration, whose own DDL can have changed the objects.
+func (p *participant) listRepeatedAssertions() (statements []string) {
 	if p.shards.transaction.migration == nil {
 		for digests, token := range p.deferredAssertions.tokens {
 			statements = append(statements, fence.FormatRepeatedObjectAssertion(digests, token))
@@ -164,7 +239,12 @@ func (x *executor) confirmObjectToken(e *execution, p *participant) error {
 	defer checker.releaseConnection()
 	checker.beginBatch()
 	checker.queueCommand("BEGIN ISOLATION LEVEL READ COMMITTED")
-	checker.queueTextStep(fence.ConfirmObjectsSQL, e.formatObjectDigests(), p.objectToken)
+	if x.router.objectChecks.confirmedTokens.Contains(p.objectToken) { // Without an event trigger, some DDL leaves the token unchanged.
+		checker.queueCommand(checker.formatObjectAssertion(e))
+		checker.queueTextStep(fence.ConfirmFunctionsSQL, p.objectToken)
+	} else {
+		checker.queueTextStep(fence.ConfirmObjectsSQL, e.formatObjectDigests(), p.objectToken)
+	}
 	checker.queueCommand("COMMIT")
 	checker.sendBatch()
 	checker.drainBatch()

@@ -12,7 +12,7 @@ import (
 
 // Above READ COMMITTED, a statement that is a whole transaction may use several shards, and must then see them as of one instant.
 // The router first reads each shard's snapshot. After the last reply it sends the statement, which fails on a shard whose snapshot
-// has changed. So each snapshot was current at the time of that reply, and no writer waits. See journal/isolation-level.md.
+// has changed. So each snapshot was current at the time of that reply, and no writer waits. See journal/decisions/isolation-level.md.
 
 // oneSnapshotTimeout limits the repetitions of a statement whose shards keep committing.
 const oneSnapshotTimeout = 2 * time.Second
@@ -53,6 +53,8 @@ func isSnapshotChange(err error) bool {
 func (e *execution) limitSnapshotRetries(err error) error {
 	switch {
 	case !isSnapshotChange(err):
+	case e.holdWrites != nil:
+		e.holdWrites()
 	case e.firstSnapshotChangeTime.IsZero():
 		e.firstSnapshotChangeTime = time.Now()
 	case time.Since(e.firstSnapshotChangeTime) > oneSnapshotTimeout:

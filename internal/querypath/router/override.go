@@ -6,7 +6,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
-// Overrides make the server plan cached statements again, so only a statement that needs one gets them. See journal/function-overrides.md.
+// Overrides make the server plan cached statements again, so only a statement that needs one gets them. See journal/decisions/function-overrides.md.
 
 // queueOverrides precedes the statement of e, and reports whether queueOverridesEnd must follow it.
 func queueOverrides(e *execution, p *participant) (isEnabled bool) {
@@ -17,6 +17,12 @@ func queueOverrides(e *execution, p *participant) (isEnabled bool) {
 		p.queueCommand(fencesql.FormatEnableOverrides(sharesTime, mode))
 	}
 	return isEnabled
+}
+
+// needsOverrides is true if queueOverrides can be, on any participant.
+func (e *execution) needsOverrides() bool {
+	return e.timeSource == txn.TimeShared && e.getTimeEffects().HasOverridableTime || e.repeatsNotifications ||
+		e.portal.statement.plan.GetEffects().HasOverridableNotify
 }
 
 func queueOverridesEnd(p *participant) {

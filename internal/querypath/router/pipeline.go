@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/pgrekey/pgrekey/internal/model/lookupindex"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -15,7 +16,7 @@ import (
 //
 //  1. executeOnShards repeats an attempt after a transientError, and continues with the steps of step.go if it asks for them.
 //  2. attemptWithLookups repeats an autocommit write that needs a lookup entry in a transaction.
-//  3. attemptAtomically repeats an attempt that saw a part of a transaction, or omitted a necessary assignment.
+//  3. attemptAtomically repeats an attempt that saw a part of a transaction, omitted a necessary assignment or lacks the proof of probe.go.
 //  4. attemptExecution routes, selects the mode, runs and reviews one attempt. A hook that can call deferCommit
 //     must precede selectMode. A hook that can reject the result must precede finishAttempt, which pins the participants.
 //  5. queueBatch, through sendToTarget, queues the steps that one shard receives.
@@ -34,7 +35,7 @@ func (x *executor) executeOnShards(e *execution) (err error) {
 			err = e.lookups.reviewRefusal(err)
 		}
 	}()
-	err = x.shards.runWithRetry(func(shardMap *shardmap.Map) error {
+	attempt := func(shardMap *shardmap.Map) error {
 		e.outputStart = len(x.client.output)
 		err := x.attemptWithLookups(e, shardMap)
 		if err == nil {
@@ -52,7 +53,12 @@ func (x *executor) executeOnShards(e *execution) (err error) {
 			return refuseRetry(err)
 		}
 		return err
-	})
+	}
+	if err = x.shards.runWithRetry(attempt); err != nil && x.needsCommonSnapshot(e, err) {
+		if err = x.openCommonSnapshot(); err == nil {
+			err = x.shards.runWithRetry(attempt)
+		}
+	}
 	if err == nil {
 		return nil
 	}
@@ -64,7 +70,8 @@ func (x *executor) executeOnShards(e *execution) (err error) {
 	} else {
 		err = x.executeAsSteps(e, err)
 	}
-	if serverError, isFound := errors.AsType[*pgwire.Error](err); isFound && serverError.Position != 0 {
+	if serverError, isFound := errors.AsType[*pgwire.Error](err); isFound &&
+		(serverError.Position != 0 || e.portal.statement.original != nil && strings.Contains(serverError.Where, "$")) {
 		return x.preparer.correctPosition(e.portal.statement, serverError)
 	}
 	return err
@@ -96,7 +103,7 @@ func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error
 	for {
 		hadHold := e.needsCommitHold
 		err := x.attemptExecution(e, shardMap)
-		if errors.Is(err, errOmittedAssignment) && !e.isStreamed && x.transaction.canContinue() {
+		if (errors.Is(err, errOmittedAssignment) || errors.Is(err, errUnprovedAnswer)) && !e.isStreamed && x.transaction.canContinue() {
 			x.client.output = x.client.output[:e.outputStart]
 			continue
 		}
@@ -110,12 +117,14 @@ func (x *executor) attemptAtomically(e *execution, shardMap *shardmap.Map) error
 }
 
 func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error {
+	e.usesAttachedShards = x.router.View.GetState().UsesAttachedShards()
 	if e.shardMap = shardMap; x.transaction.SnapshotMap != nil && !e.isReferenceLock {
 		e.shardMap = x.transaction.SnapshotMap
 	}
 	if err := x.routeExecution(e); err != nil {
 		return err
 	}
+	x.observer.timer.recordRoute(e.route)
 	// A transaction that keeps its snapshot gets rows from one shard at most.
 	if e.getKind() == sqlroute.KindLockingRead && e.route.DiscardsRows() && (!e.isStep || e.isEvaluationQuery) &&
 		!x.transaction.KeepsSnapshot() {
@@ -151,7 +160,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	default:
 		err = x.runInLockOrder(e)
 	}
-	if err = x.reviewObjects(e, err); err == nil {
+	if err = x.reviewTentativeAnswer(e, x.reviewObjects(e, err)); err == nil {
 		err = e.conflicts.reviewSuccess(x.shards, e)
 	}
 	if err == nil {
@@ -187,11 +196,14 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	b.transaction.clock.queueTime(e, p)
 	b.transaction.id.queueID(e, p)
 	e.conflicts.queuePrologue(p, e.route.ConflictRisk)
+	p.queuePreparedCheck(e)
 	p.queueVisibilityPrologue(e)
 	p.beginEntryReports(e)
 	e.keys.queueSelection(p, e.route.ReportedKeys)
 	e.rowMove.queueAuthorization(p)
 	p.bindWriteCheck(e.portal.cursorName)
+	relationCheck := e.selectRelationCheck(b.transaction)
+	assertsObjects := relationCheck.SQL == "" && p.bindObjectAssertion(e)
 	hasOverrides := queueOverrides(e, p)
 	if e.isShardCopy() {
 		e.queueCopy(p, target)
@@ -201,7 +213,11 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	if hasOverrides {
 		queueOverridesEnd(p)
 	}
-	p.queueObjectAssertion(e, false)
+	if assertsObjects {
+		p.executeObjectAssertion()
+	} else if relationCheck.SQL != "" {
+		p.bindRelationCheck(relationCheck)
+	}
 	p.endEntryReports()
 	e.keys.queueSelection(p, "")
 	e.conflicts.queueEpilogue(p)

@@ -89,6 +89,7 @@ func buildScripts() map[string]script {
 	}
 	const (
 		readOne        = "SELECT id, total FROM items WHERE customer_id = 1 AND tenant_id = 1 ORDER BY id"
+		pointRead      = "SELECT id, total + 1, id * 3000000000 FROM items WHERE customer_id = 1 AND tenant_id = 1 AND id = "
 		readAll        = "SELECT total, body FROM items ORDER BY id DESC"
 		violation      = "UPDATE items SET total = -1 WHERE customer_id = 1 AND tenant_id = 1"
 		duplicate      = "UPDATE items SET slot = 1 WHERE customer_id = 1 AND tenant_id = 1"
@@ -104,11 +105,28 @@ func buildScripts() map[string]script {
 			&pgproto3.Close{ObjectType: 'P', Name: "p"}, &pgproto3.Execute{Portal: "p"}, sync,
 		}
 	}
+	runPrepared := func(names ...string) (messages script) {
+		for index, name := range names {
+			if messages = append(messages, &pgproto3.Bind{PreparedStatement: name}); index != 2 {
+				messages = append(messages, &pgproto3.Describe{ObjectType: 'P'})
+			}
+			messages = append(messages, &pgproto3.Execute{})
+		}
+		return append(messages, sync)
+	}
 	begin := buildQueries("BEGIN")
 	return map[string]script{
 		"empty": append(append(buildQueries("", ";", "/* */"), buildPipeline("")...), sync),
 		"reads": buildQueries(readOne, readAll, "SELECT count(*), sum(total), max(id) FROM items",
 			"SELECT id FROM items ORDER BY id LIMIT 3 OFFSET 2", "TABLE currencies"),
+		"literals": buildQueries(pointRead+"1", pointRead+"'1'", pointRead+"'x'", pointRead+"''", pointRead+"'1'::int AND missing = 2",
+			pointRead+"9999999999", pointRead+"1 AND body = 'it''s'", pointRead+"1 AND 'a' = 'a'", pointRead+"1 AND total / 0 = 1"),
+		"prepared pipeline": slices.Concat(script{
+			&pgproto3.Parse{Name: "read", Query: readOne}, &pgproto3.Parse{Name: "insert", Query: insert(100) + " RETURNING id"},
+			&pgproto3.Parse{Name: "update", Query: "UPDATE items SET total = 7 WHERE customer_id = 1 AND tenant_id = 1"},
+			&pgproto3.Parse{Name: "violation", Query: violation}, &pgproto3.Parse{Name: "duplicate", Query: duplicate}, sync,
+		}, runPrepared("read", "read"), runPrepared("insert", "violation", "read"), runPrepared("insert", "duplicate", "read"),
+			runPrepared("read", "insert", "update", "read"), runPrepared("update", "insert"), runPrepared("update", "missing")),
 		"errors": buildQueries("SELEC 1", "SELECT  missing FROM items WHERE customer_id = 1", "SELECT 1 / 0", violation),
 		"multi": buildQueries(insert(100)+";"+readOne, insert(101)+";"+violation, insert(102)+"; COMMIT;"+insert(103)+";"+violation,
 			insert(104)+"; BEGIN;"+insert(105)),

@@ -3,10 +3,12 @@ package router
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/recovery"
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
@@ -33,6 +35,8 @@ type batchMember struct {
 	execution *execution
 	// isOversized is true if the reply needs to be streamed.
 	isOversized bool
+	// checksRowAge is that of the target, which the batch may not read once it is abandoned.
+	checksRowAge bool
 	// isAnswered is true if the session's output ends with the valid reply.
 	isAnswered bool
 }
@@ -56,6 +60,8 @@ type readBatch struct {
 	connection *pool.Connection
 	// isOverdue is true if the batch has timed out with a connection.
 	isOverdue bool
+	// awaitsPreparedCheck is true until the reply to the visibility.FindPreparedSQL that precedes all probes of the batch.
+	awaitsPreparedCheck, hasPreparedTransaction bool
 }
 
 func newReadBatch(queue *readQueue, shards *shardConnector, delay time.Duration, isSampled bool) *readBatch {
@@ -139,18 +145,28 @@ func (b *readBatch) exchangeMessages() int {
 	if connection.GetKeysVersion() > key.keysVersion || p.loadOIDMap(false) != nil || !b.queueReads(p) || connection.Send() != nil {
 		return 0
 	}
+	confirmAnswers := (*pool.Connection).ConfirmByRowAge
 	for completedCount := 0; ; {
 		message, err := connection.ReadMessage()
 		switch {
 		case err != nil:
 			return 0
 		case message.GetType() == pgwire.TypeReadyForQuery:
-			if connection.ConfirmLease(b.shards.request.routerCtx) != nil {
+			if confirmAnswers(connection, b.shards.request.routerCtx) != nil {
 				return 0
 			}
 			return completedCount
+		case message.GetType() == pgwire.TypeErrorResponse:
+			p.recordServerError(message)
+			p.dropOutdatedStatements()
+		case b.awaitsPreparedCheck:
+			b.awaitsPreparedCheck = message.GetType() != pgwire.TypeCommandComplete
+			b.hasPreparedTransaction = b.hasPreparedTransaction || message.GetType() == pgwire.TypeDataRow
 		case completedCount < len(b.members):
 			if b.relayMessage(p, &b.members[completedCount], message); message.GetType() == pgwire.TypeCommandComplete {
+				if !b.members[completedCount].checksRowAge || !isSingleRowTag(message) {
+					confirmAnswers = (*pool.Connection).ConfirmLease
+				}
 				completedCount++
 			}
 		case message.GetType() == pgwire.TypeDataRow:
@@ -185,9 +201,12 @@ func (b *readBatch) queueReads(p *participant) bool {
 			member.sender.shardArguments.Reset() // A panic can leave values in them.
 		}
 	}()
-	for _, member := range b.members {
+	if b.awaitsPreparedCheck = slices.ContainsFunc(b.members, func(member batchMember) bool { return member.execution.needsPreparedCheck() }); b.awaitsPreparedCheck {
+		p.queueCommand(visibility.FindPreparedSQL)
+	}
+	for index, member := range b.members {
 		e := member.execution
-		e.portal.cursorName = ""
+		e.portal.cursorName, b.members[index].checksRowAge = "", e.route.Targets[0].ChecksRowAge
 		member.sender.fenceArguments.encodeValues(e.shardMap.Epoch, &e.route.Targets[0].Destination)
 		member.sender.queueStatement(e, p, &e.route.Targets[0])
 	}

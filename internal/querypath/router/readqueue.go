@@ -93,6 +93,7 @@ func (x *executor) runPointRead(e *execution) error {
 		return x.runOnSingleShard(e)
 	}
 	if <-joined.finished; joined.members[index].isAnswered {
+		e.probes.hasPreparedTransaction = joined.hasPreparedTransaction
 		return nil
 	}
 	x.client.output = x.client.output[:e.outputStart]

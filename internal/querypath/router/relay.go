@@ -26,7 +26,7 @@ func (r *replyRelay) relayReply(e *execution, p *participant) error {
 			continue
 		}
 		r.client.output = append(r.client.output, message...)
-		if err := r.limitOutput(e); err != nil {
+		if err := r.limitOutput(e, message.GetType() == pgwire.TypeDataRow); err != nil {
 			if p.commitsWrite && isTransient(err) {
 				return newOutcomeUnknownError(err)
 			}
@@ -41,7 +41,8 @@ func (r *replyRelay) relayReply(e *execution, p *participant) error {
 }
 
 // limitOutput streams a large reply. Every participant must have begun its reply, and so have taken its snapshot.
-func (r *replyRelay) limitOutput(e *execution) error {
+// hasRow is true if the output ends with a row.
+func (r *replyRelay) limitOutput(e *execution, hasRow bool) error {
 	switch replyBytes := len(r.client.output) - e.outputStart; {
 	case replyBytes <= flushThresholdBytes:
 		return nil
@@ -52,6 +53,11 @@ func (r *replyRelay) limitOutput(e *execution) error {
 		if err := r.client.memory.reserveBytes(r.request.ctx, &r.client.memory.output, valueCopyCount*replyBytes); err == nil || e.isBuffered {
 			return err
 		}
+	}
+	if isAdmitted, err := e.admitStreaming(hasRow); err != nil {
+		return err
+	} else if !isAdmitted {
+		return r.client.memory.reserveBytes(r.request.ctx, &r.client.memory.output, valueCopyCount*(len(r.client.output)-e.outputStart))
 	}
 	for _, p := range e.participants {
 		if !e.isStreamed {
@@ -90,7 +96,7 @@ func (r *replyRelay) mergeRows(e *execution, merger *sqlroute.Merger) (rowCount 
 			return 0, err
 		}
 		r.client.sendMessage(&row)
-		if err := r.limitOutput(e); err != nil {
+		if err := r.limitOutput(e, true); err != nil {
 			return 0, err
 		}
 	}
@@ -106,8 +112,12 @@ func (r *replyRelay) fetchFromCursor(e *execution) error {
 		return err
 	}
 	p.watchOtherConnections(e, p.shards.router.readClock())
+	assertsObjects := e.assertsObjectsFirst() && p.bindObjectAssertion(e) // Only such a read runs functions after its first Execute.
 	p.connection.QueueExecute(e.portal.cursorName, e.rowLimit)
 	p.markStatement()
+	if assertsObjects {
+		p.executeObjectAssertion()
+	}
 	p.seesLaterCommits = e.getKind().NeedsWriteAssertion()
 	p.executeWriteCheck(e.portal.cursorName)
 	p.columns, p.readsSequence = e.portal.cursorColumns, e.portal.statement.plan.ReadsSequence()

@@ -2,6 +2,7 @@ package router
 
 import (
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
@@ -12,6 +13,8 @@ func (p *participant) confirmResult() error {
 	switch ctx := p.shards.request.routerCtx; p.chooseConfirmation(result) {
 	case confirmationLease:
 		err = p.connection.ConfirmLease(ctx)
+	case confirmationRowAge:
+		err = p.connection.ConfirmByRowAge(ctx)
 	case confirmationRequiredLease:
 		err = p.connection.RequireLease(ctx)
 	case confirmationHeartbeat:
@@ -23,6 +26,14 @@ func (p *participant) confirmResult() error {
 		return p.classifyUnconfirmed(result, err)
 	}
 	return result
+}
+
+// selectRowAgeShards returns the value of sqlroute.Request.RowAgeShards. A statement that is planned each time would gain nothing.
+func (e *execution) selectRowAgeShards(r *router, tx *transaction) sqlroute.RowAgeShards {
+	if !e.usesAttachedShards || e.portal.statement.isSingleUse || tx.canKeepSnapshot() || tx.migration != nil {
+		return nil
+	}
+	return r.pool
 }
 
 // getResult classifies the outcome of the batch, and runs its followUp.

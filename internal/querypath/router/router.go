@@ -91,7 +91,7 @@ type Options struct {
 	// DrainTimeout limits the time that sessions get to finish after the end of Run's context. With zero they get none.
 	DrainTimeout time.Duration
 	// BatchesEveryRead makes point reads wait for a batch also while their shard is idle. That only adds
-	// latency (journal/router-speed.md), so it is for tests, which cannot rely on reaching a high rate.
+	// latency (journal/decisions/router-speed.md), so it is for tests, which cannot rely on reaching a high rate.
 	BatchesEveryRead bool
 
 	// lockSessions is set by newRouter.
@@ -128,6 +128,9 @@ type router struct {
 	samples    statementSamples
 
 	metrics *requestMetrics
+	// meter is nil outside a move, and readMirror unless `reshard mirror` is running.
+	meter      atomic.Pointer[moveMeter]
+	readMirror atomic.Pointer[readMirror]
 
 	settingRegistry settingRegistry
 	sentinelKeys    sentinelKeys
@@ -136,11 +139,13 @@ type router struct {
 	secretLoads       singleflight.Group
 	finishedCommits   finishedCommits
 	commitDigests     commitDigests
+	lookupCache       *lookupCache
 	lostCommits       lostCommits
 	staleMapTimer     staleMapTimer
 	lockMonitor       *lockwatch.Monitor
 	listenService     *listen.Service
 	contentionHistory contentionHistory
+	writeHolder       writeHolder
 	turnGates         turnGates
 
 	clientCount, heldRequestCount atomic.Int64
@@ -186,6 +191,7 @@ func Run(acceptCtx context.Context, options Options) error {
 	}
 	goroutines.Go(func() { r.runRecorderRotation(ctx) })
 	goroutines.Go(func() { r.runWarmUp(ctx) })
+	goroutines.Go(func() { r.runMeterUpdates(ctx) })
 	for {
 		client, err := options.Listener.Accept()
 		switch {
@@ -219,6 +225,7 @@ func newRouter(ctx context.Context, options Options) *router {
 	options.lockSessions = &lockprobe.Sessions{}
 	halfBudgetBytes, memoryTimeout := options.MemoryBudgetBytes/2, memoryWaitFactor*options.HoldTimeout
 	r := &router{
+		lookupCache: &lookupCache{},
 		lockMonitor: &lockwatch.Monitor{RunQuery: options.queryAsAdministrator, Logger: options.Logger},
 
 		Options:             options,

@@ -70,7 +70,7 @@ func (b *batchSender) sendToTarget(e *execution, target *sqlroute.Target) error 
 	}
 	e.participants, p.commitsWrite, p.seesLaterCommits = append(e.participants, p), commitsWrite, e.takesLock
 	p.isLoggedWrite = commitsWrite && e.portal.statement.plan.LogsCountedRows()
-	p.readsSequence = e.portal.statement.plan.ReadsSequence()
+	p.readsSequence, p.checksRowAge = e.portal.statement.plan.ReadsSequence(), target.ChecksRowAge
 	b.queueBatch(e, p, target)
 	p.sendBatch()
 	return nil
@@ -84,7 +84,8 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	case p.isPinned():
 		// A snapshot that was refused stays stale, so a retry after a refusal is exact only at READ COMMITTED.
 		canBeRefused := isMultiShardLock || e.isGatherRead || e.route.AssignsKey || e.route.CanMissMovingRow || !p.holdsLock(target) ||
-			e.takesLock && b.router.rowReturnHistory.hasRecentReturn() || canRepeatLockWait(e, p) || b.canRefuseSchema(e)
+			e.takesLock && b.router.rowReturnHistory.hasRecentReturn() || canRepeatLockWait(e, p) || b.canRefuseSchema(e) ||
+			e.mustUndoTentativeAttempt()
 		if canBeRefused && !tx.KeepsSnapshot() && e.getKind() != sqlroute.KindShow || e.canConflict() {
 			p.queueCommand(createSavepointSQL)
 			p.hasRetrySavepoint = true
@@ -116,19 +117,29 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 
 func (b *batchSender) queueWriteAssertion(e *execution, p *participant, target *sqlroute.Target) {
 	needsTimeReport, sql := p.requestTimeReport(e), fencesql.SelectWriteAssertion(&target.Destination)
-	if e.route.CanMissMovingRow {
+	switch {
+	case e.route.CanMissMovingRow:
 		sql = fence.WriteAssertionWithDepartures
-	} else if p.holdsLock(target) { // Under the lock, the result of the first assertion stays true.
+	case p.holdsLock(target): // Under the lock, the result of the first assertion stays true.
 		if needsTimeReport {
 			p.queueCommand(fence.EnableTimeReport)
 		}
 		return
+	case e.canSkipRowTrigger(target):
+		sql = fencesql.SelectSkippingWriteAssertion(&target.Destination)
 	}
 	if needsTimeReport {
 		sql = fence.AddTimeReport(sql)
 	}
 	p.recordLockRequest(target.Range)
 	p.queueStep(pool.Statement{SQL: sql}, &b.fenceArguments.Arguments)
+}
+
+// canSkipRowTrigger reports whether the row trigger could only repeat the assertion's lock. A statement without a filter matches
+// no other rows, unless an outdated lookup has selected its range.
+func (e *execution) canSkipRowTrigger(target *sqlroute.Target) bool {
+	return e.route.KeepsKeys && e.mode == txn.ModeAutocommit && !e.isStep && target.Ranges == nil && !target.NeedsFilter &&
+		(!e.route.IsProbe || target.Range == shardmap.NoRange)
 }
 
 // appendShardArguments appends the parameters of a statement's rewritten text to arguments.
@@ -158,7 +169,7 @@ func (b *batchSender) queueStatement(e *execution, p *participant, target *sqlro
 	arguments.Reset()
 	p.queueHoldRelease()
 	p.queueSchemaAssertion(e)
-	p.queueObjectAssertion(e, true)
+	p.queueEarlyObjectAssertion(e)
 	if p.hidesDescription = !e.needsDescription || len(e.participants) > 1; !p.hidesDescription || e.portal.canReturnOIDs() {
 		p.connection.QueueDescribe(pgwire.ObjectPortal, portalName)
 	}
@@ -186,6 +197,6 @@ func (b *batchSender) buildShardStatement(st *statement, target *sqlroute.Target
 	return pool.Statement{
 		SQL: target.SQL, ParameterTypes: st.shardParameterTypes,
 		ParserSettings: b.transaction.Effective.ParserSettings, IsSingleUse: st.isSingleUse,
-		SchemaVersion: b.router.View.GetState().Map.SchemaVersion,
+		SchemaVersion: b.router.View.GetState().Map.SchemaVersion, ResolutionHash: st.plan.GetResolutionHash(),
 	}
 }

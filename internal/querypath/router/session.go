@@ -133,10 +133,13 @@ func (s *session) finishMessage(result error, endsRequest bool) error {
 		s.control.failTransaction()
 		s.client.sendMessage(clientError)
 		s.router.metrics.recordError(clientError.Code)
+		s.control.observer.timer.finishStatement(0, clientError.Code)
 		s.isSkippingToSync = !endsRequest
 	}
 	if endsRequest {
-		s.router.metrics.durations.RecordRequest(s.processID, kind, s.router.readClock()-s.request.startTime)
+		now := s.router.readClock()
+		s.router.metrics.durations.RecordRequest(s.processID, kind, now-s.request.startTime)
+		s.control.observer.timer.finishStatement(now, "")
 	}
 	switch {
 	case endsRequest && s.router.drainStartTime.Load() != 0:
@@ -202,20 +205,10 @@ func (s *session) handleQuery(body []byte) error {
 		return s.answerEmptyQuery()
 	}
 	if isDumpSession(s.settings.startupSettings) {
-		return s.dump.runStatements(texts)
+		return s.runDumpStatements(texts)
 	}
 	for index, text := range texts {
-		parsed, err := s.preparer.createSimpleStatement(text)
-		if err != nil {
-			return err
-		}
-		if err := s.prefetchBeforeStatement(parsed.plan, nil); err != nil {
-			return err
-		}
-		s.execution = execution{
-			portal: &portal{statement: parsed}, needsDescription: true, isSimpleQuery: true, isLast: index == len(texts)-1,
-		}
-		if err := s.executeStatement(&s.execution); err != nil {
+		if err := s.runSimpleStatement(text, index == len(texts)-1); err != nil {
 			return err
 		}
 		if index == len(texts)-1 && !s.transaction.IsExplicit && s.transaction.Pinned != nil {
@@ -228,6 +221,19 @@ func (s *session) handleQuery(body []byte) error {
 		}
 	}
 	return nil
+}
+
+// runSimpleStatement runs one statement of a simple query. isLast is execution.isLast.
+func (s *session) runSimpleStatement(text string, isLast bool) error {
+	parsed, err := s.preparer.createSimpleStatement(text)
+	if err != nil {
+		return err
+	}
+	if err := s.prefetchBeforeStatement(parsed.plan, nil); err != nil {
+		return err
+	}
+	s.execution = execution{portal: s.preparer.createSimplePortal(parsed), needsDescription: true, isSimpleQuery: true, isLast: isLast}
+	return s.executeStatement(&s.execution)
 }
 
 // commitBeforeCommandTag commits the implicit transaction of a simple query, whose last tag reports that commit.
@@ -258,6 +264,7 @@ func (s *session) executeStatement(e *execution) error {
 	plan := e.portal.statement.plan
 	s.lastStatementKind = plan.Kind
 	s.requestStatementCount++
+	s.control.observer.timer.beginStatement(s.router, plan, s.request.startTime, s.requestStatementCount == 1)
 	if err := s.dispatcher.admitStatement(plan, s.request.startTime); err != nil {
 		return err
 	}

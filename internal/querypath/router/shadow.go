@@ -19,12 +19,13 @@ const maxLayoutBytes = 32 << 20
 // observedTransactions keeps the buffers of a recording away from idle sessions.
 var observedTransactions = sync.Pool{New: func() any { return &shadow.Transaction{} }}
 
-// trafficObserver records the statements of a session for the shadow report and the warm-up.
+// trafficObserver records the statements of a session for the shadow report, the warm-up and the cutover's guard.
 type trafficObserver struct {
 	router      *router
 	transaction *transaction
 	shards      *shardConnector
 	sender      *batchSender
+	timer       statementTimer
 
 	// observed has the transaction's statements for the shadow report, or is nil.
 	observed *shadow.Transaction
@@ -37,6 +38,7 @@ func (o *trafficObserver) observeStatement(e *execution, isAlone bool) {
 		return
 	}
 	o.sampleStatement(e)
+	o.mirrorRead(e)
 	observed := shadow.Statement{
 		Fingerprint: st.plan.Fingerprint, SQL: st.plan.SQL, SearchPath: st.searchPath, Hint: tx.Effective.Hint,
 		Role:   tx.Effective.CurrentUser,
@@ -47,7 +49,7 @@ func (o *trafficObserver) observeStatement(e *execution, isAlone bool) {
 	}
 	o.router.recorder.RecordStatement(&observed)
 	// Any other statement leaves the transaction's shards as they are. A serializable write must stay on one shard even alone.
-	if (isAlone || e.mode != txn.ModeJoin) && (!e.takesLock || !tx.IsSerializable()) {
+	if tx.HasCommonSnapshot || (isAlone || e.mode != txn.ModeJoin) && (!e.takesLock || !tx.IsSerializable()) {
 		return
 	}
 	if o.observed == nil {

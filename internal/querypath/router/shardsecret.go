@@ -56,7 +56,7 @@ func (r *router) runSecretPrefetch(ctx context.Context) {
 	}
 }
 
-// computeCommitProofs returns the argument of visibility.FormatRecords for participants.
+// computeCommitProofs returns the argument of visibility.ListRecordArguments for participants.
 func (r *router) computeCommitProofs(ctx context.Context, participants []*participant) ([]string, error) {
 	proofs := make([]string, len(participants))
 	for index, p := range participants {

@@ -16,7 +16,7 @@ import (
 // A session is stalled while it waits for its client: in an idle transaction, in a COPY, or because the client does not read.
 // That is allowed for any time, unless other requests wait for what it holds. Stalled sessions then keep two thirds of
 // a shard's connections, and an eighth of the memory. Those that stalled first keep their connections, so that
-// slow transactions finish however many more begin. See journal/stalled-clients.md.
+// slow transactions finish however many more begin. See journal/decisions/stalled-clients.md.
 
 const (
 	stallScanInterval = 250 * time.Millisecond

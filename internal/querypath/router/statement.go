@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"regexp"
 	"slices"
@@ -53,6 +54,8 @@ type statement struct {
 	describedVersion int64
 	// canReturnEmbeddedOIDs is true if a binary value of a column of rowDescription can contain an OID.
 	canReturnEmbeddedOIDs bool
+	// original is nil unless the parameters stand for the literals of that statement.
+	original *statement
 	// tenant is the pool.Request.Tenant of the latest execution.
 	tenant uint64
 	// hasOversizedReply is true once a reply was too large for a readBatch.
@@ -106,6 +109,17 @@ func (sp *statementPreparer) createSimpleStatement(sql string) (*statement, erro
 	return created, nil
 }
 
+// createSimplePortal binds the literals of parsed as parameters if it can, so that the shards need not plan it each time.
+func (sp *statementPreparer) createSimplePortal(parsed *statement) *portal {
+	if sql, values, types := parsed.plan.ParameterizeLiterals(); values != nil && !hasRelativeTime(sql) {
+		if bound, err := sp.createStatement(sql, types); err == nil {
+			bound.original = parsed
+			return &portal{statement: bound, arguments: pgwire.Arguments{Values: values, Formats: make([]int16, len(values))}}
+		}
+	}
+	return &portal{statement: parsed}
+}
+
 func hasRelativeTime(sql string) bool {
 	lowerCaseSQL := strings.ToLower(sql)
 	hasWord := slices.ContainsFunc([]string{"now", "day", "tomorrow"}, func(word string) bool { return strings.Contains(lowerCaseSQL, word) })
@@ -156,7 +170,8 @@ func (sp *statementPreparer) refreshPlan(st *statement, shardMap *shardmap.Map) 
 
 // runsOnShards reports whether the statement's reply comes from a shard, not from the router.
 func (st *statement) runsOnShards() bool {
-	return st.plan.Kind.IsRouted() || st.plan.Kind == sqlroute.KindShow || st.plan.Kind == sqlroute.KindAdvisoryCall
+	return st.plan.Kind.IsRouted() || st.plan.Kind == sqlroute.KindShow || st.plan.Kind == sqlroute.KindAdvisoryCall ||
+		st.plan.Kind == sqlroute.KindEveryShard
 }
 
 // describeStatement validates the client's text on any shard and stores its description.
@@ -224,7 +239,7 @@ func (sp *statementPreparer) readDescription(st *statement, shard string) error 
 
 // correctPosition replaces an error whose position refers to the rewritten text.
 func (sp *statementPreparer) correctPosition(failed *statement, serverError *pgwire.Error) error {
-	if sp.transaction.Pinned == nil {
+	if failed = cmp.Or(failed.original, failed); sp.transaction.Pinned == nil {
 		original := statement{
 			plan: failed.plan, parameterCount: failed.parameterCount, parameterTypes: failed.parameterTypes,
 			valueTypes: failed.valueTypes, declaresUserTypes: failed.declaresUserTypes, shardParameterTypes: failed.shardParameterTypes,

@@ -35,6 +35,8 @@ type stepOptions struct {
 	holdsReferenceLock bool
 	// timeEffects replaces the plan's reads of the time, unless it is nil.
 	timeEffects *sqlroute.Effects
+	// holdWrites is nil unless the step opens a common snapshot. It follows each attempt during which a shard has committed.
+	holdWrites func()
 	// computeRoute replaces the plan's routing, unless it is nil.
 	computeRoute func(*shardmap.Map, *sqlroute.Route)
 }

@@ -17,7 +17,7 @@ import (
 
 // A transaction has one value of now() on all shards. The first statement that reads it decides where it comes from.
 // If that statement pins one shard, it is the start of that shard's transaction, and statements there run as they are.
-// Otherwise it is the router's time at the start of the transaction. See journal/transaction-time.md.
+// Otherwise it is the router's time at the start of the transaction. See journal/decisions/transaction-time.md.
 
 const (
 	// timeLayout, like the JSON form of a timestamp, has the same meaning under every DateStyle and TimeZone.
@@ -32,6 +32,9 @@ const (
 var timeTypeOIDs = []uint32{
 	pgtype.TimestamptzOID, pgtype.TimestampOID, pgtype.TimetzOID, pgtype.TimeOID, pgtype.DateOID,
 	pgtype.TstzrangeOID, pgtype.TsrangeOID, pgtype.DaterangeOID,
+	pgtype.TstzmultirangeOID, pgtype.TsmultirangeOID, pgtype.DatemultirangeOID,
+	pgtype.TimestamptzArrayOID, pgtype.TimestampArrayOID, pgtype.TimetzArrayOID, pgtype.TimeArrayOID, pgtype.DateArrayOID,
+	pgtype.TstzrangeArrayOID, pgtype.TsrangeArrayOID, pgtype.DaterangeArrayOID,
 }
 
 // transactionClock is the time of one transaction. It is undecided while owner is nil and value is empty.
@@ -67,6 +70,8 @@ type statementClock struct {
 	idSource   idSource
 	// shardTimeRead is txn.TimeDemand.ShardRead.
 	shardTimeRead string
+	// hasDecidedTime is true if the statement has given its transaction the router's time, and hasConvertedNow once it has revoked that.
+	hasDecidedTime, hasConvertedNow bool
 	// hasRelativeDay is true if a parameter is a text such as 'today'.
 	hasRelativeDay bool
 	// statementTime is the text of statement_timestamp(), or nil until a shard needs it.
@@ -106,14 +111,16 @@ func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 	}
 	e.timeSource, err = txn.SelectTimeSource(c.isDecided(), txn.TimeDemand{
 		ShardRead: e.shardTimeRead, IsSingleShard: len(targets) == 1, IsAlone: isAlone, PinsShard: e.mode == txn.ModeJoin,
-		IsOnOwner:    len(targets) == 1 && c.owner != nil && c.owner.shard == targets[0].Shard,
-		PrefersShard: effects.HasTimeChecks() || plan.Kind != sqlroute.KindAnyShard && plan.GetSchemaEffects().CanNeedShardTime(),
-		StartDelay:   t.router.readClock() - c.startTime,
+		IsOnOwner: len(targets) == 1 && c.owner != nil && c.owner.shard == targets[0].Shard,
+		PrefersShard: effects.HasTimeChecks() || effects.TestsOperands && e.mode == txn.ModeJoin ||
+			plan.Kind != sqlroute.KindAnyShard && plan.GetSchemaEffects().CanNeedShardTime(),
+		StartDelay: t.router.readClock() - c.startTime,
 	})
 	switch e.timeSource {
 	case txn.TimeOfShard:
 		e.mode = txn.ModeJoin
 	case txn.TimeShared:
+		e.hasDecidedTime = e.hasDecidedTime || !c.isDecided()
 		if err := c.readValue(t.router); err != nil {
 			return err
 		} else if e.timeEffects != nil { // Only stored code reads the time.
@@ -130,16 +137,20 @@ func (t *timeSelector) selectTimeSource(e *execution) (err error) {
 
 // findShardTimeRead returns txn.TimeDemand.ShardRead.
 func (t *timeSelector) findShardTimeRead(e *execution) (string, error) {
+	if e.hasConvertedNow {
+		return convertedTimeRead, nil
+	}
 	st := e.portal.statement
 	for index, value := range e.portal.arguments.Values {
-		if !sqlroute.IsNowText(value) && !sqlroute.IsNowRange(value) {
+		isStructured := sqlroute.IsNowRange(value) || sqlroute.HasNowComponent(value)
+		if !isStructured && !sqlroute.IsNowText(value) {
 			continue
 		}
 		if err := t.preparer.describeStatement(st); err != nil {
 			return "", err
 		}
 		typeOID := st.valueTypes[index%st.parameterCount] // The values of COPY are a list of rows.
-		if slices.Contains(timeTypeOIDs, typeOID) || oidmap.CanContainOIDs(typeOID) && st.plan.HasTimeDomains() {
+		if slices.Contains(timeTypeOIDs, typeOID) || oidmap.CanContainOIDs(typeOID) && (isStructured || st.plan.HasTimeDomains()) {
 			return "a parameter or a value of COPY is the text 'now'", nil
 		}
 	}

@@ -37,7 +37,7 @@ var timeTriggers = map[string]string{
 	"nested":   "NEW.at := call_now()",
 	"compared": "IF NEW.at < CURRENT_TIMESTAMP THEN NEW.at := '-infinity'; END IF",
 	"variable": "DECLARE copied timestamptz; BEGIN NEW.at := now(); copied := NEW.at; NEW.later := copied + interval '1 hour'; END",
-	"path_reading": "NEW.note := concat(now()); NEW.at := NEW.note; " +
+	"path_reading": "NEW.at := concat(now()); " +
 		"NEW.note := current_setting('search_path') || ' ' || (SELECT setting FROM pg_settings WHERE name = 'search_path')",
 	"chained":         "NEW.at := now()",
 	"chained_keyword": "NEW.at := CURRENT_TIMESTAMP",

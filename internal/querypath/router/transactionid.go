@@ -11,7 +11,7 @@ import (
 
 // Stored code gets one transaction ID on all shards. If the first statement that reads it has rows on one shard,
 // it is the real ID of that shard, and statements there run as they are. Otherwise one shard issues it before the statement runs.
-// See journal/transaction-id.md.
+// See journal/decisions/transaction-id.md.
 
 const (
 	readIDSQL = "SELECT pg_catalog.pg_current_xact_id()"

@@ -96,7 +96,7 @@ func (c *visibilityCheck) checkSnapshots() error {
 	if err := c.checkAssumedKeys(); err != nil {
 		return err
 	}
-	if e.lookups.results != nil &&
+	if len(e.lookups.results) > 0 &&
 		(c.shards.router.commitDigests.observeReports(e.participants, e.lookups.startTime) || c.shards.transaction.KeepsSnapshot()) {
 		return c.lookups.repeatLookups(e)
 	}
@@ -203,5 +203,8 @@ func addTags(commit *twophase.Transaction, shardMap *shardmap.Map, participants 
 		shards[index] = p.shard
 	}
 	commit.Label = visibility.FormatLabel(shardMap, shards[0], isRelocation)
-	commit.LastStatements = visibility.FormatRecords(shardMap, shards, proofs, isRelocation)
+	commit.LastStatements = make(map[string]twophase.Statement, len(shards))
+	for index, arguments := range visibility.ListRecordArguments(shardMap, shards, proofs, isRelocation) {
+		commit.LastStatements[shards[index]] = twophase.Statement{SQL: visibility.RecordSQL, Arguments: arguments}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,11 +86,12 @@ func (c *cluster) preparePartly(shards []string, movesRows bool, statements ...s
 		require.NoError(c.t, err)
 		proofs = append(proofs, routerproof.ComputeProof(secret, routerproof.PurposeCommit, c.admins[shard].PgConn().PID()))
 	}
-	records := visibility.FormatRecords(shardMap, shards, proofs, movesRows)
+	records := visibility.ListRecordArguments(shardMap, shards, proofs, movesRows)
 	name := "'pgrekey:test:" + visibility.FormatLabel(shardMap, shards[0], movesRows) + "'"
 	for index, end := range []string{"COMMIT", "PREPARE TRANSACTION " + name} {
+		record := "SELECT pgrekey.record_authorized_commit('" + strings.Join(records[index], "', '") + "');"
 		executeSQL(c.t, c.admins[shards[index]],
-			"BEGIN; SET LOCAL search_path = public; SET LOCAL pgrekey.is_routed = on;"+statements[index]+records[shards[index]]+";"+end)
+			"BEGIN; SET LOCAL search_path = public; SET LOCAL pgrekey.is_routed = on;"+statements[index]+record+end)
 	}
 	return func(command string) { executeSQL(c.t, c.admins[shards[1]], command+" PREPARED "+name) }
 }

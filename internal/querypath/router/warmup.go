@@ -61,8 +61,8 @@ type statementSample struct {
 	request        sqlroute.Request
 	// statement lacks SQL, which depends on the route.
 	statement pool.Statement
-	// objectDigests is empty unless the statement needs an object assertion.
-	objectDigests string
+	// objectCheck has no SQL unless the statement needs an object assertion or a relation check.
+	objectCheck pool.Statement
 	// forms has the steps for the shards of a layout, by layout ID.
 	forms map[int][]pool.WarmUpStep
 }
@@ -94,12 +94,12 @@ func (o *trafficObserver) sampleStatement(e *execution) {
 		key: key, plan: st.plan, statement: o.sender.buildShardStatement(st, &sqlroute.Target{}),
 		request: sqlroute.Request{Formats: slices.Clone(request.Formats), TypeOIDs: slices.Clone(request.TypeOIDs)},
 	}
-	sample.request.NeedsPlanCheck = e.needsPlanCheck(o.transaction)
+	sample.request.NeedsPlanCheck, sample.request.RowAgeShards = e.needsPlanCheck(o.transaction), e.selectRowAgeShards(o.router, o.transaction)
 	for _, value := range request.Values {
 		sample.request.Values = append(sample.request.Values, bytes.Clone(value))
 	}
-	if e.needsObjectAssertion(o.transaction) {
-		sample.objectDigests = e.formatObjectDigests()
+	if sample.objectCheck = e.selectRelationCheck(o.transaction); sample.objectCheck.SQL == "" && e.needsObjectAssertion(o.transaction) {
+		sample.objectCheck = pool.Statement{SQL: fence.FormatObjectAssertion(e.formatObjectDigests())}
 	}
 	sample.executionCount.Store(1)
 	if _, isFound := samples.LoadOrStore(key, sample); !isFound {
@@ -142,7 +142,7 @@ func (sample *statementSample) computeForms(shardMap *shardmap.Map) {
 		shardmap.NewRangeSet(rangeCount, shardMap.Move.Target.ListAllRanges()...), shardmap.NewRangeSet(rangeCount),
 		shardmap.NewAlternatingRangeSet(rangeCount, 0), shardmap.NewAlternatingRangeSet(rangeCount, 1),
 	} {
-		staged := shardMap.WithMovedRanges(moved)
+		staged := shardMap.WithMovedRanges(moved.Intersect(shardMap.Move.Target.GetAssignedRanges()))
 		var route sqlroute.Route
 		if request := sample.request; sample.plan.Route(staged, &request, &route) != nil || route.RowTargets != nil {
 			continue
@@ -189,7 +189,7 @@ func (r *router) runWarmUp(ctx context.Context) {
 			r.warmUpSamples(ctx, shardMap, move.Target, samples)
 		}
 		if lastMovedCount > 0 {
-			r.warmUpSamples(ctx, shardMap, shardMap.Current, samples)
+			r.warmUpSamples(ctx, shardMap, move.Target.BuildSourceLayout(shardMap.Current), samples)
 		}
 	}
 }
@@ -220,9 +220,8 @@ func listWarmUpSteps(shardMap *shardmap.Map, layout *shardmap.Layout, samples []
 		if steps[request] == nil {
 			steps[request] = []pool.WarmUpStep{newExecutedStep(pool.Statement{SQL: warmUpSQL, IsSingleUse: true})}
 		}
-		if sample.objectDigests != "" && len(sample.forms[layout.ID]) > 0 { // The pool skips duplicate steps.
-			assertion := pool.Statement{SQL: fence.FormatObjectAssertion(sample.objectDigests)}
-			steps[request] = append(steps[request], newExecutedStep(assertion))
+		if sample.objectCheck.SQL != "" && len(sample.forms[layout.ID]) > 0 { // The pool skips duplicate steps.
+			steps[request] = append(steps[request], newExecutedStep(sample.objectCheck))
 		}
 		steps[request] = append(steps[request], sample.forms[layout.ID]...)
 	}

@@ -30,8 +30,8 @@ func TestRun_PlansStatementsBeforeCut(t *testing.T) {
 	// The first execution on the new shard is the seventh Bind of its connection.
 	require.Equal(t, []int{7},
 		queryColumn[int](t, conn, "SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE statement LIKE 'INSERT%'"))
-	// The warm-up and the INSERT have each executed the object assertion once.
-	require.Equal(t, []int{2},
-		queryColumn[int](t, conn, "SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE name LIKE 'pgrekey_objects_%'"))
+	// The warm-up and the INSERT have each bound its relation check once.
+	require.Equal(t, []int{2}, queryColumn[int](t, conn,
+		"SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE statement LIKE 'SELECT WHERE pgrekey.check_relations%tickets%'"))
 	require.Equal(t, []string{"2"}, queryColumn[string](t, conn, "SELECT body FROM items WHERE customer_id = 2 AND tenant_id = $1", tenantID))
 }

@@ -2,11 +2,13 @@ package router
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/cutover"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
 var (
@@ -26,7 +28,8 @@ type writerAdmission struct {
 // admitStatement returns a transientError if the attempt of e must wait. It follows execution.selectMode.
 func (a *writerAdmission) admitStatement(e *execution, tx *transaction) error {
 	move := e.shardMap.Move
-	if !e.takesLock || !move.NeedsSingleCut() {
+	isInMove := func(target sqlroute.Target) bool { return !move.IsUnaffected(target.Shard) }
+	if !e.takesLock || !move.NeedsSingleCut() || move.IsPartial() && !slices.ContainsFunc(e.route.Targets, isInMove) {
 		return nil
 	}
 	if move.ExposesFollowerRows() {

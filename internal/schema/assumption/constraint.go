@@ -1,7 +1,7 @@
 // Package assumption compares the rows of the current layout with --assume-unique and --assume-colocated.
 //
 // A scan reads each shard in chunks, on a standby if it can, and reports suspects. The chunks have different
-// snapshots, so a suspect becomes a Violation only when the primaries confirm it. See journal/assumption-check.md.
+// snapshots, so a suspect becomes a Violation only when the primaries confirm it. See journal/decisions/assumption-check.md.
 package assumption
 
 import (

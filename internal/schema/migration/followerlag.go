@@ -63,7 +63,7 @@ func (m *Migration) waitForStreams(ctx context.Context) error {
 func (m *Migration) waitForBarrier(ctx context.Context, dialer *rpc.Dialer, shard string) error {
 	state := m.cluster.View.GetState()
 	ranges := m.shardMap.Move.GetOwnedRanges(shard).ListRanges()
-	if len(ranges) == 0 {
+	if len(ranges) == 0 || m.shardMap.Move.IsUnaffected(shard) {
 		return nil
 	}
 	group, err := state.FindGroup(shard)

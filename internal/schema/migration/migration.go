@@ -10,7 +10,7 @@
 //  5. Resolver, in the leading controller, asks the shards whether the transaction committed, and
 //     moves the proposal into the map or discards it. It does so whether or not the router still runs.
 //
-// See journal/migrations.md.
+// See journal/decisions/migrations.md.
 package migration
 
 import (

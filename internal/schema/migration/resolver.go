@@ -153,7 +153,10 @@ func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) e
 		case isCommitted[0]:
 			*newest = *newest.WithSchema(proposal)
 			newest.SchemaVersion, newest.Migration = id, nil
-			newest.MigratedLayoutID = shardMap.FindLayout(shards[len(shards)-1]).ID
+			newest.MigratedLayoutID = shardMap.Current.ID
+			if move := shardMap.Move; move != nil && slices.ContainsFunc(shards, move.Target.HasShard) {
+				newest.MigratedLayoutID = move.Target.ID
+			}
 		default:
 			abortMigration(newest)
 		}
@@ -170,7 +173,7 @@ func listRemainingShards(shardMap *shardmap.Map) []string {
 		(move.Request.SkipVerification || move.EverMoved.CountRanges() == 0):
 		return shardMap.Current.Shards
 	case move.Request.Command == shardmap.CommandRetire && move.Request.SkipVerification:
-		return move.Target.Shards
+		return move.Target.BuildResult(shardMap.Current).Shards
 	}
 	return shardMap.ListShards()
 }

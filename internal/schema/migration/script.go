@@ -20,7 +20,7 @@ func (d *difference) listStatements(shard string) (statements []string, err erro
 			statements = append(statements, fence.FormatTriggers(nextMap, shard, table))
 		}
 	}
-	if nextMap.Move == nil {
+	if nextMap.Move == nil || nextMap.Move.IsUnaffected(shard) {
 		return appendGrants(statements), nil
 	}
 	if isIncomplete(nextMap, shard) {

@@ -19,6 +19,10 @@ func checkSingleCut(move *shardmap.Move, schema *shardmap.Schema) error {
 	if move == nil || schema == nil || len(schema.SingleCutReasons) == 0 || move.NeedsSingleCut() {
 		return nil
 	}
+	if move.Target.HasServingSource() {
+		return newRefusalError("run it after `pgrekey reshard retire` or `pgrekey reshard abort`",
+			"the sources of the move keep serving beside the rows that have moved, and %s", schema.SingleCutReasons[0])
+	}
 	cut := move.Cut
 	if move.IsPartlyMoved() || cut != nil && cut.Decision == shardmap.DecisionPending && move.IsPartialCut(cut.Ranges, cut.IsRollback) {
 		return newRefusalError("run it after `pgrekey reshard cutover` or `pgrekey reshard rollback`",

@@ -64,6 +64,7 @@ func (p *Plan) CheckCapacity(groups []*shardmap.Group, hosts map[string]HostCapa
 	durations := p.EstimateDurations(groups, hosts)
 	p.EstimatedSeconds, p.FloorSeconds = durations.TotalSeconds, durations.FloorSeconds
 	p.Costs.Steps = p.estimateSteps(durations)
+	p.UsableCoreCount = p.countUsableCores(groups, hosts)
 	var findings report
 	findings.checkRetention(p.Costs.Sources, ignoresDiskSpace)
 	findings.checkSnapshotAges(p.Costs.Sources, p.Throttle.WithDefaults())

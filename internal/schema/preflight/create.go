@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/placement"
@@ -22,6 +23,10 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		return nil, errors.New("the cluster has no shard map; run `pgrekey cluster up` first")
 	}
 	var findings report
+	if request.Partial != nil {
+		request.KeyColumns = shardMap.Current.KeyColumns
+		findings.checkPartialRequest(state, request)
+	}
 	findings.checkRequest(shardMap, request)
 	if err := findings.getRefusal(); err != nil {
 		return nil, err
@@ -42,33 +47,66 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		return nil, err
 	}
 
-	uniform, err := placement.CreateUniformLayout(shardMap.LastLayoutID+1, request.ShardCount, request.KeyColumns,
-		plan.Tables, request.TableKeys...)
-	if err != nil {
-		return nil, err
-	}
-	if err := findings.chooseLookups(*shardMap.Current, uniform, plan, request.Lookups); err != nil {
-		return nil, err
-	}
-	if err := sampleSources(ctx, sources, uniform); err != nil {
+	if plan.Target, err = findings.createLayout(state, request, plan); err != nil {
 		return nil, err
 	}
 	if err := findings.checkDefaultIsolation(ctx, sources[0]); err != nil {
 		return nil, err
 	}
+	if request.Partial != nil {
+		sources = selectCandidates(shardMap.Current, request.Partial, sources)
+	}
+	if err := sampleSources(ctx, sources, plan.Target); err != nil {
+		return nil, err
+	}
+	if request.Partial != nil {
+		if sources = plan.choosePartialLayout(&findings, shardMap.Current, plan.Target, request.Partial, sources, canSplitTenants); sources == nil {
+			return nil, findings.getRefusal()
+		}
+	}
 	plan.addDiskUsage(sources)
 	plan.addSourceCosts(sources)
 	samples := plan.addSourceEstimates(sources)
-	if plan.Target = uniform; request.Saved != nil {
+	switch {
+	case request.Partial != nil:
+		samples = plan.omitStayingRows(samples)
+	case request.Saved != nil:
 		plan.Target.LowerBounds, plan.Target.RangeShards = request.Saved.LowerBounds, request.Saved.RangeShards
-	} else {
-		plan.Target = placement.BalanceRanges(*uniform, samples, canSplitTenants)
+	default:
+		plan.Target = placement.BalanceRanges(*plan.Target, samples, canSplitTenants)
 	}
 	plan.CheckedCode = sqlroute.ListShardDependentCode(plan.Tables, sources[0].definitions)
 	plan.SingleCutReasons = ListSingleCutReasons(plan.Tables, sources[0].definitions, plan.Target.TableKeys)
+	if request.Partial != nil && len(shardMap.Current.Shards) > 1 { // It has accepted no new code.
+		plan.CheckedCode = shardMap.CheckedCode
+	}
+	if err := findings.checkServingSources(ctx, plan, sources); err != nil {
+		return nil, err
+	}
 	plan.addPrediction(&findings, sources, samples)
 	plan.Warnings = findings.warnings
 	return plan, nil
+}
+
+// createLayout returns the target without its final ranges.
+func (r *report) createLayout(state *shardmap.State, request Request, plan *Plan) (layout *shardmap.Layout, err error) {
+	current, layoutID := state.Map.Current, state.Map.LastLayoutID+1
+	layout = &shardmap.Layout{ID: layoutID, TableKeys: plan.CurrentTableKeys}
+	if request.Partial == nil {
+		if layout, err = placement.CreateUniformLayout(layoutID, request.ShardCount, request.KeyColumns, plan.Tables, request.TableKeys...); err != nil {
+			return nil, err
+		}
+		if err := r.chooseLookups(*current, layout, plan, request.Lookups); err != nil {
+			return nil, err
+		}
+		if slices.Equal(current.KeyColumns, request.KeyColumns) && request.Saved == nil {
+			layout.IsolatedTenants = slices.Clone(current.IsolatedTenants[:min(len(current.IsolatedTenants), request.ShardCount-1)])
+		}
+	}
+	if layout.Shards, err = state.ChooseShardNames(layoutID, request.ShardCount); err != nil {
+		r.addProblem(err.Error(), "run `pgrekey reshard cleanup`, or lower --shards")
+	}
+	return layout, r.getRefusal()
 }
 
 // checkMove runs every check of the inspected sources, and records the current keys and the sequences in plan.
@@ -85,7 +123,11 @@ func (r *report) checkMove(shardMap *shardmap.Map, request Request, sources []*s
 	if len(sources) == 1 {
 		currentKeys = nil
 	}
-	canSplitTenants = r.checkConstraints(shardMap.Current, sources[0], currentKeys, tableKeys, request)
+	if request.Partial != nil && len(sources) > 1 {
+		canSplitTenants = r.checkInheritedConstraints(shardMap, sources[0], tableKeys, request)
+	} else {
+		canSplitTenants = r.checkConstraints(shardMap.Current, sources[0], currentKeys, tableKeys, request)
+	}
 	r.checkSavedLayout(request, shardMap.Current, plan.SchemaSum, canSplitTenants)
 	plan.Sequences = r.checkSequences(shardMap.Sequences, sources, request.ShardCount)
 	return canSplitTenants

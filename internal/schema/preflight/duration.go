@@ -8,7 +8,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
-// The model of a move's duration. docs/performance.md describes it, and journal/plan-estimates.md has the runs that it was fitted to.
+// The model of a move's duration. docs/performance.md describes it, and journal/decisions/plan-estimates.md has the runs that it was fitted to.
 const (
 	// The costs are seconds of a core per byte of COPY data, and a row costs as much as rowCostBytes more.
 	rowCostBytes       = 300

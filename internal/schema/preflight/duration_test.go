@@ -52,7 +52,7 @@ func estimateDurations(t *testing.T, shardCount int, totalBytes, largestBytes in
 func TestPlan_EstimateDurations(t *testing.T) {
 	t.Parallel()
 	const hour = 3600
-	// The measured moves of journal/scale.md.
+	// The measured moves of journal/measurements/scale.md.
 	unthrottled := shardmap.Throttle{MinRate: shardmap.UnlimitedRate}
 	require.InEpsilon(t, 162, estimateDurations(t, 16, 28e9, 3.4e9, 12, 4, 1.6, unthrottled).TotalSeconds, 0.3)
 	require.InEpsilon(t, 105, estimateDurations(t, 16, 28e9, 3.4e9, 24, 4, 1.8, unthrottled).TotalSeconds, 0.3)
@@ -69,7 +69,7 @@ func TestPlan_EstimateDurations(t *testing.T) {
 	require.InEpsilon(t, 3e12/100e6, throttled.FloorSeconds-throttled.TotalSeconds, 0.001)
 }
 
-// The expected values are measured moves of journal/plan-estimates.md.
+// The expected values are measured moves of journal/decisions/plan-estimates.md.
 func TestPlan_EstimateDurations_DependsOnSharedMachines(t *testing.T) {
 	t.Parallel()
 	estimateSeconds := func(totalBytes int64, targetCount int, getHost func(name string) preflight.HostCapacity) float64 {

@@ -17,7 +17,7 @@ import (
 // The write load is measured without a change to the source, from the end of its physical log
 // (walsample.go). Where the log cannot be read, a shard's rate is the rate at which it assigns
 // transaction ids, and the rows with a recent xmin show which keys those transactions wrote.
-// journal/load-sampling.md has the accuracy of both.
+// journal/decisions/load-sampling.md has the accuracy of both.
 const (
 	// minRateInterval is the shortest time between the two readings of a transaction counter.
 	minRateInterval = 500 * time.Millisecond

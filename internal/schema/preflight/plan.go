@@ -19,7 +19,9 @@ const AssumeAll = "all"
 // Request describes the move that the operator asks for.
 type Request struct {
 	ShardCount int `json:"shard_count"`
-	// KeyColumns is a result of catalog.ParseKey.
+	// Partial is nil unless the move keeps the key and takes only some rows. ShardCount is then the number of new shards.
+	Partial *PartialRequest `json:"partial,omitempty"`
+	// KeyColumns is a result of catalog.ParseKey. A partial move ignores it.
 	KeyColumns []string `json:"key_columns"`
 	// TableKeys is a result of catalog.ParseTableKeys.
 	TableKeys []catalog.TableKey `json:"table_keys,omitempty"`
@@ -27,6 +29,8 @@ type Request struct {
 	IgnoresDiskSpace bool `json:"ignores_disk_space,omitempty"`
 	// AllowsBrokenTraffic accepts a move that makes the routers refuse statements which they run now.
 	AllowsBrokenTraffic bool `json:"allows_broken_traffic,omitempty"`
+	// AllowsOverload accepts a move after which the present traffic would saturate the new primaries.
+	AllowsOverload bool `json:"allows_overload,omitempty"`
 	// AssumeUnique names the unique and exclusion constraints that the application enforces across shards.
 	AssumeUnique []string `json:"assume_unique,omitempty"`
 	// AssumeColocated names the foreign keys and the catalog.ImplicitCode whose rows always have equal values of the new key.
@@ -74,7 +78,7 @@ type Plan struct {
 	WALBytesPerSecond  float64 `json:"wal_bytes_per_second"`
 	// CurrentKeyColumns is the key of the layout that the move starts from.
 	CurrentKeyColumns []string `json:"current_key_columns"`
-	// Before and After are in the order of the shards of the current layout and of Target.
+	// Before and After are in the order of the sources and of the shards of Target.
 	Before []ShardEstimate `json:"before"`
 	After  []ShardEstimate `json:"after"`
 	// The expected real maximum of the new shards exceeds that of After by the sampling error.
@@ -88,6 +92,8 @@ type Plan struct {
 	LacksPreparedTransactions bool `json:"-"`
 	// Traffic is the effect of the move on the routers' traffic. CheckTraffic sets it.
 	Traffic *shadow.Report `json:"traffic,omitempty"`
+	// UsableCoreCount is the CPU of all new primaries, or 0 if their machines are unknown. CheckCapacity sets it.
+	UsableCoreCount float64 `json:"usable_core_count,omitempty"`
 	// SplitTenantCount is the number of values of the first key column that are in more than one range.
 	SplitTenantCount int      `json:"split_tenant_count"`
 	Warnings         []string `json:"warnings,omitempty"`

@@ -49,6 +49,9 @@ type SavedLayout struct {
 
 // SavePlan writes request and the layout that plan chose for it to path.
 func SavePlan(path string, request Request, plan *Plan) error {
+	if request.Partial != nil {
+		return errors.New("the plan of a partial move cannot be saved; omit --out, and pass the same flags to `pgrekey reshard start`")
+	}
 	file := planFile{
 		FormatVersion: PlanFileVersion, ShardCount: request.ShardCount, KeyColumns: request.KeyColumns, TableKeys: request.TableKeys,
 		AssumeUnique: request.AssumeUnique, AssumeColocated: request.AssumeColocated, IgnoresDiskSpace: request.IgnoresDiskSpace,

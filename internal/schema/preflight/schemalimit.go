@@ -7,7 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
-// maxTableCount limits the tables and partitions of a move. See journal/large-schemas.md.
+// maxTableCount limits the tables and partitions of a move. See journal/decisions/large-schemas.md.
 const maxTableCount = 6000
 
 func (r *report) checkTableCount(tables []catalog.Table) {

@@ -107,14 +107,8 @@ func (s *source) openConnections(ctx context.Context, connector *postgres.Connec
 	return s.readRetention(ctx)
 }
 
-// inspectShard connects to the shard and reads everything but the samples and the reference rows.
-func (s *source) inspectShard(ctx context.Context, connector *postgres.Connector, state *shardmap.State) (err error) {
-	if err := s.openConnections(ctx, connector, state); err != nil {
-		return err
-	}
-	if missing, err := ListMissingPrivileges(ctx, s.adminConn); err != nil || len(missing) > 0 {
-		return cmp.Or[error](err, &refusal.Error{Problems: missing})
-	}
+// readTables sets tables, and firstCounter before it.
+func (s *source) readTables(ctx context.Context, shardMap *shardmap.Map) (err error) {
 	if s.firstCounter, err = readTransactionCounter(ctx, s.conn); err != nil {
 		return err
 	}
@@ -123,9 +117,23 @@ func (s *source) inspectShard(ctx context.Context, connector *postgres.Connector
 	}
 	for index := range s.tables {
 		table := &s.tables[index]
-		table.IsReference = slices.ContainsFunc(state.Map.Tables, func(recorded catalog.Table) bool {
+		table.IsReference = slices.ContainsFunc(shardMap.Tables, func(recorded catalog.Table) bool {
 			return recorded.IsReference && recorded.FormatName() == table.GetRootName()
 		})
+	}
+	return nil
+}
+
+// inspectShard connects to the shard and reads everything but the samples and the reference rows.
+func (s *source) inspectShard(ctx context.Context, connector *postgres.Connector, state *shardmap.State) (err error) {
+	if err := s.openConnections(ctx, connector, state); err != nil {
+		return err
+	}
+	if missing, err := ListMissingPrivileges(ctx, s.adminConn); err != nil || len(missing) > 0 {
+		return cmp.Or[error](err, &refusal.Error{Problems: missing})
+	}
+	if err := s.readTables(ctx, state.Map); err != nil {
+		return err
 	}
 	if s.definitions, err = introspect.ReadDefinitions(ctx, s.conn); err != nil {
 		return err

@@ -25,6 +25,9 @@ func listCurrentKeys(current *shardmap.Layout, tables []catalog.Table) map[strin
 func (r *report) checkTables(shardMap *shardmap.Map, plan *Plan, request Request, published []publishedTable) map[string]keyspace.Key {
 	tables := plan.Tables
 	tableKeys, keyErrors := placement.BuildTableKeys(request.KeyColumns, tables, request.TableKeys...)
+	if request.Partial != nil {
+		tableKeys, keyErrors = plan.CurrentTableKeys, nil
+	}
 	for _, err := range keyErrors {
 		r.addProblem(err.Reason, err.Remedy)
 	}

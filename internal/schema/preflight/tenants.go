@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/placement"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 const (
@@ -27,7 +28,7 @@ type TenantEstimate struct {
 	Value           string  `json:"value"`
 	Bytes           int64   `json:"bytes"`
 	WritesPerSecond float64 `json:"writes_per_second"`
-	// Shards has the new shards that get sampled rows of the tenant.
+	// Shards has the shards with sampled rows of the tenant; in a plan, the new ones.
 	Shards []string `json:"shards"`
 }
 
@@ -96,6 +97,9 @@ func (p *Plan) addPrediction(findings *report, sources []*source, samples []plac
 	}
 	shardCount := float64(len(p.Target.Shards))
 	for _, hot := range prediction.Isolated {
+		if slices.ContainsFunc(p.Target.IsolatedTenants, func(tenant shardmap.IsolatedTenant) bool { return tenant.Interval == hot.Interval }) {
+			continue
+		}
 		columns, label := p.Target.KeyColumns, labels.keys[hot.Interval.First]
 		if hot.Interval.First != hot.Interval.Last {
 			columns, label = columns[:1], labels.tenants[hot.Interval.First]

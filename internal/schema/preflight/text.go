@@ -20,8 +20,13 @@ const maxShardRowCount = 16
 // WriteText writes a summary of the plan for an operator. The JSON form has every shard and range.
 func (p *Plan) WriteText(writer io.Writer) error {
 	var text bytes.Buffer
-	fmt.Fprintf(&text, "Move %d shards by (%s) to %d shards by (%s), in %d ranges.\n",
-		len(p.Before), strings.Join(p.CurrentKeyColumns, ", "), len(p.After), strings.Join(p.Target.KeyColumns, ", "), p.Target.CountRanges())
+	if target := p.Target; target.IsPartial() {
+		fmt.Fprintf(&text, "Move %d of %d ranges from %d of %d shards to %d new shards. Sources that keep serving: %d.\n",
+			target.CountAssignedRanges(), target.CountRanges(), len(p.Before), len(target.Origin.Shards), len(p.After), len(target.ListServingSources()))
+	} else {
+		fmt.Fprintf(&text, "Move %d shards by (%s) to %d shards by (%s), in %d ranges.\n",
+			len(p.Before), strings.Join(p.CurrentKeyColumns, ", "), len(p.After), strings.Join(target.KeyColumns, ", "), target.CountRanges())
+	}
 	fmt.Fprintf(&text, "About %s in %s rows will be copied.\n", formatBytes(float64(p.EstimatedBytes)), humanize.Comma(p.EstimatedRows))
 	if p.EstimatedSeconds > 0 {
 		fmt.Fprintf(&text, "The move takes roughly %s, or up to %s if slow commits keep the throttle at its minimum rate.\n",
@@ -51,9 +56,10 @@ func (p *Plan) WriteText(writer io.Writer) error {
 	getWrites := func(shard ShardEstimate) float64 { return shard.WritesPerSecond }
 	writeBalance(columns, "writes before", p.Before, 0, getWrites, formatWrites)
 	writeBalance(columns, "writes after", p.After, p.ExpectedMaxWritesPerSecond, getWrites, formatWrites)
-	p.writeTenants(columns)
+	writeTenants(columns, p.Target.KeyColumns, p.HeaviestTenants)
 	p.writeShards(columns)
 	p.Traffic.WriteTable(columns)
+	p.writeCPU(columns)
 	if err := columns.Flush(); err != nil {
 		return err
 	}
@@ -80,7 +86,11 @@ func (p *Plan) formatPlacement(table catalog.Table) string {
 	case !isSharded:
 		return "a copy on every shard"
 	case len(key.Columns) == 0:
-		return "all rows on " + p.Target.Shards[p.Target.FindShardIndex(key.ComputeID(nil))]
+		rangeIndex := p.Target.FindRange(key.ComputeID(nil))
+		if shards := p.Target.ListShards([]int{rangeIndex}); shards != nil {
+			return "all rows on " + shards[0]
+		}
+		return "all rows on " + p.Target.GetOldShard(rangeIndex)
 	}
 	var names []string
 	for _, column := range key.Columns {
@@ -110,11 +120,28 @@ func writeBalance(writer io.Writer, label string, shards []ShardEstimate, expect
 	fmt.Fprintf(writer, "%s\t%s\t%s\t%.2f\t%s\n", label, formatValue(mean), formatValue(maximum), maximum/mean, largest.Shard)
 }
 
-func (p *Plan) writeTenants(writer io.Writer) {
-	if len(p.HeaviestTenants) > 0 {
-		fmt.Fprintf(writer, "\nHEAVIEST %s\tSIZE\tWRITES\tPLACEMENT\n", p.Target.KeyColumns[0])
+// WriteText writes the tables of `cluster status`.
+func (u *Usage) WriteText(writer io.Writer) error {
+	columns := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns, "\nSHARD\tSIZE\tWRITES\tDISK")
+	for _, shard := range u.Shards {
+		fmt.Fprintf(columns, "%s\t%s\t%s\t%s\n", shard.Shard, formatBytes(float64(shard.Bytes)), formatWrites(shard.WritesPerSecond),
+			formatBytes(float64(shard.DiskBytes)))
 	}
-	for _, tenant := range p.HeaviestTenants {
+	writeTenants(columns, u.KeyColumns, u.Tenants)
+	for _, relief := range u.Reliefs {
+		if fmt.Fprintf(columns, "\n%s\n", relief.Reason); relief.Command != "" {
+			fmt.Fprintf(columns, "To relieve it: %s\n", relief.Command)
+		}
+	}
+	return columns.Flush()
+}
+
+func writeTenants(writer io.Writer, keyColumns []string, tenants []TenantEstimate) {
+	if len(tenants) > 0 {
+		fmt.Fprintf(writer, "\nHEAVIEST %s\tSIZE\tWRITES\tPLACEMENT\n", keyColumns[0])
+	}
+	for _, tenant := range tenants {
 		shards := tenant.Shards[0]
 		if len(tenant.Shards) > 1 {
 			shards = fmt.Sprintf("split over %d shards", len(tenant.Shards))

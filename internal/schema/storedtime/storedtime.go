@@ -1,5 +1,5 @@
 // Package storedtime makes the application's stored code read the time of a transaction on
-// several shards, instead of each shard's own. It changes only those that need it. See journal/time-wrappers.md.
+// several shards, instead of each shard's own. It changes only those that need it. See journal/decisions/time-wrappers.md.
 // The same wrappers share the transaction ID, and let a router queue notifications.
 package storedtime
 

@@ -1,5 +1,5 @@
 -- On a managed shard, only a superuser or a client with the cluster's certificate, such as a router, may change the schema.
--- So no owner replaces code that a plan has inspected, and no read misses such a change. See journal/object-digests.md.
+-- So no owner replaces code that a plan has inspected, and no read misses such a change. See journal/decisions/object-digests.md.
 CREATE OR REPLACE FUNCTION pgrekey.refuse_direct_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

@@ -1,7 +1,7 @@
 // Package directclient keeps the clients that bypass the routers off a shard whose rows can be outdated.
 //
 // The denial of a login is stored in the catalogs, so it reaches the standbys, and outlasts a failover and the removal of the
-// schema pgrekey. It guards against mistakes, not against intent. See journal/direct-clients.md.
+// schema pgrekey. It guards against mistakes, not against intent. See journal/decisions/direct-clients.md.
 package directclient
 
 import (

@@ -3,7 +3,7 @@
 // PostgreSQL evaluates checks and domains for replicated rows too, and a committed row can fail them: a constraint can be
 // NOT VALID, or depend on the session, the role, the time or a function that was replaced. When one refuses a replicated row,
 // it is replaced on that shard, until the move ends, by one that exempts the applier's sessions and binds all others as before.
-// See journal/constraint-exemptions.md.
+// See journal/decisions/constraint-exemptions.md.
 package exemption
 
 import (

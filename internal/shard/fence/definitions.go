@@ -88,6 +88,7 @@ var definitions = []string{
 	directclient.SchemaSQL,
 	directclient.DDLGuardSQL,
 	objectDigestSQL,
+	typeCodeSQL,
 	postgres.ProtectionSQL,
 }
 
@@ -132,7 +133,7 @@ func UpgradeSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, 
 	if _, hasRanges, err := ReadEpoch(ctx, conn); err != nil {
 		return err
 	} else if !hasRanges {
-		i.rangeLayout = nil
+		i.assertedLayout, i.rangeLayout = nil, nil
 	}
 	if err := defineSchema(ctx, conn); err != nil {
 		return err
@@ -147,5 +148,5 @@ func UpgradeSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, 
 			return err
 		}
 	}
-	return i.executeAtEpoch(ctx, lockWholeShard, formatFindRange(i.rangeLayout))
+	return i.executeAtEpoch(ctx, lockWholeShard, formatFindRange(i.assertedLayout))
 }

@@ -1,6 +1,7 @@
 package fence_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -35,4 +36,23 @@ func TestInstall_DropsTriggerFunctionsAfterTheirTriggers(t *testing.T) {
 	s.requireCode("", observer, "SELECT pg_advisory_unlock_all()")
 	require.NoError(t, <-result)
 	require.Zero(t, countRows(functionQuery))
+}
+
+func TestInstall_EndsAMoveWithoutDeadlockingAReaderThatWrites(t *testing.T) {
+	t.Parallel()
+	for _, table := range []string{"public.invoices", "public.currencies"} {
+		t.Run(table, func(t *testing.T) {
+			t.Parallel()
+			s := newShard(t)
+			client := s.server.Connect(t)
+			s.requireCode("", client, "BEGIN; SET LOCAL statement_timeout = '1min'; SELECT FROM "+table)
+			s.shardMap.Epoch, s.shardMap.Move.Phase = 20, shardmap.PhaseAborting
+			result := make(chan error, 1)
+			go func() { result <- fence.InstallSchema(t.Context(), s.conn, s.shardMap, s.shardMap.Current.Shards[0]) }()
+			s.requireCode("", client, fmt.Sprintf(`DO $$ BEGIN
+				WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted) LOOP PERFORM pg_sleep(0.002); END LOOP;
+				LOCK TABLE %[1]s IN ROW EXCLUSIVE MODE; END $$; COMMIT`, table))
+			require.NoError(t, <-result)
+		})
+	}
 }

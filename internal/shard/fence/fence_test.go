@@ -210,12 +210,28 @@ func TestInstall_RefusesWhatAMoveCannotFollow(t *testing.T) {
 	s.requireCode(fence.CodeMisplacedRow, s.conn, insertMisplacedRow)
 	s.requireCode(fence.CodeRefusedStatement, s.conn, "TRUNCATE public.invoices")
 	s.requireCode(fence.CodeRefusedStatement, s.conn, changeReferenceTable)
+	s.requireCode("", s.conn, "PREPARE inlined AS SELECT pgrekey.find_range(2, id) FROM generate_series(0, 1) AS id; EXECUTE inlined")
 
 	s.shardMap.Epoch, s.shardMap.Move.Phase = 20, shardmap.PhaseAborting
 	require.NoError(t, fence.InstallSchema(t.Context(), s.conn, s.shardMap, s.shardMap.Current.Shards[0]))
 	s.requireAccess(0, 99, fence.CodeNotOwner, fence.CodeNotOwner)
+	s.requireCode(fence.CodeNotOwner, s.conn, "EXECUTE inlined")
 	s.requireCode(fence.CodeNotOwner, s.conn, "SELECT pgrekey.find_range(2, 0)")
 	s.requireCode(fence.CodeNotOwner, s.conn, "SELECT pgrekey.assert_writable(19, NULL, NULL)")
 	s.requireCode(fence.CodeMisplacedRow, s.conn, insertMisplacedRow)
 	s.requireCode("", s.conn, "SELECT pgrekey.assert_writable(20, NULL, NULL); "+updateFirstRow+"; "+changeReferenceTable)
+}
+
+func TestReleaseClosedRanges_AdmitsOnlyRoutersThatKnowTheMovedRanges(t *testing.T) {
+	t.Parallel()
+	s := newShard(t)
+	require.NoError(t, s.freezeRanges(11))
+	require.NoError(t, fence.CloseRanges(t.Context(), s.conn, s.createCut(11, shardmap.DecisionPending)))
+	require.NoError(t, fence.ReleaseClosedRanges(t.Context(), s.conn, s.shardMap.Move.Target.ID, 20))
+	s.requireAccess(0, 20, fence.CodeNotOwner, fence.CodeNotOwner)
+	s.requireAccess(1, 20, "", "")
+	for _, function := range []string{"assert_readable", "assert_writable"} {
+		s.requireCode(fence.CodeNotOwner, s.conn, fmt.Sprintf("SELECT pgrekey.%s(%d, NULL, NULL)", function, installEpoch))
+		s.requireCode("", s.conn, fmt.Sprintf("SELECT pgrekey.%s(20, NULL, NULL)", function))
+	}
 }

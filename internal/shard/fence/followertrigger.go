@@ -138,7 +138,7 @@ func (c *followerCode) listIndexStatements() []string {
 		formatDefinerFunction(c.triggerFunction, "trigger", c.formatTriggerBody()),
 		c.formatTrigger(followerTriggerName, "BEFORE "+c.formatEvents(), ""),
 		formatMovedRowTrigger(c.table, followerTriggerName, "BEFORE", c.triggerFunction),
-		c.formatTrigger(storedRowTriggerName, "AFTER INSERT OR UPDATE", "WHEN ("+reportsWrittenRows+")"),
+		c.formatTrigger(storedRowTriggerName, "AFTER "+c.formatEvents(), "WHEN ("+reportsWrittenRows+")"),
 		formatMovedRowTrigger(c.table, storedRowTriggerName, "AFTER", c.triggerFunction))
 }
 
@@ -237,12 +237,17 @@ func (c *followerCode) formatTriggerBody() string {
 	// The stream can commit a follower row between the two queries, so only one that its owner has confirmed counts.
 	isConflictReal := fmt.Sprintf("pgrekey_other.ctid IS DISTINCT FROM OLD.ctid AND (%s OR %s = ANY (pgrekey.list_live_row_hashes()))",
 		c.formatOwnership(), c.formatHash("pgrekey_other."))
-	return fmt.Sprintf(`BEGIN
+	return fmt.Sprintf(`DECLARE
+    pgrekey_reuses_key boolean;
+BEGIN
     IF TG_WHEN = 'AFTER' THEN
         RAISE INFO '%%', %[1]s USING ERRCODE = '`+CodeStoredRow+`';
         RETURN NULL;
     END IF;
     %[2]s
+    IF pgrekey_reuses_key THEN
+        PERFORM pgrekey.park_former_referrers(TG_RELID, NEW);
+    END IF;
     IF (`+reportsWrittenRows+`) IS NOT TRUE THEN
         RETURN NEW;
     ELSIF %[3]s THEN
@@ -252,6 +257,6 @@ func (c *followerCode) formatTriggerBody() string {
         RAISE INFO '%%', %[1]s USING ERRCODE = '`+CodeNoVisibleConflict+`';
     END IF;
     RETURN NEW;
-END`, c.formatReportHash(), c.formatParkingAfter(c.formatReferrerParking(), c.indexes, "NEW"),
+END`, c.formatReportHash(), c.formatParkingAfter(c.formatReuseTest(), c.indexes, "NEW"),
 		c.formatExistence(c.table.UniqueIndexes, "NEW.", isConflictReal), hasDeferrableIndex)
 }

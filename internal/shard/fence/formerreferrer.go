@@ -21,17 +21,17 @@ func (c *followerCode) isReferenced(index catalog.UniqueIndex) bool {
 	return slices.ContainsFunc(c.shardMap.Tables, func(child catalog.Table) bool { return child.RefersToIndex(c.table, &index) })
 }
 
-// formatReferrerParking returns the PL/pgSQL statement, or "", that calls pgrekey.park_former_referrers. It follows formatParking's
-// test, so that it also sees a row that the stream has committed just before that.
-func (c *followerCode) formatReferrerParking() string {
+// formatReuseTest returns the PL/pgSQL statement, or "", that sets pgrekey_reuses_key if NEW takes a referenced key from a follower row.
+// It follows formatParking's test, so that it also sees a row that the stream has committed just before that.
+func (c *followerCode) formatReuseTest() string {
 	indexes := slices.DeleteFunc(slices.Clone(c.indexes), func(index catalog.UniqueIndex) bool { return !c.isReferenced(index) })
 	if len(indexes) == 0 {
 		return ""
 	}
 	isParkable := c.formatParkableCondition()
-	call := fmt.Sprintf("PERFORM pgrekey.park_former_referrers(TG_RELID, NEW) WHERE NOT (%s);",
+	assignment := fmt.Sprintf("pgrekey_reuses_key := NOT (%s);",
 		c.formatExistence(c.indexes, "NEW.", c.formatHash("pgrekey_other.")+" = ANY (pgrekey.list_live_row_hashes())"))
-	statement := "IF " + c.formatExistence(indexes, "NEW.", isParkable) + " THEN " + call
+	statement := "IF " + c.formatExistence(indexes, "NEW.", isParkable) + " THEN " + assignment
 	// The follower row can be parked already, as a referring row itself. A parked table has an index only on the primary key,
 	// and no generated column. It exists if the shard follows a range.
 	position := slices.IndexFunc(indexes, func(index catalog.UniqueIndex) bool {
@@ -42,7 +42,7 @@ func (c *followerCode) formatReferrerParking() string {
 		statement += fmt.Sprintf(` ELSIF TG_OP = 'INSERT' AND (SELECT assigned <> readable FROM pgrekey.shard_state) THEN
 			IF EXISTS (SELECT FROM (SELECT %s FROM (SELECT NEW.*) AS candidate) AS pgrekey_keys, %s AS pgrekey_other WHERE %s AND %s) THEN %s END IF;`,
 			indexes[position].FormatKeyList(), change.DescribeParkedTable(c.shardMap, c.table).FormatParkedName(),
-			indexes[position].FormatKeyCondition(), isParkable, call)
+			indexes[position].FormatKeyCondition(), isParkable, assignment)
 	}
 	return statement + " END IF;"
 }

@@ -19,7 +19,7 @@ import (
 // values, the row trigger reports each written key, and the router then searches every other shard for it before it answers.
 //
 // The search also finds uncommitted rows, and each writer searches after its own write. So of two concurrent writers
-// of one key, at least one finds the other. No lock or record outlives a search. See journal/generated-keys.md.
+// of one key, at least one finds the other. No lock or record outlives a search. See journal/decisions/generated-keys.md.
 
 //go:embed generatedkey.sql
 var generatedKeySQL string

@@ -23,14 +23,18 @@ type installer struct {
 	shard    string
 	// ownLayout is the layout that shard belongs to.
 	ownLayout *shardmap.Layout
-	// rangeLayout defines the fenced ranges. It is nil if the shard serves as a whole.
+	// assertedLayout defines the ranges that routers assert. It is nil if the shard serves as a whole.
+	assertedLayout *shardmap.Layout
+	// rangeLayout is assertedLayout if a cut can reach the shard, and otherwise nil. Only then do its triggers check ranges.
 	rangeLayout *shardmap.Layout
 }
 
 func newInstaller(conn *pgx.Conn, shardMap *shardmap.Map, shard string) *installer {
 	i := &installer{conn: conn, shardMap: shardMap, shard: shard, ownLayout: shardMap.GetServingLayout()}
 	if move := shardMap.Move; move.IsFencedByRange() || move != nil && move.Phase == shardmap.PhasePreparing {
-		i.rangeLayout = move.Target
+		if i.assertedLayout = move.Target; !move.IsUnaffected(shard) {
+			i.rangeLayout = move.Target
+		}
 		if move.Target.HasShard(shard) {
 			i.ownLayout = move.Target
 		}
@@ -58,7 +62,7 @@ func (i *installer) installObjects(ctx context.Context) error {
 	if err := defineSchema(ctx, i.conn); err != nil {
 		return err
 	}
-	if i.rangeLayout != nil {
+	if i.assertedLayout != nil {
 		if err := i.runAtEpoch(ctx, lockWholeShard, func(tx pgx.Tx) error { return i.createRanges(ctx, tx) }); err != nil {
 			return err
 		}
@@ -66,11 +70,11 @@ func (i *installer) installObjects(ctx context.Context) error {
 	for tableIndex := range i.shardMap.Tables {
 		err := i.replaceTriggers(ctx, &i.shardMap.Tables[tableIndex])
 		// A table that was dropped during a move must not keep the move from ending.
-		if err != nil && (i.rangeLayout != nil || postgres.GetSQLState(err) != codeUndefinedTable) {
+		if err != nil && (i.assertedLayout != nil || postgres.GetSQLState(err) != codeUndefinedTable) {
 			return err
 		}
 	}
-	if i.rangeLayout != nil {
+	if i.assertedLayout != nil {
 		return nil
 	}
 	return i.executeAtEpoch(ctx, lockWholeShard, fmt.Sprintf(`DELETE FROM pgrekey.range_state; DELETE FROM pgrekey.direct_write;
@@ -115,7 +119,7 @@ func (i *installer) createRanges(ctx context.Context, tx pgx.Tx) error {
 	if err != nil || hasCut {
 		return err
 	}
-	layout, move := i.rangeLayout, i.shardMap.Move
+	layout, move := i.assertedLayout, i.shardMap.Move
 	assigned, serving := move.GetAssignedRanges(i.shard), move.GetOwnedRanges(i.shard)
 	_, err = tx.Exec(ctx, fmt.Sprintf(`DELETE FROM pgrekey.range_state;
 		UPDATE pgrekey.shard_state SET epoch = %d, range_layout_id = %d, assigned = X'%x', readable = X'%x';
@@ -134,14 +138,20 @@ const refuseLayout = "PERFORM pgrekey.raise_refusal('" + CodeNotOwner +
 // formatFindRange defines pgrekey.find_range(layout_id, id), the SQL equivalent of
 // layout.FindRange. It raises CodeNotOwner for any other layout_id, so a statement
 // that outlives its move never interprets its ranges by another move's bounds.
+//
+// The planner inlines it and folds the bounds into a constant. A plan then depends only on find_range, so the functions are replaced together.
 func formatFindRange(layout *shardmap.Layout) string {
 	var lookup string
 	if layout != nil {
-		lookup = fmt.Sprintf("IF layout_id = %d THEN RETURN %s; END IF;", layout.ID, fencesql.FormatRangeExpression(layout, "id"))
+		lookup = fmt.Sprintf("IF layout_id = %d THEN RETURN %s; END IF;", layout.ID, fencesql.FormatBounds(layout.LowerBounds))
 	}
-	return fmt.Sprintf(`CREATE OR REPLACE FUNCTION pgrekey.find_range(layout_id integer, id bigint) RETURNS integer
-		LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$ BEGIN %s
-		%s END $$`, lookup, refuseLayout)
+	return fmt.Sprintf(`CREATE OR REPLACE FUNCTION pgrekey.get_range_bounds(layout_id integer) RETURNS bigint[]
+		LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$ BEGIN %s RETURN NULL; END $$;
+		CREATE OR REPLACE FUNCTION pgrekey.refuse_layout(layout_id integer) RETURNS integer
+		LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$ BEGIN %s END $$;
+		CREATE OR REPLACE FUNCTION pgrekey.find_range(layout_id integer, id bigint) RETURNS integer LANGUAGE sql STABLE PARALLEL SAFE
+		RETURN CASE WHEN pgrekey.get_range_bounds(layout_id) IS NULL THEN pgrekey.refuse_layout(layout_id)
+			ELSE pg_catalog.width_bucket(id, pgrekey.get_range_bounds(layout_id)) - 1 END`, lookup, refuseLayout)
 }
 
 // DeleteMisplacedRows deletes the rows that shardMap.Current assigns to other
@@ -156,4 +166,21 @@ func DeleteMisplacedRows(ctx context.Context, conn *pgx.Conn, shardMap *shardmap
 		return fmt.Errorf("delete the rows of other shards from shard %s: %w", shard, err)
 	}
 	return nil
+}
+
+// ReleaseClosedRanges follows the deletion of their rows. The shard then also accepts the assertions of the whole shard,
+// so it must refuse the routers whose map precedes epoch: they can take the whole shard for its former ranges.
+func ReleaseClosedRanges(ctx context.Context, conn *pgx.Conn, rangeLayoutID int, epoch int64) error {
+	return postgres.ExecuteDurably(conn.PgConn(), func() error {
+		_, err := conn.Exec(ctx, `WITH state AS (UPDATE pgrekey.shard_state SET assigned = readable, epoch = greatest(epoch, $2)
+				WHERE range_layout_id = $1 RETURNING 1)
+			DELETE FROM pgrekey.range_state WHERE mode = 'closed' AND EXISTS (SELECT FROM state)`, rangeLayoutID, epoch)
+		return err
+	})
+}
+
+// HasClosedRanges reports whether the shard of conn follows a range.
+func HasClosedRanges(ctx context.Context, conn *pgx.Conn) (hasClosedRanges bool, err error) {
+	err = conn.QueryRow(ctx, "SELECT readable IS DISTINCT FROM assigned FROM pgrekey.shard_state").Scan(&hasClosedRanges)
+	return hasClosedRanges, err
 }

@@ -48,10 +48,14 @@ BEGIN
             SELECT (SELECT concat(quote_ident(attname || ' default'), ' ', pg_get_expr(adbin, 0)) FROM pg_attribute WHERE (attrelid, attnum) = (adrelid, adnum))
             FROM pg_attrdef WHERE NOT is_read AND adrelid = relation_oid AND adbin::text ~ ':funcformat 0 |SQLVALUEFUNCTION|:funcformat 3 ' AND adbin::text !~ '[{]VAR '
             UNION ALL
+            SELECT (SELECT concat(quote_ident(attname || ' default'), ' ', pg_get_expr(typdefaultbin, 0)) FROM pg_type
+                    WHERE oid = atttypid AND typdefaultbin IS NOT NULL)
+            FROM pg_attribute WHERE NOT is_read AND attrelid = relation_oid AND atttypid >= 16384 AND NOT atthasdef
+            UNION ALL
             -- The user's functions in checks and generated columns. Package exemption adds pgrekey.is_applier_session on some shards only.
             SELECT call[1]::regproc || '()' FROM regexp_matches(concat(
                 ARRAY(SELECT conbin::text FROM pg_constraint WHERE conrelid = relation_oid AND conislocal),
-                ARRAY(SELECT adbin::text FROM pg_attrdef WHERE adrelid = relation_oid)), ':funcid ([0-9]{5,})', 'g') AS call
+                ARRAY(SELECT adbin::text FROM pg_attrdef WHERE adrelid = relation_oid)), 'funcid ([0-9]{5,})', 'g') AS call
             WHERE NOT is_read AND call[1]::regproc::text !~ '^pgrekey[.]'
             UNION ALL
             SELECT objid::regclass::text FROM pg_depend
@@ -63,7 +67,8 @@ BEGIN
             FROM pg_policy WHERE polrelid = relation_oid AND (SELECT relrowsecurity FROM pg_class WHERE oid = polrelid)))
         FROM member
         UNION ALL
-        SELECT proname, NULL, oid, concat_ws(E'\n', pg_get_expr(proargdefaults, 0), prosrc, pg_get_function_sqlbody(oid), provolatile, prosecdef, proconfig)
+        SELECT proname, NULL, oid, concat_ws(E'\n', pg_get_expr(proargdefaults, 0), prosrc, pg_get_function_sqlbody(oid), provolatile, prosecdef, proconfig,
+            oidvectortypes(proargtypes))
         FROM pg_proc WHERE proname = ANY (object_names) AND prolang NOT IN (12, 13) -- Internal and C.
             AND pronamespace::regnamespace::text !~ '^(pg_|(pgrekey|pgrekey_override|information_schema)$)'
     )
@@ -87,7 +92,7 @@ CREATE OR REPLACE FUNCTION pgrekey.compare_objects(digests jsonb, OUT relation_o
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     object record;
-    object_names name[] := ARRAY(SELECT jsonb_object_keys(digests));
+    object_names name[] := ARRAY(SELECT jsonb_object_keys(digests - '::'));
     object_name name;
     present_digests jsonb := '{}';
     expected_digest text;
@@ -101,6 +106,9 @@ BEGIN
     END LOOP;
     IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
         RETURN;
+    END IF;
+    IF digests ? '::' AND NOT pgrekey.has_type_code(digests ->> '::') THEN
+        PERFORM pgrekey.compare_type_code(digests ->> '::');
     END IF;
     FOREACH object_name IN ARRAY object_names LOOP
         expected_digest := digests ->> object_name; present_digest := coalesce(present_digests ->> object_name, '');
@@ -119,73 +127,110 @@ BEGIN
     END LOOP;
 END $$;
 
--- IMMUTABLE, so that it runs only when the statement of prepare_object_check is planned. An error leaves no plan.
--- The volatile function that it calls takes a new snapshot. The result is that of assert_objects.
-CREATE OR REPLACE FUNCTION pgrekey.check_objects_once(digests jsonb, watched_hash bigint) RETURNS text
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+-- Returns OID:xmin for each of function_oids in the calling statement's snapshot. Unlike a digest, it changes if DDL restores a function.
+CREATE OR REPLACE FUNCTION pgrekey.read_function_versions(function_oids oid[]) RETURNS text[]
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF hashtextextended(pgrekey.compare_objects(digests)::text, 0) <> watched_hash THEN
-        RAISE EXCEPTION 'DDL has created or dropped an object that the statement uses' USING ERRCODE = 'PR002';
-    END IF;
-    RETURN CASE WHEN current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN watched_hash || ' ' || gen_random_uuid() END;
+    RETURN ARRAY(SELECT concat(function_oid, ':', (SELECT xmin FROM pg_proc WHERE oid = function_oid)) FROM unnest(function_oids) AS function_oid);
 END $$;
 
--- SECURITY DEFINER, because an operator can revoke pg_proc from PUBLIC. Qualified names replace a SET clause, which each call would pay for.
-CREATE OR REPLACE FUNCTION pgrekey.count_overloads(function_name name) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+-- Raises unless the calling statement's snapshot has the function versions that end token. Returns token, or NULL if it has nothing else.
+CREATE OR REPLACE FUNCTION pgrekey.check_function_versions(token text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    versions CONSTANT text[] := split_part(token, ' ', 3);
 BEGIN
-    RETURN (SELECT pg_catalog.count(*) FROM pg_catalog.pg_proc WHERE proname OPERATOR(pg_catalog.=) function_name);
+    IF versions <> '{}' AND current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
+        IF versions <> pgrekey.read_function_versions(ARRAY(SELECT split_part(version, ':', 1)::oid FROM unnest(versions) AS version)) THEN
+            RAISE 'DDL has replaced a function while the statement could run it' USING ERRCODE = 'PR002';
+        END IF;
+    END IF;
+    RETURN CASE WHEN NOT starts_with(token, ' ') THEN token END;
+END $$;
+
+-- IMMUTABLE, so that it runs only when the statement of prepare_object_check is planned. An error leaves no plan.
+-- The volatile function that it calls takes a new snapshot. The result is that of assert_objects.
+CREATE OR REPLACE FUNCTION pgrekey.check_objects_once(digests jsonb, watched_hash bigint, function_versions text[]) RETURNS text
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    watched record := pgrekey.compare_objects(digests);
+BEGIN
+    IF pgrekey.read_function_versions(watched.function_oids) <> function_versions THEN
+        RAISE EXCEPTION 'DDL has replaced a function that the statement uses' USING ERRCODE = 'PR002', TABLE = 'function_version';
+    ELSIF hashtextextended(watched::text, 0) <> watched_hash THEN
+        RAISE EXCEPTION 'DDL has created or dropped an object that the statement uses' USING ERRCODE = 'PR002';
+    END IF;
+    RETURN CASE WHEN current_setting('transaction_isolation') IN ('repeatable read', 'serializable')
+        THEN concat_ws(' ', watched_hash, gen_random_uuid(), function_versions) END;
 END $$;
 
 -- Prepares a statement whose plan is a constant, and which DDL on any object of digests invalidates. Its unreferenced WITH query
 -- is never planned, so it needs no lock and no privilege. A function that no call can name unambiguously is compared in each execution.
--- It must never execute a prepared statement, because the caller can have replaced that.
-CREATE OR REPLACE FUNCTION pgrekey.prepare_object_check(statement_name text, digests jsonb) RETURNS void
+-- It must never execute a prepared statement, because the caller can have replaced that. Returns the versions of the functions.
+CREATE OR REPLACE FUNCTION pgrekey.prepare_object_check(statement_name text, digests jsonb) RETURNS text[]
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     watched record := pgrekey.compare_objects(digests);
+    function_versions CONSTANT text[] := pgrekey.read_function_versions(watched.function_oids);
+    -- Otherwise each execution must look for the DDL that invalidates no plan.
+    has_event_trigger CONSTANT boolean := pgrekey.has_type_code(digests ->> '::') IS TRUE;
+    function_names name[];
+    domain_oids oid[];
     routine record;
     calls text := 'true';
     conditions text := 'true';
 BEGIN
+    IF NOT has_event_trigger THEN
+        -- A trigger refers to its function by the OID.
+        function_names := ARRAY(SELECT key::name FROM jsonb_each_text(digests) WHERE value = ''
+            UNION SELECT proname FROM pg_proc WHERE oid = ANY (watched.function_oids) AND prorettype <> 'trigger'::regtype);
+        domain_oids := ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = ANY (watched.relation_oids) AND atttypid >= 16384
+            AND (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid));
+        conditions := format('pgrekey.read_catalog_stamp(%L, %L) = %L', function_names, domain_oids, pgrekey.read_catalog_stamp(function_names, domain_oids));
+    END IF;
     FOR routine IN SELECT * FROM pg_proc WHERE oid = ANY (watched.function_oids) LOOP
-        -- A new function invalidates no plan, so each execution counts the overloads. A trigger refers to its function by the OID.
-        IF routine.prorettype <> 'trigger'::regtype THEN
-            conditions := format('%s AND pgrekey.count_overloads(%L) = %s', conditions, routine.proname, pgrekey.count_overloads(routine.proname));
-        END IF;
         IF routine.prokind = 'f' AND routine.provariadic = 0 AND has_schema_privilege(routine.pronamespace, 'USAGE')
             AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (routine.proargtypes) AND typtype = 'p')
             AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = routine.proname AND oid <> routine.oid AND pronargdefaults > 0)
         THEN
             calls := format('%s, %s.%I(%s) IS NULL', calls, routine.pronamespace::regnamespace, routine.proname,
                 (SELECT string_agg('NULL::' || type_oid::regtype, ', ') FROM unnest(routine.proargtypes) AS type_oid));
-        ELSE
-            conditions := format('%s AND pg_get_functiondef(%s) = %L', conditions, routine.oid, pg_get_functiondef(routine.oid));
+        ELSIF NOT has_event_trigger THEN
+            conditions := format('%s AND pg_get_functiondef(%s) = %L AND pgrekey.read_function_versions(ARRAY[%2$s::oid]) = %4$L',
+                conditions, routine.oid, pg_get_functiondef(routine.oid), pgrekey.read_function_versions(ARRAY[routine.oid]));
         END IF;
     END LOOP;
     IF EXISTS (SELECT FROM pg_prepared_statement() WHERE name = statement_name) THEN
         EXECUTE format('DEALLOCATE %I', statement_name);
     END IF;
     EXECUTE format('PREPARE %I AS WITH dependency AS (SELECT ARRAY[''%s''::oid], ARRAY[%s])
-        SELECT CASE WHEN %s THEN pgrekey.check_objects_once(%L, %L) ELSE '''' END', statement_name,
+        SELECT CASE WHEN %s THEN pgrekey.check_objects_once(%L, %L, %L) ELSE '''' END', statement_name,
         array_to_string(watched.relation_oids || 'pgrekey.schema_state'::regclass::oid, '''::oid, '''), calls, conditions,
-        digests, hashtextextended(watched::text, 0));
+        digests, hashtextextended(watched::text, 0), function_versions);
+    RETURN function_versions;
 END $$;
 
 -- See FormatObjectAssertion in objectdigest.go. The statement is absent at first, and invalid if it names a dropped function or a forbidden schema.
-CREATE OR REPLACE FUNCTION pgrekey.assert_objects(statement_name text, digests jsonb) RETURNS text
+-- A changed function version makes it prepare the statement again, and then it returns at least the argument of check_function_versions.
+-- With is_repeated, it raises instead.
+CREATE OR REPLACE FUNCTION pgrekey.assert_objects(statement_name text, digests jsonb, is_repeated boolean DEFAULT false) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     token text;
+    version_token text;
+    error_table text;
 BEGIN
     FOR attempt_number IN 1..4 LOOP
         BEGIN
             EXECUTE 'EXECUTE ' || statement_name INTO token;
             IF token IS DISTINCT FROM '' THEN
-                RETURN token;
+                RETURN coalesce(token, version_token);
             END IF;
         EXCEPTION WHEN invalid_sql_statement_name OR invalid_schema_name OR syntax_error_or_access_rule_violation OR SQLSTATE 'PR002' THEN
+            GET STACKED DIAGNOSTICS error_table = TABLE_NAME;
         END;
-        PERFORM pgrekey.prepare_object_check(statement_name, digests);
+        EXIT WHEN is_repeated AND (token = '' OR error_table = 'function_version');
+        version_token := '  ' || pgrekey.prepare_object_check(statement_name, digests)::text;
     END LOOP;
     RAISE EXCEPTION 'DDL keeps changing the objects that the statement uses' USING ERRCODE = 'PR002';
 END $$;
@@ -194,7 +239,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgrekey.assert_same_objects(statement_name text, digests jsonb, token text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF coalesce(pgrekey.assert_objects(statement_name, digests), '') <> token THEN
+    IF coalesce(pgrekey.check_function_versions(pgrekey.assert_objects(statement_name, digests, true)), '') <> token THEN
         RAISE SQLSTATE 'PR002';
     END IF;
 EXCEPTION WHEN SQLSTATE 'PR002' THEN
@@ -217,6 +262,20 @@ BEGIN
     RETURN true;
 END $$;
 
+-- Raises unless the shard has digests, and they have no other objects than relations. The planned statement names those, and so depends on them.
+CREATE OR REPLACE FUNCTION pgrekey.check_relations(digests jsonb, relations regclass[]) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    watched record := pgrekey.compare_objects(digests);
+BEGIN
+    IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+        RAISE EXCEPTION 'pgrekey.check_relations requires READ COMMITTED, but transaction_isolation is %', current_setting('transaction_isolation');
+    ELSIF watched.function_oids <> '{}' OR NOT watched.relation_oids <@ relations::oid[] THEN
+        RAISE EXCEPTION 'the router lacks an object that the statement can use' USING ERRCODE = 'PR002', TABLE = 'object_digest';
+    END IF;
+    RETURN true;
+END $$;
+
 -- The prepared statement of assert_objects spares a custom plan the comparison.
 CREATE OR REPLACE FUNCTION pgrekey.check_policies(digests jsonb) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
@@ -224,6 +283,6 @@ BEGIN
     IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
         RAISE EXCEPTION 'pgrekey.check_policies requires READ COMMITTED, but transaction_isolation is %', current_setting('transaction_isolation');
     END IF;
-    PERFORM pgrekey.assert_objects('pgrekey_policies_' || to_hex(jsonb_hash_extended(digests, 0)), digests);
+    PERFORM pgrekey.assert_objects('pgrekey_objects_' || to_hex(jsonb_hash_extended(digests, 0)), digests);
     RETURN true;
 END $$;

@@ -1,5 +1,5 @@
 -- Stored code resolves an unqualified call by search_path. For one statement, a router can put the schema pgrekey_override
--- before pg_catalog. Its objects have built-in names, because others would hide the application's. See journal/function-overrides.md.
+-- before pg_catalog. Its objects have built-in names, because others would hide the application's. See journal/decisions/function-overrides.md.
 CREATE SCHEMA IF NOT EXISTS pgrekey_override;
 
 CREATE OR REPLACE FUNCTION pgrekey_override.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE

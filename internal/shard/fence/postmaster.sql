@@ -4,7 +4,7 @@
 -- has its memory after a statement has read its rows, none of them came from such a commit.
 -- A fast shutdown ends those waits too, by signals that reach the backends one at a time.
 -- The postmaster writes "stopping" into the last line of its lock file before the first of them.
--- See journal/postmaster-death.md.
+-- See journal/decisions/postmaster-death.md.
 
 -- Returns a path that exists while the postmaster has its memory, or null if the server is not on Linux or the
 -- caller may not read the path. IMMUTABLE, so that it runs once in a session, whose postmaster never changes.
@@ -49,3 +49,26 @@ END $$;
 -- Reports whether assert_postmaster_alive can fail in this session. Otherwise a router confirms each answer by a heartbeat.
 CREATE OR REPLACE FUNCTION pgrekey.can_check_postmaster() RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
 RETURN pgrekey.assert_postmaster_alive() AND pgrekey.find_postmaster_path() IS NOT NULL;
+
+-- The next two functions are fencesql.FormatRowAgeCheck. pool/rowage.go says why.
+-- This one is IMMUTABLE, so it reports each new plan, which can result from an exposed commit of DDL.
+CREATE OR REPLACE FUNCTION pgrekey.report_snapshot() RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+    RAISE INFO '%', pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()) USING ERRCODE = 'PR042';
+    RETURN true;
+END $$;
+
+-- Returns true, and reports the snapshot if row_xmin, which lacks its epoch, can lie between pgrekey.replicated_xid and the snapshot's xmax.
+-- Its cost makes it the last condition. It qualifies each name instead of setting search_path.
+CREATE OR REPLACE FUNCTION pgrekey.check_row_age(row_xmin xid) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE COST 1000 AS $$
+DECLARE
+    replicated_id CONSTANT bigint := nullif(pg_catalog.current_setting('pgrekey.replicated_xid', true), '');
+BEGIN
+    IF pg_catalog.int8ge(pg_catalog.int8and(pg_catalog.int8mi(row_xmin::pg_catalog.text::bigint, replicated_id), 4294967295),
+        pg_catalog.int8mi(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::pg_catalog.text::bigint, replicated_id))
+    THEN
+        RETURN true;
+    END IF;
+    RAISE INFO '%', pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()) USING ERRCODE = 'PR042';
+    RETURN true;
+END $$;

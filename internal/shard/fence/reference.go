@@ -73,5 +73,5 @@ func formatReferenceTriggers(table *catalog.Table, isInMove bool) string {
 // IsReferenceLeader reports whether the shard of conn, which is in ownLayout, is the leader during the move to rangeLayout.
 func IsReferenceLeader(ctx context.Context, conn *pgx.Conn, shard string, ownLayout, rangeLayout *shardmap.Layout) (bool, error) {
 	owned, err := ReadOwnedRanges(ctx, conn, rangeLayout.ID)
-	return err == nil && owned.Contains(rangeLayout.FindLeaderRange()) && shard == ownLayout.Shards[0], err
+	return err == nil && owned.Contains(rangeLayout.FindLeaderRange()) && (rangeLayout.IsPartial() || shard == ownLayout.Shards[0]), err
 }

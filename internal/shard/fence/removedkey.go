@@ -16,7 +16,7 @@ import (
 )
 
 // The writer of an assumed key contacts no other shard. So a key can be removed on shard A after a statement's snapshot there,
-// and be inserted on shard B before its snapshot there. The statement then has that key twice. See journal/key-reuse.md.
+// and be inserted on shard B before its snapshot there. The statement then has that key twice. See journal/decisions/key-reuse.md.
 //
 //   - The row trigger logs each removed key. An INSERT logs nothing.
 //   - When a statement has all its snapshots, the router lists the keys that each shard has removed since its own.

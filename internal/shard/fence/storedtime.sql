@@ -89,3 +89,40 @@ BEGIN
             USING old_row, new_row;
     END IF;
 END $$;
+
+-- Reports whether a value, or a component of an array, a range or a composite value, is the word now and those that PostgreSQL accepts beside it.
+CREATE OR REPLACE FUNCTION pgrekey.has_now_component(value_text text) RETURNS boolean
+LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp
+RETURN EXISTS (
+    SELECT FROM unnest(CASE WHEN value_text COLLATE "C" ~ '^\s*[{(\[]' THEN string_to_array(value_text COLLATE "C", ',') ELSE ARRAY[value_text] END) AS component
+    WHERE regexp_replace(component COLLATE "C", '\m(at|on|[ap]m|ad|bc|dst|(sun|mon|tue|wed|thu|fri|sat)[a-z]*)\M|^\s*[][0-9:]+=', '', 'gi') ~* '^\W*now\W*$');
+
+-- Returns the operand of a conversion to a time, unless it has the text 'now'. format is 'text', 'xml', or 'json', which includes hstore.
+-- The router recognizes the message.
+CREATE OR REPLACE FUNCTION pgrekey.refuse_now_text(operand anyelement, format text) RETURNS anyelement
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    operand_text text COLLATE "C" := operand::text;
+BEGIN
+    IF operand_text ~ '\\|&#' THEN -- Escapes of the three letters and of white space.
+        operand_text := regexp_replace(regexp_replace(regexp_replace(regexp_replace(operand_text,
+            '\\u00[46]e|&#(x0*[46]e|0*(78|110));', 'n', 'gi'), '\\u00[46]f|&#(x0*[46]f|0*(79|111));', 'o', 'gi'),
+            '\\u00[57]7|&#(x0*[57]7|0*(87|119));', 'w', 'gi'), CASE format WHEN 'text' THEN '\\' ELSE '\\u00[02].|\\[fnrt]|&#\w+;' END,
+            CASE format WHEN 'text' THEN '' ELSE ' ' END, 'g');
+    END IF;
+    IF format = 'xml' THEN -- The text of an element includes that of its descendants.
+        operand_text := operand_text || '<' || regexp_replace(operand_text, '<!\[CDATA\[|\]\]>|<[^>]*>', '', 'g');
+    END IF;
+    IF operand_text ~* 'now' AND (pgrekey.has_now_component(operand_text) AND (format = 'text' OR operand_text !~ '^\s*[{\[]') OR format <> 'text' AND EXISTS (
+        SELECT FROM regexp_matches(operand_text, CASE format WHEN 'xml' THEN '[^<>"'']+' ELSE '"((?:[^"\\]|\\.)*)"' END, 'g') AS part
+        WHERE part[1] ~* 'now' AND pgrekey.has_now_component(replace(part[1], 'CDATA', ''))))
+    THEN
+        RAISE feature_not_supported USING HINT = 'Call now() instead, or keep the transaction''s uses of the time on one shard.', MESSAGE =
+            'the statement converts the text ''now'' to a time, and would get the time of one shard instead of that of the transaction';
+    END IF;
+    RETURN operand;
+END $$;
+-- The planner removes the calls of these overloads.
+CREATE OR REPLACE FUNCTION pgrekey.refuse_now_text(timestamptz, text) RETURNS timestamptz LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN $1;
+CREATE OR REPLACE FUNCTION pgrekey.refuse_now_text(timestamp, text) RETURNS timestamp LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN $1;
+CREATE OR REPLACE FUNCTION pgrekey.refuse_now_text(date, text) RETURNS date LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN $1;

@@ -23,6 +23,12 @@ const (
 func (i *installer) replaceTriggers(ctx context.Context, table *catalog.Table) error {
 	// The lock also waits for locking reads, which hold no range lock under the previous triggers.
 	lockSQL := "LOCK TABLE ONLY " + table.FormatName() + " IN EXCLUSIVE MODE"
+	if i.assertedLayout == nil {
+		// DROP TRIGGER needs ACCESS EXCLUSIVE. An upgrade to it would deadlock with a transaction that has read the table and then writes it.
+		lockSQL = "DO " + sqltext.QuoteLiteral(fmt.Sprintf(`BEGIN IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = %s::regclass AND tgname = '%s')
+			THEN LOCK TABLE ONLY %s IN ACCESS EXCLUSIVE MODE; END IF; END`,
+			sqltext.QuoteLiteral(table.FormatName()), statementTriggerName, table.FormatName())) + "; " + lockSQL
+	}
 	if !table.IsPartitioned {
 		// A row trigger on a partitioned table that has taken the name would evaluate its owner's partition key as the administrator.
 		lockSQL += "; DO " + sqltext.QuoteLiteral(fmt.Sprintf(`BEGIN IF (SELECT relkind FROM pg_class WHERE oid = %[1]s::regclass) <> 'r' THEN
@@ -49,7 +55,7 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	}
 	isInMove := i.rangeLayout != nil
 	if table.IsReference {
-		return statements[0] + ";\n" + formatReferenceTriggers(table, isInMove) + ";\n" + i.formatSubscriptionTriggers(table) + ";\n" +
+		return statements[0] + ";\n" + formatReferenceTriggers(table, i.assertedLayout != nil) + ";\n" + i.formatSubscriptionTriggers(table) + ";\n" +
 			i.formatFollowerCode(table)
 	}
 	statements = append(statements, i.formatEarlyFilterFunction(name))
@@ -68,7 +74,7 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	if assumedKeys, _ := i.listAssumedKeys(table); isInMove || assumedKeys != nil {
 		rowEvents += " OR DELETE"
 	}
-	setTrigger(rowTriggerName, true, rowEvents, "FOR EACH ROW EXECUTE FUNCTION "+function)
+	setTrigger(rowTriggerName, true, rowEvents, "FOR EACH ROW WHEN ("+fencesql.RowTriggerCondition+") EXECUTE FUNCTION "+function)
 	statements = append(statements, formatReplicaTrigger(table, rowTriggerName, true, rowEvents, "ROW", function))
 	setTrigger("pgrekey_check_row", false, "", "") // Format version 1 used this name.
 	statements = append(statements, formatMovedRowTrigger(table, rowTriggerName, "AFTER", function))
@@ -81,7 +87,12 @@ func (i *installer) formatTriggers(table *catalog.Table) string {
 	inlinesValues := isInMove && hasToastableColumn && !table.IsKeyless()
 	statements = append(statements,
 		formatReplicaTrigger(table, inlineTriggerName, inlinesValues, "BEFORE UPDATE", "ROW", "pgrekey.inline_toasted_values()"))
-	setTrigger(inlineTriggerName, inlinesValues, "BEFORE UPDATE",
+	// PostgreSQL parses a WHEN clause for each statement that has the event. A column list misses a value that another trigger assigns.
+	inlineEvent := "BEFORE UPDATE"
+	if !table.HasBeforeUpdateTrigger {
+		inlineEvent += " OF " + sqltext.FormatColumnList("", identity)
+	}
+	setTrigger(inlineTriggerName, inlinesValues, inlineEvent,
 		fmt.Sprintf("FOR EACH ROW WHEN (pg_catalog.record_image_ne(ROW(%s), ROW(%s))) EXECUTE FUNCTION pgrekey.inline_toasted_values()",
 			sqltext.FormatColumnList("OLD.", identity), sqltext.FormatColumnList("NEW.", identity)))
 	return strings.Join(statements, ";\n")

@@ -90,6 +90,7 @@ SELECT json_build_object(
             'arguments', (
                 SELECT json_agg(json_build_object('name', name, 'type_name', format_type(type_oid, NULL), 'mode', mode) ORDER BY ordinality)
                 FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames, proargmodes) WITH ORDINALITY AS argument (type_oid, name, mode)),
+            'result_type_name', format_type(prorettype, NULL),
             'default_sql', pg_get_expr(proargdefaults, 0),
             'is_aggregate', prokind IN ('a', 'w'),
             'returns_set', proretset,
@@ -119,6 +120,20 @@ SELECT json_build_object(
             ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = pg_class.oid AND NOT attisdropped ORDER BY attnum))
         FROM pg_class JOIN application_schema ON application_schema.oid = relnamespace WHERE relkind = 'c'),
     'time_domains', (SELECT json_agg(typname ORDER BY typname) FROM pg_type WHERE oid >= 16384 AND typcategory = 'D'),
+    'time_types', (
+        WITH RECURSIVE component (root_oid, type_oid) AS (
+            SELECT oid, oid FROM pg_type WHERE oid >= 16384 AND (typtype IN ('d', 'r', 'm') OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c'))
+                AND typnamespace IN (SELECT oid FROM application_schema)
+            UNION
+            SELECT root_oid, part.* FROM component, LATERAL (
+                SELECT unnest(ARRAY[typbasetype, typelem]) FROM pg_type WHERE oid = type_oid
+                UNION ALL SELECT atttypid FROM pg_type JOIN pg_attribute ON attrelid = typrelid WHERE pg_type.oid = type_oid AND attnum > 0
+                UNION ALL SELECT rngsubtype FROM pg_range WHERE type_oid IN (rngtypid, rngmultitypid)) AS part)
+        SELECT json_agg(json_build_object('name', typname, 'fields', (
+            SELECT json_agg(json_build_object('name', attname, 'type_name', format_type(atttypid, NULL)) ORDER BY attnum)
+            FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped)) ORDER BY format_type(oid, NULL) COLLATE "C")
+        FROM pg_type WHERE oid = ANY (ARRAY(
+            SELECT root_oid FROM component WHERE type_oid = ANY ('{timestamptz,timestamp,timetz,time,date}'::regtype[]::oid[])))),
     'domain_time_defaults', (
         WITH domain AS (
             SELECT oid, typname AS name, pg_get_expr(typdefaultbin, 0) AS sql FROM pg_type
@@ -132,8 +147,12 @@ SELECT json_build_object(
             WITH RECURSIVE source (class_oid, object_oid) AS (
                 SELECT tableoid, oid FROM pg_type WHERE type_oid >= 16384 AND type_oid IN (oid, typarray)
                 UNION
-                SELECT dependent.* FROM source JOIN pg_depend ON (refclassid, refobjid) = (class_oid, object_oid),
-                    LATERAL (SELECT classid, objid WHERE class_oid = 'pg_type'::regclass OR classid = 'pg_type'::regclass) AS dependent)
+                SELECT dependent.* FROM source, LATERAL (
+                    SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (class_oid, object_oid)
+                        AND (class_oid = 'pg_type'::regclass OR classid = 'pg_type'::regclass)
+                    -- A composite type does not depend on its relation, as the row type of a table does.
+                    UNION ALL SELECT 'pg_type'::regclass::oid, reltype FROM pg_class WHERE (tableoid, oid, relkind) = (class_oid, object_oid, 'c')
+                ) AS dependent)
             SELECT array_agg(DISTINCT source_name ORDER BY source_name) FROM source, LATERAL (
                 SELECT typname FROM pg_type WHERE (tableoid, oid) = (class_oid, object_oid)
                 UNION ALL SELECT proname FROM pg_proc WHERE (tableoid, oid) = (class_oid, object_oid)) AS named (source_name))
@@ -147,6 +166,15 @@ SELECT json_build_object(
             SELECT 'cast function', proname, pg_cast.tableoid, pg_cast.oid, castcontext::text,
                 CASE WHEN castsource >= 16384 THEN castsource ELSE casttarget END
             FROM pg_cast JOIN pg_proc ON pg_proc.oid = castfunc
+            UNION ALL
+            SELECT 'default of domain', typname, tableoid, oid, '', oid FROM pg_type WHERE typdefaultbin::text ~ 'funcid [0-9]{5,} '
+            UNION ALL
+            -- An untyped constant or parameter can become an array or another type that contains the domain.
+            SELECT 'constraint', conname, tableoid, oid, CASE WHEN EXISTS (
+                SELECT FROM pg_type AS domain JOIN pg_depend ON refclassid = domain.tableoid AND refobjid IN (domain.oid, typarray) AND deptype = 'n'
+                WHERE domain.oid = contypid AND (classid = domain.tableoid OR refobjid = typarray
+                    OR (SELECT relkind = 'c' FROM pg_class WHERE (tableoid, oid) = (classid, objid)))) THEN 'i' ELSE '' END, contypid
+            FROM pg_constraint WHERE contypid <> 0 AND conbin::text ~ 'funcid [0-9]{5,} '
         ) AS object (kind, name, code_class_oid, code_oid, cast_context, type_oid)
         WHERE code_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (code_class_oid, code_oid, 'e'))),
     'foreign_key_actions', (
@@ -190,11 +218,14 @@ FROM (
             UNION ALL SELECT 'policy', polname, polrelid, tree FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS part (tree)
         ), inspected_builtin AS MATERIALIZED (
             SELECT oid::text FROM pg_proc WHERE oid < 16384
-                AND proname ~ '_to_xml|^pg_(try_)?advisory_lock|^current_s|^txid_current|^pg_current_xact_id|^(ts_stat|ts_rewrite|currval|lastval|setval|setseed|set_config)$'
+                AND proname ~ '_to_xml|^pg_(try_)?advisory_lock|^current_s|^txid_current|^jsonb?_populate_record$|^pg_current_xact_id|^(ts_stat|ts_rewrite|currval|lastval|setval|setseed|set_config)$'
         ), code (kind, name, relation_oid, sql) AS (
             -- Deparsing locks the table, so it is limited to the expressions that can reach other code.
             SELECT kind, name, relation_oid, pg_get_expr(tree, relation_oid) FROM expression
             WHERE tree::text ~ '[{](SUBLINK|SQLVALUEFUNCTION :op 14) ' -- Operation 14 is CURRENT_SCHEMA.
+                -- A conversion to a built-in type with a time of day, other than a default of 'now'. The OIDs include arrays and ranges.
+                OR CASE WHEN tree::text ~ '[{]JSONEXPR |:resulttype (1083|111[45]|118[345]|1266|1270|39(08|09|10|11)|453[34]) :resultcollid 0 :coerceformat '
+                    THEN pg_get_expr(tree, relation_oid) !~ '[(]''now''::text[)]::' END
                 OR EXISTS (SELECT FROM regexp_matches(tree::text, ':funcid (\d+)', 'g') AS call WHERE call[1]::oid >= 16384 OR call[1] IN (TABLE inspected_builtin))
             UNION ALL
             -- time_check_sql omits a domain that is a part of another type.

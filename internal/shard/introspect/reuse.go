@@ -14,7 +14,7 @@ import (
 )
 
 // A migration reads the catalogs while it holds its locks. Deparsing a table costs far more than reading the versions of
-// its catalog rows, so it deparses only the tables whose stamp has changed. See journal/incremental-inventory.md.
+// its catalog rows, so it deparses only the tables whose stamp has changed. See journal/decisions/incremental-inventory.md.
 
 //go:embed stamps.sql
 var stampsQuery string

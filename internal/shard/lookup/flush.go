@@ -169,3 +169,17 @@ func RaiseEpochs(ctx context.Context, runOnShards ShardRunner, shards []string, 
 		})
 	})
 }
+
+// ReadEntries returns about count of the entries that the index shard of conn stores, from firstHash on. It has all entries of each
+// of its hashes, which ascend. It is empty if none remains.
+func ReadEntries(ctx context.Context, conn *pgx.Conn, firstHash int64, count int) (*lookupindex.Batch, error) {
+	rows, _ := conn.Query(ctx, `SELECT value_hash, range_index FROM pgrekey.lookup_entry WHERE value_hash >= $1
+		ORDER BY value_hash FETCH FIRST ($2::integer) ROWS WITH TIES`, firstHash, count)
+	var entry lookupindex.Entry
+	entries := &lookupindex.Batch{}
+	_, err := pgx.ForEachRow(rows, []any{&entry.Hash, &entry.RangeIndex}, func() error {
+		entries.Append(entry)
+		return nil
+	})
+	return entries, err
+}

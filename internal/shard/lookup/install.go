@@ -85,7 +85,7 @@ func listTableIndexes(layout *shardmap.Layout, tableName string) (indexes []tabl
 func (i tableIndex) formatEntry(layout *shardmap.Layout, tableName, qualifier string) string {
 	return fmt.Sprintf("%s # (%d)::bigint, %s, %t", i.TableKeys[tableName].FormatIDExpression(qualifier),
 		lookupindex.ComputeHash(i.position, 0),
-		fencesql.FormatRangeExpression(layout, layout.TableKeys[tableName].FormatIDExpression(qualifier)), !i.IsUnique)
+		fencesql.FormatRangeExpression(layout.GetEntryLayout(), layout.TableKeys[tableName].FormatIDExpression(qualifier)), !i.IsUnique)
 }
 
 func formatFunctionName(tableName string) string {

@@ -53,11 +53,16 @@ DROP FUNCTION IF EXISTS pgrekey.find_lookup_ranges(bigint, varbit, bigint[]), pg
 
 -- Returns the ranges of the entries with hashes. The first arguments are those of assert_readable,
 -- which refuses a router that does not know the latest change of ownership. STABLE, so that both use one snapshot.
+-- Only a refusal calls that function, whose plans each change of search_path discards. Its check of the postmaster is
+-- not needed, because an entry that a failover can lose only adds a shard.
 CREATE OR REPLACE FUNCTION pgrekey.find_lookup_ranges(router_epoch bigint, asserted_ranges varbit, hashes bigint[], proof text) RETURNS SETOF integer
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    IF pgrekey.assert_readable(router_epoch, NULL, asserted_ranges) AND pgrekey.is_proof_valid('lookup', proof) THEN
+    PERFORM FROM pgrekey.shard_state WHERE epoch <= router_epoch AND CASE
+        WHEN asserted_ranges IS NULL THEN readable IS NOT DISTINCT FROM assigned
+        WHEN length(readable) = length(asserted_ranges) THEN readable & asserted_ranges = asserted_ranges END;
+    IF (FOUND OR pgrekey.assert_readable(router_epoch, NULL, asserted_ranges)) AND pgrekey.is_proof_valid('lookup', proof) THEN
         RETURN QUERY SELECT range_index FROM pgrekey.lookup_entry WHERE value_hash = ANY (hashes);
     ELSE
         PERFORM pgrekey.refuse_proof('read a lookup index');

@@ -1,7 +1,7 @@
 // Package routerproof authorizes what only a router may do on a shard. A router uses its client's role, which may also log in there.
 //
 // As in SCRAM, a shard stores only the hash of a key. A proof is the key under a mask that depends on that hash and on the backend.
-// So neither the shard's tables nor a logged proof alone authorize another session. See journal/router-proofs.md.
+// So neither the shard's tables nor a logged proof alone authorize another session. See journal/decisions/router-proofs.md.
 package routerproof
 
 import (

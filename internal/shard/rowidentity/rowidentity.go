@@ -1,7 +1,7 @@
 // Package rowidentity makes the WAL contain the old identity of every updated or deleted row, without reading the table.
 //
 // It prefers a replica identity that has those columns. If no index offers one, a trigger writes a
-// change.IdentityMessage ahead of each change. See journal/row-identity.md.
+// change.IdentityMessage ahead of each change. See journal/decisions/row-identity.md.
 package rowidentity
 
 import (

@@ -2,7 +2,7 @@
 //
 // Sequences are not in the replication stream. Instead each shard issues a residue class that no other
 // shard has, such as 3 modulo 8, by its INCREMENT. A class ends only with the sequence, so nextval
-// never waits for another process. journal/sequence-classes.md compares this with blocks of values.
+// never waits for another process. journal/decisions/sequence-classes.md compares this with blocks of values.
 //
 // Invariants, which every single change of a shard preserves:
 //   - A shard may always shrink to a part of its class.

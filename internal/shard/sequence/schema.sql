@@ -172,6 +172,42 @@ BEGIN
     PERFORM pgrekey.position_sequence(target, greatest(locked.unused, passed_value + 1.), last_value) FROM pgrekey.read_sequence(target);
 END $$;
 
+-- Replaces setval, which would give every shard the same values. Afterwards target issues only values above new_value or, unless
+-- is_called, from it. It keeps its class, and never moves backward.
+CREATE OR REPLACE FUNCTION pgrekey.advance_sequence(target regclass, new_value bigint, is_called boolean) RETURNS bigint
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    definition record;
+    passed_value numeric := new_value::numeric - (NOT is_called)::integer;
+    replication_role text := current_setting('session_replication_role');
+BEGIN
+    SELECT seqmin, seqmax, seqincrement, seqcache, relnamespace INTO definition FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE oid = target;
+    IF NOT FOUND THEN
+        RAISE wrong_object_type USING MESSAGE = format('%s is not a sequence', target);
+    ELSIF definition.relnamespace = 'pgrekey'::regnamespace OR definition.seqincrement < 0 OR EXISTS (
+        SELECT FROM pgrekey.sequence_interval WHERE sequence_oid = target AND end_value <= new_value
+            AND NOT EXISTS (SELECT FROM pgrekey.altered_sequence WHERE relation = target AND stage <> 'inherited')) THEN
+        RAISE feature_not_supported USING MESSAGE = format(
+            'setval is not supported for sequence %s: it descends, belongs to pgrekey, or would leave the interval of a shard', target);
+    ELSIF NOT EXISTS (SELECT FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER') AND has_sequence_privilege(oid, target, 'UPDATE')) THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', target);
+    ELSIF new_value NOT BETWEEN definition.seqmin AND definition.seqmax THEN
+        RAISE numeric_value_out_of_range USING MESSAGE = format('setval: value %s is out of bounds for sequence %s', new_value, target);
+    END IF;
+    IF definition.seqcache > 1 OR passed_value >= (SELECT last_value::numeric + present.is_called::integer FROM pgrekey.read_sequence(target) AS present) THEN
+        -- As in skip_supplied_values, the position itself must reach the value.
+        passed_value := least(passed_value + definition.seqincrement - 1, greatest(passed_value, definition.seqmax - definition.seqincrement));
+        IF definition.seqcache > 1 OR NOT pgrekey.consume_sequence(target, passed_value::bigint, 100000, false) THEN
+            PERFORM set_config('session_replication_role', 'replica', true); -- No event trigger may fire.
+            PERFORM pgrekey.restart_sequence(target, passed_value::bigint);
+            PERFORM set_config('session_replication_role', replication_role, true);
+        END IF;
+        DISCARD SEQUENCES; -- currval must not return a skipped value.
+    END IF;
+    PERFORM pg_logical_emit_message(true, 'pgrekey_sequence', ''); -- The commit waits until the standbys have the position.
+    RETURN new_value;
+END $$;
+
 -- Gives target its declared definition and its original remainder. It continues from its original
 -- value if returns_to_original, and else from its position or from lowest, whichever is higher.
 CREATE OR REPLACE FUNCTION pgrekey.restore_sequence(target regclass, lowest numeric, returns_to_original boolean)

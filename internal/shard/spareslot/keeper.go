@@ -2,6 +2,7 @@ package spareslot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -48,6 +49,8 @@ type Keeper struct {
 	// Server can be Primary.
 	Primary, Server *pgx.ConnConfig
 	IsAttached      bool
+	// IsManagedPrimary is true if Server is Primary, and cannot become a standby without a new term.
+	IsManagedPrimary bool
 	// IsRequired is the result of the function IsRequired.
 	IsRequired bool
 	// RequestStreamAdvance, unless nil, gets a position that the stream's slot must reach before a new spare slot is usable.
@@ -61,6 +64,9 @@ type Keeper struct {
 	nextLogTime time.Time
 	logDelay    time.Duration
 }
+
+// ErrFinished means that Keeper.Server is a managed primary without a spare slot. It gets none for the rest of its term.
+var ErrFinished = errors.New("the primary has no spare slot")
 
 // Run returns at the first error. If no spare slot is required, it returns after one action.
 func (k *Keeper) Run(ctx context.Context) (err error) {
@@ -100,7 +106,9 @@ func (k *Keeper) runAction(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !o.server.hasSpare {
+	if !o.server.hasSpare && !o.server.isStandby && k.IsManagedPrimary {
+		return ErrFinished
+	} else if !o.server.hasSpare {
 		k.nextAdvanceTime, k.isConsistent = time.Time{}, false
 	}
 	if o.server.spareLSN > o.primary.streamLSN && k.RequestStreamAdvance != nil {

@@ -32,10 +32,10 @@ const (
 
 // IsRequired reports whether the standbys of group need a spare slot. Those of an old shard get it before its stream starts.
 func IsRequired(shardMap *shardmap.Map, group *shardmap.Group) bool {
-	if shardMap == nil || shardMap.Move == nil {
+	if shardMap == nil || shardMap.Move == nil || shardMap.Move.IsUnaffected(group.Name) {
 		return false
 	}
-	isOld := group.LayoutID == shardMap.Current.ID
+	isOld := group.LayoutID == shardMap.Current.ID || shardMap.Current.HasShard(group.Name)
 	switch shardMap.Move.Phase {
 	case shardmap.PhaseProvisioning, shardmap.PhasePreparing, shardmap.PhaseCopying:
 		return isOld

@@ -2,7 +2,7 @@
 //
 // The first participant is the coordinator. It is never prepared: its ordinary commit,
 // which includes a row in pgrekey.commit_decision, is the decision. So the protocol needs no
-// controller, and the decision is as durable as any write. See journal/two-phase-commit.md.
+// controller, and the decision is as durable as any write. See journal/decisions/two-phase-commit.md.
 //
 //  1. Record: the coordinator inserts the row and takes a lock, in its open transaction.
 //  2. Prepare: every other participant runs PREPARE TRANSACTION.
@@ -42,11 +42,22 @@ const namePrefix = "pgrekey:"
 // ErrInDoubt means that the coordinator may or may not have committed. A Resolver finishes the transaction.
 var ErrInDoubt = errors.New("the coordinator did not confirm its commit")
 
+// recordDecisionSQL is step 1.
+const recordDecisionSQL = "SELECT pgrekey.record_decision($1, $2, $3)"
+
+// Statement is SQL with its parameters in text format.
+type Statement struct {
+	SQL       string
+	Arguments []string
+	// IsSingleUse is true if SQL does not recur, so that a connection should not keep it prepared.
+	IsSingleUse bool
+}
+
 // Participant is a connection with an open transaction.
 type Participant interface {
 	GetShard() string
 	// Send starts statements, and Receive returns their first error. A canceled wait for the standbys is an error.
-	Send(statements ...string)
+	Send(statements ...Statement)
 	Receive() error
 }
 
@@ -57,7 +68,7 @@ type Transaction struct {
 	// Label ends the names of the prepared transactions. It may be set before Prepare.
 	Label string
 	// LastStatements has, by shard, a statement that ends step 1. It may be set before Prepare.
-	LastStatements map[string]string
+	LastStatements map[string]Statement
 	// checks has the statements of AddChecks, by shard.
 	checks       map[string][]string
 	coordinator  Participant
@@ -95,27 +106,30 @@ func (t *Transaction) FormatCommit(shard string) string {
 // Prepare runs steps 1 and 2. Every participant first runs prologue, which must check its deferred constraints.
 // finishedSecrets belong to transactions of the same coordinator that every participant has committed.
 // After an error the transaction cannot commit, and the caller must roll back or close the connections.
-func (t *Transaction) Prepare(prologue, finishedSecrets []string) error {
+func (t *Transaction) Prepare(prologue []Statement, finishedSecrets []string) error {
 	shards := make([]string, len(t.participants))
 	for index, participant := range t.participants {
 		shards[index] = participant.GetShard()
 	}
-	record := fmt.Sprintf("SELECT pgrekey.record_decision('%s', %s, %s)", t.Secret, formatArray(shards), formatArray(finishedSecrets))
-	listStatements := func(shard string) []string {
-		statements := append(slices.Clip(prologue), t.checks[shard]...)
+	record := Statement{SQL: recordDecisionSQL, Arguments: []string{t.Secret, formatArray(shards), formatArray(finishedSecrets)}}
+	listStatements := func(shard string) []Statement {
+		statements := slices.Clip(prologue)
+		for _, check := range t.checks[shard] {
+			statements = append(statements, Statement{SQL: check})
+		}
 		if last, isSet := t.LastStatements[shard]; isSet {
 			return append(statements, last)
 		}
 		return statements
 	}
-	t.coordinator.Send(append([]string{record}, listStatements(t.coordinator.GetShard())...)...)
+	t.coordinator.Send(append([]Statement{record}, listStatements(t.coordinator.GetShard())...)...)
 	_, err := runOnAll(t.participants, "", listStatements)
 	if err := errors.Join(t.coordinator.Receive(), err); err != nil {
 		return err
 	}
 	failpoint.Reach("twophase-recorded")
-	if _, err := runOnAll(t.participants, "twophase-partly-prepared", func(shard string) []string {
-		return []string{"PREPARE TRANSACTION " + t.formatName(shard)}
+	if _, err := runOnAll(t.participants, "twophase-partly-prepared", func(shard string) []Statement {
+		return []Statement{{SQL: "PREPARE TRANSACTION " + t.formatName(shard), IsSingleUse: true}}
 	}); err != nil {
 		t.Abort()
 		return err
@@ -126,12 +140,14 @@ func (t *Transaction) Prepare(prologue, finishedSecrets []string) error {
 
 // Abort replaces Decide. A Resolver rolls back the prepared transactions that it misses.
 func (t *Transaction) Abort() {
-	_, _ = runOnAll(t.participants, "", func(shard string) []string { return []string{"ROLLBACK PREPARED " + t.formatName(shard)} })
+	_, _ = runOnAll(t.participants, "", func(shard string) []Statement {
+		return []Statement{{SQL: "ROLLBACK PREPARED " + t.formatName(shard), IsSingleUse: true}}
+	})
 }
 
 // Decide runs step 3. Any error wraps ErrInDoubt.
 func (t *Transaction) Decide() error {
-	t.coordinator.Send(postgres.CommitGuard, "COMMIT")
+	t.coordinator.Send(Statement{SQL: postgres.CommitGuard}, Statement{SQL: "COMMIT"})
 	failpoint.Reach("twophase-deciding")
 	if err := t.coordinator.Receive(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInDoubt, err)
@@ -143,15 +159,15 @@ func (t *Transaction) Decide() error {
 // Finish runs step 4, and returns the shards that did not confirm it. Their part is not
 // visible until the caller repeats FormatCommit there, or a Resolver does.
 func (t *Transaction) Finish() (unfinishedShards []string) {
-	unfinishedShards, _ = runOnAll(t.participants, "twophase-partly-finished", func(shard string) []string {
-		return []string{t.FormatCommit(shard)}
+	unfinishedShards, _ = runOnAll(t.participants, "twophase-partly-finished", func(shard string) []Statement {
+		return []Statement{{SQL: t.FormatCommit(shard), IsSingleUse: true}}
 	})
 	failpoint.Reach("twophase-finished")
 	return unfinishedShards
 }
 
 // runOnAll sends to every participant before it reads a reply. It returns the first error.
-func runOnAll(participants []Participant, failpointName string, formatStatements func(shard string) []string,
+func runOnAll(participants []Participant, failpointName string, formatStatements func(shard string) []Statement,
 ) (failedShards []string, firstErr error) {
 	for _, participant := range participants {
 		participant.Send(formatStatements(participant.GetShard())...)
@@ -167,7 +183,7 @@ func runOnAll(participants []Participant, failpointName string, formatStatements
 	return failedShards, firstErr
 }
 
-// formatArray returns a constant of type text[]. The elements are shard names or secrets, which need no quotes.
+// formatArray returns the text of a text[]. The elements are shard names or secrets, which need no quotes.
 func formatArray(elements []string) string {
-	return sqltext.QuoteLiteral("{" + strings.Join(elements, ",") + "}")
+	return "{" + strings.Join(elements, ",") + "}"
 }

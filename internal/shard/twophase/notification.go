@@ -39,7 +39,8 @@ func (s NotificationSet) FormatSend(list string) string {
 		}
 		s[digest] = true
 	}
-	return fmt.Sprintf("SELECT pgrekey.send_notifications(%s, %s)", sqltext.QuoteLiteral(transactionID), formatArray(skippedDigests))
+	return fmt.Sprintf("SELECT pgrekey.send_notifications(%s, %s)",
+		sqltext.QuoteLiteral(transactionID), sqltext.QuoteLiteral(formatArray(skippedDigests)))
 }
 
 // sendAbandonedNotifications sends those of the committed transactions in earlierIDs, and returns the IDs of the others.

@@ -7,11 +7,11 @@ import (
 	"maps"
 	"net"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
@@ -35,8 +35,16 @@ type participant struct {
 
 func (p *participant) GetShard() string { return p.shard }
 
-func (p *participant) Send(statements ...string) {
-	_, p.err = p.conn.Exec(context.Background(), strings.Join(statements, ";"))
+func (p *participant) Send(statements ...twophase.Statement) {
+	batch := &pgconn.Batch{}
+	for _, statement := range statements {
+		var values [][]byte
+		for _, argument := range statement.Arguments {
+			values = append(values, []byte(argument))
+		}
+		batch.ExecParams(statement.SQL, values, nil, nil, nil)
+	}
+	p.err = p.conn.PgConn().ExecBatch(context.Background(), batch).Close()
 }
 
 func (p *participant) Receive() error { return p.err }
@@ -100,7 +108,7 @@ func (c *cluster) prepareMark(id int) (transaction *twophase.Transaction, coordi
 		participants = append(participants, &participant{shard: shardmap.FormatShardName(1, index), conn: conn})
 	}
 	transaction = twophase.NewTransaction(participants)
-	require.NoError(c.t, transaction.Prepare([]string{"SET CONSTRAINTS ALL IMMEDIATE"}, nil))
+	require.NoError(c.t, transaction.Prepare([]twophase.Statement{{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}}, nil))
 	return transaction, participants[0].(*participant).conn
 }
 

@@ -64,7 +64,12 @@ func (c *counter) assessTransactions(simulate Simulator, planner *sqlroute.Plann
 		report.StatementCount, report.StatementsPerSecond = count, float64(count)/observedSeconds
 	}
 	for _, sample := range samples {
-		if finding := assessSample(simulate, planner, stages, sample); finding.Effect != "" {
+		finding, outcomes := assessSample(simulate, planner, stages, sample)
+		sampleRate := report.StatementsPerSecond / float64(len(samples))
+		finding.CoreCount = sampleRate * outcomes.After.estimateCoreSeconds()
+		report.CoreCountBefore += sampleRate * outcomes.Before.estimateCoreSeconds()
+		report.CoreCountAfter += finding.CoreCount
+		if finding.Effect != "" {
 			finding.Fingerprint, finding.Count = c.hash, float64(count)/float64(len(samples))
 			finding.PerSecond = finding.Count / observedSeconds
 			report.Findings = append(report.Findings, finding)
@@ -73,7 +78,7 @@ func (c *counter) assessTransactions(simulate Simulator, planner *sqlroute.Plann
 	return report
 }
 
-func assessSample(simulate Simulator, planner *sqlroute.Planner, stages Stages, sample *Transaction) Finding {
+func assessSample(simulate Simulator, planner *sqlroute.Planner, stages Stages, sample *Transaction) (Finding, Outcomes) {
 	outcomes, isTransaction := stages.Simulate(simulate, planner, sample), sample.IsolationLevel != ""
 	after := outcomes.After
 	finding := Finding{
@@ -81,7 +86,8 @@ func assessSample(simulate Simulator, planner *sqlroute.Planner, stages Stages, 
 		Refusal: cmp.Or(after.Refusal, outcomes.During.Refusal),
 	}
 	isRefusedAlone := func(statement Statement) bool {
-		return assessSample(simulate, planner, stages, &Transaction{Statements: []Statement{statement}}).Effect.IsRefusal()
+		alone, _ := assessSample(simulate, planner, stages, &Transaction{Statements: []Statement{statement}})
+		return alone.Effect.IsRefusal()
 	}
 	switch {
 	// A statement that ran can be refused here without the move: it relied on a lookup, or the schema has changed since.
@@ -109,5 +115,5 @@ func assessSample(simulate Simulator, planner *sqlroute.Planner, stages Stages, 
 	for _, fingerprint := range sample.listDistinctFingerprints(nil) {
 		finding.Statements = append(finding.Statements, fingerprint.Text)
 	}
-	return finding
+	return finding, outcomes
 }

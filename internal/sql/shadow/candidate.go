@@ -40,9 +40,9 @@ func BuildStages(shardMap *shardmap.Map, target *shardmap.Layout) Stages {
 		built.Current, built.Move = current, move
 		return &built
 	}
-	stages := Stages{Before: buildMap(shardMap.Current, nil), After: buildMap(target, nil)}
+	stages := Stages{Before: buildMap(shardMap.Current, nil), After: buildMap(target.BuildResult(shardMap.Current), nil)}
 	for parity := range stages.During {
-		moved := shardmap.NewAlternatingRangeSet(target.CountRanges(), parity)
+		moved := shardmap.NewAlternatingRangeSet(target.CountRanges(), parity).Intersect(target.GetAssignedRanges())
 		stages.During[parity] = buildMap(shardMap.Current, &shardmap.Move{Target: target, Phase: shardmap.PhaseStreaming, Moved: moved})
 	}
 	return stages

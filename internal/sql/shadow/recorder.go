@@ -2,7 +2,7 @@
 //
 // Each router counts its statements and transactions by fingerprint all the time, and keeps a few samples of
 // each with their values. Asked about a candidate layout, it routes those samples again and returns only
-// fingerprints, counts and outcomes. A controller merges the answers of all routers. See journal/shadow-report.md.
+// fingerprints, counts and outcomes. A controller merges the answers of all routers. See journal/decisions/shadow-report.md.
 package shadow
 
 import (

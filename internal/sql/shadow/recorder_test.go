@@ -100,3 +100,19 @@ func TestRecorder_AssessReportsPanic(t *testing.T) {
 	_, err := recorder.Assess(t.Context(), simulate, nil, shadow.Stages{After: &shardmap.Map{}})
 	require.ErrorContains(t, err, "defect")
 }
+
+func TestRecorder_AssessEstimatesTheCPUOfAFanOut(t *testing.T) {
+	t.Parallel()
+	recorder, stages := shadow.NewRecorder(), shadow.Stages{After: &shardmap.Map{}}
+	recorder.RecordStatement(newStatement("SELECT 1"))
+	report, err := recorder.Assess(t.Context(), func(_ *sqlroute.Planner, shardMap *shardmap.Map, _ *shadow.Transaction) shadow.Outcome {
+		if shardMap == stages.After {
+			return shadow.Outcome{Shards: []string{"a", "b", "c", "d"}}
+		}
+		return shadow.Outcome{Shards: []string{"a"}}
+	}, nil, stages)
+	require.NoError(t, err)
+	require.InEpsilon(t, 50e-6*report.StatementsPerSecond, report.CoreCountBefore, 0.01)
+	require.InEpsilon(t, 4*250e-6*report.StatementsPerSecond, report.CoreCountAfter, 0.01)
+	require.InEpsilon(t, report.CoreCountAfter, report.Findings[0].CoreCount, 0.01)
+}

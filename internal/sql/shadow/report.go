@@ -63,6 +63,8 @@ type Finding struct {
 	// Count and PerSecond estimate, from the samples, the executions that have the effect.
 	Count     float64 `json:"count"`
 	PerSecond float64 `json:"per_second"`
+	// CoreCount is the part of Report.CoreCountAfter that those executions need. It is 0 for a transaction.
+	CoreCount float64 `json:"core_count"`
 	// The shard counts are the maxima of the samples, without lookups.
 	ShardCountBefore int    `json:"shard_count_before"`
 	ShardCountAfter  int    `json:"shard_count_after"`
@@ -78,6 +80,9 @@ type Report struct {
 	ObservedSeconds     float64 `json:"observed_seconds"`
 	StatementCount      int64   `json:"statement_count"`
 	StatementsPerSecond float64 `json:"statements_per_second"`
+	// The core counts are lower bounds of the CPU that the statements need on all primaries of the current and the new layout.
+	CoreCountBefore float64 `json:"core_count_before"`
+	CoreCountAfter  float64 `json:"core_count_after"`
 	// UnassessedCount is the number of executions without a sample, because of the routers' memory limits.
 	UnassessedCount int64 `json:"unassessed_count"`
 	// Findings is in descending order of severity, and then of rate.
@@ -88,6 +93,8 @@ type Report struct {
 func (r *Report) AddCounts(other *Report) {
 	r.StatementCount += other.StatementCount
 	r.StatementsPerSecond += other.StatementsPerSecond
+	r.CoreCountBefore += other.CoreCountBefore
+	r.CoreCountAfter += other.CoreCountAfter
 	r.UnassessedCount += other.UnassessedCount
 	r.Findings = append(r.Findings, other.Findings...)
 }
@@ -107,6 +114,7 @@ func (r *Report) MergeFindings() {
 		}
 		sum := &merged[index]
 		sum.Count, sum.PerSecond = sum.Count+finding.Count, sum.PerSecond+finding.PerSecond
+		sum.CoreCount += finding.CoreCount
 		sum.ShardCountBefore, sum.ShardCountAfter =
 			max(sum.ShardCountBefore, finding.ShardCountBefore), max(sum.ShardCountAfter, finding.ShardCountAfter)
 	}

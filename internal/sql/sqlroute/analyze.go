@@ -56,7 +56,12 @@ type analyzer struct {
 	referenceLevels []referenceLevel
 	arrayQueries    []*pg.SelectStmt
 	hasTextTimeCast bool
-	// hasViewTimeCast is true if a view has a cast of timecast.go, which can be tested only if canExpandViews is true.
+	// hasConvertedOperand is true if listConvertedOperands has a result. operandColumns has those of a cast that are columns of a table.
+	hasConvertedOperand bool
+	operandColumns      map[*pg.Node]*catalog.Column
+	// testsEveryCast is true if shareTimeInCasts does not apply.
+	testsEveryCast bool
+	// hasViewTimeCast is true if a view has a conversion of timecast.go or timeconversion.go, which can be tested only if canExpandViews is true.
 	hasViewTimeCast bool
 	// viewDepth is the number of views around the current node, and viewBytes the length of all their queries.
 	viewDepth, viewBytes int
@@ -104,7 +109,7 @@ func runAnalyzer(statement *pg.Node, tables *schema, searchPath SearchPath) (*an
 
 func runTracingAnalyzer(statement *pg.Node, tables *schema, searchPath SearchPath, trace *nameTrace) (*analyzer, queryLevel) {
 	a := &analyzer{schema: tables, searchPath: searchPath, parameters: make(map[int32]*parameter), settingCalls: listSettingCalls(statement)}
-	a.viewReferences, a.trace = map[*pg.Node]viewReference{}, trace
+	a.viewReferences, a.operandColumns, a.trace = map[*pg.Node]viewReference{}, map[*pg.Node]*catalog.Column{}, trace
 	walkNodes(a.inspectNode, statement)
 	return a, a.analyzeStatement(stripExplain(statement), nil)
 }
@@ -266,6 +271,7 @@ func (a *analyzer) analyzeExpressions(level *scope, nodes ...*pg.Node) {
 		a.markTargetRead(level, node)
 		a.inspectNowOperands(level, node)
 		a.inspectTimeCast(level, node)
+		a.inspectCastOperands(level, node)
 		a.trace.addColumn(level, node)
 		if node.GetFuncCall().GetOver() == nil && a.schema.isAggregate(node) {
 			a.inspectAggregateLevel(level, node)

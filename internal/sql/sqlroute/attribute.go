@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgrekey/pgrekey/internal/sql/storedcode"
 )
 
 // PostgreSQL reads value.name as the call name(value) unless the value has a field of that name. This is
@@ -36,6 +38,9 @@ func (a *analyzer) describeValue(level *scope, expression *pg.Node) *source {
 	}
 	if column != nil {
 		return newPartialSource(a.schema.compositeFields[column.column.TypeName])
+	}
+	if expression.GetFuncCall() != nil && storedcode.IsPopulateFunction(deriveColumnName(expression)) {
+		return &source{isIncomplete: true}
 	}
 	return newPartialSource(a.schema.listResultColumns(expression.GetFuncCall()))
 }
@@ -73,6 +78,9 @@ func (a *analyzer) inspectAttribute(receiver *source, name string) {
 	}
 	if _, matchCount := receiver.findColumn(name); matchCount > 0 || name == "" {
 		return
+	}
+	if receiver.canBeScalar {
+		a.inspectAttributeCast(name)
 	}
 	call := &pg.FuncCall{Funcname: []*pg.Node{pg.MakeStrNode(name)}}
 	class, function, isCertain := a.schema.classifyFunction(call), a.schema.functions[name], !receiver.canHaveOtherNames()

@@ -70,7 +70,7 @@ var refusedFunctions = []struct {
 	},
 	{regexp.MustCompile(`^setseed$`), "it changes the state of one pooled connection", "Generate the numbers in the application."},
 	{regexp.MustCompile(`^(currval|lastval)$`), "it reads the state of one pooled connection", "Use INSERT ... RETURNING."},
-	{regexp.MustCompile(`^setval$`), "each shard issues its own values of a sequence", "Use nextval."},
+	{regexp.MustCompile(`^setval$`), "each shard issues its own values of a sequence", "Use nextval, or send SELECT setval alone, with constants."},
 	{
 		regexp.MustCompile(`^((pg|txid)_current_snapshot|(pg_xact|txid)_status)$`),
 		"a transaction ID has another meaning on each shard, also after a move has copied it",

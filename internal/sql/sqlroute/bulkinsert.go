@@ -9,7 +9,7 @@ import (
 
 // A syntax tree is several hundred times as large as its text. So a long INSERT ... VALUES is not parsed whole:
 // the parser gets one row of each shape, which is a row's tokens without its constants. Each real
-// row is then routed as that row with its own constants. See journal/router-memory.md.
+// row is then routed as that row with its own constants. See journal/decisions/router-memory.md.
 
 // minBulkInsertBytes is the length from which an INSERT is planned by the shapes of its rows.
 const minBulkInsertBytes = 4 << 10

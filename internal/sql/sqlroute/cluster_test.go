@@ -211,7 +211,7 @@ func (c *testCluster) executeGather(shardMap *shardmap.Map, gather *sqlroute.Gat
 
 func (c *testCluster) executeRoute(shardMap *shardmap.Map, plan *sqlroute.Plan, e execution) (actual result, err error) {
 	var route sqlroute.Route
-	e.request.NeedsPlanCheck = !plan.NeedsObjectAssertion(true) // The fixture's definitions have no digests for policies.
+	e.request.NeedsPlanCheck = !plan.NeedsObjectAssertion(true, false) // The fixture's definitions have no digests for policies.
 	if err = plan.Route(shardMap, &e.request, &route); err != nil {
 		return actual, err
 	}

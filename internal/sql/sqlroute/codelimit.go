@@ -21,6 +21,7 @@ type CodeLimit struct {
 // ListCodeLimits returns the limits of the implicit code in a layout with tableKeys.
 func ListCodeLimits(tables []catalog.Table, definitions *catalog.Definitions, tableKeys map[string]keyspace.Key) (limits []CodeLimit) {
 	s := newSchema(tables, assumeDefaultWrappers(definitions))
+	conversions := newConversionIndex(tables, assumeCastWrappers(definitions))
 	for _, code := range AnalyzeImplicitCode(tables, definitions) {
 		if cause := code.assumeWrappers().maskCode().explainUnpreparable(); cause != "" {
 			limits = append(limits, CodeLimit{
@@ -35,6 +36,9 @@ func ListCodeLimits(tables []catalog.Table, definitions *catalog.Definitions, ta
 			limits = append(limits, CodeLimit{
 				&code, cause + ", which would differ between shards", "call now() in a function, outside of dynamic SQL", false,
 			})
+		}
+		if cause := conversions.findInCode(code.ImplicitCode).TransactionTimeRead; cause != "" {
+			limits = append(limits, CodeLimit{&code, cause, "in a function, assign the text to a variable, and cast that to timestamptz outside of a query", false})
 		}
 		if names := code.scanState().CarriedSettings; names != nil {
 			limits = append(limits, CodeLimit{&code, "passes setting " + names[0] + " from row to row", "set it in the application", false})

@@ -13,7 +13,7 @@ import (
 
 // Only PostgreSQL's own libc or ICU knows the order of a linguistic collation. So
 // the merge reads all rows, has a shard rank their text values, and compares the ranks.
-// See journal/sql-merge.md.
+// See journal/decisions/sql-merge.md.
 
 // bytewiseCollations are the results of pg_collation_for whose order is that of UTF-8 bytes.
 var bytewiseCollations = []string{`"C"`, `"POSIX"`, `"C.utf8"`, `"C.UTF-8"`, "ucs_basic", "pg_c_utf8", "pg_unicode_fast"}

@@ -10,7 +10,7 @@ import (
 )
 
 // Two rows have the same owner if they are equal on the shard key of each layout, or on a locator.
-// See journal/gathered-statements.md.
+// See journal/decisions/gathered-statements.md.
 
 // locator is a list of columns whose values, unless one is NULL, identify one row of a sharded table: a unique key, or a validated
 // foreign key to one. Every layout requires, by its key or by --assume-unique and --assume-colocated, that a unique key holds across
@@ -22,6 +22,12 @@ type locator struct {
 	// isDeferrable is true for a part of a deferrable foreign key. While a transaction violates that key, the part can identify a row
 	// with another shard key. A whole key then identifies no row.
 	isDeferrable bool
+	// hasDeferrableKey is also true for a whole key, whose rows can then be on several shards.
+	hasDeferrableKey bool
+	// isEnforced is true if uniqueKey is a generated key that the routers enforce across shards.
+	isEnforced bool
+	// foreignKeyColumns has all columns of a foreign key, or is nil.
+	foreignKeyColumns []string
 }
 
 // listLocators returns the locators of each sharded table.
@@ -32,7 +38,8 @@ func listLocators(tables []catalog.Table, deferrableForeignKeys map[string][]str
 		for index, key := range table.UniqueIndexes {
 			isTotal := len(key.Columns) == len(key.Expressions) && key.Predicate == "" && key.Operators == nil
 			if isTotal && !key.IsExclusion && !key.IsDeferrable && !key.IsUnchecked && !table.IsReference {
-				locators[table] = append(locators[table], locator{&table.UniqueIndexes[index], key.Columns, false})
+				isEnforced := !key.IsAssumed && !table.IsPartitioned && table.FindGeneratedColumn(&key) != nil
+				locators[table] = append(locators[table], locator{uniqueKey: &table.UniqueIndexes[index], columns: key.Columns, isEnforced: isEnforced})
 			}
 		}
 		uniqueKeys[table.FormatName()] = locators[table]
@@ -42,8 +49,11 @@ func listLocators(tables []catalog.Table, deferrableForeignKeys map[string][]str
 		for _, foreignKey := range table.ForeignKeys {
 			for _, referenced := range uniqueKeys[foreignKey.ReferencedTable] {
 				if columns := listReferencingColumns(table, foreignKey, referenced.columns); columns != nil && !foreignKey.IsUnvalidated {
-					isDeferrable := len(columns) < len(foreignKey.Columns) && slices.Contains(deferrableForeignKeys[table.FormatName()], foreignKey.Name)
-					locators[table] = append(locators[table], locator{referenced.uniqueKey, columns, isDeferrable})
+					isDeferrable := slices.Contains(deferrableForeignKeys[table.FormatName()], foreignKey.Name)
+					isPart := len(columns) < len(foreignKey.Columns)
+					locators[table] = append(locators[table], locator{
+						referenced.uniqueKey, columns, isDeferrable && isPart, isDeferrable, referenced.isEnforced, foreignKey.Columns,
+					})
 				}
 			}
 		}

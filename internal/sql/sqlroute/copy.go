@@ -15,7 +15,7 @@ import (
 )
 
 // Copy describes a COPY as ordinary statements, which have the fence, the filter
-// and the merge that COPY lacks. The router converts the rows. See journal/copy-through-the-router.md.
+// and the merge that COPY lacks. The router converts the rows. See journal/decisions/copy-through-the-router.md.
 type Copy struct {
 	copyformat.Options
 	// SelectSQL returns the rows of a KindCopyOut.
@@ -196,6 +196,8 @@ func (c *Copy) applyOption(option *pg.DefElem, isInput bool) bool {
 	name, value, isCSV := option.Defname, formatOptionValue(option), c.Format == copyformat.FormatCSV
 	switch {
 	case name == "format":
+	case name == "freeze": // It only saves a later vacuum its work.
+		return isInput
 	case name == "encoding":
 		return slices.Contains([]string{"utf8", "utf-8"}, strings.ToLower(value))
 	case name == "header" && slices.Contains(falseValues, strings.ToLower(value)):

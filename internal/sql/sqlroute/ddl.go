@@ -165,6 +165,7 @@ func (d *DDL) inspectCalls(tables *schema, expressions []*pg.Node) {
 		// As in a default, an extension's compiled function is trusted to read no table.
 		if function != nil && !strings.HasSuffix(function.refusalCause, compiledFunctionCause) {
 			a.addHiddenSQL(&function.hiddenSQL, "function "+name)
+			a.recordRefusal(tables.checkStoredConversions(function))
 		}
 		a.recordRefusal(checkBuiltinFunction(name))
 		if a.inspectNotification(call); a.effects.CanNotify() {

@@ -19,6 +19,8 @@ type schemaDependence struct {
 	plainTableNames []string
 	// policyTableNames has the unqualified names of the other tables.
 	policyTableNames []string
+	// hasExpression is true for a call, a cast or an operator.
+	hasExpression bool
 	// hasImplicitColumns is true for *, a natural join, and an INSERT without a column list.
 	hasImplicitColumns bool
 	sortsByOrdinal     bool
@@ -39,6 +41,7 @@ func (a *analyzer) inspectSchemaDependence(node *pg.Node) {
 	a.inspectUnlistedKeys(node)
 	a.inspectShardDependentCode(node)
 	a.inspectKeywordCall(node)
+	a.dependence.hasExpression = a.dependence.hasExpression || node.GetFuncCall() != nil || node.GetTypeCast() != nil || node.GetAExpr() != nil
 	table := a.findWrittenTable(node)
 	if reference := node.GetRangeVar(); reference != nil {
 		table = a.schema.findRelation(reference, a.searchPath).table

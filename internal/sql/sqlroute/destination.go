@@ -110,11 +110,11 @@ func (r *tableReference) appendKeyDestinations(destinations []shardmap.Destinati
 	currentIntervals, currentTenant := r.appendIntervals(currentBuffer[:0], current, in)
 	targetIntervals, targetTenant := r.appendIntervals(targetBuffer[:0], target, in)
 	in.route.recordTenant(currentTenant, targetTenant)
-	if len(currentIntervals) > 1 && len(currentIntervals)*len(targetIntervals) > maxKeyCombinations {
+	if target != nil && target.IsPartial() || len(currentIntervals) > 1 && len(currentIntervals)*len(targetIntervals) > maxKeyCombinations {
 		currentIntervals = append(currentIntervals[:0], keyspace.FullInterval)
 	}
 	if len(currentIntervals) == 1 && len(targetIntervals) == 1 {
-		return shardMap.AppendDestinations(destinations, currentIntervals[0], targetIntervals[0])
+		return in.fanOuts.AppendDestinations(shardMap, destinations, currentIntervals[0], targetIntervals[0])
 	}
 	union := destinationUnion{shardMap: shardMap}
 	var combination []shardmap.Destination
@@ -194,7 +194,7 @@ func (u *destinationUnion) listLayouts() []*shardmap.Layout {
 func (u *destinationUnion) appendResult(destinations []shardmap.Destination) []shardmap.Destination {
 	needsFilter := len(u.destinations) > 1 && len(u.listLayouts()) > 1
 	for _, destination := range u.destinations {
-		if destination.NeedsFilter = needsFilter; needsFilter {
+		if destination.NeedsFilter = needsFilter && !u.shardMap.Move.IsUnaffected(destination.Shard); needsFilter {
 			u.convertToSet(&destination)
 		}
 		destinations = append(destinations, destination)

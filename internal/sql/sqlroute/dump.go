@@ -3,6 +3,8 @@ package sqlroute
 import (
 	"cmp"
 	"fmt"
+	"regexp"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -10,7 +12,7 @@ import (
 )
 
 // The queries of pg_dump run on one shard. This file makes its catalogs describe the schema as the application declared it.
-// See journal/cursors-and-dumps.md.
+// See journal/decisions/cursors-and-dumps.md.
 
 const isApplicationName = " !~ '^[!~]?pgrekey_'"
 
@@ -40,30 +42,62 @@ var dumpedValues = map[string]string{
 	"relacl":         "pgrekey.remove_own_grants(%[1]srelacl)",
 }
 
-var errDataDump = newRefusal("Pass --schema-only. Read the rows with COPY in an ordinary session, or back up each shard.",
-	"a session of pg_dump can read only the system catalogs, because it uses one shard")
+var errDataDump = newRefusal("Omit --jobs, or use another application_name.",
+	"a session of pg_dump can read only the system catalogs, and rows by COPY or a cursor")
 
-// RewriteDumpStatement returns the text that a shard runs for sql, one statement of pg_dump.
-func (p *Planner) RewriteDumpStatement(sql string) (string, error) {
+// sequenceQueryPattern is how pg_dump reads a sequence unless both it and the server have version 18.
+var sequenceQueryPattern = regexp.MustCompile(`^SELECT last_value, is_called FROM ((?:"(?:[^"]|"")+"|\w+)\.(?:"(?:[^"]|"")+"|\w+))$`)
+
+// sequencePositionFormat is a FROM item with the position in $1 of the sequence whose OID is %s.
+const sequencePositionFormat = `pg_catalog.jsonb_to_record($1::pg_catalog.jsonb OPERATOR(pg_catalog.->)
+	(pg_catalog.pg_identify_object(1259, %s, 0)).identity) AS pgrekey_position (last_value bigint, is_called boolean)`
+
+// DumpStatement is one statement of pg_dump.
+type DumpStatement struct {
+	// SQL is the text that a shard runs, unless ReadsRows.
+	SQL string
+	// ReadsRows is true for a statement that runs as in an ordinary session.
+	ReadsRows bool
+	// ReadsSequences is true if SQL has a parameter: a JSON object with the last_value and is_called of each sequence, by its qualified name.
+	ReadsSequences  bool
+	EndsTransaction bool
+}
+
+// RewriteDumpStatement classifies sql.
+func (p *Planner) RewriteDumpStatement(sql string) (DumpStatement, error) {
+	if match := sequenceQueryPattern.FindStringSubmatch(sql); match != nil { // The sequence itself checks the privilege.
+		return DumpStatement{ReadsSequences: true, SQL: "SELECT pgrekey_position.* FROM (SELECT last_value, is_called, log_cnt FROM " + match[1] +
+			") AS own, " + fmt.Sprintf(sequencePositionFormat, sqltext.QuoteLiteral(match[1])+"::pg_catalog.regclass") +
+			" WHERE pgrekey_position.is_called IS NOT NULL"}, nil
+	}
 	if err := checkNesting(sql); err != nil {
-		return "", err
+		return DumpStatement{}, err
 	}
 	release, err := p.reserveTrees(sql, rewriteBytesPerToken)
 	if err != nil {
-		return "", err
+		return DumpStatement{}, err
 	}
 	defer release()
 	statement, err := parseStatement(sql)
 	rewriter := dumpRewriter{analyzer: &analyzer{err: err}}
 	switch statement.GetNode().(type) {
 	case *pg.Node_VariableSetStmt, *pg.Node_VariableShowStmt:
+	case *pg.Node_CopyStmt, *pg.Node_DeclareCursorStmt, *pg.Node_FetchStmt, *pg.Node_ClosePortalStmt:
+		rewriter.dumped.ReadsRows = true
 	case *pg.Node_LockStmt:
 		if statement.GetLockStmt().Mode != accessShareLockMode {
 			rewriter.recordRefusal(errDataDump)
 		}
 	case *pg.Node_TransactionStmt:
-		rewriter.recordRefusal((&Plan{}).classifyTransaction(statement.GetTransactionStmt()))
+		plan := &Plan{}
+		rewriter.recordRefusal(plan.classifyTransaction(statement.GetTransactionStmt()))
+		rewriter.dumped.EndsTransaction = plan.Kind == KindCommit || plan.Kind == KindRollback
 	case *pg.Node_SelectStmt, *pg.Node_PrepareStmt, *pg.Node_ExecuteStmt:
+		if with := statement.GetSelectStmt().GetWithClause(); with.GetRecursive() {
+			for _, query := range with.Ctes {
+				rewriter.recursiveNames = append(rewriter.recursiveNames, query.GetCommonTableExpr().GetCtename())
+			}
+		}
 		walkNodes(rewriter.checkNode, statement)
 		if walkNodes(rewriter.rewriteNode, statement); rewriter.isChanged {
 			sql = rewriter.formatTree(statement)
@@ -72,15 +106,19 @@ func (p *Planner) RewriteDumpStatement(sql string) (string, error) {
 		rewriter.recordRefusal(errDataDump)
 	}
 	if rewriter.err != nil {
-		return "", rewriter.err
+		return DumpStatement{}, rewriter.err
 	}
-	return sql, nil
+	rewriter.dumped.SQL = sql
+	return rewriter.dumped, nil
 }
 
 type dumpRewriter struct {
 	*analyzer
 
-	isChanged bool
+	// recursiveNames has the queries of a top-level WITH RECURSIVE, which hide tables in the whole statement.
+	recursiveNames []string
+	isChanged      bool
+	dumped         DumpStatement
 }
 
 // checkNode is a visitor that refuses whatever can read or write the rows of an application table.
@@ -88,6 +126,8 @@ func (r *dumpRewriter) checkNode(node *pg.Node) bool {
 	table, call := node.GetRangeVar(), node.GetFuncCall()
 	name := getBuiltinName(call.GetFuncname())
 	switch {
+	case isSequenceDataCall(node), table != nil && table.Schemaname == "" && slices.Contains(r.recursiveNames, table.Relname):
+		return false
 	case table != nil && !isCatalogRelation(table), isQuery(node) && node.GetSelectStmt() == nil, node.GetMergeStmt() != nil,
 		hasIntoClause(node.GetSelectStmt()), name == nextvalName,
 		call != nil && getBuiltinClasses()[builtinName{name: name}] == classUnknown:
@@ -96,6 +136,16 @@ func (r *dumpRewriter) checkNode(node *pg.Node) bool {
 		r.recordRefusal(checkBuiltinFunction(name))
 	}
 	return true
+}
+
+// isSequenceDataCall reports whether node is the FROM item with which pg_dump 18 reads all sequences.
+func isSequenceDataCall(node *pg.Node) bool {
+	functions := node.GetRangeFunction().GetFunctions()
+	if len(functions) != 1 {
+		return false
+	}
+	call := functions[0].GetList().GetItems()[0].GetFuncCall()
+	return getBuiltinName(call.GetFuncname()) == "pg_get_sequence_data" && len(call.Args) == 1 && deriveColumnName(call.Args[0]) == "seqrelid"
 }
 
 func hasIntoClause(query *pg.SelectStmt) bool {
@@ -108,6 +158,11 @@ func (r *dumpRewriter) rewriteNode(node *pg.Node) bool {
 	case target != nil && target.Name == "" && !isStar(target.Val):
 		target.Name = deriveColumnName(target.Val)
 		return true
+	case isSequenceDataCall(node):
+		query, err := parseStatement("SELECT FROM " + fmt.Sprintf(sequencePositionFormat, "seqrelid"))
+		if r.recordRefusal(err); err == nil {
+			node.Node, r.dumped.ReadsSequences = query.GetSelectStmt().FromClause[0].Node, true
+		}
 	case dumpedRowConditions[table.GetRelname()] != "":
 		alias := cmp.Or(table.Alias.GetAliasname(), table.Relname)
 		condition := fmt.Sprintf(dumpedRowConditions[table.Relname], sqltext.QuoteIdentifier(alias)+".")

@@ -86,6 +86,7 @@ func (s *schema) indexEffects(definitions *catalog.Definitions, codes []CodeEffe
 	for position := range codes {
 		code := &codes[position]
 		fired := s.scanImplicitCode(code)
+		fired.effects.addEffects(s.conversions.findInCode(code.ImplicitCode), code.formatSubject())
 		fired.effects.addEffects(Effects{rowMoveObstacle: ownerExcesses[position]}, code.Kind+" "+code.Name)
 		index.addCode(code, tables[code.Table], fired)
 	}
@@ -143,8 +144,12 @@ func (c *CodeEffects) CallsSetval() bool {
 	return slices.ContainsFunc(c.sources, func(reached reachedSQL) bool { return strings.Contains(normalizeCode(reached.sql), " setval ( ") })
 }
 
+func (c *CodeEffects) formatSubject() string {
+	return strings.TrimSuffix(c.Kind+" "+c.Name+" of "+c.Table, " of ")
+}
+
 func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
-	subject := strings.TrimSuffix(code.Kind+" "+code.Name+" of "+code.Table, " of ")
+	subject := code.formatSubject()
 	fired.effects.addEffects(code.scanState(), subject)
 	fired.effects.addEffects(Effects{rowMoveObstacle: code.findRowMoveObstacle(), CanConvertText: true}, subject)
 	fired.effects.addEffects(s.scanOverridableEffects(code), subject)

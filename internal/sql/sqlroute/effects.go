@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 )
@@ -14,7 +15,7 @@ import (
 const AnySetting = "*"
 
 // Effects is what a statement, with all code that it can run, reads from or leaves in the session of its
-// pooled connection. The zero value needs nothing. See journal/session-state.md and journal/transaction-time.md.
+// pooled connection. The zero value needs nothing. See journal/decisions/session-state.md and journal/decisions/transaction-time.md.
 type Effects struct {
 	// HasUnknownCode is true if the connection must be reset after the transaction.
 	HasUnknownCode bool
@@ -41,6 +42,8 @@ type Effects struct {
 	TransactionTimeRead, StatementTimeRead string
 	// CanConvertText is false if no text that the router does not see is converted to a time.
 	CanConvertText bool
+	// TestsOperands is true if the texts of Plan.ShareTime fail at a conversion of the text 'now'.
+	TestsOperands bool
 	// ReadsTimeSetting is true if stored code has a wrapper of timewrapper.go.
 	ReadsTimeSetting bool
 	// HasOverridableTime is true if stored code gets the transaction's time only from the overrides of override.go.
@@ -71,6 +74,8 @@ type Effects struct {
 	timeAssignments []fencesql.TimeCorrection
 	// timeCheckedTables has the root tables with a check of timecheck.go.
 	timeCheckedTables []string
+	// convertedSettings has the settings that stored code converts to a time.
+	convertedSettings []string
 	// identityCallCount counts the calls of backendIdentityFunctions, and pidComparisonCount those that isPIDComparison matches.
 	identityCallCount, pidComparisonCount int
 }
@@ -135,6 +140,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	e.DeferredModes.AddModes(other.DeferredModes)
 	e.writes = appendDistinct(e.writes, other.writes...)
 	e.timeCheckedTables = appendDistinct(e.timeCheckedTables, other.timeCheckedTables...)
+	e.convertedSettings = appendDistinct(e.convertedSettings, other.convertedSettings...)
 	e.ReadSettings = appendDistinct(e.ReadSettings, other.ReadSettings...)
 	e.LocalSettings = appendDistinct(e.LocalSettings, other.LocalSettings...)
 	e.CarriedSettings = appendDistinct(e.CarriedSettings, other.CarriedSettings...)
@@ -215,6 +221,9 @@ func (a *analyzer) finishEffects() {
 		for _, expanded := range a.expandedViews {
 			view := a.schema.findRelation(expanded.reference, a.searchPath).view
 			a.effects.addEffects(scanTimeReads(normalizeCode(view.ViewQuery)), "view "+view.Name)
+			if !a.canExpandViews() {
+				a.effects.addEffects(a.schema.conversions.findInSQL("", "FROM "+sqltext.Identifier{view.Schema, view.Name}.Sanitize()), "view "+view.Name)
+			}
 		}
 	} else if a.hasViewTimeCast {
 		a.effects.hasTimeText = true
@@ -226,6 +235,11 @@ func (a *analyzer) finishEffects() {
 	a.effects.HasUnknownCode = a.effects.HasUnknownCode || a.schema.effects.hasUnnamedChange
 	if a.effects.usesSearchPath() {
 		a.effects.disableOverrides()
+	}
+	for _, name := range a.effects.convertedSettings {
+		if a.effects.TestsOperands = true; slices.Contains(a.effects.LocalSettings, name) || slices.Contains(a.effects.LocalSettings, AnySetting) {
+			a.effects.addEffects(Effects{TransactionTimeRead: "stored code changes setting " + name + ", and converts it to a time"}, "")
+		}
 	}
 	a.effects.SetTimeSQL = a.effects.formatSetTime()
 }

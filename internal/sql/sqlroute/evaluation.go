@@ -12,7 +12,7 @@ import (
 // A write whose shards depend on values that only PostgreSQL can compute runs in two steps. A query evaluates one part of it,
 // exactly once. The write then runs with the result in place of that part, and can need another evaluation. The parts are,
 // in this order: a locking subquery (lockingquery.go), the source query of an INSERT, the expressions in its VALUES
-// (insertsource.go), and the defaults of its key columns (keydefault.go). See journal/evaluated-writes.md.
+// (insertsource.go), and the defaults of its key columns (keydefault.go). See journal/decisions/evaluated-writes.md.
 
 // The functions of schema pgrekey that those queries call.
 const (

@@ -13,7 +13,7 @@ import (
 // The deparser of pg_query_go omits parentheses that operator precedence needs:
 // it prints (a OR b) IN (SELECT ...) as a OR b IN (SELECT ...). So this file
 // forces parentheses around every nested operator, and then checks that the
-// text parses back to the same tree. See journal/sql-rewriting.md.
+// text parses back to the same tree. See journal/decisions/sql-rewriting.md.
 
 const (
 	// parserVersion is the PostgreSQL version of the trees that the deparser accepts.

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/sql/storedcode"
 )
@@ -15,7 +16,7 @@ import (
 // follower rows. So it may read reference tables, and use no other table and no
 // state of its connection. The check is lexical: it looks for names, whatever
 // their role, which can refuse too much but never too little.
-// See journal/hidden-sql.md.
+// See journal/decisions/hidden-sql.md.
 
 // effectKeywords occur in every statement that writes, locks, changes the session or runs computed SQL.
 var effectKeywords = strings.Fields(`alter analyze call cluster copy create deallocate delete discard do drop execute grant insert
@@ -38,6 +39,8 @@ type hiddenSQL struct {
 	isSelfContained bool
 	// texts has the SQL of each overload.
 	texts []string
+	// tableName and invokingSQL are the arguments of conversionIndex.findInSQL. invokingSQL is empty for compiled functions.
+	tableName, invokingSQL string
 	// effects omits those of calledFunctions.
 	effects         Effects
 	calledFunctions []*userFunction
@@ -88,6 +91,7 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 			combined.refusalCause = "contains INTO"
 		case function.Language == "sql", function.Language == "plpgsql":
 			combined.effects.addEffects(scanFunction(&function), "")
+			combined.invokingSQL = sqltext.QuoteIdentifier(function.Name) + "()"
 			s.scanHiddenSQL(&combined.hiddenSQL, function.Body, function.ScalarArguments)
 		case function.ArgumentCount > 0 && slices.Contains(settingFunctions, function.Name):
 			combined.refusalCause = "changes a setting of one pooled connection"
@@ -253,6 +257,9 @@ func (a *analyzer) inspectCall(call *pg.FuncCall) {
 
 func (a *analyzer) addHiddenSQL(hidden *hiddenSQL, description string) {
 	a.effects.addEffects(hidden.collectEffects(), description)
+	if hidden.invokingSQL != "" {
+		a.effects.addEffects(a.schema.conversions.findInSQL(hidden.tableName, hidden.invokingSQL), description)
+	}
 	a.readsReferenceTable = a.readsReferenceTable || hidden.readsReferenceTable
 	a.callsNextval = a.callsNextval || hidden.callsNextval
 	a.dependence.reachesStoredCode = a.dependence.reachesStoredCode || !hidden.isSelfContained

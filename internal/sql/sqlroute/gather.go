@@ -10,7 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
-// A statement that the shards cannot compute independently runs in two steps. See journal/gathered-statements.md.
+// A statement that the shards cannot compute independently runs in two steps. See journal/decisions/gathered-statements.md.
 //
 // The read is one UNION ALL of fragments, the largest parts of the statement that each shard can compute. As a single
 // statement it has one snapshot on each shard, the fence's conditions, and the client's privileges and policies.
@@ -119,7 +119,7 @@ func listLayoutsWithRows(shardMap *shardmap.Map) []*shardmap.Layout {
 	switch layouts := listOwningLayouts(shardMap); {
 	case len(layouts) == 1, !shardMap.Move.HasMovedRanges():
 		return layouts[:1]
-	case shardMap.Move.IsFullyMoved():
+	case shardMap.Move.IsFullyMoved() && !shardMap.Move.IsPartial():
 		return layouts[1:]
 	default:
 		return layouts

@@ -156,11 +156,11 @@ func FuzzPlanner_RewriteDumpStatement(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		statements, _ := sqlroute.SplitStatements(text)
 		for _, statement := range statements {
-			if sql, err := sqlroute.NewPlanner().RewriteDumpStatement(statement); err != nil {
+			if dumped, err := sqlroute.NewPlanner().RewriteDumpStatement(statement); err != nil {
 				requireDeliberateError(t, err)
 			} else {
-				_, err = sqlroute.SplitStatements(sql + "\n; SELECT")
-				require.NoError(t, err, sql)
+				_, err = sqlroute.SplitStatements(dumped.SQL + "\n; SELECT")
+				require.NoError(t, err, dumped.SQL)
 			}
 		}
 	})

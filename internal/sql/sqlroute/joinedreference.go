@@ -12,7 +12,7 @@ import (
 )
 
 // A locking join locks only its own shards' copies of the reference rows. So it also returns their primary keys, and a second
-// statement locks them on the leader of reference writes, where all such joins meet. See journal/bug-join-locked-one-reference-copy.md.
+// statement locks them on the leader of reference writes, where all such joins meet. See journal/bugs/join-locked-one-reference-copy.md.
 
 const referenceKeyPrefix = "pgrekey_reference_key_"
 

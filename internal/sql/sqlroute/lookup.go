@@ -14,7 +14,8 @@ import (
 // LookupResolver reads the lookup indexes for one call of Plan.Route, which can repeat a request.
 type LookupResolver interface {
 	// FindRanges returns the ranges of layout that have an entry with one of hashes, or nil if it cannot tell.
-	FindRanges(layout *shardmap.Layout, hashes []int64) shardmap.RangeSet
+	// With acceptsCached, the result may be that of an earlier request.
+	FindRanges(layout *shardmap.Layout, hashes []int64, acceptsCached bool) shardmap.RangeSet
 }
 
 // appendDestinations appends the shards that together own each relevant row of the reference once. After a lookup there may be none.
@@ -34,7 +35,7 @@ func (r *tableReference) appendDestinations(destinations []shardmap.Destination,
 		}) {
 			continue
 		}
-		if ranges := in.request.Lookups.FindRanges(layout, hashes); ranges != nil {
+		if ranges := in.request.Lookups.FindRanges(layout, hashes, in.request.acceptsCachedLookup); ranges != nil {
 			in.request.hasUsedLookup = true
 			destinations = destinations[:start+len(removeOtherShards(destinations[start:], shardMap, layout, ranges))]
 		}
@@ -53,7 +54,7 @@ func listOwningLayouts(shardMap *shardmap.Map) []*shardmap.Layout {
 // SelectLookupRanges returns those of a lookup's ranges that select a shard of layout. A range that has not moved selects no new shard.
 func SelectLookupRanges(shardMap *shardmap.Map, layout *shardmap.Layout, ranges shardmap.RangeSet) []int {
 	if move := shardMap.Move; move.IsFencedByRange() && layout == move.Target {
-		ranges = move.SelectMovedRanges(ranges)
+		return slices.DeleteFunc(ranges.ListRanges(), func(rangeIndex int) bool { return !move.IsMoved(rangeIndex) })
 	}
 	return ranges.ListRanges()
 }
@@ -61,14 +62,27 @@ func SelectLookupRanges(shardMap *shardmap.Map, layout *shardmap.Layout, ranges 
 // removeOtherShards removes the shards of layout that own none of ranges, which are ranges of layout.
 func removeOtherShards(destinations []shardmap.Destination, shardMap *shardmap.Map, layout *shardmap.Layout, ranges shardmap.RangeSet,
 ) []shardmap.Destination {
-	isRemoved := make(map[string]bool, len(layout.Shards))
-	for _, shard := range layout.Shards {
-		isRemoved[shard] = true
-	}
+	isSelected := make([]bool, len(layout.Shards))
 	for _, rangeIndex := range SelectLookupRanges(shardMap, layout, ranges) {
-		isRemoved[layout.Shards[layout.RangeShards[rangeIndex]]] = false
+		isSelected[layout.RangeShards[rangeIndex]] = true
 	}
-	return slices.DeleteFunc(destinations, func(destination shardmap.Destination) bool { return isRemoved[destination.Shard] })
+	kept, nextIndex := destinations[:0], 0
+	for _, destination := range destinations {
+		// The destinations usually follow the layout's order, which makes the searches linear in all.
+		index := nextIndex
+		if index < len(layout.Shards) && layout.Shards[index] == destination.Shard {
+			nextIndex++
+		} else if index = slices.Index(layout.Shards[nextIndex:], destination.Shard); index >= 0 {
+			index += nextIndex
+			nextIndex = index + 1
+		} else {
+			index = slices.Index(layout.Shards[:nextIndex], destination.Shard)
+		}
+		if index < 0 || isSelected[index] {
+			kept = append(kept, destination)
+		}
+	}
+	return kept
 }
 
 // listLookupHashes returns the hashes of the reference's values in the most selective index of layout, or nil if none applies.
@@ -82,7 +96,7 @@ func (r *tableReference) listLookupHashes(shardMap *shardmap.Map, layout *shardm
 	}
 	for position, index := range layout.Lookups {
 		// With more values than shards, the lookups would cost more than the fan-out.
-		ids := r.listIDs(index.TableKeys[r.tableName], in, len(layout.Shards))
+		ids := r.listIDs(index.TableKeys[r.tableName], in, len(layout.GetLookupPlacement().Shards))
 		if len(ids) > 0 && (hashes == nil || len(ids) < len(hashes) || len(ids) == len(hashes) && index.IsUnique) {
 			for valueIndex, id := range ids {
 				ids[valueIndex] = lookupindex.ComputeHash(position, id)

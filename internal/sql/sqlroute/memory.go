@@ -7,7 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/memory"
 )
 
-// The estimates of the peak memory for a statement's syntax trees, in C and in Go, with their garbage. See journal/router-memory.md.
+// The estimates of the peak memory for a statement's syntax trees, in C and in Go, with their garbage. See journal/decisions/router-memory.md.
 const (
 	splitBytesPerToken    = 200
 	analysisBytesPerToken = 1100

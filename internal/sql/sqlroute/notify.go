@@ -7,7 +7,7 @@ import (
 )
 
 // A notification takes effect at the commit, and must not be repeated. So a statement that can notify
-// locks its ranges as a locking read does, also if it has no table. See journal/listen-and-notify.md.
+// locks its ranges as a locking read does, also if it has no table. See journal/decisions/listen-and-notify.md.
 
 const notifyFunctionName = "pg_notify"
 

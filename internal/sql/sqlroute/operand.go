@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // operand is a constant or a parameter, with the casts that make it a value of a column.
@@ -91,6 +92,8 @@ type inputs struct {
 	literals []literal
 	// route receives the tenant of each reference that is routed.
 	route *Route
+	// fanOuts may be nil.
+	fanOuts *shardmap.FanOutCache
 }
 
 // getParameter returns the value, the format and the type of a client's parameter. The type is 0 if unspecified.

@@ -10,7 +10,7 @@ import (
 )
 
 // A call of now(), transaction_timestamp(), statement_timestamp() or pg_notify() is overridable if the server resolves
-// it by the statement's search_path, in which the router can put other functions first. See journal/function-overrides.md.
+// it by the statement's search_path, in which the router can put other functions first. See journal/decisions/function-overrides.md.
 
 const searchPathSetting = "search_path"
 

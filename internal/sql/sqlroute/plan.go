@@ -78,6 +78,8 @@ const (
 	KindUnlisten
 	// KindNotify is NOTIFY. See Plan.NotifySQL.
 	KindNotify
+	// KindEveryShard is VACUUM, ANALYZE or a call of setval. See Plan.EveryShardSQL.
+	KindEveryShard
 )
 
 // IsRouted reports whether Plan.Route applies to the kind.
@@ -106,10 +108,14 @@ type Plan struct {
 	Name string
 	// NotifySQL is the query that has the effect of a KindNotify.
 	NotifySQL string
+	// EveryShardSQL is what each shard runs for a KindEveryShard.
+	EveryShardSQL string
 	// IsChained is true for COMMIT AND CHAIN and ROLLBACK AND CHAIN.
 	IsChained bool
 	// IsReadOnly is true for a KindBegin or KindSetTransaction whose last access mode is READ ONLY.
 	IsReadOnly bool
+	// IsDeferrable is true if it has the mode DEFERRABLE.
+	IsDeferrable bool
 	// namesAccessMode is true if it has READ ONLY or READ WRITE.
 	namesAccessMode bool
 	// IsolationLevel is the level that a KindBegin or KindSetTransaction names,
@@ -173,8 +179,16 @@ type Request struct {
 	// NeedsPlanCheck makes the shard compare the definitions of the statement's tables whenever it plans the statement.
 	// It requires that Plan.NeedsObjectAssertion is false.
 	NeedsPlanCheck bool
-	// hasUsedLookup is true once a lookup has answered.
-	hasUsedLookup bool
+	// RowAgeShards may be nil.
+	RowAgeShards RowAgeShards
+	// IsMirrored omits the read assertion, so the rows can be outdated. No client may receive them.
+	IsMirrored bool
+	// HasEarlierWrite is true if the transaction can have violated a deferred constraint.
+	HasEarlierWrite bool
+	// hasUsedLookup is true once a lookup has answered, and acceptsCachedLookup while its result may be outdated.
+	hasUsedLookup, acceptsCachedLookup bool
+	// Probes is nil unless the caller proves the answer of a tentative route, as probe.go describes.
+	Probes ProbeSelector
 	// Lookups reads the lookup indexes. If it is nil, the route is the one without them.
 	Lookups LookupResolver
 	// Redirects replaces the shards of some rows of an INSERT. It is usually nil.
@@ -195,6 +209,8 @@ type Target struct {
 	ParameterIndexes []int
 	// RowIndexes has the shard's rows, in ascending order, if Request.IsRowList is true.
 	RowIndexes []int
+	// ChecksRowAge is true if SQL has fencesql.FormatRowAgeCheck, and a result of one row depends on no other row.
+	ChecksRowAge bool
 }
 
 // Route is the result of Plan.Route. A session reuses one Route, so that
@@ -222,16 +238,25 @@ type Route struct {
 	LocksWholeShard bool
 	// OmitsAssignments is true if the SQL leaves unique columns unassigned. After an error, repeat it with Request.KeepsAssignments.
 	OmitsAssignments bool
+	// isMirrored is Request.IsMirrored.
+	isMirrored   bool
+	checksRowAge bool
 	// hasPlanCheck is true if the SQL has the condition of Request.NeedsPlanCheck.
 	hasPlanCheck bool
 	// AssignsKey is true for an UPDATE or ON CONFLICT DO UPDATE that sets a key column.
 	AssignsKey bool
+	// KeepsKeys is true for an UPDATE with Plan.IsCodeFree that changes no shard key and no unique value.
+	KeepsKeys bool
 	// CanMissMovingRow is true if a row can move between two Targets, or from a Target to a shard that
 	// a lookup or the map before a cut has ruled out.
 	CanMissMovingRow bool
 	// ReportsCommits is true if the answer combines several shards' snapshots, of which one can be a lookup's.
 	// It implies CanMissMovingRow. Target.SQL then contains visibility.ReportCondition.
 	ReportsCommits bool
+	// IsProbe and IsConfirmable say which proofs of probe.go are possible. With either, the answer needs one.
+	IsProbe, IsConfirmable bool
+	// LocatorHash is the argument of Request.Probes, or 0 if the statement has no locator.
+	LocatorHash uint64
 	// ReadsGeneratedKey is true for a SELECT on several shards of a table whose generated key the routers compare across shards.
 	ReadsGeneratedKey bool
 	// AssumedKeyTables has the root name of each table that the statement reads on several shards, and whose unique key no router enforces.

@@ -1,22 +1,54 @@
 package sqlroute
 
 import (
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 )
 
 // PostgreSQL plans a statement again after DDL on a table that it names. So a read that runs no stored code needs no
-// assertion in each execution: a condition that the planner evaluates is exact. See journal/object-digests.md.
+// assertion in each execution: a condition that the planner evaluates is exact. See journal/decisions/object-digests.md.
 
 // NeedsObjectAssertion reports whether the statement depends on definitions that Request.NeedsPlanCheck cannot check.
-// With keepsSnapshot those include policies, because a query of the catalogs can miss the ones that the planner uses.
-func (p *Plan) NeedsObjectAssertion(keepsSnapshot bool) bool {
-	return p.Kind == KindWrite || p.ReadsSequence() || p.UsesDefinitions() ||
-		p.query != nil && (p.query.dependence.reachesStoredCode || keepsSnapshot && p.query.dependence.policyTableNames != nil)
+// With keepsSnapshot those include policies, and with isAttached all, because a query of the catalogs can miss the ones that the planner uses.
+func (p *Plan) NeedsObjectAssertion(keepsSnapshot, isAttached bool) bool {
+	return p.Kind == KindWrite || p.ReadsSequence() || p.UsesDefinitions() || p.ReachesStoredCode() ||
+		keepsSnapshot && p.hasPlanCheck() && (isAttached || p.query.dependence.policyTableNames != nil)
+}
+
+// ReachesStoredCode reports whether the statement can run a user's function, which DDL can replace meanwhile.
+func (p *Plan) ReachesStoredCode() bool {
+	return p.query != nil && p.query.dependence.reachesStoredCode
+}
+
+func (p *Plan) hasPlanCheck() bool {
+	return p.query != nil && (p.query.dependence.tables != nil || p.query.dependence.hasExpression && p.schema.objects != nil)
+}
+
+// GetSeparatePlanCheck returns the statement that replaces Request.NeedsPlanCheck for a statement without tables, whose text stays unchanged.
+// It is empty for other statements, and for those that need no check.
+func (p *Plan) GetSeparatePlanCheck() string {
+	if !p.hasPlanCheck() || p.query.dependence.tables != nil {
+		return ""
+	}
+	cache := p.query.objectDigests
+	cache.separateCheckOnce.Do(func() { cache.separateCheck = "SELECT WHERE " + p.schema.formatTypeCodeCheck(p.SQL) })
+	return cache.separateCheck
+}
+
+// formatTypeCodeCheck returns the condition for a statement with the text sql, which calls no user's function.
+func (s *schema) formatTypeCodeCheck(sql string) string {
+	search := s.newObjectSearch(true)
+	search.scanSQL(sql, false)
+	maps.DeleteFunc(search.digests, func(name, digest string) bool { return digest != "" && name != catalog.TypeCodeName })
+	_, functionNames := search.listReachedSQL()
+	slices.Sort(functionNames)
+	return fencesql.FormatTypeCodeCheck(search.digests[catalog.TypeCodeName], search.formatDigests(), functionNames)
 }
 
 func formatRelationName(reference *pg.RangeVar) string {
@@ -27,8 +59,11 @@ func formatRelationName(reference *pg.RangeVar) string {
 }
 
 // addPlanCheck makes the check the first condition, because the planner skips those after a false constant.
-func (a *analyzer) addPlanCheck(statement *pg.Node) {
+func (a *analyzer) addPlanCheck(statement *pg.Node, sql string) {
 	var conditions []string
+	if _, exists := a.schema.objects[catalog.TypeCodeName]; exists {
+		conditions = append(conditions, a.schema.formatTypeCodeCheck(sql))
+	}
 	for _, name := range a.dependence.plainTableNames {
 		conditions = append(conditions, fencesql.FormatPlainTableCheck(name))
 	}
@@ -42,7 +77,7 @@ func (a *analyzer) addPlanCheck(statement *pg.Node) {
 	for _, clause := range listTopWhereClauses(stripExplain(statement).GetSelectStmt()) {
 		for _, condition := range conditions {
 			addConjunct(clause, a.parseExpression(condition))
-			if conjuncts := (*clause).GetBoolExpr().GetArgs(); conjuncts != nil {
+			if conjuncts := (*clause).GetBoolExpr().GetArgs(); (*clause).GetBoolExpr().GetBoolop() == pg.BoolExprType_AND_EXPR {
 				last := len(conjuncts) - 1
 				(*clause).GetBoolExpr().Args = slices.Concat(conjuncts[last:], conjuncts[:last])
 			}

@@ -160,7 +160,7 @@ func (p *Planner) createPlan(tables *schema, searchPath SearchPath, sql string) 
 	switch isDDL, isAdditive := classifyDDL(statement); {
 	case isDDL:
 		err = plan.analyzeDDL(statement, isAdditive, searchPath)
-	case plan.analyzeAdvisoryCall(statement, searchPath):
+	case plan.analyzeAdvisoryCall(statement, searchPath), plan.analyzeSetval(statement):
 	case isQuery(statement):
 		plan.Fingerprint = ComputeFingerprint(sql)
 		err = plan.analyzeQuery(statement, searchPath)

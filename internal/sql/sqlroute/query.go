@@ -25,6 +25,11 @@ type query struct {
 	dependence          schemaDependence
 	hasUnrepeatedLock   bool
 	objectDigests       *objectDigests
+	isCodeFree          bool
+	// comparedParameters is the result of listComparedParameters for a point read.
+	comparedParameters []int32
+	// keepsUniqueValues is true for a code-free UPDATE that changes no input of a unique index.
+	keepsUniqueValues bool
 	// writesReferenceTable implies that there are no references.
 	writesReferenceTable bool
 	// assignedColumns is nil unless the statement is an UPDATE or has ON CONFLICT DO UPDATE.
@@ -60,6 +65,7 @@ type query struct {
 	// identity is nil unless merge has a LIMIT of table rows.
 	identity            *rowIdentity
 	indivisibleTriggers []indivisibleTrigger
+	returnsOnlyItsRow   bool
 	// settingCalls has the arguments of each set_config call.
 	settingCalls [][3]settingArgument
 	// texts caches the rewritten statements, also for the copies with a hint. It is copied on write.
@@ -128,6 +134,10 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 		p.Kind = KindLockingRead
 	case len(a.relations) > 0:
 		p.Kind, p.query.isPointRead = KindRead, isPointRead(statement.GetSelectStmt(), a.relations)
+		p.query.returnsOnlyItsRow = p.query.isPointRead && returnsOnlyItsRow(statement.GetSelectStmt(), a.relations[0])
+		if p.query.isPointRead {
+			p.query.comparedParameters = listComparedParameters(statement.GetSelectStmt().WhereClause)
+		}
 	default:
 		p.Kind, p.UsesCatalog = KindAnyShard, a.usesCatalog && !a.readsReferenceTable && !a.isGatherStep && !a.isEvaluationQuery
 		for _, call := range a.settingCalls {
@@ -142,6 +152,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 		}
 		return nil
 	}
+	p.inspectCodeFreedom(statement, a)
 	p.query.addReferences(a.relations, false)
 	p.query.addReferences(a.insertedRows, true)
 	p.query.merge, p.query.fanOutRefusal = a.planFanOut(statement, top)

@@ -1,21 +1,57 @@
 package sqlroute
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 )
 
 // This file finds the objects whose definitions a statement depends on. It is lexical, so it can find too many.
 
-// objectDigests caches the results of FormatObjectDigests for one query.
+// GetResolutionHash returns a value that changes with the definitions by which PostgreSQL resolves the statement's calls, casts and defaults.
+// A shard keeps a prepared statement across such DDL, so the router must prepare it again.
+func (p *Plan) GetResolutionHash() uint64 {
+	if p.query == nil {
+		return 0
+	}
+	return p.schema.resolutionHash
+}
+
+func hashResolution(definitions *catalog.Definitions) uint64 {
+	hash := fnv.New64a()
+	_, _ = io.WriteString(hash, definitions.Objects[catalog.TypeCodeName].Digest) // A hash returns no error.
+	for _, function := range definitions.Functions {
+		_, _ = fmt.Fprintf(hash, "%q %q %q", function.Schema, function.Name, function.Arguments)
+	}
+	for _, relation := range definitions.Relations { // Those of domains invalidate no plan.
+		_, _ = fmt.Fprintf(hash, "%q", relation.Defaults)
+	}
+	return hash.Sum64()
+}
+
+// reachedObjects has the results of FormatObjectDigests and FormatRelationCheck.
+type reachedObjects struct{ digests, relationCheck string }
+
+// maxCheckedRelationCount bounds the text of FormatRelationCheck.
+const maxCheckedRelationCount = 64
+
+// objectDigests caches the reachedObjects of one query.
 type objectDigests struct {
-	// byNames has a JSON object for each list of names that constants and parameters have supplied.
+	// byNames has a *reachedObjects for each list of names that constants and parameters have supplied.
 	byNames sync.Map
+	// separateCheck is the result of GetSeparatePlanCheck.
+	separateCheck     string
+	separateCheckOnce sync.Once
 }
 
 // wordPattern matches the parts of a string constant that can be a name.
@@ -27,6 +63,36 @@ var keywordsBeforeParenthesis = strings.Fields("all and any array as cast coales
 // FormatObjectDigests returns a JSON object with the catalog.Object.Digest of each name that the statement can reach with request.
 // A called name that the definitions lack has an empty digest.
 func (p *Plan) FormatObjectDigests(request *Request) string {
+	return p.findReachedObjects(request).digests
+}
+
+// FormatRelationCheck returns the fencesql.FormatRelationCheck that can replace the assertion of a write, or "" if it reaches more than tables,
+// views and sequences of one schema. The write names one of them, so its role may name the others.
+func (p *Plan) FormatRelationCheck(request *Request) string {
+	return p.findReachedObjects(request).relationCheck
+}
+
+func (s *objectSearch) formatRelationCheck(digests string) string {
+	var schemaName string
+	var relationNames []string
+	for name, digest := range s.digests {
+		if digest == "" || name == catalog.TypeCodeName {
+			continue
+		}
+		object := s.objects[name]
+		if schemaName = cmp.Or(schemaName, object.RelationSchema); schemaName == "" || object.RelationSchema != schemaName {
+			return ""
+		}
+		relationNames = append(relationNames, sqltext.Identifier{schemaName, name}.Sanitize())
+	}
+	if len(relationNames) == 0 || len(relationNames) > maxCheckedRelationCount {
+		return ""
+	}
+	slices.Sort(relationNames)
+	return fencesql.FormatRelationCheck(digests, relationNames)
+}
+
+func (p *Plan) findReachedObjects(request *Request) *reachedObjects {
 	var sequenceNames []string
 	if p.query.callsNextval {
 		for name := range p.collectSequenceNames(request) {
@@ -40,16 +106,20 @@ func (p *Plan) FormatObjectDigests(request *Request) string {
 	}
 	key := strings.Join(sequenceNames, "\x00")
 	if cached, isCached := p.query.objectDigests.byNames.Load(key); isCached {
-		return cached.(string)
+		return cached.(*reachedObjects)
 	}
 	search := p.schema.newObjectSearch(p.Kind != KindWrite && !p.query.callsNextval)
 	search.scanSQL(p.SQL, false)
 	for _, name := range sequenceNames {
 		search.addName(name, true)
 	}
-	digests := search.formatDigests()
-	p.query.objectDigests.byNames.Store(key, digests)
-	return digests
+	search.scanSQL(p.schema.objects[catalog.TypeCodeName].ReachedSQL, true)
+	reached := &reachedObjects{digests: search.formatDigests()}
+	if p.Kind == KindWrite {
+		reached.relationCheck = search.formatRelationCheck(reached.digests)
+	}
+	p.query.objectDigests.byNames.Store(key, reached)
+	return reached
 }
 
 var nextvalArgumentPattern = regexp.MustCompile(`(?i)nextval\s*\(+\s*'(?:[^'.]*\.)?([^'.]+)'`)
@@ -80,7 +150,30 @@ type objectSearch struct {
 }
 
 func (s *schema) newObjectSearch(isRead bool) *objectSearch {
-	return &objectSearch{objects: s.objects, rootNames: s.rootNames, digests: map[string]string{}, isRead: isRead}
+	search := &objectSearch{objects: s.objects, rootNames: s.rootNames, digests: map[string]string{}, isRead: isRead}
+	if code, exists := s.objects[catalog.TypeCodeName]; exists {
+		search.digests[catalog.TypeCodeName] = code.Digest
+	}
+	return search
+}
+
+// listReachedSQL returns the stored SQL of the objects that the search has found, and their names.
+func (s *objectSearch) listReachedSQL() (texts, names []string) {
+	for name := range s.digests {
+		if name != catalog.TypeCodeName {
+			texts, names = append(texts, s.getObject(name).ReachedSQL), append(names, name)
+		}
+	}
+	return texts, names
+}
+
+// getObject returns the object called name, with the digest and the SQL of the search's kind of statement.
+func (s *objectSearch) getObject(name string) catalog.Object {
+	object := s.objects[name]
+	if s.isRead {
+		object.Digest, object.ReachedSQL = object.ReadDigest, object.ReadSQL
+	}
+	return object
 }
 
 func (s *objectSearch) formatDigests() string {
@@ -90,11 +183,9 @@ func (s *objectSearch) formatDigests() string {
 
 func (s *objectSearch) addName(name string, includesAbsent bool) {
 	for _, candidate := range append([]string{name}, s.rootNames[name]...) {
-		object, exists := s.objects[candidate]
+		_, exists := s.objects[candidate]
 		if _, isAdded := s.digests[candidate]; !isAdded && candidate != "" && (exists || includesAbsent) {
-			if s.isRead {
-				object.Digest, object.ReachedSQL = object.ReadDigest, object.ReadSQL
-			}
+			object := s.getObject(candidate)
 			s.digests[candidate] = object.Digest
 			s.scanSQL(object.ReachedSQL, true)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // The leader runs a write to a reference table as one statement, and each copy runs one statement for each changed row. Code that
-// writes sharded rows must have the same effect in both. See journal/reference-trigger-allow-list.md.
+// writes sharded rows must have the same effect in both. See journal/decisions/reference-trigger-allow-list.md.
 
 // ReferenceWrite describes the code that the copies of a write to reference tables run.
 type ReferenceWrite struct {

@@ -17,7 +17,7 @@ import (
 
 // ORMs rely on RETURNING having the order of VALUES. If a shard can skip a row of a split INSERT, its results do not show
 // which. So each row stores its index in a setting, which RETURNING reads: PostgreSQL evaluates, inserts and returns
-// one row at a time. See journal/returning-order.md.
+// one row at a time. See journal/decisions/returning-order.md.
 
 const (
 	setRowIndexFormat = "CASE WHEN pg_catalog.set_config('pgrekey.row_index','%d',true) IS NULL THEN %s ELSE %s END"

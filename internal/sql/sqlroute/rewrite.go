@@ -18,6 +18,8 @@ type variant struct {
 	hasAssertion bool
 	// hasPlanCheck applies analyzer.addPlanCheck.
 	hasPlanCheck bool
+	// checksRowAge is Target.ChecksRowAge.
+	checksRowAge bool
 	// hasFilter hides the rows outside the asserted set of ranges of layout filterLayoutID.
 	hasFilter      bool
 	filterLayoutID int
@@ -54,7 +56,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 	isSet := destination.Ranges != nil
 	readsRows := p.Kind != KindAnyShard && !p.query.references[0].isInserted
 	selected := variant{
-		hasAssertion:     p.Kind == KindRead || p.Kind == KindAnyShard && p.query.needsOwner() || isSet && readsRows,
+		hasAssertion:     !route.isMirrored && (p.Kind == KindRead || p.Kind == KindAnyShard && p.query.needsOwner() || isSet && readsRows),
 		hasFilter:        readsRows && (destination.NeedsFilter || isSet && !route.LocksWholeShard && (p.query.hasLockingClause || p.Kind == KindWrite)),
 		isMerged:         route.merge != nil,
 		hasLocalSettings: p.ChangesSettings(),
@@ -62,6 +64,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 		omitsAssignments: route.OmitsAssignments,
 		reportsCommits:   route.ReportsCommits,
 		hasPlanCheck:     route.hasPlanCheck,
+		checksRowAge:     route.checksRowAge,
 	}
 	selected.omitsReferenceRows = p.query.hasReferenceFragment && destination.Shard != route.destinations[0].Shard
 	if selected.hasFilter {
@@ -141,8 +144,11 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	if selected.reportsCommits {
 		a.addSnapshotCondition(statement, p.Kind, a.formatReportCondition(expandsViews || p.query.hasReferenceFragment))
 	}
+	if selected.checksRowAge {
+		a.addRowAgeCheck(statement)
+	}
 	if selected.hasPlanCheck {
-		a.addPlanCheck(statement)
+		a.addPlanCheck(statement, p.SQL)
 	}
 	if selected.omitsReferenceRows {
 		a.omitReferenceRows()

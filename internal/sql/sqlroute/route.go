@@ -14,13 +14,17 @@ func (p *Plan) Route(shardMap *shardmap.Map, request *Request, route *Route) err
 	route.ReleaseTexts()
 	*route = Route{
 		Targets: route.Targets, destinations: route.destinations[:0], limit: -1, Tenant: unknownTenant, HintArgument: p.hint.argument,
+		isMirrored: request.IsMirrored,
 	}
-	err := p.computeRoute(shardMap, inputs{request, p.literals, route}, route)
+	err := p.computeRoute(shardMap, inputs{request, p.literals, route, &p.schema.fanOuts}, route)
 	if err == nil && route.RowTargets != nil {
 		err = p.query.addRowIndexes(shardMap, route)
 	}
 	if err == nil {
 		route.AssignsKey = p.query.assignsKey(shardMap)
+		if route.KeepsKeys = p.query.keepsUniqueValues && !route.AssignsKey; route.KeepsKeys {
+			route.ConflictRisk = ConflictImpossible
+		}
 		err = p.query.selectReportedKeys(shardMap, route)
 	}
 	if err != nil {
@@ -54,6 +58,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 	case p.Kind == KindAnyShard:
 		preferredShard := cmp.Or(p.findSequenceShard(shardMap, in.request), in.request.PreferredShard)
 		route.destinations = append(route.destinations, selectAnyShard(shardMap, preferredShard, p.query.needsOwner()))
+	case p.selectTentativeDestination(shardMap, in, route):
 	default:
 		route.destinations, err = p.query.appendDestinations(route.destinations, shardMap, in)
 		if err == nil && len(route.destinations) == 0 {
@@ -81,7 +86,8 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 	route.ConflictRisk = p.query.assessConflictRisk(shardMap.Move)
 	route.LocksWholeShard = shardMap.Move.NeedsSingleCut() && p.Kind != KindRead && p.hasUnreadableKey(shardMap.Move.Target, in.request.Role)
 	route.OmitsAssignments = !in.request.KeepsAssignments && p.query.needsOmission(shardMap)
-	route.hasPlanCheck = in.request.NeedsPlanCheck && p.query.dependence.tables != nil
+	route.checksRowAge = p.checksRowAge(in.request, route) // A policy would make the result depend on other rows.
+	route.hasPlanCheck = route.checksRowAge || in.request.NeedsPlanCheck && p.query.dependence.tables != nil
 	var previous rewrittenText
 	for index, destination := range route.destinations {
 		if variant := p.selectVariant(shardMap, destination, route); index == 0 || variant != previous.variant {
@@ -90,7 +96,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 				return err
 			}
 		}
-		route.Targets = append(route.Targets, Target{Destination: destination, SQL: previous.sql})
+		route.Targets = append(route.Targets, Target{Destination: destination, SQL: previous.sql, ChecksRowAge: route.checksRowAge})
 	}
 	return nil
 }
@@ -110,6 +116,9 @@ func selectAnyShard(shardMap *shardmap.Map, preferredShard string, needsOwner bo
 	if !move.IsFencedByRange() {
 		return destination
 	}
+	if move.IsPartial() {
+		return selectAnyOwner(move, destination, preferredShard, needsOwner)
+	}
 	target := move.Target
 	preferredIndex := slices.Index(target.Shards, preferredShard)
 	if isPreferredInLayout || preferredIndex >= 0 {
@@ -124,6 +133,21 @@ func selectAnyShard(shardMap *shardmap.Map, preferredShard string, needsOwner bo
 		destination.Shard = move.ChooseOwner(destination.Range, destination.Shard)
 	}
 	return destination
+}
+
+// selectAnyOwner is the end of selectAnyShard in a partial move, where a range has only one old shard.
+func selectAnyOwner(move *shardmap.Move, fallback shardmap.Destination, preferredShard string, needsOwner bool) shardmap.Destination {
+	rangeCount := move.Target.CountRanges()
+	for rangeIndex := 0; preferredShard != "" && rangeIndex < rangeCount; rangeIndex++ {
+		if move.FindRangeOwner(rangeIndex) == preferredShard {
+			return shardmap.Destination{Shard: preferredShard, Range: rangeIndex}
+		}
+	}
+	if needsOwner {
+		fallback.Range = rand.IntN(rangeCount)
+		fallback.Shard = move.FindRangeOwner(fallback.Range)
+	}
+	return fallback
 }
 
 // appendDestinations appends the shards that the statement runs on, or none if lookups show that it has no rows.

@@ -1,6 +1,7 @@
 package sqlroute
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -124,6 +125,10 @@ func (r *MovedRow) findOwner(shardMap *shardmap.Map) shardmap.Destination {
 	currentID, targetID := r.KeyspaceIDs[shardMap.Current.ID], keyspace.ID(0)
 	if shardMap.Move != nil {
 		targetID = r.KeyspaceIDs[shardMap.Move.Target.ID]
+	}
+	if shardMap.Move.IsPartial() { // The layouts have one key, and an unaffected shard reports only one of them.
+		currentID = cmp.Or(currentID, targetID)
+		targetID = currentID
 	}
 	var buffer [1]shardmap.Destination
 	return shardMap.AppendDestinations(buffer[:0],

@@ -2,13 +2,16 @@ package sqlroute
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
 // SearchPath is a parsed search_path. It is comparable.
@@ -54,6 +57,7 @@ type schema struct {
 	tables      []catalog.Table
 	definitions *catalog.Definitions
 	relations   map[tableName]namedRelation
+	fanOuts     shardmap.FanOutCache
 	// relationNames maps a name to whether it is that of reference tables only, in all schemas.
 	relationNames   map[string]bool
 	functions       map[string]*userFunction
@@ -71,6 +75,7 @@ type schema struct {
 	unlistedKeys        map[string][]unlistedKey
 	objects             map[string]catalog.Object
 	rootNames           map[string][]string
+	resolutionHash      uint64
 	referencingColumns  map[tableColumn][]tableColumn
 	locators            map[*catalog.Table][]locator
 	domainTimeDefaults  map[string]map[string]string
@@ -78,8 +83,11 @@ type schema struct {
 	getSchemaAfterWrite func() *schema
 	overrides           []catalog.Override
 	typeCode            []typeCode
-	effects             effectIndex
-	plans               planCache
+	// tablelessCode has the operators, casts and code of domains.
+	tablelessCode []tablelessCode
+	effects       effectIndex
+	plans         planCache
+	conversions   *conversionIndex
 	// unprovedCode has the result of storedcode.FindUnprovedCode for the keys of each layout ID.
 	unprovedCode sync.Map
 }
@@ -106,10 +114,11 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 		s.relationNames[name.name] = (isReference || !isListed) && named.table != nil && named.table.IsReference
 	}
 	s.overrides, s.compositeFields = definitions.Overrides, definitions.CompositeFields
-	s.objects, s.rootNames = definitions.Objects, mapRootNames(tables)
+	s.objects, s.rootNames, s.resolutionHash = definitions.Objects, mapRootNames(tables), hashResolution(definitions)
 	s.domainTimeDefaults = definitions.DomainTimeDefaults
 	s.locators = listLocators(tables, definitions.DeferrableForeignKeys)
 	s.getSchemaAfterWrite = sync.OnceValue(func() *schema { return newSchemaAfterWrite(tables, definitions) })
+	s.conversions = newConversionIndex(tables, definitions)
 	s.addFunctions(definitions.Functions)
 	s.addImplicitCode(definitions)
 	s.indexDeferredModes()
@@ -117,10 +126,13 @@ func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema
 	for _, relation := range definitions.Relations {
 		if policies := s.relations[tableName{relation.Schema, relation.Name}].policies; policies != nil {
 			policies.effects = scanCode(relation.PolicySQL)
+			policies.tableName = sqltext.Identifier{relation.Schema, relation.Name}.Sanitize()
+			policies.invokingSQL = strings.Join(slices.Sorted(maps.Values(relation.PolicyConditions)), ", ")
 			s.scanHiddenSQL(policies, relation.PolicySQL, nil)
 			policies.refusalCause = cmp.Or(policies.refusalCause, s.findTypeCode(contextQuery, relation.PolicySQL, relation.Name))
 			policies.addEffectsOfCalls()
-			policies.isSelfContained = policies.calledFunctions == nil && !policies.readsReferenceTable && !policies.callsNextval
+			policies.isSelfContained = policies.calledFunctions == nil && !policies.readsReferenceTable && !policies.callsNextval &&
+				s.listTablelessCode(contextQuery, relation.PolicySQL, relation.Name) == nil
 		}
 	}
 	return s

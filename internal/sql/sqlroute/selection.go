@@ -18,7 +18,7 @@ import (
 // A SELECT with LIMIT on several shards makes each shard lock and compute that many rows, most of which the merge discards.
 // Where that matters, it runs in two steps instead. The first lists the identities of the candidate rows in the statement's
 // order, without locks and without its select list. The second is the statement, restricted to some identities.
-// See journal/locking-reads-with-limit.md.
+// See journal/decisions/locking-reads-with-limit.md.
 
 // rowIdentity has the SQL that identifies a row of a top-level FROM clause.
 type rowIdentity struct {

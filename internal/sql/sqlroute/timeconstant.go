@@ -21,7 +21,7 @@ var (
 	polymorphicPattern = regexp.MustCompile(`^(array_(append|prepend|positions?|remove|replace)|lag|lead|width_bucket)$`)
 	nowRangePattern    = regexp.MustCompile(`(?i)^[\[(][\s"]*(now[\s"()]*,[\s"]*(|\d.*|infinity|now|to.*)|` +
 		`(|\d.*|-infinity)"?,[\s"]*now)[\s"()]*[\])]$`)
-	nowElementPattern = regexp.MustCompile(`(?i)[{,][\s"]*now\b`)
+	nowComponentPattern = regexp.MustCompile(`(?i)[{(\[,][\s"\\]*now[\s"\\(]*[,})\]]`)
 )
 
 // IsNowRange reports whether text is a range with the bound now.
@@ -33,8 +33,30 @@ func IsNowRange[Text string | []byte](text Text) bool {
 // HasTimeDomains reports whether the schema has a domain over a date or time type.
 func (p *Plan) HasTimeDomains() bool { return p.schema != nil && len(p.schema.effects.timeDomains) > 0 }
 
-func isNowArray(text string) bool {
-	return strings.HasPrefix(text, "{") && len(text) <= maxRelativeDayLength && nowElementPattern.MatchString(text)
+// HasNowComponent reports whether text is an array, a multirange or a composite value with the component now.
+func HasNowComponent[Text string | []byte](text Text) bool {
+	if len(text) < len("{now}") || text[0] != '{' && text[0] != '(' || isJSONObject(text) {
+		return false
+	}
+	for index := len("{no"); index < len(text); index++ {
+		if text[index]|' ' == 'w' && text[index-1]|' ' == 'o' && text[index-2]|' ' == 'n' {
+			return nowComponentPattern.MatchString(string(text))
+		}
+	}
+	return false
+}
+
+// isJSONObject reports whether a colon follows the first quoted string of text, as in no array.
+func isJSONObject[Text string | []byte](text Text) bool {
+	quoteCount := 0
+	for index := 1; index < len(text) && text[index] != '\\' && text[0] == '{'; index++ {
+		if text[index] == '"' {
+			quoteCount++
+		} else if quoteCount != 1 && text[index] > ' ' {
+			return quoteCount == 2 && text[index] == ':'
+		}
+	}
+	return false
 }
 
 func (a *analyzer) addUntypedNow() {
@@ -47,7 +69,8 @@ func (a *analyzer) inspectNowText(node *pg.Node) {
 	isArgument := func(argument *pg.Node) bool {
 		return isNowConstant(argument) || isNowConstant(argument.GetNamedArgExpr().GetArg())
 	}
-	if IsNowRange(node.GetAConst().GetSval().GetSval()) || slices.ContainsFunc(call.GetArgs(), isArgument) && a.schema.canTakeTime(call) {
+	if text := node.GetAConst().GetSval().GetSval(); IsNowRange(text) || HasNowComponent(text) && a.schema.conversions.types.HasStructuredTimes() ||
+		slices.ContainsFunc(call.GetArgs(), isArgument) && a.schema.canTakeTime(call) {
 		a.addUntypedNow()
 	}
 	operand := cast.GetArg()
@@ -55,11 +78,10 @@ func (a *analyzer) inspectNowText(node *pg.Node) {
 		operand = operand.GetTypeCast().Arg
 	}
 	if cast == nil || isNowCast(node) || !slices.ContainsFunc(listAlternatives(operand), isNowConstant) &&
-		!isNowArray(operand.GetAConst().GetSval().GetSval()) {
+		!HasNowComponent(operand.GetAConst().GetSval().GetSval()) {
 		return
 	}
-	if name := getString(cast.TypeName.Names[len(cast.TypeName.Names)-1]); slices.Contains(timeTypeNames, name) ||
-		slices.Contains(a.schema.effects.timeDomains, name) {
+	if a.findCastOperand(node) != nil {
 		a.addUntypedNow()
 	}
 }

@@ -46,6 +46,10 @@ func (d *DDL) planSharedTime(a *analyzer, statement *pg.Node, table *catalog.Tab
 			continue
 		}
 		walkNodes(a.resolveTimeFunction, expression)
+		if command.Subtype == pg.AlterTableType_AT_AlterColumnType {
+			a.hasConvertedOperand, a.testsEveryCast = true, true
+			isChanged = a.testConvertedOperands(expression) || isChanged
+		}
 		if !containsNode(isTimeOrIDRead, expression) {
 			continue
 		}
@@ -85,7 +89,8 @@ func (d *DDL) replaceTimeAndIDReads(a *analyzer, expression *pg.Node) {
 
 // needsTimeSetting includes code that reads its shard's time, because a migration wraps its new functions after it has read their definitions.
 func (d *DDL) needsTimeSetting() bool {
-	return d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting || d.calledEffects.readsShardTime()
+	return d.calledEffects.HasOverridableTime || d.calledEffects.ReadsTimeSetting || d.calledEffects.readsShardTime() ||
+		d.calledEffects.convertedSettings != nil
 }
 
 // triggerCodeName is no valid name. As DDL.ChangedDomain it stands for the code of triggers, and in DDL.AddedTypes for a TRUNCATE,
@@ -228,7 +233,7 @@ func (d *DDL) ShareTime(transactionTime, statementTime, transactionID string) *D
 	}
 	shared.SQL, shared.TimeEpilogue = insertLiterals(d.timeTemplate, times, 1), d.defaultRemovals
 	if d.needsTimeSetting() {
-		shared.TimePrologue = insertLiterals(fencesql.FormatSetTime(nil, nil, false), times, 1)
+		shared.TimePrologue = insertLiterals(fencesql.FormatSetTime(nil, nil, d.calledEffects.convertedSettings, false), times, 1)
 	}
 	if d.ReadsTransactionID() {
 		shared.TimePrologue += ";SET LOCAL " + fencesql.TransactionIDSetting + " = " + string(times[2])

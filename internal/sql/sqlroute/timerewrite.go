@@ -38,7 +38,7 @@ func IsNowText[Text string | []byte](text Text) bool {
 
 // isRelativeTime reports whether the analysis must see a string constant with the value text.
 func isRelativeTime(text string) bool {
-	return IsNowText(text) || IsRelativeDay(text) || IsNowRange(text) || isNowArray(text)
+	return IsNowText(text) || IsRelativeDay(text) || IsNowRange(text) || HasNowComponent(text)
 }
 
 // IsRelativeDay reports whether the input function of a date or time type computes the value of text from the transaction's date.
@@ -137,6 +137,7 @@ func (a *analyzer) shareTime(statement *pg.Node, timeParameter int) {
 		return true
 	}, statement)
 	casts := a.listTextTimeCasts(statement)
+	a.testConvertedOperands(statement)
 	a.replaceTimeReads(statement, timeParameter)
 	a.shareTimeInCasts(casts, timeParameter)
 }
@@ -237,7 +238,7 @@ func (a *analyzer) canAddDefault(statement *pg.Node, definition *catalog.Relatio
 }
 
 func (e *Effects) needsTimeSetting() bool {
-	return e.readsDate || e.HasOverridableTime || e.ReadsTimeSetting || e.timeAssignments != nil || e.HasTimeChecks()
+	return e.readsDate || e.HasOverridableTime || e.ReadsTimeSetting || e.timeAssignments != nil || e.HasTimeChecks() || e.convertedSettings != nil
 }
 
 // formatSetTime returns Effects.SetTimeSQL.
@@ -245,5 +246,5 @@ func (e *Effects) formatSetTime() string {
 	if !e.hasTimeText && !e.needsTimeSetting() {
 		return ""
 	}
-	return fencesql.FormatSetTime(e.timeAssignments, e.timeCheckedTables, e.readsDate)
+	return fencesql.FormatSetTime(e.timeAssignments, e.timeCheckedTables, e.convertedSettings, e.readsDate)
 }

@@ -19,7 +19,7 @@ func (p *Plan) ShareTime(shardMap *shardmap.Map, request *Request, route *Route,
 		err = p.rewriteBulkInsert(route, true)
 	case route.RowTargets != nil:
 		route.Targets = route.Targets[:0]
-		err = p.splitInsert(shardMap, inputs{request, p.literals, route}, route, true)
+		err = p.splitInsert(shardMap, inputs{request, p.literals, route, &p.schema.fanOuts}, route, true)
 	default:
 		// A scan would parse the setting for each row, and a subquery would hide the value from the planner.
 		if len(request.Values)+2 <= MaxParameterCount {

@@ -11,7 +11,7 @@ import (
 )
 
 // Stored code that gets the transaction's time in no other way has its reads replaced
-// by wrappers, on the shards. This file selects and rewrites that code. See journal/time-wrappers.md.
+// by wrappers, on the shards. This file selects and rewrites that code. See journal/decisions/time-wrappers.md.
 
 // wrapperMarker is the argument of the call that stands for a wrapper in the analysis.
 const wrapperMarker = "pgrekey_time_wrapper"

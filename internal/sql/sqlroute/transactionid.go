@@ -8,7 +8,7 @@ import (
 )
 
 // Each shard gives a transaction its own ID. So stored code that reads the ID gets the wrappers of
-// timewrapper.go, through which a router shares one ID with the other shards. See journal/transaction-id.md.
+// timewrapper.go, through which a router shares one ID with the other shards. See journal/decisions/transaction-id.md.
 
 // idWrapperMarker is wrapperMarker for the wrapper of a transaction ID.
 const idWrapperMarker = "pgrekey_id_wrapper"

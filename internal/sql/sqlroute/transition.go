@@ -13,7 +13,7 @@ import (
 
 // A statement trigger fires on each shard of its statement, and for each batch of a COPY, with only those rows in its transition
 // tables. That is harmless if it only checks and notifies, or handles each row or each shard key by itself. This file
-// finds the other triggers. See journal/statement-triggers.md.
+// finds the other triggers. See journal/decisions/statement-triggers.md.
 
 const (
 	causeCombinesRows  = "combines the rows of its transition table"

@@ -33,6 +33,7 @@ type typeCode struct {
 
 // addTypeCode fills s.typeCode, and refuses the functions that can call one of its elements.
 func (s *schema) addTypeCode(definitions *catalog.Definitions, codes []CodeEffects) {
+	s.addTablelessCode(definitions, codes)
 	isAdded := make([]bool, len(codes))
 	for isChanged := true; isChanged; { // One operator's function can call another operator.
 		isChanged = false
@@ -110,6 +111,24 @@ func (s *schema) findTypeCode(context sqlContext, sql string, names ...string) s
 	if s.typeCode == nil {
 		return ""
 	}
+	syntax := scanTypeSyntax(context, sql, names)
+	for _, code := range s.typeCode {
+		if syntax.canCall(&code.TypeCode) && (!code.isUnchecked || context == contextDDL) {
+			return code.describe()
+		}
+	}
+	return ""
+}
+
+// typeSyntax has the parts of some SQL that can select a catalog.TypeCode.
+type typeSyntax struct {
+	context        sqlContext
+	symbols        string
+	isNamed        map[string]bool
+	hasEscapedName bool
+}
+
+func scanTypeSyntax(context sqlContext, sql string, names []string) *typeSyntax {
 	var symbols strings.Builder
 	isNamed, tokens := map[string]bool{}, lexer{sql: sql}
 	for _, name := range names {
@@ -126,23 +145,27 @@ func (s *schema) findTypeCode(context sqlContext, sql string, names ...string) s
 			isNamed[parseIdentifierToken(current)] = true
 		}
 	}
-	hasEscapedName := strings.Contains(sql, `U&"`) || strings.Contains(sql, `u&"`)
-	for _, code := range s.typeCode {
-		hasSyntax := false
-		switch code.Kind {
-		case operatorKind:
-			hasSyntax = strings.Contains(symbols.String(), code.Name) || slices.Contains(unnamedOperators, code.Name)
-		case castKind:
-			hasSyntax = strings.Contains(symbols.String(), castOperator) || isNamed["cast"] || code.CastContext == catalog.CastImplicit ||
-				code.CastContext == catalog.CastAssignment && context != contextQuery
-		}
-		hasType := code.TypeSources == nil || hasEscapedName ||
-			slices.ContainsFunc(code.TypeSources, func(name string) bool { return isNamed[name] })
-		if hasSyntax && hasType && (!code.isUnchecked || context == contextDDL) {
-			return code.describe()
-		}
+	return &typeSyntax{context, symbols.String(), isNamed, strings.Contains(sql, `U&"`) || strings.Contains(sql, `u&"`)}
+}
+
+func (t *typeSyntax) hasCast() bool {
+	return strings.Contains(t.symbols, castOperator) || t.isNamed["cast"]
+}
+
+func (t *typeSyntax) canYieldType(code *catalog.TypeCode) bool {
+	return code.TypeSources == nil || t.hasEscapedName || slices.ContainsFunc(code.TypeSources, func(name string) bool { return t.isNamed[name] })
+}
+
+// canCall reports whether the SQL can call code, if that is an operator or a cast.
+func (t *typeSyntax) canCall(code *catalog.TypeCode) bool {
+	hasSyntax := false
+	switch code.Kind {
+	case operatorKind:
+		hasSyntax = strings.Contains(t.symbols, code.Name) || slices.Contains(unnamedOperators, code.Name)
+	case castKind:
+		hasSyntax = t.hasCast() || code.CastContext == catalog.CastImplicit || code.CastContext == catalog.CastAssignment && t.context != contextQuery
 	}
-	return ""
+	return hasSyntax && t.canYieldType(code)
 }
 
 // isWildcard reports whether current is a * without a right operand in remaining. Only OPERATOR() and ORDER BY USING have an operator like that.
@@ -156,6 +179,7 @@ func isWildcard(current token, remaining lexer) bool {
 
 // inspectTypeCode refuses a statement with the text sql if it, or a view that it reads, can call an element of schema.typeCode.
 func (a *analyzer) inspectTypeCode(sql string) {
+	a.inspectTablelessCode(sql)
 	if a.schema.typeCode == nil {
 		return
 	}

@@ -81,10 +81,13 @@ func (q *query) checkShardDependentCode(shardMap *shardmap.Map) *Error {
 		layout = shardMap.Move.Target
 	}
 	for _, code := range q.dependence.shardDependentCode {
-		if len(layout.Shards) > 1 && shardMap.CheckedCode != nil && !slices.Contains(shardMap.CheckedCode, code.identity) &&
+		if (len(layout.Shards) > 1 || layout.IsPartial()) && shardMap.CheckedCode != nil && !slices.Contains(shardMap.CheckedCode, code.identity) &&
 			(shardMap.Move.IsFencedByRange() || !code.schema.isWithinKey(code.CodeEffects, layout)) {
-			return newRefusal(uncheckedCodeHint, "%s %q of table %s was created or changed without a router, and %s",
-				code.Kind, code.Name, code.Table, code.explainShardDependence())
+			subject, hint := fmt.Sprintf("%s %q", code.Kind, code.Name), "Drop it, or create it through a router, which checks it."
+			if code.Table != "" {
+				subject, hint = subject+" of table "+code.Table, uncheckedCodeHint
+			}
+			return newRefusal(hint, "%s was created or changed without a router, and %s", subject, code.explainShardDependence())
 		}
 	}
 	return nil
@@ -93,7 +96,7 @@ func (q *query) checkShardDependentCode(shardMap *shardmap.Map) *Error {
 // isWithinKey reports whether code is proved to use only reference rows and the rows with its own row's key in layout.
 func (s *schema) isWithinKey(code *CodeEffects, layout *shardmap.Layout) bool {
 	writesReference := slices.ContainsFunc(code.Uses, func(use TableUse) bool { return use.Table.IsReference && use.IsWrite })
-	if writesReference || code.CallsSetval() || code.UnsafeCause != "" {
+	if code.Table == "" || writesReference || code.CallsSetval() || code.UnsafeCause != "" {
 		return false
 	}
 	unproved, isCached := s.unprovedCode.Load(layout.ID)

@@ -9,7 +9,7 @@ import (
 )
 
 // A value of a unique index without the shard key can be deleted on one shard and then inserted on another, between the snapshots
-// of a statement. The writer of a generated key exposes that, and the shards log the removal of an assumed key. See journal/key-reuse.md.
+// of a statement. The writer of a generated key exposes that, and the shards log the removal of an assumed key. See journal/decisions/key-reuse.md.
 
 // selectKeyChecks sets the fields of route, which has several destinations, that keep a statement from having a key twice.
 func (p *Plan) selectKeyChecks(shardMap *shardmap.Map, route *Route) {

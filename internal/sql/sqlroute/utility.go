@@ -42,6 +42,8 @@ func (p *Plan) classifyUtility(statement *pg.Node) *Error {
 		p.Kind, p.CommandTag, p.Name = KindListen, "LISTEN", typed.ListenStmt.Conditionname
 	case *pg.Node_NotifyStmt:
 		p.classifyNotify(typed.NotifyStmt)
+	case *pg.Node_VacuumStmt:
+		return p.classifyVacuum(typed.VacuumStmt)
 	case *pg.Node_ClosePortalStmt:
 		p.Kind, p.CommandTag, p.Name = KindCloseCursor, "CLOSE CURSOR", typed.ClosePortalStmt.Portalname
 		if p.Name == "" {
@@ -122,6 +124,8 @@ func (p *Plan) setTransactionModes(modes []Setting) {
 		switch mode.Name {
 		case "transaction_isolation":
 			p.IsolationLevel = strings.ToLower(mode.Value)
+		case "transaction_deferrable":
+			p.IsDeferrable = slices.Contains(trueValues, strings.ToLower(mode.Value))
 		case "transaction_read_only":
 			p.IsReadOnly = slices.Contains(trueValues, strings.ToLower(mode.Value))
 			p.namesAccessMode = !mode.IsReset

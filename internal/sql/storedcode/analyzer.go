@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
-	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 )
 
 // Analyzer summarizes the code of one schema. It is not safe for concurrent use.
@@ -18,6 +17,9 @@ type Analyzer struct {
 	tables             map[string][]*catalog.Table
 	views              map[string][]*catalog.Relation
 	functions          map[string][]*catalog.Function
+	types              *TypeIndex
+	// operatorNames has the names of the application's operators.
+	operatorNames []string
 	// parsedSQL and parsedBodies let the tables that share a trigger function share its parsing.
 	parsedSQL    map[string][]*pg.Node
 	parsedBodies map[*catalog.Function]*procedureBody
@@ -28,7 +30,12 @@ func NewAnalyzer(tables []catalog.Table, definitions *catalog.Definitions) *Anal
 	a := &Analyzer{
 		tablesByFormatName: map[string]*catalog.Table{}, tables: map[string][]*catalog.Table{},
 		views: map[string][]*catalog.Relation{}, functions: map[string][]*catalog.Function{},
-		parsedSQL: map[string][]*pg.Node{}, parsedBodies: map[*catalog.Function]*procedureBody{},
+		parsedSQL: map[string][]*pg.Node{}, parsedBodies: map[*catalog.Function]*procedureBody{}, types: NewTypeIndex(tables, definitions),
+	}
+	for _, code := range definitions.ImplicitCode {
+		if code.Kind == "operator" {
+			a.operatorNames = append(a.operatorNames, code.Name)
+		}
 	}
 	for index := range tables {
 		table := &tables[index]
@@ -46,6 +53,9 @@ func NewAnalyzer(tables []catalog.Table, definitions *catalog.Definitions) *Anal
 	return a
 }
 
+// GetTypes returns the index of the schema's types.
+func (a *Analyzer) GetTypes() *TypeIndex { return a.types }
+
 // findTables returns the tables that a name can refer to. schemaName is empty if it is unqualified.
 func (a *Analyzer) findTables(schemaName, name string) []*catalog.Table {
 	return slices.DeleteFunc(slices.Clone(a.tables[name]), func(table *catalog.Table) bool { return schemaName != "" && table.Schema != schemaName })
@@ -57,6 +67,7 @@ type summarizer struct {
 	summary     *Summary
 	routines    map[*catalog.Function]*routine
 	viewResults map[*catalog.Relation]*tuple
+	conversions []conversion
 }
 
 // Summarize describes code, which is an element of the definitions' ImplicitCode.
@@ -82,6 +93,7 @@ func (a *Analyzer) Summarize(code catalog.ImplicitCode) *Summary {
 		}
 		r.addSQL(inputs, "SELECT "+code.SQL)
 	}
+	s.reviewConversions()
 	return summary
 }
 
@@ -135,9 +147,9 @@ func (r *routine) parseSQL(sql string) []*pg.Node {
 	if isParsed {
 		return statements
 	}
-	tree, err := pg.Parse(fencesql.RemoveTimeWrappers(sql))
+	tree, err := pg.Parse(replaceWrappers(sql))
 	if err != nil {
-		r.addSyntaxError(err)
+		r.addSyntaxError(err, sql)
 		return nil
 	}
 	for _, statement := range tree.Stmts {
@@ -147,7 +159,8 @@ func (r *routine) parseSQL(sql string) []*pg.Node {
 	return statements
 }
 
-func (r *routine) addSyntaxError(err error) {
+func (r *routine) addSyntaxError(err error, sql string) {
+	r.addUnparsedConversion(sql)
 	r.addUnknownCause("has SQL that pgrekey cannot parse (" + err.Error() + ")")
 }
 

@@ -30,6 +30,7 @@ func (r *routine) addExpressions(current *scope, nodes ...*pg.Node) {
 		}
 		return true
 	}, nodes...)
+	r.addExpressionConversions(current, nodes)
 }
 
 // addAttributeCalls adds the functions that the notation operand.name can call.
@@ -60,18 +61,24 @@ func (r *routine) resolveValue(current *scope, node *pg.Node) Value {
 	case *pg.Node_TypeCast:
 		if target := typed.TypeCast.TypeName; target.Typmods == nil && target.ArrayBounds == nil {
 			operand := r.resolveValue(current, typed.TypeCast.Arg)
-			typeName := strings.Join(listNames(target.Names), ".")
-			if isJSONType(typeName) {
-				return Value{document: operand.document}
+			typeName, castType := strings.Join(listNames(target.Names), "."), resolveCastType(target, operand)
+			if typeName == wrappedCastType {
+				return operand
+			} else if isJSONType(typeName) {
+				return Value{document: operand.document, valueType: castType}
 			}
-			return Value{Row: operand.Row, Field: operand.Field, CastTypes: append(slices.Clip(operand.CastTypes), typeName)}
+			return Value{Row: operand.Row, Field: operand.Field, CastTypes: append(slices.Clip(operand.CastTypes), typeName), valueType: castType}
 		}
 	case *pg.Node_CoalesceExpr:
 		return r.resolveCoalesce(current, typed.CoalesceExpr.Args)
 	case *pg.Node_CaseExpr:
 		return r.resolveCase(current, typed.CaseExpr)
 	}
-	return r.resolveJSON(current, node)
+	value := r.resolveJSON(current, node)
+	if value.Row == nil && value.valueType.name == "" && value.valueType.operands == nil {
+		value.valueType = r.resolveType(current, node)
+	}
+	return value
 }
 
 // selectField returns a column of operand, or the whole row for the name "", which stands for *.

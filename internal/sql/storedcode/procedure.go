@@ -1,6 +1,7 @@
 package storedcode
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -15,14 +16,14 @@ type procedureWalker struct {
 const statementPrefix = "PLpgSQL_stmt_"
 
 // plainStatements run only their expressions and nested statements.
-var plainStatements = strings.Fields("assert block call case close exit if loop open perform raise return_next return_query while")
+var plainStatements = strings.Fields("assert block call case close exit if loop open perform raise return_query while")
 
 func (r *routine) addProcedureBody(source string) {
 	body := r.parsedBodies[r.function]
 	if body == nil {
 		var err error
 		if body, err = parseProcedureBody(r.function, source); err != nil {
-			r.addSyntaxError(err)
+			r.addSyntaxError(err, source+" "+r.function.ResultTypeName)
 			return
 		}
 		r.parsedBodies[r.function] = body
@@ -59,7 +60,9 @@ func (w procedureWalker) declareVariables(declarations []declaration) {
 	for _, datum := range w.datums { // Loops and cursors declare variables too.
 		_, fields := unwrapNode(datum)
 		if name, _ := fields["refname"].(string); w.variables[name] == nil {
-			w.declareVariable(name, "")
+			_, datatype := unwrapNode(fields["datatype"])
+			typeName, _ := datatype["typname"].(string)
+			*w.declareVariable(name, "").fields.variableRow.variableType = cmp.Or(typeName, recordTypeName)
 		}
 	}
 	for _, declared := range declarations {
@@ -130,6 +133,12 @@ func (w procedureWalker) addProcedureStatement(kind string, fields jsonNode) {
 	switch {
 	case kind == "dynexecute", kind == "dynfors", fields["dynquery"] != nil:
 		w.addUnknownCause("runs dynamic SQL")
+		for _, name := range []string{"target", "var"} {
+			if fields[name] != nil {
+				w.assignResult(fields[name], w.addConstantQuery(getQuery(fields["query"])))
+			}
+		}
+		w.walkTree(fields)
 	case kind == "execsql":
 		w.assignResult(fields["target"], w.addSQL(nil, getQuery(fields["sqlstmt"])))
 	case kind == "fors":
@@ -137,6 +146,9 @@ func (w procedureWalker) addProcedureStatement(kind string, fields jsonNode) {
 		w.walkTree(fields["body"])
 	case kind == "return":
 		w.addReturn(getQuery(fields["expr"]))
+		w.addResultConversion(w.resolveSQL(w.getReturnedSQL(fields)))
+	case kind == "return_next":
+		w.addResultConversion(w.addSQL(nil, "SELECT "+w.getReturnedSQL(fields)).getValue(0))
 	case kind == "getdiag":
 		items, _ := fields["diag_items"].([]any)
 		for _, item := range items {
@@ -144,8 +156,9 @@ func (w procedureWalker) addProcedureStatement(kind string, fields jsonNode) {
 			w.assignResult(w.datums[getInteger(itemFields, "target")], unknownResult)
 		}
 	case kind == "foreach_a":
-		w.assignResult(w.datums[getInteger(fields, "varno")], unknownResult)
 		w.walkTree(fields)
+		elements := Value{valueType: valueType{operands: []Value{w.resolveSQL(getQuery(fields["expr"]))}}}
+		w.assignResult(w.datums[getInteger(fields, "varno")], &tuple{names: []string{""}, values: []Value{elements}, isOpen: true})
 	case kind == "fetch", kind == "forc", kind == "fori":
 		w.assignResult(fields["target"], unknownResult)
 		w.assignResult(fields["var"], unknownResult)
@@ -156,6 +169,34 @@ func (w procedureWalker) addProcedureStatement(kind string, fields jsonNode) {
 	default:
 		w.addUnknownCause("runs " + strings.ToUpper(kind))
 	}
+}
+
+// addConstantQuery returns the result of EXECUTE expression, which is unknown unless that is a string without parameters.
+func (w procedureWalker) addConstantQuery(expression string) *tuple {
+	for _, statement := range w.parseSQL("SELECT " + expression) {
+		targets := statement.GetSelectStmt().GetTargetList()
+		if len(targets) == 1 {
+			if sql := targets[0].GetResTarget().GetVal().GetAConst().GetSval().GetSval(); sql != "" && !strings.Contains(sql, "$") {
+				return w.newRoutine(w.location).addSQL(nil, sql)
+			}
+		}
+	}
+	return &tuple{isOpen: true}
+}
+
+// getReturnedSQL returns the expression of RETURN or RETURN NEXT, which is NULL for output arguments.
+func (w procedureWalker) getReturnedSQL(fields jsonNode) string {
+	return cmp.Or(getQuery(fields["expr"]), "NULL")
+}
+
+// resolveSQL returns the value of an expression that the summary already has.
+func (w procedureWalker) resolveSQL(expression string) Value {
+	for _, statement := range w.parseSQL("SELECT " + expression) {
+		if result := w.subqueries[statement.GetSelectStmt()].result; result != nil {
+			return result.getValue(0)
+		}
+	}
+	return Value{valueType: valueType{name: anyNumberType}}
 }
 
 func (w procedureWalker) addReturn(expression string) {
@@ -183,7 +224,8 @@ func (w procedureWalker) addAssignmentStatement(target assignmentTarget, sql str
 		return
 	}
 	// The target has a label, a subscript or a nested field.
-	w.addSQL(nil, "SELECT "+getSource(sql, tokens[:operatorIndex])+", "+expression)
+	w.addSQL(nil, "SELECT "+getSource(sql, tokens[:operatorIndex]))
+	w.addAssignmentConversion(target, w.addSQL(nil, "SELECT "+expression).getValue(0), false)
 	w.currentVersion = nil
 	w.assignTarget(target, Value{})
 }
@@ -194,6 +236,7 @@ func (w procedureWalker) addAssignment(target assignmentTarget, expression strin
 	if w.useCount > earlierUseCount { // The expression can use the variables between two assignments.
 		w.currentVersion = nil
 	}
+	w.addAssignmentConversion(target, value, false)
 	w.assignTarget(target, value)
 }
 
@@ -206,6 +249,7 @@ func (w procedureWalker) assignResult(datum any, result *tuple) {
 		if len(targets) == 1 {
 			value.composite = result
 		}
+		w.addAssignmentConversion(target, value, len(targets) == 1)
 		w.assignTarget(target, value)
 	}
 	w.currentVersion = nil

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/catalog"
-	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 )
 
 // The library's PL/pgSQL parser has no catalog. It takes every type but record for a scalar, and so rejects an assignment to a
@@ -34,7 +33,7 @@ type declaration struct {
 
 // parseProcedureBody parses the source of function.
 func parseProcedureBody(function *catalog.Function, source string) (*procedureBody, error) {
-	source = fencesql.RemoveTimeWrappers(source)
+	source = encloseReturnedVariables(replaceWrappers(source))
 	tokens := scanTokens(source)
 	isQualifier := map[string]bool{}
 	for index := 1; index < len(tokens); index++ {
@@ -55,6 +54,18 @@ func parseProcedureBody(function *catalog.Function, source string) (*procedureBo
 	}
 	functions[0].Body.declarations = declarations
 	return &functions[0].Body, nil
+}
+
+// encloseReturnedVariables makes the variable of each RETURN NEXT an expression, without which the parser's output omits it.
+func encloseReturnedVariables(source string) string {
+	tokens := scanTokens(source)
+	for index := len(tokens) - 1; index >= 2; index-- {
+		if tokens[index-2].text == "return" && tokens[index-1].text == "next" && tokens[index].text != ";" {
+			end := index + findToken(tokens[index:], ";")
+			source = source[:tokens[index].start] + "(" + getSource(source, tokens[index:end]) + ")" + source[tokens[end-1].end:]
+		}
+	}
+	return source
 }
 
 // formatHeader returns a CREATE FUNCTION without its source.

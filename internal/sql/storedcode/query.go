@@ -41,6 +41,7 @@ func (r *routine) addStatement(outer *scope, statement *pg.Node) *tuple {
 	case nil, *pg.Node_NotifyStmt, *pg.Node_VariableShowStmt, *pg.Node_ConstraintsSetStmt:
 	default:
 		r.addUnknownCause("runs a utility statement other than SET or NOTIFY")
+		r.addExpressions(outer, statement)
 	}
 	return &tuple{isOpen: true}
 }
@@ -129,7 +130,10 @@ func (r *routine) addFromItem(outer, lateral *scope, item *pg.Node) *fromClause 
 		_, name = splitName(listNames(functions[0].GetList().GetItems()[0].GetFuncCall().GetFuncname()))
 	}
 	alias := cmp.Or(item.GetRangeFunction().GetAlias(), item.GetRangeTableFunc().GetAlias(), item.GetJsonTable().GetAlias())
-	return newFromItem(outer, name, alias, &tuple{isOpen: true})
+	from := newFromItem(outer, name, alias, &tuple{isOpen: true})
+	from.relations[0].columns.canBeScalar = name != "" && item.GetRangeFunction().GetColdeflist() == nil && !IsPopulateFunction(name) &&
+		(r.functions[name] == nil || slices.ContainsFunc(r.functions[name], func(function *catalog.Function) bool { return len(function.ResultColumns) < 2 }))
+	return from
 }
 
 // newFromItem returns one relation. alias can be nil.

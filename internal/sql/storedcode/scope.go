@@ -16,6 +16,8 @@ type tuple struct {
 	values []Value
 	// isOpen is true if unknown columns can follow.
 	isOpen bool
+	// canBeScalar is true for a function in FROM that can return no row type.
+	canBeScalar bool
 	// variableRow is set for a variable, and has its fields whether or not names lists them.
 	variableRow *Row
 	// unorderedColumns has, by name, further columns whose indexes are unknown.

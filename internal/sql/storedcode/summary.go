@@ -2,7 +2,7 @@
 //
 // An Analyzer reduces one catalog.ImplicitCode, with every function and view that it reaches, to a Summary. Proofs such as
 // FindUnprovedCode read only summaries. The analyzer accepts the constructs that it knows: any other sets Summary.UnknownCause
-// or yields the zero Value, and neither proves anything. See journal/stored-code.md.
+// or yields the zero Value, and neither proves anything. See journal/decisions/stored-code.md.
 package storedcode
 
 import (
@@ -32,6 +32,8 @@ type Summary struct {
 	AssignedFields, ReadNames []string
 	// NewRow is the row that the code gets as NEW, and ResultRow the one that a trigger returns, with its assigned fields.
 	NewRow, ResultRow *Row
+	// TimeConversion is complete also with an UnknownCause, except for dynamic SQL and other languages.
+	TimeConversion TimeConversion
 	// UnknownCause completes the sentence "it ...". Unless it is empty, the other fields can be incomplete.
 	UnknownCause string
 }
@@ -79,6 +81,8 @@ type Value struct {
 	composite *tuple
 	// document is set if the result is a JSON object or null. It has the members that are named after the columns of Summary.Table, in their order.
 	document *tuple
+	// valueType is zero if the field's type applies.
+	valueType valueType
 }
 
 // Row is a group of fields whose values belong together. It is an input row, a row of Access, or else any one of Versions.
@@ -90,6 +94,8 @@ type Row struct {
 	Versions []*Version
 	// FieldTypes has the declared types of each field.
 	FieldTypes map[string][]string
+	// variableType is set for the fields of a variable. It has the variable's type, or "" if that is unknown.
+	variableType *string
 }
 
 // Version has the fields of a Row that are assigned together. The others keep their values, unless IsOpen.

@@ -34,7 +34,7 @@ func (r *routine) declareVariable(name, typeName string) *variable {
 	}
 	declared := r.variables[name]
 	if declared == nil {
-		row := &Row{FieldTypes: map[string][]string{}}
+		row := &Row{FieldTypes: map[string][]string{}, variableType: &typeName}
 		declared = &variable{name: name, typeName: typeName, fields: &tuple{isOpen: true}}
 		if tables := r.findTables(splitName(parts)); len(tables) == 1 && !strings.EqualFold(typeName, recordTypeName) {
 			declared.fields = newTableTuple(tables[0], row)
@@ -44,7 +44,7 @@ func (r *routine) declareVariable(name, typeName string) *variable {
 		}
 		declared.fields.variableRow, r.variables[name] = row, declared
 	} else if declared.typeName != typeName {
-		declared.typeName = ""
+		declared.typeName, *declared.fields.variableRow.variableType = "", ""
 		declared.fields.variableRow.assignTuple(nil)
 	}
 	r.locals.FieldTypes[name] = append(r.locals.FieldTypes[name], typeName)
@@ -100,7 +100,7 @@ func (r *routine) findVariable(name string) (value Value, isFound bool) {
 	if found == nil {
 		return Value{}, false
 	}
-	value = Value{Row: r.locals, Field: found.name, composite: found.fields}
+	value = Value{Row: r.locals, Field: found.name, composite: found.fields, valueType: found.getType()}
 	if isJSONType(found.typeName) {
 		value.document = newTableTuple(r.summary.Table, found.fields.variableRow)
 	}

@@ -13,6 +13,7 @@ import (
 
 const (
 	codeNotSupported         = "0A000"
+	codeReadOnlyTransaction  = "25006"
 	codeNoActiveTransaction  = "25P01"
 	codeFailedTransaction    = "25P02"
 	codeUndefinedSavepoint   = "3B001"
@@ -41,6 +42,8 @@ type State[P Participant] struct {
 	// IsolationLevel and IsReadOnly include the session's defaults.
 	IsolationLevel string
 	IsReadOnly     bool
+	// IsDeferrable is true after the mode DEFERRABLE, and HasCommonSnapshot once every owner is pinned with the snapshot of one instant.
+	IsDeferrable, HasCommonSnapshot bool
 	// Initial has the settings outside the transaction, Effective the current ones, and AfterCommit those that outlast a commit.
 	Initial, Effective, AfterCommit *Environment
 	// Opening has the BEGIN and SET TRANSACTION statements, which must precede the first snapshot.
@@ -48,7 +51,8 @@ type State[P Participant] struct {
 	// Commands has the open savepoints, and the other commands that are still in effect.
 	Commands []Command
 	// Pinned has the participants on which the transaction has locks or writes, in the order
-	// in which they joined, or is nil. A transaction that keeps one snapshot has one, and a further one only for Statement.IsReferenceLock.
+	// in which they joined, or is nil. A transaction that keeps one snapshot has one, and a further one only for Statement.IsReferenceLock,
+	// unless it HasCommonSnapshot.
 	Pinned []P
 	// SnapshotMap routes the statements of a pinned transaction that keeps one snapshot, or is nil.
 	// In that snapshot the shard still owns what it owned then.
@@ -89,6 +93,12 @@ func KeepsSnapshotAt(isolationLevel string) bool {
 
 // IsSerializable reports whether the level is SERIALIZABLE.
 func (tx *State[P]) IsSerializable() bool { return tx.IsolationLevel == "serializable" }
+
+// CanOpenCommonSnapshot reports whether the next statement may take a snapshot of all owners for a whole block. isLast is Statement.IsLast.
+// SERIALIZABLE would also need the predicate locks of all shards together.
+func (tx *State[P]) CanOpenCommonSnapshot(isLast bool) bool {
+	return tx.IsReadOnly && tx.KeepsSnapshot() && !tx.IsSerializable() && tx.Pinned == nil && !tx.IsSingleStatement(isLast)
+}
 
 // IsEmpty reports whether the transaction is implicit and has nothing to commit or replay.
 func (tx *State[P]) IsEmpty() bool {
@@ -163,6 +173,7 @@ func (tx *State[P]) SetModes(shards Shards[P], plan *sqlroute.Plan) error {
 	}
 	tx.Opening = append(tx.Opening, plan.SQL)
 	tx.IsolationLevel, tx.IsReadOnly = cmp.Or(plan.IsolationLevel, tx.IsolationLevel), plan.ApplyAccessMode(tx.IsReadOnly)
+	tx.IsDeferrable = tx.IsDeferrable || plan.IsDeferrable
 	return tx.checkReplayLimit()
 }
 
@@ -223,7 +234,7 @@ func (tx *State[P]) UnpinParticipants(shards Shards[P], keptCount int) {
 	}
 	tx.Pinned = tx.Pinned[:keptCount]
 	if keptCount == 0 {
-		tx.Pinned, tx.SnapshotMap = nil, nil
+		tx.Pinned, tx.SnapshotMap, tx.HasCommonSnapshot = nil, nil, false
 	}
 }
 

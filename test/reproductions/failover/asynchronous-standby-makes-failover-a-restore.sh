@@ -13,14 +13,14 @@ set_synchronous_standbys "ANY 1 (server1, server2)" 1 2; set_synchronous_standby
 wait_for_synchronous_standby 0; wait_for_synchronous_standby 1
 attach_shard_dsns "$(format_shard_dsn 0 4)" "$(format_shard_dsn 1 2 3)"
 assert_sql "the customer" 1 "SELECT customer_id FROM invoices WHERE customer_id = 1"
-wait_for_probes 1; wait_for_probes 3
-stop_server 2 fast
+wait_for_probes 2; wait_for_probes 1; wait_for_probes 3
+# Server 2 falls behind without a restart, which would itself cause a repair.
+dsn=${admin_dsns[2]} run_sql "ALTER SYSTEM SET primary_conninfo = ''" "SELECT pg_reload_conf()"
+dsn=${admin_dsns[2]} wait_until 20 is_sql_true "SELECT count(*) = 0 FROM pg_stat_wal_receiver" || fail_setup "server 2 still receives WAL"
 dsn=${admin_dsns[1]} run_sql "SET synchronous_commit = local" "CREATE SCHEMA unacknowledged" "SELECT pg_current_wal_flush_lsn()"
 dsn=${admin_dsns[3]} wait_until 20 is_sql_true "SELECT pg_last_wal_receive_lsn() >= '$result'" || fail_setup "server 3 receives no WAL"
 wait_for_probes 3
 stop_server 1 immediate; stop_server 0 fast
-start_stopped_server 2
-dsn=${admin_dsns[2]} wait_until 30 is_sql_true "SELECT pg_last_wal_receive_lsn() IS NOT NULL" || fail_setup "server 2 requests no WAL"
 dsn=${admin_dsns[2]} run_sql "SELECT pg_promote()"
 rm -rf "$(get_data_directory 1)"; start_standby 1 2
 timeout_seconds=5 wait_until 20 try_sql "SELECT customer_id FROM invoices WHERE customer_id = 1" || report_fault "an answer" "$result"

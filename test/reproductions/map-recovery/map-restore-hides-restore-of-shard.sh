@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Trigger: the controllers lose their disks, and one shard with a lookup index is restored by operations.md#backups. `cluster restore` needs
 # that shard, so it comes second. The shard's last WAL segment was not archived. In the control the controllers keep their disks.
-# Promise: after a restore "Routers no longer use the shard's part of a lookup index, so those statements run on every shard".
+# Promise: after a restore, routers do not use the shard's part of a lookup index until the leader has rebuilt it.
 # Expected: every row that the intact shard stores is found by its customer_id. Actual: those reads return no row, without an error.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/deployment.bash"

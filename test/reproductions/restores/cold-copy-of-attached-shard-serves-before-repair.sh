@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trigger: an attached shard restarts twice, and is then replaced by an earlier copy of its stopped data directory while the controllers are suspended.
-# Expected: the restarts cause no repair. The copy serves only with the other shard's reference rows. Actual: it serves its outdated ones.
+# Expected: the restarts count as no loss. The copy serves only with the other shard's reference rows. Actual: it serves its outdated ones.
 # shellcheck disable=SC2154 # lib.sh assigns admin_dsns and result.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/standbys.bash"
@@ -15,7 +15,7 @@ for mode in immediate fast; do
     start_stopped_server 1
     wait_until 20 try_sql "$rate_query" || report_fault "an answer after a restart" "$result"
 done
-! grep -rqs --include='*.log' 'as after a restore' "$PGREKEY_DATA_DIR" || report_fault "no repair after a restart" "a repair"
+! grep -rqs --include='*.log' 'as after a restore' "$PGREKEY_DATA_DIR" || report_fault "no recorded loss after a restart" "a recorded loss"
 run_sql "UPDATE currencies SET rate = 2"
 wait_for_probes 1
 for pid in $(get_cluster_status '.controllers[].pid'); do suspend_process "$pid"; done

@@ -18,7 +18,7 @@ dsn=$(get_shard_dsn $shard) run_sql "SET ROLE $owner" "$migration"
 
 "$PGREKEY" reshard rollback &>"$work_directory/rollback.log" &
 rollback_pid=$!
-is_rollback_waiting() { try_pgrekey reshard status || true; [[ $result == *"$shard was restored, and gets no range"* ]]; }
+is_rollback_waiting() { try_pgrekey reshard status || true; [[ $result == *"$shard can have lost commits, and gets no range"* ]]; }
 is_rollback_decided() { is_rollback_waiting || has_exited $rollback_pid; }
 wait_until 30 is_rollback_decided || true
 timeout_seconds=5 assert_sql "the row count during the rollback" 2 "INSERT INTO invoices VALUES (2, 2)" "SELECT count(*) FROM invoices"

@@ -13,8 +13,8 @@ CREATE TABLE plans (name text PRIMARY KEY, label text DEFAULT 'now', times times
 INSERT INTO plans VALUES ('a');
 CREATE TABLE copies (customer_id bigint, stored_at timestamptz);
 CREATE TABLE deferred (customer_id bigint, label text DEFAULT 'now');
-CREATE FUNCTION convert_label() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE converted timestamptz := NEW.label; BEGIN
-    INSERT INTO copies VALUES (NEW.customer_id, converted);
+CREATE FUNCTION convert_label() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    EXECUTE format('INSERT INTO copies VALUES (%s, %L)', NEW.customer_id, NEW.label);
     RETURN NULL;
 END $$;
 CREATE CONSTRAINT TRIGGER convert_label AFTER INSERT ON deferred INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION convert_label();

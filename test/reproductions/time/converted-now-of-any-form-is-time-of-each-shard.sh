@@ -36,7 +36,7 @@ done
 reset_rows; assert_sql_or_refusal "count of times of a fan-out" 1 "$update" "$count_times"
 reset_rows; assert_sql "count of times of a fan-out with one row" 1 BEGIN "$update WHERE customer_id + 0 = 2" \
     "SELECT count(*) FROM events WHERE stored_at = now()" COMMIT
-reset_rows; assert_sql_or_refusal "count of times of such a fan-out with now()" 1 "$update, local_time = now() WHERE customer_id + 0 = 2" \
+reset_rows; assert_sql "count of times of such a fan-out with now()" 1 "$update, local_time = now() WHERE customer_id + 0 = 2" \
     "SELECT count(*) FROM events WHERE stored_at = local_time"
 reset_rows; assert_sql "count of other times on two shards" 1 "UPDATE events SET label = '2020-01-01'" "$update" "$count_times"
 open_client writer "$dsn" # A client's own value can equal the start time of a shard's transaction.

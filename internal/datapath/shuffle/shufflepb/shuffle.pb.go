@@ -567,9 +567,11 @@ type LoadRowsRequest struct {
 	Rows []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
 	// The rows that were written since start_transaction_id are here instead, as encoded inserts. Other blocks
 	// can have other versions of them, so they are applied after the indexes are built, ahead of the inbox.
-	RecentRows    [][]byte `protobuf:"bytes,6,rep,name=recent_rows,json=recentRows,proto3" json:"recent_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecentRows [][]byte `protobuf:"bytes,6,rep,name=recent_rows,json=recentRows,proto3" json:"recent_rows,omitempty"`
+	// Further requests of the stream, which commit with this one. They have no stream and no merged_requests.
+	MergedRequests []*LoadRowsRequest `protobuf:"bytes,7,rep,name=merged_requests,json=mergedRequests,proto3" json:"merged_requests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadRowsRequest) Reset() {
@@ -640,6 +642,13 @@ func (x *LoadRowsRequest) GetRows() []byte {
 func (x *LoadRowsRequest) GetRecentRows() [][]byte {
 	if x != nil {
 		return x.RecentRows
+	}
+	return nil
+}
+
+func (x *LoadRowsRequest) GetMergedRequests() []*LoadRowsRequest {
+	if x != nil {
+		return x.MergedRequests
 	}
 	return nil
 }
@@ -1330,7 +1339,7 @@ const file_shuffle_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\v2\x1a.pgrekey.shuffle.v1.StreamR\x06stream\x123\n" +
 	"\x05start\x18\x02 \x01(\v2\x1d.pgrekey.shuffle.v1.WatermarkR\x05start\x12#\n" +
 	"\rcopied_ranges\x18\x03 \x01(\fR\fcopiedRanges\x120\n" +
-	"\x14start_transaction_id\x18\x04 \x01(\rR\x12startTransactionId\"\xf3\x01\n" +
+	"\x14start_transaction_id\x18\x04 \x01(\rR\x12startTransactionId\"\xc1\x02\n" +
 	"\x0fLoadRowsRequest\x122\n" +
 	"\x06stream\x18\x01 \x01(\v2\x1a.pgrekey.shuffle.v1.StreamR\x06stream\x12\x1f\n" +
 	"\vtable_index\x18\x02 \x01(\x05R\n" +
@@ -1339,7 +1348,8 @@ const file_shuffle_proto_rawDesc = "" +
 	"\x06blocks\x18\x04 \x01(\v2!.pgrekey.shuffle.v1.BlockIntervalR\x06blocks\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vrecent_rows\x18\x06 \x03(\fR\n" +
-	"recentRows\"\x12\n" +
+	"recentRows\x12L\n" +
+	"\x0fmerged_requests\x18\a \x03(\v2#.pgrekey.shuffle.v1.LoadRowsRequestR\x0emergedRequests\"\x12\n" +
 	"\x10LoadRowsResponse\"\xe1\x01\n" +
 	"\x13ApplyChangesRequest\x122\n" +
 	"\x06stream\x18\x01 \x01(\v2\x1a.pgrekey.shuffle.v1.StreamR\x06stream\x120\n" +
@@ -1440,38 +1450,39 @@ var file_shuffle_proto_depIdxs = []int32{
 	3,  // 6: pgrekey.shuffle.v1.BeginGenerationRequest.start:type_name -> pgrekey.shuffle.v1.Watermark
 	1,  // 7: pgrekey.shuffle.v1.LoadRowsRequest.stream:type_name -> pgrekey.shuffle.v1.Stream
 	6,  // 8: pgrekey.shuffle.v1.LoadRowsRequest.blocks:type_name -> pgrekey.shuffle.v1.BlockInterval
-	1,  // 9: pgrekey.shuffle.v1.ApplyChangesRequest.stream:type_name -> pgrekey.shuffle.v1.Stream
-	2,  // 10: pgrekey.shuffle.v1.ApplyChangesRequest.from:type_name -> pgrekey.shuffle.v1.Position
-	3,  // 11: pgrekey.shuffle.v1.ApplyChangesRequest.to:type_name -> pgrekey.shuffle.v1.Watermark
-	19, // 12: pgrekey.shuffle.v1.RowSums.sums:type_name -> pgrekey.shuffle.v1.RowSum
-	18, // 13: pgrekey.shuffle.v1.RecheckRowsResponse.owner:type_name -> pgrekey.shuffle.v1.RowSums
-	18, // 14: pgrekey.shuffle.v1.RecheckRowsResponse.follower:type_name -> pgrekey.shuffle.v1.RowSums
-	5,  // 15: pgrekey.shuffle.v1.StreamState.TablesEntry.value:type_name -> pgrekey.shuffle.v1.TableProgress
-	1,  // 16: pgrekey.shuffle.v1.Shuffle.OpenStream:input_type -> pgrekey.shuffle.v1.Stream
-	7,  // 17: pgrekey.shuffle.v1.Shuffle.BeginGeneration:input_type -> pgrekey.shuffle.v1.BeginGenerationRequest
-	8,  // 18: pgrekey.shuffle.v1.Shuffle.LoadRows:input_type -> pgrekey.shuffle.v1.LoadRowsRequest
-	1,  // 19: pgrekey.shuffle.v1.Shuffle.FinishCopy:input_type -> pgrekey.shuffle.v1.Stream
-	10, // 20: pgrekey.shuffle.v1.Shuffle.ApplyChanges:input_type -> pgrekey.shuffle.v1.ApplyChangesRequest
-	11, // 21: pgrekey.shuffle.v1.Shuffle.FetchRows:input_type -> pgrekey.shuffle.v1.FetchRowsRequest
-	13, // 22: pgrekey.shuffle.v1.Shuffle.AddLookupEntries:input_type -> pgrekey.shuffle.v1.LookupEntries
-	15, // 23: pgrekey.shuffle.v1.Shuffle.StoreDigests:input_type -> pgrekey.shuffle.v1.StoreDigestsRequest
-	17, // 24: pgrekey.shuffle.v1.Shuffle.HashRows:input_type -> pgrekey.shuffle.v1.RowsRequest
-	17, // 25: pgrekey.shuffle.v1.Shuffle.RecheckRows:input_type -> pgrekey.shuffle.v1.RowsRequest
-	4,  // 26: pgrekey.shuffle.v1.Shuffle.OpenStream:output_type -> pgrekey.shuffle.v1.StreamState
-	4,  // 27: pgrekey.shuffle.v1.Shuffle.BeginGeneration:output_type -> pgrekey.shuffle.v1.StreamState
-	9,  // 28: pgrekey.shuffle.v1.Shuffle.LoadRows:output_type -> pgrekey.shuffle.v1.LoadRowsResponse
-	4,  // 29: pgrekey.shuffle.v1.Shuffle.FinishCopy:output_type -> pgrekey.shuffle.v1.StreamState
-	4,  // 30: pgrekey.shuffle.v1.Shuffle.ApplyChanges:output_type -> pgrekey.shuffle.v1.StreamState
-	12, // 31: pgrekey.shuffle.v1.Shuffle.FetchRows:output_type -> pgrekey.shuffle.v1.FetchRowsResponse
-	14, // 32: pgrekey.shuffle.v1.Shuffle.AddLookupEntries:output_type -> pgrekey.shuffle.v1.AddLookupEntriesResponse
-	16, // 33: pgrekey.shuffle.v1.Shuffle.StoreDigests:output_type -> pgrekey.shuffle.v1.StoreDigestsResponse
-	18, // 34: pgrekey.shuffle.v1.Shuffle.HashRows:output_type -> pgrekey.shuffle.v1.RowSums
-	20, // 35: pgrekey.shuffle.v1.Shuffle.RecheckRows:output_type -> pgrekey.shuffle.v1.RecheckRowsResponse
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 9: pgrekey.shuffle.v1.LoadRowsRequest.merged_requests:type_name -> pgrekey.shuffle.v1.LoadRowsRequest
+	1,  // 10: pgrekey.shuffle.v1.ApplyChangesRequest.stream:type_name -> pgrekey.shuffle.v1.Stream
+	2,  // 11: pgrekey.shuffle.v1.ApplyChangesRequest.from:type_name -> pgrekey.shuffle.v1.Position
+	3,  // 12: pgrekey.shuffle.v1.ApplyChangesRequest.to:type_name -> pgrekey.shuffle.v1.Watermark
+	19, // 13: pgrekey.shuffle.v1.RowSums.sums:type_name -> pgrekey.shuffle.v1.RowSum
+	18, // 14: pgrekey.shuffle.v1.RecheckRowsResponse.owner:type_name -> pgrekey.shuffle.v1.RowSums
+	18, // 15: pgrekey.shuffle.v1.RecheckRowsResponse.follower:type_name -> pgrekey.shuffle.v1.RowSums
+	5,  // 16: pgrekey.shuffle.v1.StreamState.TablesEntry.value:type_name -> pgrekey.shuffle.v1.TableProgress
+	1,  // 17: pgrekey.shuffle.v1.Shuffle.OpenStream:input_type -> pgrekey.shuffle.v1.Stream
+	7,  // 18: pgrekey.shuffle.v1.Shuffle.BeginGeneration:input_type -> pgrekey.shuffle.v1.BeginGenerationRequest
+	8,  // 19: pgrekey.shuffle.v1.Shuffle.LoadRows:input_type -> pgrekey.shuffle.v1.LoadRowsRequest
+	1,  // 20: pgrekey.shuffle.v1.Shuffle.FinishCopy:input_type -> pgrekey.shuffle.v1.Stream
+	10, // 21: pgrekey.shuffle.v1.Shuffle.ApplyChanges:input_type -> pgrekey.shuffle.v1.ApplyChangesRequest
+	11, // 22: pgrekey.shuffle.v1.Shuffle.FetchRows:input_type -> pgrekey.shuffle.v1.FetchRowsRequest
+	13, // 23: pgrekey.shuffle.v1.Shuffle.AddLookupEntries:input_type -> pgrekey.shuffle.v1.LookupEntries
+	15, // 24: pgrekey.shuffle.v1.Shuffle.StoreDigests:input_type -> pgrekey.shuffle.v1.StoreDigestsRequest
+	17, // 25: pgrekey.shuffle.v1.Shuffle.HashRows:input_type -> pgrekey.shuffle.v1.RowsRequest
+	17, // 26: pgrekey.shuffle.v1.Shuffle.RecheckRows:input_type -> pgrekey.shuffle.v1.RowsRequest
+	4,  // 27: pgrekey.shuffle.v1.Shuffle.OpenStream:output_type -> pgrekey.shuffle.v1.StreamState
+	4,  // 28: pgrekey.shuffle.v1.Shuffle.BeginGeneration:output_type -> pgrekey.shuffle.v1.StreamState
+	9,  // 29: pgrekey.shuffle.v1.Shuffle.LoadRows:output_type -> pgrekey.shuffle.v1.LoadRowsResponse
+	4,  // 30: pgrekey.shuffle.v1.Shuffle.FinishCopy:output_type -> pgrekey.shuffle.v1.StreamState
+	4,  // 31: pgrekey.shuffle.v1.Shuffle.ApplyChanges:output_type -> pgrekey.shuffle.v1.StreamState
+	12, // 32: pgrekey.shuffle.v1.Shuffle.FetchRows:output_type -> pgrekey.shuffle.v1.FetchRowsResponse
+	14, // 33: pgrekey.shuffle.v1.Shuffle.AddLookupEntries:output_type -> pgrekey.shuffle.v1.AddLookupEntriesResponse
+	16, // 34: pgrekey.shuffle.v1.Shuffle.StoreDigests:output_type -> pgrekey.shuffle.v1.StoreDigestsResponse
+	18, // 35: pgrekey.shuffle.v1.Shuffle.HashRows:output_type -> pgrekey.shuffle.v1.RowSums
+	20, // 36: pgrekey.shuffle.v1.Shuffle.RecheckRows:output_type -> pgrekey.shuffle.v1.RecheckRowsResponse
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_shuffle_proto_init() }

@@ -42,7 +42,7 @@ const (
 // UNAVAILABLE means that the call should be repeated. FAILED_PRECONDITION means
 // that the reader's idea of the stream is wrong and it must start over.
 type ShuffleClient interface {
-	// OpenStream returns the stream's state, and refuses lower terms from then on.
+	// OpenStream returns the stream's state, and refuses lower terms from then on, or from the first BeginGeneration.
 	OpenStream(ctx context.Context, in *Stream, opts ...grpc.CallOption) (*StreamState, error)
 	// BeginGeneration prepares for a copy of the given ranges. The source's earlier rows in them are deleted in the background.
 	BeginGeneration(ctx context.Context, in *BeginGenerationRequest, opts ...grpc.CallOption) (*StreamState, error)
@@ -181,7 +181,7 @@ func (c *shuffleClient) RecheckRows(ctx context.Context, in *RowsRequest, opts .
 // UNAVAILABLE means that the call should be repeated. FAILED_PRECONDITION means
 // that the reader's idea of the stream is wrong and it must start over.
 type ShuffleServer interface {
-	// OpenStream returns the stream's state, and refuses lower terms from then on.
+	// OpenStream returns the stream's state, and refuses lower terms from then on, or from the first BeginGeneration.
 	OpenStream(context.Context, *Stream) (*StreamState, error)
 	// BeginGeneration prepares for a copy of the given ranges. The source's earlier rows in them are deleted in the background.
 	BeginGeneration(context.Context, *BeginGenerationRequest) (*StreamState, error)

@@ -8,7 +8,20 @@ func (s *StreamState) HasLoadedTable(tableIndex int) bool {
 	return s.GetStage() != StreamState_STAGE_COPYING || len(loaded) == 1 && loaded[0].GetFirst() == 0 && loaded[0].GetEnd() == math.MaxInt64
 }
 
-// CountRowBytes returns the size of all rows of the request.
+// ListParts returns the request itself and its merged requests.
+func (r *LoadRowsRequest) ListParts() []*LoadRowsRequest {
+	return append([]*LoadRowsRequest{r}, r.GetMergedRequests()...)
+}
+
+// CountMergedRowBytes returns the size of the rows of all parts.
+func (r *LoadRowsRequest) CountMergedRowBytes() (byteCount int) {
+	for _, part := range r.ListParts() {
+		byteCount += part.CountRowBytes()
+	}
+	return byteCount
+}
+
+// CountRowBytes returns the size of the rows of the request, without those of its merged requests.
 func (r *LoadRowsRequest) CountRowBytes() int {
 	byteCount := len(r.GetRows())
 	for _, encoded := range r.GetRecentRows() {

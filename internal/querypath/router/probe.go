@@ -1,0 +1,161 @@
+package router
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+)
+
+// This file proves the answers of the tentative routes of sqlroute/probe.go. Without a proof, the statement
+// is repeated at once: as a probe of the next shard, or on its ordinary route.
+
+// maxProbeCount is the number of candidates up to which probes, one after another, replace a fan-out.
+// On average they ask half of the shards, and each costs a third. Their round trips add up, which limits the count.
+const maxProbeCount = 20
+
+var errUnprovedAnswer = &transientError{cause: errors.New("the shard that an earlier lookup selected can lack rows of the statement")}
+
+// probeState is the sqlroute.ProbeSelector of one execution, over all its attempts.
+type probeState struct {
+	cache   *lookupCache
+	lookups *lookupReader
+	// missedShards has the shards whose probe has found no row.
+	missedShards []string
+	// needsOrdinaryRoute rules out further tentative routes.
+	needsOrdinaryRoute bool
+	// hasPreparedTransaction is the result of visibility.FindPreparedSQL in the read batch that has answered the attempt.
+	hasPreparedTransaction bool
+}
+
+// allowsTentativeRoute reports whether e can discard a reply, and its snapshot follows visibility.FindPreparedSQL.
+func (e *execution) allowsTentativeRoute(tx *transaction) bool {
+	isDerived := e.isStep || e.isGatherStep || e.isPrefetch || e.copy != nil || e.declaredCursor != nil
+	return !isDerived && !e.probes.needsOrdinaryRoute && !tx.canKeepSnapshot() &&
+		(e.rowLimit == 0 || tx.IsSingleStatement(e.isLast) && e.getKind() == sqlroute.KindRead)
+}
+
+// SelectProbe implements sqlroute.ProbeSelector. Without a cached location, it prefers the shard with the most ranges of the value.
+// Between cuts the first candidate is an old shard, which no lookup has selected, so it loses a tie.
+func (s *probeState) SelectProbe(locatorHash uint64, candidates []shardmap.Destination) int {
+	selected, maxRangeCount := -1, 0
+	for index, candidate := range candidates {
+		switch {
+		case slices.Contains(s.missedShards, candidate.Shard):
+		case s.cache.hasLocation(locatorHash, candidate.Shard):
+			return index
+		case len(candidates) <= maxProbeCount:
+			if rangeCount := s.lookups.countFoundRanges(candidate); rangeCount >= maxRangeCount {
+				selected, maxRangeCount = index, rangeCount
+			}
+		}
+	}
+	return selected
+}
+
+// countFoundRanges returns the number of the ranges of destination that a lookup in the target of a move has returned.
+func (r *lookupReader) countFoundRanges(destination shardmap.Destination) int {
+	for _, result := range r.results {
+		if destination.Ranges != nil && result.layout == r.shardMap.Move.Target {
+			return result.ranges.Intersect(destination.Ranges).CountRanges()
+		}
+	}
+	return 0
+}
+
+// needsPreparedCheck reports whether a probe can find a row whose key a transaction has already committed on another shard.
+// A write waits for that transaction.
+func (e *execution) needsPreparedCheck() bool {
+	return e.route.IsProbe && e.getKind() != sqlroute.KindWrite
+}
+
+// queuePreparedCheck precedes the statement's snapshot.
+func (p *participant) queuePreparedCheck(e *execution) {
+	if e.needsPreparedCheck() {
+		p.preparedCheckStep = p.stepCount
+		p.queueCommand(visibility.FindPreparedSQL)
+	}
+}
+
+// mustUndoTentativeAttempt reports whether the repetition of the statement needs a rollback, of an error or of an effect.
+func (e *execution) mustUndoTentativeAttempt() bool {
+	if e.route.IsProbe {
+		return e.portal.statement.plan.NeedsProbeRollback()
+	}
+	return e.route.IsConfirmable
+}
+
+// reviewTentativeAnswer returns the result of an attempt whose statement has ended with err. Its participant is not released yet.
+func (x *executor) reviewTentativeAnswer(e *execution, err error) error {
+	switch {
+	case !e.route.IsProbe && !e.route.IsConfirmable:
+		if err == nil && e.route.LocatorHash != 0 && len(e.participants) > 1 {
+			if index := slices.IndexFunc(e.participants, (*participant).hasMatchedRows); index >= 0 {
+				e.probes.cache.storeLocation(e.route.LocatorHash, e.participants[index].shard)
+			}
+		}
+		return err
+	case e.isStreamed, errors.Is(err, errUnprovedAnswer):
+		return err
+	case err == nil:
+		_, tag := cutCommandTag(x.client.output[e.outputStart:])
+		return e.proveAnswer(tag == nil || parseRowCount(tag) > 0, true) // A suspended portal has no tag.
+	case e.route.IsConfirmable && !e.route.IsProbe && !isTransient(err) && e.findFailedParticipant(err) != nil:
+		// An error can depend on the absence of rows, as that of a division by their count.
+		if isTransient(e.proveAnswer(false, true)) {
+			return errUnprovedAnswer
+		}
+	}
+	return err
+}
+
+// admitStreaming reports whether the client may get the beginning of a large reply.
+// The notices of a tentative attempt stay in memory until its first row.
+func (e *execution) admitStreaming(hasRow bool) (bool, error) {
+	switch {
+	case e.isStreamed, e.route == nil, !e.route.IsProbe && !e.route.IsConfirmable:
+		return true, nil
+	case !hasRow:
+		return false, nil
+	}
+	return true, e.proveAnswer(true, false)
+}
+
+// proveAnswer returns nil if the tentative route of the attempt is complete. hasRow is true if the shard has returned or written a row.
+func (e *execution) proveAnswer(hasRow, isReplyComplete bool) error {
+	route, probes := e.route, &e.probes
+	hasPreparedTransaction := probes.hasPreparedTransaction
+	if len(e.participants) > 0 {
+		hasPreparedTransaction = e.participants[0].hasPreparedTransaction
+	}
+	switch shard := route.Targets[0].Shard; {
+	case route.IsProbe && hasRow && !hasPreparedTransaction:
+		if probes.missedShards != nil {
+			probes.cache.storeLocation(route.LocatorHash, shard)
+		}
+		return nil
+	case route.IsConfirmable:
+		return e.confirmTentativeLookups(isReplyComplete)
+	case hasRow:
+		probes.needsOrdinaryRoute = true
+	default:
+		probes.missedShards = append(probes.missedShards, shard)
+	}
+	return errUnprovedAnswer
+}
+
+// confirmTentativeLookups repeats the lookups after the snapshot. No session may hold a connection
+// of the pool while it waits for another, so a reply that is still running makes them use auxiliary ones.
+func (e *execution) confirmTentativeLookups(isReplyComplete bool) error {
+	if e.lookups.isAuxiliary = !isReplyComplete; isReplyComplete && len(e.participants) > 0 {
+		e.participants[0].releaseUnlessPinned()
+	}
+	err := e.lookups.client.repeatLookups(e)
+	if isTransient(err) {
+		e.probes.needsOrdinaryRoute = true
+		return errUnprovedAnswer
+	}
+	return err
+}
