@@ -1,7 +1,8 @@
-// Command summary reads files of `go test -json` events. It prints the output of the failures, and the skipped tests by reason.
+// Command summary reads files of `go test -json` events. It prints the output of the failed and the unfinished tests, and the skipped tests by reason.
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log"
@@ -43,14 +44,29 @@ func (s *summary) readEvents(content string) {
 			fmt.Print(event.Output)
 		case "output":
 			outputs[event.testKey] = append(outputs[event.testKey], event.Output)
+		case "pass":
+			delete(outputs, event.testKey)
 		case "fail":
 			fmt.Print(strings.Join(outputs[event.testKey], ""))
+			delete(outputs, event.testKey)
 		case "skip":
 			if lines := logLinePattern.FindAllStringSubmatch(strings.Join(outputs[event.testKey], ""), -1); len(lines) > 0 {
 				reason := lines[len(lines)-1][1]
 				s.skippedTests[reason] = append(s.skippedTests[reason], event.Test)
 			}
+			delete(outputs, event.testKey)
 		}
+	}
+	s.printUnfinishedTests(outputs)
+}
+
+// printUnfinishedTests prints the goroutines of a hang or a panic, which `go test` attributes to the test that printed last.
+func (s *summary) printUnfinishedTests(outputs map[testKey][]string) {
+	for _, key := range slices.SortedFunc(maps.Keys(outputs), func(left, right testKey) int {
+		return cmp.Or(cmp.Compare(left.Package, right.Package), cmp.Compare(left.Test, right.Test))
+	}) {
+		s.countsByAction["unfinished"]++
+		fmt.Printf("--- FAIL: %s (unfinished)\n%s", cmp.Or(key.Test, key.Package), strings.Join(outputs[key], ""))
 	}
 }
 
@@ -70,5 +86,6 @@ func main() {
 		}
 		fmt.Printf("Skipped %s:\n    %s\n", strings.Join(names, ", "), reason)
 	}
-	fmt.Printf("%d passed, %d failed, %d skipped\n", s.countsByAction["pass"], s.countsByAction["fail"], s.countsByAction["skip"])
+	fmt.Printf("%d passed, %d failed, %d unfinished, %d skipped\n",
+		s.countsByAction["pass"], s.countsByAction["fail"], s.countsByAction["unfinished"], s.countsByAction["skip"])
 }
