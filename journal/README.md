@@ -201,6 +201,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The servers of an attached target could not be changed during its move](bugs/attached-target-cannot-be-updated.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
 - [A changed host address left a shard without a reachable primary](bugs/changed-host-address-leaves-no-primary.md)
+- [Every read failed after an upgrade within format version 5](bugs/changed-sql-kept-its-format-version.md)
 - [The checks of a moved row run as a privileged role](bugs/checks-of-moved-row-run-privileged.md)
 - [`cleanup` deleted more shards than it had asked about](bugs/cleanup-deletes-unconfirmed-shards.md)
 - [A write committed after its session had lost an advisory lock](bugs/commit-followed-lost-advisory-lock.md)
@@ -390,6 +391,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The upgrade dropped the declared `MAXVALUE` of attached sequences](bugs/upgrade-drops-declared-maxvalue.md)
 - [An upgrade during an abort deleted a saved duplicate](bugs/upgrade-in-abort-deleted-saved-duplicate.md)
 - [An upgrade in a move dropped the limits of sequences](bugs/upgrade-in-move-drops-sequence-limits.md)
+- [An upgraded cluster lacked the check of an assigned key](bugs/upgrade-omitted-check-of-assigned-key.md)
 - [After the upgrade, a sequence issued an id that the application had supplied](bugs/upgrade-reissues-supplied-key.md)
 - [An upgrade test failed its checker on busy cores](bugs/upgrade-test-fails-on-busy-cores.md)
 - [After the upgrade, joins relied on constraints that release 0.1.0 had not enforced](bugs/upgrade-trusts-unchecked-constraints.md)

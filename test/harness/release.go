@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -60,6 +61,9 @@ var releaseCommits = map[string]string{
 	"0.2.0":      "8f56f16e4512da0ce3c68d6aa22514fde0a84242",
 	"0.3.0":      "cc5dd91445c3b1b1ea4aee776ca485222701158e",
 	"0.4.0":      "87fac1878962ba550a55ecec725b47e918670ea5",
+	// This commit has format version 5, as 0.5.0 does, but fewer SQL functions.
+	"0.5.0-pre": "8b434c94400aa129ecc1b4f426390da4fad1b5b3",
+	"0.5.0":     "16df62f21543cf7a5f65b81da30ac7741660d691",
 }
 
 // BuildReleases fills the cache of BuildRelease. It omits the releases that git does not have.
@@ -80,10 +84,16 @@ func RunForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	}
 }
 
-// BuildFirstRelease is BuildRelease for FirstRelease.
-func BuildFirstRelease(t *testing.T) string {
+// FindRelease returns the earlier release whose commit begins with commitPrefix.
+func FindRelease(t *testing.T, commitPrefix string) string {
 	t.Helper()
-	return BuildRelease(t, FirstRelease)
+	for release, commit := range releaseCommits {
+		if strings.HasPrefix(commit, commitPrefix) {
+			return release
+		}
+	}
+	require.FailNow(t, "no release has commit "+commitPrefix)
+	return ""
 }
 
 // BuildRelease returns the path of the program of an earlier release. It skips the test if git does not have that release.

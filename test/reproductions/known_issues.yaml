@@ -1,4 +1,8 @@
 # The scripts that are expected to fail, under the titles of docs/known-issues.md. See test/README.md#reproductions.
+- title: "An upgrade after a cut, beside a login that cannot be denied"
+  failures:
+    - script: upgrade/upgrade-keeps-direct-sessions-beside-member-role
+      verdict: "expected the end of the direct session"
 - title: "The text `now` beside a word that PostgreSQL ignores"
   failures:
     - script: time/now-with-ignored-word-is-time-of-each-shard

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -41,6 +42,9 @@ var (
 	untimedJobCount = flag.Int("jobs", max(runtime.GOMAXPROCS(0)/2, 1), "the number of scripts that TestReproductions runs at a time")
 	claimDirectory  = flag.String("claim-directory", "", "an empty directory by which several processes divide the scripts")
 
+	// releasePattern matches the comment by which a script gets another $PGREKEY_RELEASED than the first release.
+	releasePattern = regexp.MustCompile(`(?m)^# Upgrades from commit ([0-9a-f]+)\.$`)
+
 	binaryPath string
 	// interruptContext ends at Ctrl-C, which ends the sandboxes.
 	interruptContext context.Context
@@ -68,16 +72,27 @@ func listScripts(t *testing.T) (names []string) {
 	return names
 }
 
+// readRelease returns the release from which the script at path upgrades, if it does.
+func readRelease(t *testing.T, path string) string {
+	t.Helper()
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	if match := releasePattern.FindSubmatch(source); match != nil {
+		return harness.FindRelease(t, string(match[1]))
+	}
+	return harness.FirstRelease
+}
+
 // runScript returns the exit status of the script, the last line of its standard output, and the refusals that it accepted.
 func runScript(t *testing.T, name string, environment []string) (exitStatus int, verdict string, refusals []string) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(interruptContext, scriptTimeout)
-	defer cancel()
 	path, err := filepath.Abs(name + ".sh")
 	require.NoError(t, err)
 	var output, errorOutput bytes.Buffer
 	commandLine := append(append([]string{"sh", "-c", launcherScript, "launcher"}, environment...),
-		"EVIDENCE_DIRECTORY="+harness.CreateEvidenceDirectory(t), path)
+		"PGREKEY_RELEASED="+harness.BuildRelease(t, readRelease(t, path)), "EVIDENCE_DIRECTORY="+harness.CreateEvidenceDirectory(t), path)
+	ctx, cancel := context.WithTimeout(interruptContext, scriptTimeout)
+	defer cancel()
 	err = faults.RunSandbox(ctx, &output, &errorOutput, commandLine...)
 	t.Log(errorOutput.String() + output.String())
 	require.NoError(t, ctx.Err())
@@ -143,8 +158,8 @@ func runSelectedScripts(t *testing.T, areTimed bool, jobCount int, environment .
 	}
 	binDirectory := postgrestest.FindInstallation(t).BinDirectory
 	environment = append(environment,
-		"PGREKEY="+binaryPath, "PGREKEY_RELEASED="+harness.BuildFirstRelease(t),
-		"POSTGRES_BIN="+binDirectory, "CACHING_POSTGRES_BIN="+createCachingBinDirectory(t, binDirectory), "PYTHONDONTWRITEBYTECODE=1")
+		"PGREKEY="+binaryPath, "POSTGRES_BIN="+binDirectory,
+		"CACHING_POSTGRES_BIN="+createCachingBinDirectory(t, binDirectory), "PYTHONDONTWRITEBYTECODE=1")
 	names := slices.DeleteFunc(listScripts(t), func(name string) bool {
 		source, err := os.ReadFile(name + ".sh")
 		require.NoError(t, err)

@@ -19,6 +19,9 @@ CREATE TRIGGER set_number BEFORE INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION
 func TestUpgrade_RollsBackAPartlyCutMoveWithUnprovedCode(t *testing.T) {
 	t.Parallel()
 	harness.RunForEachRelease(t, func(t *testing.T, release string) {
+		if release >= "0.5" {
+			t.Skip("this release refuses the partial cut")
+		}
 		t.Parallel()
 		for name, ending := range endings {
 			t.Run(name, func(t *testing.T) { testUpgradeWithUnprovedCode(startFixture(t, release, 1), ending) })

@@ -110,6 +110,14 @@ func (f *fixture) countIdentityIndexes(dsn string) int64 {
 // endings has the commands that end a move, by name.
 var endings = map[string][]string{"retire": {"reshard cutover", "reshard retire --yes"}, "abort": {"reshard abort"}}
 
+// selectEndings divides the endings between the two builds of format version 5, whose moves store the same.
+func selectEndings(release string) map[string][]string {
+	if name, isDivided := map[string]string{"0.5.0-pre": "abort", "0.5.0": "retire"}[release]; isDivided {
+		return map[string][]string{name: endings[name]}
+	}
+	return endings
+}
+
 func TestUpgrade_DuringTheCopy(t *testing.T) {
 	t.Parallel()
 	harness.RunForEachRelease(t, testUpgradeDuringCopy)
@@ -117,7 +125,7 @@ func TestUpgrade_DuringTheCopy(t *testing.T) {
 
 func testUpgradeDuringCopy(t *testing.T, release string) {
 	t.Parallel()
-	for name, ending := range endings {
+	for name, ending := range selectEndings(release) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, release, 1)
 			f.requireRowsOnOwners(0, `CREATE FUNCTION public.read_time() RETURNS time LANGUAGE sql AS 'SELECT LOCALTIME';
@@ -182,7 +190,7 @@ func TestUpgrade_AtHalfOfTheCutover(t *testing.T) {
 
 func testUpgradeBetweenCuts(t *testing.T, release string) {
 	t.Parallel()
-	for name, ending := range endings {
+	for name, ending := range selectEndings(release) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, release, 3)
 			f.runCommands(startMove+" --wait", "reshard cutover --percent 50")

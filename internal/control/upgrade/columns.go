@@ -14,34 +14,42 @@ func hasUnverifiedColumn(table catalog.Table) bool {
 	})
 }
 
-// completeColumns returns a copy of storedTables whose columns have the fields that version 1 lacks, from presentTables.
-func completeColumns(storedTables, presentTables []catalog.Table) []catalog.Table {
+// completeTables returns a copy of shardMap.Tables with the fields that earlier formats lack or derive otherwise, from presentTables.
+func completeTables(shardMap *shardmap.Map, presentTables []catalog.Table) []catalog.Table {
 	presentByName := make(map[string]catalog.Table, len(presentTables))
 	for _, table := range presentTables {
 		presentByName[table.FormatName()] = table
 	}
-	tables := slices.Clone(storedTables)
+	tables := slices.Clone(shardMap.Tables)
 	for tableIndex := range tables {
 		table := &tables[tableIndex]
-		presentTable := presentByName[table.FormatName()]
-		table.Columns, table.HasTimeWriter = slices.Clone(table.Columns), presentTable.HasTimeWriter
-		table.HasUnloggedRows = presentTable.HasUnloggedRows
-		table.HasInsertCode, table.HasBeforeUpdateTrigger = presentTable.HasInsertCode, presentTable.HasBeforeUpdateTrigger
-		table.ForeignKeys = slices.Clone(table.ForeignKeys)
-		for index := range table.ForeignKeys {
-			foreignKey := &table.ForeignKeys[index]
-			foreignKey.IsUnvalidated = !slices.ContainsFunc(presentTable.ForeignKeys, func(present catalog.ForeignKey) bool {
-				return present.Name == foreignKey.Name && !present.IsUnvalidated
-			})
+		presentTable, isPresent := presentByName[table.FormatName()]
+		if isPresent {
+			table.HasTimeWriter, table.HasUnloggedRows = presentTable.HasTimeWriter, presentTable.HasUnloggedRows
+			table.HasInsertCode, table.HasBeforeUpdateTrigger = presentTable.HasInsertCode, presentTable.HasBeforeUpdateTrigger
 		}
-		for columnIndex := range table.Columns {
-			column := &table.Columns[columnIndex]
-			if present := presentTable.FindColumn(column.Name); present != nil && present.TypeName == column.TypeName {
-				column.BaseTypeName, column.UsesTextFormat = present.BaseTypeName, present.UsesTextFormat
-			}
+		if hasFirstFormat(shardMap) {
+			completeColumns(table, &presentTable)
 		}
 	}
 	return tables
+}
+
+// completeColumns replaces the columns and foreign keys of table by copies with the fields that version 1 lacks.
+func completeColumns(table, presentTable *catalog.Table) {
+	table.Columns, table.ForeignKeys = slices.Clone(table.Columns), slices.Clone(table.ForeignKeys)
+	for index := range table.ForeignKeys {
+		foreignKey := &table.ForeignKeys[index]
+		foreignKey.IsUnvalidated = !slices.ContainsFunc(presentTable.ForeignKeys, func(present catalog.ForeignKey) bool {
+			return present.Name == foreignKey.Name && !present.IsUnvalidated
+		})
+	}
+	for columnIndex := range table.Columns {
+		column := &table.Columns[columnIndex]
+		if present := presentTable.FindColumn(column.Name); present != nil && present.TypeName == column.TypeName {
+			column.BaseTypeName, column.UsesTextFormat = present.BaseTypeName, present.UsesTextFormat
+		}
+	}
 }
 
 // markUncheckedKeys sets catalog.UniqueIndex.IsUnchecked in shardMap.Tables, whose elements must be copies.

@@ -32,15 +32,12 @@ func hasFirstFormat(shardMap *shardmap.Map) bool {
 // CompleteTables returns a copy of shardMap whose tables have the fields that the fence's triggers depend on.
 // conn is the administrator's on a serving shard, because a new shard lacks the application's triggers and rules during its copy.
 func CompleteTables(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (*shardmap.Map, error) {
-	if !hasFirstFormat(shardMap) {
-		return shardMap, nil
-	}
 	presentTables, err := introspect.ReadTables(ctx, conn, nil)
 	if err != nil {
 		return nil, err
 	}
 	completed := *shardMap
-	completed.Tables = completeColumns(shardMap.Tables, presentTables)
+	completed.Tables = completeTables(shardMap, presentTables)
 	return &completed, nil
 }
 
@@ -102,6 +99,7 @@ func ReadCatalogs(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (
 
 // ConvertMap upgrades shardMap in place. sequences is the result of ReadSequences. It is the commit point of the upgrade.
 func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs, sequences []shardmap.Sequence) {
+	shardMap.Tables = completeTables(shardMap, catalogs.tables)
 	if hasFirstFormat(shardMap) {
 		convertFirstFormat(shardMap, catalogs)
 	}
@@ -117,7 +115,6 @@ func ConvertMap(shardMap *shardmap.Map, catalogs Catalogs, sequences []shardmap.
 }
 
 func convertFirstFormat(shardMap *shardmap.Map, catalogs Catalogs) {
-	shardMap.Tables = completeColumns(shardMap.Tables, catalogs.tables)
 	markUncheckedKeys(shardMap)
 	if shardMap.Move != nil {
 		shardMap.Move.SchemaSum = catalogs.schemaSum

@@ -10,7 +10,7 @@ import (
 )
 
 // FormatVersion is the version of the JSON form of Map.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // OldestFormatVersion is the lowest version that this program can upgrade.
 const OldestFormatVersion = 1

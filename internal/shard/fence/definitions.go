@@ -19,10 +19,13 @@ import (
 )
 
 // FormatVersion is the version of everything in the database schema pgrekey.
-const FormatVersion = 5
+const FormatVersion = 6
 
 //go:embed schema.sql
 var schemaSQL string
+
+//go:embed obsolete.sql
+var obsoleteSQL string
 
 //go:embed override.sql
 var overrideSQL string
@@ -51,6 +54,7 @@ var leaseSQL string
 // definitions has the scripts that create the schema pgrekey, in order. They also
 // upgrade the schema of an earlier release, so every statement must be idempotent.
 var definitions = []string{
+	obsoleteSQL,
 	schemaSQL,
 	refusalSQL,
 	migrationSQL,
