@@ -17,11 +17,7 @@ const cancelInterval = 100 * time.Millisecond
 func (c *Connection) CancelStatement(isFinished <-chan struct{}) error {
 	control, err := c.owner.dialServer()
 	if err != nil {
-		select {
-		case <-isFinished:
-		default:
-			c.Interrupt() // The server then ends the statement, but no commit.
-		}
+		c.interruptUnlessFinished(isFinished)
 		return err
 	}
 	defer control.close()
@@ -36,11 +32,20 @@ func (c *Connection) CancelStatement(isFinished <-chan struct{}) error {
 		case <-time.After(delay):
 		}
 		if _, err := control.queryWithTimeout(sql); err != nil {
-			if control.isClosed.Load() {
+			if c.interruptUnlessFinished(isFinished); control.isClosed.Load() {
 				c.Interrupt()
 			}
 			return err
 		}
+	}
+}
+
+// interruptUnlessFinished replaces a signal that cannot be sent. The server then ends the statement, but no commit.
+func (c *Connection) interruptUnlessFinished(isFinished <-chan struct{}) {
+	select {
+	case <-isFinished:
+	default:
+		c.Interrupt()
 	}
 }
 

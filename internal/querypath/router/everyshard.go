@@ -49,8 +49,8 @@ func (x *executor) runOnListedShards(e *execution, shards []string) (err error) 
 	st := e.portal.statement
 	e.participants, e.isBuffered = nil, true
 	defer func() {
+		abandonReplies(e.participants)
 		for _, p := range e.participants {
-			p.drainBatch()
 			p.releaseUnlessPinned()
 		}
 	}()

@@ -128,7 +128,9 @@ func (e *execution) undoAttempt(cause error) {
 		if isClientLost && p.connection != nil {
 			p.connection.Interrupt()
 		}
-		p.drainBatch()
+	}
+	abandonReplies(e.participants)
+	for _, p := range e.participants {
 		p.finishTimeReport(false)
 		if p.isPinned() && p.hasRetrySavepoint && (isTransient(cause) || errors.Is(cause, errSuspectedDeadlock)) {
 			p.hasRetrySavepoint = false

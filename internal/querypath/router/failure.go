@@ -28,6 +28,11 @@ func (x *executor) concludeFailure(e *execution, err error) error {
 	case e.route.OmitsAssignments && canResultFromOmission(failed.serverError.Code):
 		e.keepsAssignments, err = true, errOmittedAssignment
 	case e.mayNeedRowMove(x.transaction) || e.conflicts.mustReview(e, failed) || canMissReturnedRow(x.transaction, failed):
+		for _, p := range e.participants {
+			if e.takesLock { // The review needs the errors and the reports of every shard that writes.
+				p.drainBatch()
+			}
+		}
 		e.undoAttempt(&transientError{cause: err})
 		return x.reviewServerError(e, failed, err)
 	}

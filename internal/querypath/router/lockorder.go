@@ -159,11 +159,10 @@ func (o *orderedRun) cancelTurns() {
 		return
 	}
 	o.turns.cancelTurns(func() {
-		for _, p := range o.execution.participants {
-			if !p.hasFailed() {
-				p.drainBatch()
-				p.serverError = nil // It must not be taken for the cause of the failure.
-			}
+		unfailed := slices.DeleteFunc(slices.Clone(o.execution.participants), (*participant).hasFailed)
+		abandonReplies(unfailed)
+		for _, p := range unfailed {
+			p.serverError = nil // It must not be taken for the cause of the failure.
 		}
 	})
 }

@@ -15,12 +15,8 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
 
-const (
-	// referenceWaitTimeout bounds the use of a pooled connection. The request is then held in the router.
-	referenceWaitTimeout = 50 * time.Millisecond
-	// discardTimeout is how long a rejected statement may run before it is canceled, which takes a new connection to each shard.
-	discardTimeout = 100 * time.Millisecond
-)
+// referenceWaitTimeout bounds the use of a pooled connection. The request is then held in the router.
+const referenceWaitTimeout = 50 * time.Millisecond
 
 var (
 	errPartialCommit = &transientError{cause: errors.New("a transaction has committed on only some of the statement's shards")}
@@ -72,7 +68,7 @@ func (x *executor) sendAndCheck(e *execution, send func() error) error {
 	err := c.checkSnapshots()
 	if err != nil {
 		e.order.cancelTurns()
-		c.discardReplies()
+		abandonReplies(e.participants)
 	}
 	return err
 }
@@ -125,25 +121,6 @@ func (c *visibilityCheck) hasDifferentViewRows() bool {
 		}
 	}
 	return false
-}
-
-// discardReplies ends the statement on every shard.
-func (c *visibilityCheck) discardReplies() {
-	participants, isCanceled := c.execution.participants, make(chan struct{})
-	timer := time.AfterFunc(discardTimeout, func() {
-		defer close(isCanceled)
-		c.shards.request.mutex.Lock()
-		defer c.shards.request.mutex.Unlock()
-		for _, p := range participants {
-			p.cancelBatch()
-		}
-	})
-	for _, p := range participants {
-		p.drainBatch()
-	}
-	if !timer.Stop() {
-		<-isCanceled
-	}
 }
 
 // queueVisibilityPrologue queues the last steps before the client's statement.
