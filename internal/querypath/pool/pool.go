@@ -73,7 +73,7 @@ type Request struct {
 	IsShared bool
 	// IsSingleton is true for the connection of which the caller holds one for each shard and role. It waits for no other request.
 	IsSingleton bool
-	// IsAuxiliary is true for a short query that a running statement on the same shard waits for. Such connections
+	// IsAuxiliary is true for a short query that a running statement waits for. Such connections
 	// have a limit of their own, a quarter of MaxConnectionCount, so that they never wait for the slot of a statement.
 	IsAuxiliary bool
 }

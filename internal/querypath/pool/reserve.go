@@ -44,3 +44,7 @@ func (c *ReserveClaim) removeSlot(tokens <-chan struct{}) {
 
 // UsesReserve reports whether other transactions can be waiting for the token of the connection's holder.
 func (c *Connection) UsesReserve() bool { return c.slot.reserveClaim != nil }
+
+// CanOccupyReserve reports whether the slot of an acquired connection is an ordinary one that admission.lockingLimit does not count.
+// Its holder must not wait for the reserve.
+func (c *Connection) CanOccupyReserve() bool { return !c.slot.mayHoldLocks && !c.slot.isDedicated }

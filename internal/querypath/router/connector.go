@@ -88,8 +88,13 @@ func (c *shardConnector) acquireTarget(e *execution, shard string) (*participant
 }
 
 // acquireOutsideTransaction returns a participant for a short internal query. The caller releases it.
+// Such a query relies on the pool's reserve, so a session whose own connections can fill that gets an auxiliary one.
 func (c *shardConnector) acquireOutsideTransaction(shard string) (*participant, error) {
-	connection, err := c.acquireConnection(pool.Request{Shard: shard, SettingsSQL: c.transaction.Initial.SettingsSQL})
+	held := c.request.participants
+	connection, err := c.acquireConnection(pool.Request{
+		Shard: shard, SettingsSQL: c.transaction.Initial.SettingsSQL, IsInTransaction: len(held) > 0,
+		IsAuxiliary: slices.ContainsFunc(held, func(p *participant) bool { return p.connection.CanOccupyReserve() }),
+	})
 	return &participant{shards: c, connection: connection, shard: shard}, err
 }
 

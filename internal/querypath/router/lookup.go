@@ -31,8 +31,6 @@ type lookupReader struct {
 	expectedDigest int64
 	// outageShard is an index shard whose shardmap.IndexOutage has prevented a lookup, or empty.
 	outageShard string
-	// isAuxiliary is pool.Request.IsAuxiliary of the next lookup.
-	isAuxiliary bool
 	// err is the first failure. It invalidates the route.
 	err error
 }
@@ -187,7 +185,7 @@ func (r *lookupReader) readLookupRanges(layout *shardmap.Layout, hashes []int64)
 	}
 	epoch := binary.BigEndian.AppendUint64(nil, uint64(shardMap.Epoch)) //nolint:gosec // Positive.
 	ranges := shardmap.NewRangeSet(layout.CountRanges())
-	err := l.runOnIndexShards(batches, r.isAuxiliary, func(p *participant, batch *lookupindex.Batch) {
+	err := l.runOnIndexShards(batches, func(p *participant, batch *lookupindex.Batch) {
 		p.statementStep = p.stepCount
 		p.queueStep(pool.Statement{SQL: lookupindex.FindRangesSQL},
 			buildBinaryArguments(epoch, assertedRanges, encodeArray(pgtype.Int8OID, batch.Hashes), []byte(p.computeProof(routerproof.PurposeLookup))))
@@ -204,18 +202,15 @@ func (r *lookupReader) readLookupRanges(layout *shardmap.Layout, hashes []int64)
 }
 
 // runOnIndexShards sends one idempotent batch to each shard of batches, outside the client's transaction, and then reads the replies.
-func (l *lookupClient) runOnIndexShards(batches lookupindex.Batches, isAuxiliary bool, queue func(*participant, *lookupindex.Batch),
+func (l *lookupClient) runOnIndexShards(batches lookupindex.Batches, queue func(*participant, *lookupindex.Batch),
 	handleRow func(pgwire.Message)) (err error) {
 	participants := make([]*participant, 0, len(batches))
 	for _, shard := range slices.Sorted(maps.Keys(batches)) {
 		if _, err = l.shards.router.loadShardSecret(l.shards.request.ctx, shard); err != nil {
 			break
 		}
-		p := &participant{shards: l.shards, shard: shard}
-		p.connection, err = l.shards.acquireConnection(pool.Request{
-			Shard: shard, SettingsSQL: l.transaction.Initial.SettingsSQL, IsInTransaction: isAuxiliary, IsAuxiliary: isAuxiliary,
-		})
-		if err != nil {
+		var p *participant
+		if p, err = l.shards.acquireOutsideTransaction(shard); err != nil {
 			break
 		}
 		participants = append(participants, p)

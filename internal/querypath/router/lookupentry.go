@@ -99,7 +99,7 @@ func encodeEpoch(shardMap *shardmap.Map) []byte {
 
 // sendEntries commits sql on each shard of batches. Its parameters are the shard's batch, a proof and lastArguments.
 func (l *lookupClient) sendEntries(shardMap *shardmap.Map, batches lookupindex.Batches, sql string, lastArguments ...[]byte) error {
-	return l.runOnIndexShards(batches, false, func(p *participant, batch *lookupindex.Batch) {
+	return l.runOnIndexShards(batches, func(p *participant, batch *lookupindex.Batch) {
 		arguments := [][]byte{
 			encodeArray(pgtype.Int8OID, batch.Hashes), encodeArray(pgtype.Int4OID, batch.RangeIndexes),
 			[]byte(p.computeProof(routerproof.PurposeLookup)),

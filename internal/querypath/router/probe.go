@@ -146,10 +146,9 @@ func (e *execution) proveAnswer(hasRow, isReplyComplete bool) error {
 	return errUnprovedAnswer
 }
 
-// confirmTentativeLookups repeats the lookups after the snapshot. No session may hold a connection
-// of the pool while it waits for another, so a reply that is still running makes them use auxiliary ones.
+// confirmTentativeLookups repeats the lookups after the snapshot.
 func (e *execution) confirmTentativeLookups(isReplyComplete bool) error {
-	if e.lookups.isAuxiliary = !isReplyComplete; isReplyComplete && len(e.participants) > 0 {
+	if isReplyComplete && len(e.participants) > 0 {
 		e.participants[0].releaseUnlessPinned()
 	}
 	err := e.lookups.client.repeatLookups(e)
