@@ -7,6 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
 // This file proves the answers of the tentative routes of sqlroute/probe.go. Without a proof, the statement
@@ -148,7 +149,8 @@ func (e *execution) proveAnswer(hasRow, isReplyComplete bool) error {
 
 // confirmTentativeLookups repeats the lookups after the snapshot.
 func (e *execution) confirmTentativeLookups(isReplyComplete bool) error {
-	if isReplyComplete && len(e.participants) > 0 {
+	// In the other modes finishAttempt keeps the connection.
+	if isReplyComplete && len(e.participants) > 0 && (e.mode == txn.ModeAutocommit || e.mode == txn.ModeRead) {
 		e.participants[0].releaseUnlessPinned()
 	}
 	err := e.lookups.client.repeatLookups(e)
