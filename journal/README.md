@@ -253,6 +253,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A view that was replaced by its query skipped its column privileges](bugs/expanded-view-skips-column-privileges.md)
 - [A failed `BEGIN` opened a transaction block](bugs/failed-begin-opened-transaction-block.md)
 - [A failed disk gave clients `58030` before its failover](bugs/failed-disk-gives-io-errors.md)
+- [A failed fan-out read the other shards' replies to their end](bugs/failed-fan-out-read-endless-reply.md)
 - [A failing stream reported a lag of one second](bugs/failing-stream-reported-no-lag.md)
 - [The reply with the rows that a copy had missed had no size limit](bugs/fetch-reply-had-no-size-limit.md)
 - [The follower filter needs `SELECT` on the new key (open)](bugs/follower-filter-needs-new-key.md)
@@ -264,6 +265,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A gathered write evaluated a volatile view twice](bugs/gathered-write-evaluates-view-twice.md)
 - [Gathered XML depended on xmloption](bugs/gathered-xml-depends-on-xmloption.md)
 - [Statements behind a prepared row move closed a connection at each retry](bugs/held-statements-close-their-connections.md)
+- [A hung test used the whole time limit, and left no stacks](bugs/hung-test-used-whole-time-limit.md)
 - [A recreated definition got another operator](bugs/implicit-operators-resolve-differently.md)
 - [A repeated `init` used a host that was removed from the file](bugs/init-keeps-removed-host.md)
 - [`cluster up` deleted a cluster whose first start was interrupted](bugs/interrupted-first-start-deletes-cluster.md)
@@ -306,7 +308,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A plan refused a check within its owner's rights](bugs/plan-refused-check-within-owners-rights.md)
 - [Pooled connections cached authorization](bugs/pooled-connections-cached-authorization.md)
 - [A column called "order" stalls writes between cuts](bugs/quoted-keyword-ends-trigger-condition.md)
+- [A read by the old key pinned a connection that it had released](bugs/read-by-old-key-pinned-released-connection.md)
 - [A read shows the wrong modes of its transaction](bugs/read-shows-wrong-transaction-modes.md)
+- [Reads by the old key waited for each other's connections](bugs/reads-by-old-key-deadlocked-pool.md)
 - [A recopy still deleted the last copy of a row](bugs/recopy-deletes-protected-row.md)
 - [A recopy omitted writes to a table without a primary key](bugs/recopy-omits-keyless-writes.md)
 - [A recreated sequence issued the same values on every shard](bugs/recreated-sequence-repeats-values.md)
