@@ -1,4 +1,184 @@
 # The scripts that are expected to fail, under the titles of docs/known-issues.md. See test/README.md#reproductions.
+- title: "A savepoint whose name is used twice"
+  failures:
+    - script: transactions/cut-makes-savepoint-commit-half-of-transfer
+      verdict: "expected both parts of the transfer or none"
+    - script: transactions/failed-savepoint-commits-half-of-transfer
+      verdict: "expected both parts of the transfer or none"
+    - script: transactions/jdbc-autosave-commits-half-of-transfer
+      verdict: "expected both parts of the transfer or none"
+    - script: transactions/cancel-undoes-previous-statement
+      verdict: "expected the balances after three committed transfers to be -3 3"
+      is_intermittent: true
+- title: "A row lock that protects rows on another shard"
+  failures:
+    - script: transactions/row-lock-is-released-before-commit-is-visible
+      verdict: "expected after the move the amount 400"
+      is_intermittent: true
+- title: "An advisory lock after a failed link"
+  failures:
+    - script: advisory-locks/partition-gives-advisory-lock-to-two-sessions
+      verdict: "expected 57P01 for the first holder"
+    - script: advisory-locks/stale-router-keeps-advisory-lock-after-failover
+      verdict: "expected 57P01 for the first holder"
+- title: "A notification before its rows"
+  failures:
+    - script: notifications/notification-precedes-its-rows
+      verdict: "expected a count of notifications without a visible job, out of 500, of 0"
+      is_intermittent: true
+- title: "A cut during a `SERIALIZABLE` transaction"
+  failures:
+    - script: transactions/cut-hides-serializable-conflict
+      verdict: "expected 40001 for one of the transactions"
+- title: "A read that skips the fence"
+  failures:
+    - script: routing/false-condition-skips-read-fence
+      verdict: "expected the new status or an error"
+    - script: routing/operator-reads-reference-table-without-fence
+      verdict: "expected the amount or an error: 200"
+- title: "A later login role with direct access"
+  failures:
+    - script: direct-clients/later-member-role-reads-outdated-shard
+      verdict: "expected a denied login, or the total 99"
+- title: "A cancelled commit that no standby has"
+  failures:
+    - script: transactions/trigger-hides-warning-of-cancelled-commit
+      verdict: "expected the count of the acknowledged row to be 1"
+    - script: failover/role-log-level-exposes-cancelled-commit
+      verdict: "expected balance 1 after a read of 1"
+    - script: failover/overwritten-log-exposes-terminated-commit
+      verdict: "expected balance 1 after a read of 1"
+    - script: failover/terminated-commit-is-read-if-log-is-not-appended
+      verdict: "expected balance 1 on the promoted standby after a read of 1"
+    - script: notifications/notification-of-lost-commit
+      verdict: "expected no notification of a transaction without an effect"
+- title: "Hosts that swap their addresses"
+  failures:
+    - script: transactions/resolver-asks-other-shard-after-address-change
+      verdict: "expected the balances -100 100"
+    - script: transactions/collector-deletes-decision-after-address-change
+      verdict: "expected the balances -100 100"
+- title: "A drill beside an unlisted standby"
+  failures:
+    - script: drills/drill-takes-over-beside-standby-with-only-spare-name
+      verdict: "expected the rows 1 2"
+- title: "A key column with `NOT NULL ... NOT VALID`"
+  failures:
+    - script: verification/not-valid-not-null-key-duplicates-rows
+      verdict: "expected rows A-1|10 A-3|30"
+    - script: verification/not-valid-not-null-key-loses-rows-in-rollback
+      verdict: "expected amounts 10 20 30"
+    - script: verification/not-valid-not-null-replica-identity-blocks-abort
+      verdict: "expected reshard abort to finish"
+- title: "A damaged index"
+  failures:
+    - script: verification/misordered-index-loses-row-at-retire
+      verdict: "expected row count and sum 3000|30067"
+    - script: verification/misordered-index-revives-deleted-row
+      verdict: "expected row count and sum 2999|29990"
+- title: "Generated keys of a batch insert"
+  failures:
+    - script: sequences/batch-insert-generates-keys-out-of-order
+      verdict: "expected count of lines that belong to another invoice 0"
+- title: "An identity column in the shard key"
+  failures:
+    - script: sequences/failover-reissues-stored-identity-key
+      verdict: "expected an unused customer_id"
+    - script: sequences/identity-key-repeats-values-of-attached-sequence
+      verdict: "expected success of INSERT INTO customers (name) VALUES ('new') RETURNING custom"
+- title: "Sequences of a restored shard"
+  failures:
+    - script: restores/restored-shard-repeats-values-of-standalone-sequence
+      verdict: "expected the count of repeated numbers 0"
+    - script: restores/restored-shard-serves-with-outdated-residue-class
+      verdict: "expected the count of duplicate primary keys 0"
+      is_intermittent: true
+- title: "A statement with two snapshots"
+  failures:
+    - script: gathered-statements/split-insert-reads-two-states-of-reference-table
+      verdict: "expected count of statements that stored two rates 0"
+      is_intermittent: true
+    - script: gathered-statements/evaluated-insert-stores-half-of-transaction
+      verdict: "expected count of rows whose total and rate belong to different states 0"
+      is_intermittent: true
+    - script: gathered-statements/limited-read-with-function-sees-half-of-transaction
+      verdict: "expected ids and counts 1|3 2|3 or 2|2 3|2"
+- title: "A locking portal on several shards"
+  failures:
+    - script: cursors/locking-portal-returns-concurrent-equal-row
+      verdict: "expected amounts 10 30"
+- title: "A catalog state that `pg_dump` omits"
+  failures:
+    - script: schema-copy/disabled-foreign-key-triggers-delete-rows
+      verdict: "expected invoice count 1"
+    - script: schema-copy/invalid-unique-index-blocks-abort
+      verdict: "expected reshard abort to end"
+    - script: schema-copy/invalid-unique-index-is-not-enforced-after-cutover
+      verdict: "expected SQLSTATE 23505 for a duplicate after the cutover"
+    - script: schema-copy/pending-detach-blocks-start-and-abort
+      verdict: "expected reshard abort to finish"
+    - script: schema-copy/altered-extension-function-stops-copy
+      verdict: "expected reshard start to finish or to be refused"
+- title: "`moddatetime` with a precision"
+  failures:
+    - script: column-values/moddatetime-precision-blocks-cutover
+      verdict: "expected reshard cutover to finish"
+    - script: column-values/moddatetime-precision-changes-time-in-rollback
+      verdict: "expected updated_at"
+- title: "A move to a later PostgreSQL version"
+  failures:
+    - script: column-values/stemmer-of-later-version-blocks-cutover
+      verdict: "expected reshard cutover to finish"
+    - script: column-values/stemmer-of-later-version-blocks-retire
+      verdict: "expected reshard retire to finish"
+    - script: column-values/infinite-interval-changes-in-rollback
+      verdict: "expected term infinity"
+    - script: column-values/ltree-label-of-later-version-blocks-abort
+      verdict: "expected reshard abort to finish"
+- title: "A repair of reference rows"
+  failures:
+    - script: restores/restore-of-all-shards-deletes-referenced-row
+      verdict: "expected the invoices without a currency: 0"
+    - script: restores/repair-fails-on-renumbered-reference-rows
+      verdict: "expected an answer within 45 s of the restore"
+- title: "A repeated migration after a restore"
+  failures:
+    - script: restores/repeated-migration-duplicates-inserted-rows
+      verdict: "expected the credits 1|100 2|100"
+- title: "An archive outage"
+  failures:
+    - script: archiving/replace-host-deletes-unarchived-wal
+      verdict: "expected segment"
+    - script: archiving/intermittent-archive-outage-leaves-unreported-gap
+      verdict: "expected segment"
+- title: "A standby that was never created"
+  failures:
+    - script: failover/uncreated-standby-makes-one-lost-disk-fatal
+      verdict: "expected 3 rows within 30 s"
+- title: "A partition that is attached directly"
+  failures:
+    - script: direct-ddl/directly-attached-partition-lacks-lookup-entries
+      verdict: "expected the customers 1001 1002 1003 1004 1005 1006 1007 1008 1009 1010 1011 1012 1013 1014 1015 1016 1017 1018 1019 1020"
+- title: "A direct unique constraint with `INCLUDE`"
+  failures:
+    - script: direct-ddl/digest-takes-include-columns-for-key-columns
+      verdict: "expected at most 1 row with id 7"
+- title: "A new role with a former name"
+  failures:
+    - script: privileges/successor-role-reads-as-renamed-role-without-pg-roles
+      verdict: "expected SQLSTATE 42501 for the new role's read"
+- title: "A reference write for a consumer"
+  failures:
+    - script: consumers/consumer-sees-reference-write-on-every-shard
+      verdict: "expected count of the consumer's INSERT changes 1"
+- title: "A status or a result that is not so"
+  failures:
+    - script: failover/rebuilding-standby-is-reported-healthy
+      verdict: "expected a degraded shard and a notice during the base backup on host2"
+    - script: move-lifecycle/absent-destination-hides-backfill-rate
+      verdict: "expected a backfill rate above 0"
+    - script: move-lifecycle/resolve-reports-deletion-of-kept-row
+      verdict: "expected after a reported deletion the row count 1"
 - title: "An upgrade after a cut, beside a login that cannot be denied"
   failures:
     - script: upgrade/upgrade-keeps-direct-sessions-beside-member-role
@@ -7,11 +187,160 @@
   failures:
     - script: time/now-with-ignored-word-is-time-of-each-shard
       verdict: "expected count of times 1, got 2"
+- title: "Definitions that differ as text"
+  failures:
+    - script: direct-ddl/varchar-list-in-trigger-blocks-writes-between-cuts
+      verdict: "expected the new total and the view's row count 1 and 100"
+    - script: direct-ddl/copied-definition-has-other-digest
+      verdict: "expected row count of one customer 40"
+    - script: direct-ddl/concurrent-unique-index-blocks-writes
+      verdict: "expected the total during the build 1"
+- title: "An exclusive lock on another table"
+  failures:
+    - script: direct-ddl/write-waits-for-lock-on-unused-table
+      verdict: "expected inserted key 1"
+    - script: direct-ddl/new-router-refuses-logins-during-table-lock
+      verdict: "expected total 7 within 30 s of the router's restart"
+- title: "Transactions that wait for each other's connections"
+  failures:
+    - script: connections/open-portals-deadlock-pool
+      verdict: "expected every worker to commit"
+      is_intermittent: true
+    - script: connections/four-long-transactions-deadlock-pools
+      verdict: "expected every short transaction to commit"
+      is_intermittent: true
+    - script: connections/advisory-locks-and-writes-deadlock-pools
+      verdict: "expected every transaction to commit"
+      is_intermittent: true
+    - script: connections/reference-writes-deadlock-pools
+      verdict: "expected every transaction to commit"
+      is_intermittent: true
+    - script: connections/repeatable-reads-of-view-deadlock-pool
+      verdict: "expected every read to succeed"
+      is_intermittent: true
+    - script: memory/large-statements-deadlock-memory-and-pool
+      verdict: "expected 150 commits"
+      is_intermittent: true
+- title: "A cut under steady transactions"
+  failures:
+    - script: cuts/short-transactions-starve-rollback
+      verdict: "expected rollback to move ranges back"
+    - script: cuts/queued-writers-starve-single-cut
+      verdict: "expected reshard cutover to finish"
+- title: "A large `DELETE` in a table without a primary key"
+  failures:
+    - script: cuts/keyless-delete-of-large-tenant-blocks-rollback
+      verdict: "expected reshard rollback to finish"
+- title: "A `pg_dump` of an attached shard"
+  failures:
+    - script: cuts/backup-blocks-rollback
+      verdict: "expected reshard rollback to finish"
+    - script: verification/backup-blocks-verification
+      verdict: "expected reshard cutover to finish"
+- title: "An absent new shard"
+  failures:
+    - script: cuts/rollback-after-complete-cutover-needs-every-new-shard
+      verdict: "expected fewer than 32 moved ranges after 45 s"
+    - script: cuts/absent-new-shard-stops-first-cut-with-sequence
+      verdict: "expected the cutover of 25% to finish"
+    - script: cuts/silent-index-shard-blocks-started-requests
+      verdict: "expected every client to continue within 38 s"
+    - script: cuts/index-shard-without-quorum-blocks-writes
+      verdict: "expected an insert 8 s after the fault "
+- title: "A controller with a slow disk"
+  failures:
+    - script: failover/slow-controller-disk-blocks-failover
+      verdict: "expected a write within 40 s of the crashes"
+- title: "The loss of a failure domain"
+  failures:
+    - script: failover/loss-of-leader-delays-failover
+      verdict: "expected a write on each shard within 3000 ms"
+      is_intermittent: true
+    - script: failover/primaries-share-one-failure-domain
+      verdict: "expected 3 primaries in several failure domains"
+- title: "A limit that `ALTER SYSTEM` has lowered"
+  failures:
+    - script: failover/alter-system-leaves-shard-without-primary
+      verdict: "expected a primary within 40 s"
+- title: "A first login without controllers"
+  failures:
+    - script: failover/first-login-needs-controllers
+      verdict: "expected the row count 1"
+- title: "One tenant or role that stops the others"
+  failures:
+    - script: connections/blocked-tenant-stalls-other-tenants
+      verdict: "expected other customers' statements to succeed within 3 s"
+      is_intermittent: true
+    - script: connections/idle-advisory-locks-use-whole-budget
+      verdict: "expected the point read to return 1"
+    - script: failover/deferrable-role-blocks-heartbeats
+      verdict: "expected balance 0 within 2 s"
+- title: "A `CONNECTION LIMIT`"
+  failures:
+    - script: connections/role-connection-limit-starves-other-router
+      verdict: "expected total 7 from the second router"
+    - script: connections/database-connection-limit-leaves-no-reserve
+      verdict: "expected a connection for the administrator"
+- title: "A prepared transaction whose role cannot log in"
+  failures:
+    - script: transactions/role-connection-limit-keeps-transaction-prepared
+      verdict: "expected no prepared transaction 30 s after the router's crash"
+    - script: transactions/unrelated-role-keeps-transaction-prepared
+      verdict: "expected no prepared transaction 30 s after the router's crash"
+- title: "A suspended agent during the copy"
+  failures:
+    - script: streams/paused-agent-holds-snapshot-of-chunk
+      verdict: "expected count of old snapshots 0"
+- title: "Memory above the documented limits"
+  failures:
+    - script: memory/idle-sessions-keep-last-statement
+      verdict: "expected a peak RSS of at most 612 MiB"
+    - script: memory/prepared-statements-keep-old-schemas
+      verdict: "expected an RSS growth under 128 MiB"
+    - script: memory/sparse-rows-exceed-agent-memory
+      verdict: "expected a peak RSS under 512 MiB"
+      is_intermittent: true
+- title: "Many concurrent inserts of one supplied key"
+  failures:
+    - script: sequences/writers-of-one-supplied-key-starve
+      verdict: "expected every insert to end"
+      is_intermittent: true
 - title: "A failover that needs a rewind"
   failures:
     - script: failover/power-loss-before-former-primary-caught-up
       verdict: "expected a write within 3000 ms"
       is_intermittent: true
+- title: "A deadlock of an update of a referenced row"
+  failures:
+    - script: key-updates/generated-unique-column-deadlocks-updates-in-move
+      verdict: "expected both transactions to commit"
+    - script: key-updates/computed-assignment-of-unique-column-deadlocks
+      verdict: "expected both transactions to commit"
+    - script: reference-tables/reference-update-waits-for-child-inserts
+      verdict: "expected the new rate 2"
+- title: "A migration beside other transactions"
+  failures:
+    - script: migrations/every-migration-locks-table-with-transaction-id
+      verdict: "expected the total of an invoice that is inserted during the migration 10"
+    - script: migrations/migration-starves-beside-multi-shard-transactions
+      verdict: "expected the column count after migration"
+      is_intermittent: true
+- title: "A transaction that is idle on one shard"
+  failures:
+    - script: move-lifecycle/move-terminates-busy-transaction
+      verdict: "expected the busy transaction to commit"
+- title: "A long write on three or more shards"
+  failures:
+    - script: transactions/large-update-fails-after-brief-lock-wait
+      verdict: "expected the UPDATE to succeed"
+- title: "`now()` in a gathered read above `READ COMMITTED`"
+  failures:
+    - script: gathered-statements/repeatable-read-statement-with-now-is-refused
+      verdict: "expected the ranks 1|1 2|2"
+- title: "A restart of a local cluster"
+  failures:
+    - script: cluster-lifecycle/local-restart-ends-client-sessions
+      verdict: "expected no client error"
 - title: "A password change"
   failures:
     - script: privileges/password-change-breaks-open-sessions

@@ -38,6 +38,7 @@ direct-clients/direct-listener-receives-nothing-after-cutover: ["terminating con
 direct-clients/direct-read-of-retired-shard-is-stale: ["connect_to_a_pgrekey_router"]
 direct-clients/retired-shard-accepts-write-after-detach: ["connect_to_a_pgrekey_router"]
 direct-ddl/directly-created-trigger-reads-one-shard: ["was created or changed without a router"]
+direct-ddl/write-misses-directly-added-domain-constraint: ["was created or changed without a router"]
 drills/attach-restores-map-onto-drill-standby: ["which can still commit"]
 failover/lowered-max-connections-disables-standby: ["cannot be lowered"]
 failover/missing-library-destroys-restarted-replicas: ["refuses the libraries of postgres.settings"]
