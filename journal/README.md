@@ -392,6 +392,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A power loss just after a failover left a shard without a primary](bugs/unfinished-first-segment-blocks-election.md)
 - [An unused branch of a trigger stalls or fails writes between cuts](bugs/unused-trigger-branch-stalls-writes.md)
 - [An update of two independent reference trees is refused](bugs/update-of-two-reference-trees-is-refused.md)
+- [The upgrade accepted a trigger that the earlier release had refused](bugs/upgrade-accepted-refused-trigger.md)
 - [The upgrade dropped the declared `MAXVALUE` of attached sequences](bugs/upgrade-drops-declared-maxvalue.md)
 - [An upgrade during an abort deleted a saved duplicate](bugs/upgrade-in-abort-deleted-saved-duplicate.md)
 - [An upgrade in a move dropped the limits of sequences](bugs/upgrade-in-move-drops-sequence-limits.md)

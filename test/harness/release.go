@@ -76,10 +76,13 @@ func BuildReleases(ctx context.Context) error {
 	return nil
 }
 
+// ListReleases returns the names of the earlier releases.
+func ListReleases() []string { return slices.Sorted(maps.Keys(releaseCommits)) }
+
 // RunForEachRelease runs test as a subtest for each earlier release.
 func RunForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Helper()
-	for _, release := range slices.Sorted(maps.Keys(releaseCommits)) {
+	for _, release := range ListReleases() {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }

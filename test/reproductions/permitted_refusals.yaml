@@ -147,6 +147,7 @@ triggers/assert-failure-handler-loses-row: ["would leave a row on the wrong shar
 triggers/statement-trigger-computes-batch-id-on-each-shard: ["computes a volatile value once for each statement"]
 triggers/trigger-handler-catches-wrong-shard-error: ["would leave a row on the wrong shard"]
 triggers/trigger-setting-leaks-to-next-client: ["would change the session of one pooled connection"]
+upgrade/upgrade-accepts-refused-trigger: ["was created or changed without a router"]
 upgrade/upgrade-omits-check-of-assigned-key: ["the router cannot move it, because trigger require_account"]
 upserts/redirected-upsert-runs-trigger-on-other-shard: ["ON CONFLICT cannot be applied"]
 verification/cutover-adopts-outdated-verification: ["the layouts differ"]

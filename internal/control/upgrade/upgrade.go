@@ -21,7 +21,6 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/introspect"
 	"github.com/pgrekey/pgrekey/internal/shard/lookup"
 	"github.com/pgrekey/pgrekey/internal/shard/sequence"
-	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
 // hasFirstFormat reports whether release 0.1.0 stored shardMap. Later formats have its columns, sequences and digests already converted.
@@ -71,7 +70,7 @@ func ConvertShard(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, s
 type Catalogs struct {
 	schemaSum string
 	tables    []catalog.Table
-	// checkedCode has all present code, because earlier formats do not say which was checked.
+	// checkedCode is as in shardmap.Map.
 	checkedCode []string
 	// singleCutReasons is as in shardmap.Move.
 	singleCutReasons []string
@@ -87,7 +86,7 @@ func ReadCatalogs(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (
 	if err != nil {
 		return catalogs, err
 	}
-	catalogs.checkedCode = sqlroute.ListShardDependentCode(shardMap.Tables, definitions)
+	catalogs.checkedCode = listCheckedCode(shardMap, definitions)
 	if shardMap.Move != nil {
 		catalogs.singleCutReasons = preflight.ListSingleCutReasons(shardMap.Tables, definitions, shardMap.Move.Target.TableKeys)
 	}
