@@ -90,6 +90,9 @@ func (c *commitCoordinator) commitPinned() error {
 		return err
 	}
 	tx := c.transaction
+	if err := tx.waitForDeferredDependencies(); err != nil {
+		return err
+	}
 	if err := tx.clock.reviewReports(tx.Pinned, nil); err != nil {
 		return err
 	}

@@ -49,6 +49,8 @@ type requestControl struct {
 	startTime time.Duration
 	// mayHaveCommitted is true from an attempt to commit a write until the next ReadyForQuery.
 	mayHaveCommitted bool
+	// dependencies has what the locks of the earlier requests oblige the next one to see.
+	dependencies lockDependencies
 
 	// mutex guards the remaining fields against other goroutines.
 	mutex sync.Mutex

@@ -41,6 +41,7 @@ func (x *executor) executeOnShards(e *execution) (err error) {
 		if err == nil {
 			return nil
 		}
+		x.shards.narrowDependencies(e)
 		e.wasHeld, err = true, x.transaction.repeatUnlessBlocking(x.reviewSchema(e, err))
 		// The description and the notices that precede a shard's own error belong to the reply.
 		if err = e.explainReadOnlyError(x.transaction, err); len(e.participants) != 1 || !errors.Is(err, e.participants[0].serverError) {
@@ -160,6 +161,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	default:
 		err = x.runInLockOrder(e)
 	}
+	x.shards.request.dependencies.recordAttempt(x.transaction, e, err)
 	if err = x.reviewTentativeAnswer(e, x.reviewObjects(e, err)); err == nil {
 		err = e.conflicts.reviewSuccess(x.shards, e)
 	}
@@ -187,7 +189,9 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.Target) {
 	b.fenceArguments.encodeValues(e.shardMap.Epoch, &target.Destination)
 	p.queueMirrorWait()
+	p.queueSnapshotDependencyWait()
 	b.queuePrologue(e, p, target)
+	p.queueDependencyWait()
 	b.queueRangeSetLock(e, p, target)
 	p.watchOtherConnections(e, b.router.readClock())
 	b.transaction.queueLockMirrors(p)

@@ -33,12 +33,18 @@ type batchMember struct {
 	sender    *batchSender
 	client    *clientConn
 	execution *execution
+	// hasDependencies is true if the read must run alone, and wait, unless the shard has no prepared transaction.
+	hasDependencies bool
 	// isOversized is true if the reply needs to be streamed.
 	isOversized bool
 	// checksRowAge is that of the target, which the batch may not read once it is abandoned.
 	checksRowAge bool
 	// isAnswered is true if the session's output ends with the valid reply.
 	isAnswered bool
+}
+
+func (m batchMember) needsPreparedCheck() bool {
+	return m.hasDependencies || m.execution.needsPreparedCheck()
 }
 
 type readBatch struct {
@@ -60,7 +66,7 @@ type readBatch struct {
 	connection *pool.Connection
 	// isOverdue is true if the batch has timed out with a connection.
 	isOverdue bool
-	// awaitsPreparedCheck is true until the reply to the visibility.FindPreparedSQL that precedes all probes of the batch.
+	// awaitsPreparedCheck is true until the reply to the visibility.FindPreparedSQL that precedes all reads of the batch.
 	awaitsPreparedCheck, hasPreparedTransaction bool
 }
 
@@ -201,7 +207,7 @@ func (b *readBatch) queueReads(p *participant) bool {
 			member.sender.shardArguments.Reset() // A panic can leave values in them.
 		}
 	}()
-	if b.awaitsPreparedCheck = slices.ContainsFunc(b.members, func(member batchMember) bool { return member.execution.needsPreparedCheck() }); b.awaitsPreparedCheck {
+	if b.awaitsPreparedCheck = slices.ContainsFunc(b.members, batchMember.needsPreparedCheck); b.awaitsPreparedCheck {
 		p.queueCommand(visibility.FindPreparedSQL)
 	}
 	for index, member := range b.members {

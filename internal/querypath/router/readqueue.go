@@ -87,12 +87,13 @@ func (x *executor) runPointRead(e *execution) error {
 		shard: e.route.Targets[0].Shard, user: x.shards.user, settingsSQL: x.transaction.Effective.SettingsSQL,
 		keysVersion: x.shards.login.GetKeysVersion(),
 	})
-	joined, index := queue.admitRead(x.shards, batchMember{sender: x.sender, client: x.client, execution: e})
+	hasDependencies := x.shards.request.dependencies.computeMask(e.route.Targets[0].Shard) != 0
+	joined, index := queue.admitRead(x.shards, batchMember{sender: x.sender, client: x.client, execution: e, hasDependencies: hasDependencies})
 	if joined == nil {
 		defer queue.finishRoundTrip(1)
 		return x.runOnSingleShard(e)
 	}
-	if <-joined.finished; joined.members[index].isAnswered {
+	if <-joined.finished; joined.members[index].isAnswered && (!hasDependencies || !joined.hasPreparedTransaction) {
 		e.probes.hasPreparedTransaction = joined.hasPreparedTransaction
 		return nil
 	}

@@ -143,6 +143,8 @@ func (x *executor) runBatch(executions []*execution) (isDone bool, err error) {
 	} else if err = p.getResult(); err == nil || whole.isStreamed {
 		err = p.confirmResult()
 	}
+	whole.takesLock = p.commitsWrite
+	x.shards.request.dependencies.recordAttempt(x.transaction, whole, err)
 	if err == nil {
 		x.client.output = append(x.client.output, p.completion...)
 		return true, nil

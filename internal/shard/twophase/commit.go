@@ -35,8 +35,8 @@ import (
 //go:embed schema.sql
 var SchemaSQL string
 
-// namePrefix starts the name of every prepared transaction: pgrekey:ID:COORDINATOR:PARTICIPANT:LABEL.
-// The participant keeps the names distinct where shards are databases of one server.
+// namePrefix starts the name of every prepared transaction: pgrekey:ID:COORDINATOR:PARTICIPANT:MASK:LABEL.
+// The participant keeps the names distinct where shards are databases of one server. The mask is the ShardMask of all its shards.
 const namePrefix = "pgrekey:"
 
 // ErrInDoubt means that the coordinator may or may not have committed. A Resolver finishes the transaction.
@@ -74,13 +74,18 @@ type Transaction struct {
 	coordinator  Participant
 	participants []Participant
 	id           string
+	shardMask    ShardMask
 }
 
 // NewTransaction returns the transaction of at least two participants, of which the first is the coordinator.
 func NewTransaction(participants []Participant) *Transaction {
 	secret := rand.Text()
 	digest := sha256.Sum256([]byte(secret))
-	return &Transaction{Secret: secret, coordinator: participants[0], participants: participants[1:], id: fmt.Sprintf("%x", digest[:16])}
+	t := &Transaction{Secret: secret, coordinator: participants[0], participants: participants[1:], id: fmt.Sprintf("%x", digest[:16])}
+	for _, participant := range participants {
+		t.shardMask |= ComputeShardMask(participant.GetShard())
+	}
+	return t
 }
 
 // AddChecks makes shard run statements after the prologue of Prepare.
@@ -95,7 +100,7 @@ func (t *Transaction) AddChecks(shard string, statements []string) {
 }
 
 func (t *Transaction) formatName(shard string) string {
-	return sqltext.QuoteLiteral(namePrefix + t.id + ":" + t.coordinator.GetShard() + ":" + shard + ":" + t.Label)
+	return sqltext.QuoteLiteral(fmt.Sprintf("%s%s:%s:%s:%016x:%s", namePrefix, t.id, t.coordinator.GetShard(), shard, t.shardMask, t.Label))
 }
 
 // FormatCommit returns the statement of step 4 for shard.

@@ -41,4 +41,44 @@ BEGIN
     RETURN is_committed;
 END $$;
 
+-- dependency.go describes the next two functions. Returns when the selected prepared transactions have ended, or raises after timeout_ms
+-- with the names of the remaining ones. selected_names, unless it is empty, replaces the selection by shard_mask and transfer_epoch.
+CREATE OR REPLACE FUNCTION pgrekey.wait_for_dependencies(shard_mask bigint, transfer_epoch bigint, selected_names text, timeout_ms integer)
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    deadline timestamptz := clock_timestamp() + timeout_ms * interval '1 ms';
+    awaited_names text[] := string_to_array(selected_names, ' ');
+BEGIN
+    IF selected_names = '' THEN
+        awaited_names := ARRAY(
+            SELECT gid FROM pg_prepared_xact()
+            WHERE CASE WHEN gid ~ '^pgrekey:[0-9a-f]{32}:[^: ]+:[^: ]+:[0-9a-f]{16}:[^: ]*$' THEN
+                    ('x' || split_part(gid, ':', 5))::bit(64)::bigint & shard_mask <> 0 OR transfer_epoch > 0
+                        AND coalesce(substring(split_part(gid, ':', 6) FROM '^([0-9]{1,18})[.]')::bigint, 0) < transfer_epoch END
+                AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()));
+    END IF;
+    WHILE cardinality(awaited_names) > 0 LOOP
+        IF clock_timestamp() > deadline THEN
+            RAISE EXCEPTION 'a transaction from which the session can have got a lock is still prepared'
+                USING ERRCODE = 'PR002', TABLE = 'pgrekey_dependency', DETAIL = array_to_string(awaited_names, ' ');
+        END IF;
+        PERFORM pg_sleep(0.001);
+        awaited_names := ARRAY(SELECT gid FROM pg_prepared_xact() WHERE gid = ANY (awaited_names));
+    END LOOP;
+END $$;
+
+-- Returns those of names, which are of prepared transactions on another shard, whose part on this shard provably has not committed.
+-- pg_prepared_xact() still lists a transaction for a moment after its commit is visible, which the snapshot shows.
+CREATE OR REPLACE FUNCTION pgrekey.list_uncommitted_parts(own_shard text, names text) RETURNS text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT string_agg(name, ' ') FROM string_to_table(names, ' ') AS name
+        WHERE CASE WHEN split_part(name, ':', 3) = own_shard
+            THEN NOT EXISTS (SELECT FROM pgrekey.commit_decision WHERE transaction_id = split_part(name, ':', 2)::uuid)
+            ELSE EXISTS (SELECT FROM pg_prepared_xact() AS part, pg_current_snapshot() AS snapshot
+                WHERE starts_with(gid, concat_ws(':', 'pgrekey', split_part(name, ':', 2), split_part(name, ':', 3), own_shard, ''))
+                    AND (age(part.transaction) <= age(pg_snapshot_xmax(snapshot)::xid)
+                        OR part.transaction IN (SELECT pg_snapshot_xip(snapshot)::xid))) END);
+END $$;
+
 REVOKE EXECUTE ON FUNCTION pgrekey.read_decision FROM PUBLIC;

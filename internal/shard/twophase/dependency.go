@@ -1,0 +1,60 @@
+package twophase
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+)
+
+// The parts of a transaction commit at different moments, and each releases its locks at once. So a session can get a lock from
+// one part while another is still prepared. That part is a dependency: the session's next statement on its shard must wait for it.
+// Every part is prepared before any commits, so one that a shard prepares after the lock was granted is no dependency.
+
+// DependencyErrorTable is the table name in the error of WaitForDependenciesSQL. Its detail has the names of the remaining parts.
+const DependencyErrorTable = "pgrekey_dependency"
+
+const (
+	// WaitForDependenciesSQL precedes a statement's snapshot. It calls no function unless the server has a prepared transaction.
+	// Its parameters are a ShardMask, shardmap.Move.TransferEpoch, the names that replace these two or "", and a timeout in milliseconds.
+	WaitForDependenciesSQL = "SELECT pgrekey.wait_for_dependencies($1, $2, $3, $4) FROM pg_catalog.pg_prepared_xact() LIMIT 1"
+	// ListUncommittedPartsSQL has the parameters of the shard that runs it and of such names. Spaces separate the names.
+	ListUncommittedPartsSQL = "SELECT pgrekey.list_uncommitted_parts($1, $2)"
+)
+
+// ShardMask has one bit for each shard of a set. Shards can share a bit, which only adds waits.
+type ShardMask uint64
+
+// AllShards is the ShardMask of every shard.
+const AllShards = ^ShardMask(0)
+
+// ComputeShardMask returns the mask of one shard. Two successive layouts of up to 32 shards share no bit.
+func ComputeShardMask(shard string) ShardMask {
+	layoutID, shardIndex := shardmap.ParseShardName(shard)
+	return 1 << ((32*layoutID + shardIndex) & 63)
+}
+
+// FormatArgument returns m as the text of a bigint.
+func (m ShardMask) FormatArgument() string {
+	return strconv.FormatInt(int64(m), 10) //nolint:gosec // Two's complement.
+}
+
+// Dependency is what the name of a prepared part says about its transaction.
+type Dependency struct {
+	Coordinator string
+	ShardMask   ShardMask
+	// Epoch is that of the map under which the commit began, or 0. Later cuts can have moved its committed rows to other shards.
+	Epoch int64
+}
+
+// ParseDependency decodes a name from the error of WaitForDependenciesSQL.
+func ParseDependency(name string) Dependency {
+	fields := strings.Split(name, ":")
+	if len(fields) != 6 {
+		return Dependency{ShardMask: AllShards}
+	}
+	mask, _ := strconv.ParseUint(fields[4], 16, 64) // The shard has checked the format.
+	epochText, _, _ := strings.Cut(fields[5], ".")
+	epoch, _ := strconv.ParseInt(epochText, 10, 64)
+	return Dependency{Coordinator: fields[2], ShardMask: ShardMask(mask), Epoch: epoch}
+}
