@@ -93,8 +93,9 @@ func TestReadWALPositions_CountsTheStandbysOfACommit(t *testing.T) {
 	c := startCluster(t, 1, 0, router.Options{})
 	admin, application := c.admins[onlyShard], c.connectTo(c.servers[0].Address)
 	c.servers[0].StartStandby(t, "running")
-	receiverID := queryColumn[int](t, c.servers[0].StartStandby(t, "stalled").Connect(t), "SELECT pid FROM pg_stat_wal_receiver")[0]
+	stalled := c.servers[0].StartStandby(t, "stalled")
 	c.waitForBackend(onlyShard, "(SELECT count(flush_lsn) FROM pg_stat_replication WHERE state = 'streaming') = 2")
+	receiverID := queryColumn[int](t, stalled.Connect(t), "SELECT pid FROM pg_stat_wal_receiver")[0]
 	require.NoError(t, syscall.Kill(receiverID, syscall.SIGSTOP))
 	defer func() { _ = syscall.Kill(receiverID, syscall.SIGCONT) }()
 	executeSQL(t, admin, "SET synchronous_commit = local")
