@@ -65,6 +65,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Finding the written keys without changing the source](decisions/load-sampling.md)
 - [Loading a new shard](decisions/load-throughput.md)
 - [Hundreds of instances on one machine](decisions/local-cluster.md)
+- [The holder of a lock sees all of the previous holder's transaction](decisions/lock-dependencies.md)
 - [Progress of writes on several shards](decisions/lock-order.md)
 - [Locking reads with LIMIT on several shards](decisions/locking-reads-with-limit.md)
 - [The lookup index](decisions/lookup-index.md)
@@ -350,6 +351,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The verification before a rollback needed every shard](bugs/rollback-verification-needed-every-shard.md)
 - [A router applies one attached shard's time zone to another](bugs/router-applies-time-zone-of-other-shard.md)
 - [Routers missed generated keys and columns of direct DDL](bugs/routers-miss-direct-ddl.md)
+- [A row lock ended before its transaction was visible](bugs/row-lock-ended-before-its-transaction-was-visible.md)
 - [A row move authorized the application's code](bugs/row-move-authorizes-application-code.md)
 - [Row-level security hid rows from the copy and the verification alike](bugs/row-security-hides-rows-from-the-move.md)
 - [Loading a dump fired `ENABLE ALWAYS` triggers](bugs/schema-file-fires-always-triggers.md)

@@ -10,11 +10,6 @@
     - script: transactions/cancel-undoes-previous-statement
       verdict: "expected the balances after three committed transfers to be -3 3"
       is_intermittent: true
-- title: "A row lock that protects rows on another shard"
-  failures:
-    - script: transactions/row-lock-is-released-before-commit-is-visible
-      verdict: "expected after the move the amount 400"
-      is_intermittent: true
 - title: "An advisory lock after a failed link"
   failures:
     - script: advisory-locks/partition-gives-advisory-lock-to-two-sessions
