@@ -67,8 +67,8 @@ func SelectWriteAssertion(destination *shardmap.Destination) string {
 // The read assertion includes it. It must follow a write or a locking read, which also sees commits after its snapshot.
 const PostmasterCheck = "pgrekey.assert_postmaster_alive()"
 
-// FormatReadAssertion returns the condition to add to the top-level WHERE clause
-// of a statement, where it is evaluated in the statement's own snapshot. The
+// FormatReadAssertion returns the condition that a statement
+// must evaluate in its own snapshot, before it uses a row. The
 // three parameters from firstParameter are those of WriteAssertion.
 func FormatReadAssertion(firstParameter int) string {
 	return fmt.Sprintf("(SELECT pgrekey.assert_readable($%d::bigint, $%d::integer, $%d::varbit))",

@@ -98,6 +98,7 @@ func (r *tableReference) findConstraint(column string) constraint {
 // analyzeQuery fills the plan of a statement for which isQuery is true.
 func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 	a, top := runAnalyzer(statement, p.schema, searchPath)
+	namesReferenceTable := a.readsReferenceTable // inspectTypeCode also counts code that the statement may not run.
 	a.inspectTypeCode(p.SQL)
 	if a.finishEffects(); a.err != nil {
 		return a.err
@@ -139,7 +140,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 			p.query.comparedParameters = listComparedParameters(statement.GetSelectStmt().WhereClause)
 		}
 	default:
-		p.Kind, p.UsesCatalog = KindAnyShard, a.usesCatalog && !a.readsReferenceTable && !a.isGatherStep && !a.isEvaluationQuery
+		p.Kind, p.UsesCatalog = KindAnyShard, a.usesCatalog && !namesReferenceTable && !a.isGatherStep && !a.isEvaluationQuery
 		for _, call := range a.settingCalls {
 			var arguments [3]settingArgument
 			for index, node := range call.Args {
@@ -147,7 +148,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 			}
 			p.query.settingCalls = append(p.query.settingCalls, arguments)
 		}
-		if a.hasLockingClause && a.readsReferenceTable {
+		if a.hasLockingClause && namesReferenceTable {
 			return newRefusal("Remove the locking clause.", "a row lock on a reference table would exist on only one shard")
 		}
 		return nil

@@ -56,7 +56,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 	isSet := destination.Ranges != nil
 	readsRows := p.Kind != KindAnyShard && !p.query.references[0].isInserted
 	selected := variant{
-		hasAssertion:     !route.isMirrored && (p.Kind == KindRead || p.Kind == KindAnyShard && p.query.needsOwner() || isSet && readsRows),
+		hasAssertion:     !route.isMirrored && (p.Kind == KindRead || p.Kind == KindAnyShard && p.needsOwner() || isSet && readsRows),
 		hasFilter:        readsRows && (destination.NeedsFilter || isSet && !route.LocksWholeShard && (p.query.hasLockingClause || p.Kind == KindWrite)),
 		isMerged:         route.merge != nil,
 		hasLocalSettings: p.ChangesSettings(),
@@ -138,11 +138,15 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	if selected.hintColumns != "" {
 		a.addHintConditions(selected.hintColumns, firstFenceParameter+3)
 	}
+	var snapshotConditions []string
 	if selected.hasAssertion {
-		a.addSnapshotCondition(statement, p.Kind, fencesql.FormatReadAssertion(firstFenceParameter))
+		snapshotConditions = append(snapshotConditions, fencesql.FormatReadAssertion(firstFenceParameter))
 	}
 	if selected.reportsCommits {
-		a.addSnapshotCondition(statement, p.Kind, a.formatReportCondition(expandsViews || p.query.hasReferenceFragment))
+		snapshotConditions = append(snapshotConditions, a.formatReportCondition(expandsViews || p.query.hasReferenceFragment))
+	}
+	if p.Kind == KindWrite {
+		a.addWriteConditions(snapshotConditions)
 	}
 	if selected.checksRowAge {
 		a.addRowAgeCheck(statement)
@@ -185,22 +189,13 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 			a.omitAssignments(omitted.update, omitted.table, omitted.columnNames)
 		}
 	}
+	if p.Kind != KindWrite {
+		a.addReadConditions(statement, snapshotConditions)
+	}
 	if a.err != nil {
 		return "", a.err
 	}
 	return formatStatement(statement)
-}
-
-// addSnapshotCondition makes statement evaluate condition in its own snapshot, before it uses a row.
-func (a *analyzer) addSnapshotCondition(statement *pg.Node, kind Kind, condition string) {
-	clauses := a.shardedWhereClauses
-	if kind != KindWrite {
-		clauses = listTopWhereClauses(stripExplain(statement).GetSelectStmt())
-	}
-	conjunct := a.parseExpression(condition)
-	for _, clause := range clauses {
-		addConjunct(clause, conjunct)
-	}
 }
 
 // listTopWhereClauses returns the WHERE clause of statement, or of each arm of a

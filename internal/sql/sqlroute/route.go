@@ -57,7 +57,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 		return p.routeBulkInsert(shardMap, in, route)
 	case p.Kind == KindAnyShard:
 		preferredShard := cmp.Or(p.findSequenceShard(shardMap, in.request), in.request.PreferredShard)
-		route.destinations = append(route.destinations, selectAnyShard(shardMap, preferredShard, p.query.needsOwner()))
+		route.destinations = append(route.destinations, selectAnyShard(shardMap, preferredShard, p.needsOwner()))
 	case p.selectTentativeDestination(shardMap, in, route):
 	default:
 		route.destinations, err = p.query.appendDestinations(route.destinations, shardMap, in)

@@ -76,6 +76,7 @@ func (a *analyzer) inspectTablelessCode(sql string) {
 	for _, code := range codes {
 		a.dependence.reachesStoredCode = true
 		for _, effects := range code.effects {
+			a.readsReferenceTable = a.readsReferenceTable || slices.ContainsFunc(effects.Uses, func(use TableUse) bool { return use.Table.IsReference })
 			if effects.explainShardDependence() != "" {
 				a.dependence.shardDependentCode = appendDistinct(a.dependence.shardDependentCode, dependentCode{effects, effects.formatIdentity(), a.schema})
 			}
