@@ -143,7 +143,31 @@ func (q *query) selectShardWithoutRows(shardMap *shardmap.Map, in inputs) shardm
 	preferredIndex := slices.IndexFunc(candidates, func(candidate shardmap.Destination) bool {
 		return candidate.Shard == in.request.PreferredShard
 	})
-	return candidates[max(0, preferredIndex)]
+	selected := candidates[max(0, preferredIndex):][:1]
+	if len(q.references) > 1 {
+		q.restoreRanges(selected, shardMap, in)
+	}
+	return selected[0]
+}
+
+// restoreRanges gives each of destinations, which it returns, the ranges and the filter that its shard has without the lookups.
+// A row that commits after a lookup can be in any of those ranges, or be a follower row.
+func (q *query) restoreRanges(destinations []shardmap.Destination, shardMap *shardmap.Map, in inputs) []shardmap.Destination {
+	if !in.request.hasUsedLookup || !shardMap.Move.IsFencedByRange() || len(destinations) == 0 {
+		return destinations
+	}
+	request, union := *in.request, destinationUnion{shardMap: shardMap}
+	request.Lookups, in.request = nil, &request
+	var all []shardmap.Destination
+	for index := range q.references {
+		all = q.references[index].appendDestinations(all[:0], shardMap, in)
+		union.addDestinations(all)
+	}
+	all = union.appendResult(all[:0])
+	for index := range destinations {
+		destinations[index] = all[union.indexes[destinations[index].Shard]]
+	}
+	return destinations
 }
 
 // describeLookups sets Route.UsesLookup and Route.CreatesLookupEntry.

@@ -31,12 +31,12 @@ func (p *Plan) selectTentativeDestination(shardMap *shardmap.Map, in inputs, rou
 	}
 	request.acceptsCachedLookup = true
 	candidates, err := q.appendDestinations(route.destinations, shardMap, in)
-	hasUsedLookup := request.hasUsedLookup
-	request.acceptsCachedLookup, request.hasUsedLookup = false, false
-	if err != nil {
-		return false
-	} else if len(candidates) == 0 {
+	if err == nil && len(candidates) == 0 {
 		candidates = append(candidates, q.selectShardWithoutRows(shardMap, in))
+	}
+	hasUsedLookup := request.hasUsedLookup
+	if request.acceptsCachedLookup, request.hasUsedLookup = false, false; err != nil {
+		return false
 	}
 	if len(candidates) == 1 && !hasUsedLookup && (p.Kind == KindRead || candidates[0].Ranges == nil) {
 		route.destinations = candidates // This is the ordinary route.
@@ -52,20 +52,7 @@ func (p *Plan) selectTentativeDestination(shardMap *shardmap.Map, in inputs, rou
 	}
 	candidates[0] = candidates[index]
 	route.destinations, route.IsProbe = candidates[:1], route.LocatorHash != 0
-	if route.IsProbe && (len(q.references) > 1 || q.parts[0].drivers[0].groupings != nil) {
-		hideFollowerRows(shardMap, &route.destinations[0])
-	}
 	return true
-}
-
-// hideFollowerRows restores the filter that a destinationUnion omits for the shards of one layout. After an outdated lookup,
-// the rows can belong to the other.
-func hideFollowerRows(shardMap *shardmap.Map, destination *shardmap.Destination) {
-	move := shardMap.Move
-	if move.IsFencedByRange() && move.HasMovedRanges() && (move.IsPartial() || !move.IsFullyMoved()) && !move.IsUnaffected(destination.Shard) {
-		(&destinationUnion{shardMap: shardMap}).convertToSet(destination)
-		destination.NeedsFilter = true
-	}
 }
 
 // canUseLookup reports whether an index of a layout that owns rows applies to a reference.

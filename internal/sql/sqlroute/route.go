@@ -169,7 +169,7 @@ func (q *query) appendDestinations(destinations []shardmap.Destination, shardMap
 		union.addDestinations(destinations)
 	}
 	if len(union.destinations) <= 1 {
-		return union.appendResult(destinations[:0]), nil
+		return q.restoreRanges(union.appendResult(destinations[:0]), shardMap, in), nil
 	}
 	if q.parts == nil {
 		return nil, q.explainFanOutRefusal(shardMap, in)
@@ -188,9 +188,9 @@ func (q *query) appendDestinations(destinations []shardmap.Destination, shardMap
 		return nil, q.fanOutRefusal
 	}
 	// Only the drivers' shards contribute rows, but they assert the ranges of every reference.
-	return slices.DeleteFunc(union.appendResult(destinations[:0]), func(destination shardmap.Destination) bool {
+	return q.restoreRanges(slices.DeleteFunc(union.appendResult(destinations[:0]), func(destination shardmap.Destination) bool {
 		return !isDriverShard[destination.Shard]
-	}), nil
+	}), shardMap, in), nil
 }
 
 // selectDriverDestinations returns the destinations of the valid driver of part that has the fewest, or the first driver's refusal.
