@@ -11,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
 )
 
 // variant says what is added to a statement. The zero value adds nothing.
@@ -117,7 +118,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		return "", err
 	}
 	a, top := runAnalyzer(statement, p.schema, p.query.searchPath)
-	omissions := a.listOmissions(statement) // Before any condition is added.
+	omissions, isGated := a.listOmissions(statement), p.isGatedByWhere(statement) // Before any condition is added.
 	expandsViews := selected.hintColumns != "" && len(a.relations) > 0 || selected.hasAssertion && p.Kind == KindWrite ||
 		selected.sharesTime && a.canExpandTimeViews()
 	if selected.reportsCommits {
@@ -142,7 +143,11 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 	if selected.hasAssertion {
 		snapshotConditions = append(snapshotConditions, fencesql.FormatReadAssertion(firstFenceParameter))
 	}
-	if selected.reportsCommits {
+	if selected.reportsCommits && isGated { // A query that reads no row need not wait for a commit.
+		for _, clause := range listTopWhereClauses(stripExplain(statement).GetSelectStmt()) {
+			addConjunct(clause, a.parseExpression(visibility.ReportCondition))
+		}
+	} else if selected.reportsCommits {
 		snapshotConditions = append(snapshotConditions, a.formatReportCondition(expandsViews || p.query.hasReferenceFragment))
 	}
 	if p.Kind == KindWrite {

@@ -33,6 +33,17 @@ func (a *analyzer) addReadConditions(statement *pg.Node, conditions []string) {
 	selection.LimitOffset = a.parseExpression("CASE WHEN " + strings.Join(conditions, " AND ") + " THEN 0::pg_catalog.int8 END")
 }
 
+// isGatedByWhere reports whether statement is a SELECT that reads no row unless it evaluates an uncorrelated condition in its top WHERE
+// clauses. Only a subquery expression, which a view or a policy can have too, or stored code can read a row outside of the FROM clause.
+func (p *Plan) isGatedByWhere(statement *pg.Node) bool {
+	isGated := p.Kind != KindWrite && !p.UsesDefinitions() && !p.ReachesStoredCode()
+	walkNodes(func(node *pg.Node) bool {
+		isGated = isGated && node.GetSubLink() == nil
+		return isGated
+	}, statement)
+	return isGated
+}
+
 // addWriteConditions puts conditions first into each WHERE clause of a write that has a sharded table. A plan that skips them
 // uses no row of that table. The write assertion precedes the statement, whatever its plan.
 func (a *analyzer) addWriteConditions(conditions []string) {
