@@ -11,4 +11,4 @@ Keeping the flag of the remaining destinations was rejected: it misses a table w
 
 **Cost.** During a move, a join by a lookup column computes its destinations twice in the router, and has the filter as a statement with one table does. Point reads and writes of one table are unchanged.
 
-**Test:** `join-by-old-key-reads-follower-rows`.
+**Tests:** `TestPlan_Route_KeepsTheRangesAndTheFilterAfterALookup`, `join-by-old-key-reads-follower-rows`.
