@@ -281,6 +281,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A locking read with LIMIT saw a part of a transaction](bugs/locking-read-combines-snapshots.md)
 - [A locking read with LIMIT misses a row whose key changes and changes back](bugs/locking-read-misses-returned-row.md)
 - [Logins needed an old shard after the last cut](bugs/logins-needed-an-old-shard.md)
+- [A join by the old key lost its follower filter](bugs/lookup-drops-follower-filter.md)
 - [A lost shard that owned no range coordinated a commit](bugs/lost-coordinator-owned-no-range.md)
 - [A disk that was lost in `provisioning` blocked the move](bugs/lost-disk-blocks-provisioning.md)
 - [An old shard that was lost after a failed verification blocked `retire`](bugs/lost-old-shard-blocked-retirement.md)
@@ -295,6 +296,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A shard stayed without a primary if its host failed during another replica's rewind](bugs/no-election-during-rewind.md)
 - [A server that was no replica of a shard acknowledged or answered for it](bugs/nonmember-acknowledges-commits.md)
 - [An open transaction that has reused a key stops the streams to its shard](bugs/open-key-reuse-stops-the-streams-to-its-shard.md)
+- [An operator read a reference table without the fence](bugs/operator-reads-without-fence.md)
 - [Operators and casts read the rows of one shard](bugs/operators-and-casts-read-one-shard.md)
 - [Another router missed a new trigger that supplies a generated key](bugs/other-router-misses-new-key-trigger.md)
 - [nextval returned used values of an overlapping sequence](bugs/overlapping-sequence-returns-used-values.md)
@@ -307,6 +309,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An update across partitions duplicated a generated key](bugs/partition-update-duplicates-key.md)
 - [pg_upgrade changed the identity of an attached shard](bugs/pg-upgrade-changes-shard-identity.md)
 - [A plan refused a check within its owner's rights](bugs/plan-refused-check-within-owners-rights.md)
+- [The planner could skip the read assertion](bugs/planner-skips-read-assertion.md)
 - [Pooled connections cached authorization](bugs/pooled-connections-cached-authorization.md)
 - [A column called "order" stalls writes between cuts](bugs/quoted-keyword-ends-trigger-condition.md)
 - [A read by the old key pinned a connection that it had released](bugs/read-by-old-key-pinned-released-connection.md)

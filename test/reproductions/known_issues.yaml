@@ -25,12 +25,6 @@
   failures:
     - script: transactions/cut-hides-serializable-conflict
       verdict: "expected 40001 for one of the transactions"
-- title: "A read that skips the fence"
-  failures:
-    - script: routing/false-condition-skips-read-fence
-      verdict: "expected the new status or an error"
-    - script: routing/operator-reads-reference-table-without-fence
-      verdict: "expected the amount or an error: 200"
 - title: "A later login role with direct access"
   failures:
     - script: direct-clients/later-member-role-reads-outdated-shard
