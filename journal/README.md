@@ -201,6 +201,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Attached shards numbered their columns differently](bugs/attached-shards-number-columns-differently.md)
 - [The servers of an attached target could not be changed during its move](bugs/attached-target-cannot-be-updated.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
+- [A cancellation undid the previous statement on one shard](bugs/cancel-undoes-previous-statement.md)
 - [A changed host address left a shard without a reachable primary](bugs/changed-host-address-leaves-no-primary.md)
 - [Every read failed after an upgrade within format version 5](bugs/changed-sql-kept-its-format-version.md)
 - [The checks of a moved row run as a privileged role](bugs/checks-of-moved-row-run-privileged.md)
@@ -255,6 +256,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A failed `BEGIN` opened a transaction block](bugs/failed-begin-opened-transaction-block.md)
 - [A failed disk gave clients `58030` before its failover](bugs/failed-disk-gives-io-errors.md)
 - [A failed fan-out read the other shards' replies to their end](bugs/failed-fan-out-read-endless-reply.md)
+- [`COMMIT` stored half of a transfer after a failed `SAVEPOINT`](bugs/failed-savepoint-commits-half-of-transfer.md)
 - [A failing stream reported a lag of one second](bugs/failing-stream-reported-no-lag.md)
 - [The reply with the rows that a copy had missed had no size limit](bugs/fetch-reply-had-no-size-limit.md)
 - [The follower filter needs `SELECT` on the new key (open)](bugs/follower-filter-needs-new-key.md)

@@ -1,15 +1,4 @@
 # The scripts that are expected to fail, under the titles of docs/known-issues.md. See test/README.md#reproductions.
-- title: "A savepoint whose name is used twice"
-  failures:
-    - script: transactions/cut-makes-savepoint-commit-half-of-transfer
-      verdict: "expected both parts of the transfer or none"
-    - script: transactions/failed-savepoint-commits-half-of-transfer
-      verdict: "expected both parts of the transfer or none"
-    - script: transactions/jdbc-autosave-commits-half-of-transfer
-      verdict: "expected both parts of the transfer or none"
-    - script: transactions/cancel-undoes-previous-statement
-      verdict: "expected the balances after three committed transfers to be -3 3"
-      is_intermittent: true
 - title: "An advisory lock after a failed link"
   failures:
     - script: advisory-locks/partition-gives-advisory-lock-to-two-sessions

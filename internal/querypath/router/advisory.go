@@ -50,8 +50,8 @@ type advisoryLocks struct {
 
 	// lockHolder is nil unless the session holds an advisory lock.
 	lockHolder *participant
-	// savepointCount is the number of the client's open savepoints that the transaction of lockHolder has too.
-	savepointCount int
+	// savepointIDs has a savepoint of lockHolder for each of the client's open savepoints that precede the last call.
+	savepointIDs []savepointID
 	// heldKeys has the last result of mirrorKeysSQL.
 	heldKeys map[string]bool
 	// holderSettingsSQL has the settings with which lockHolder was acquired, or is nil once it has had others, which a rollback can undo.
@@ -113,17 +113,17 @@ func (a *advisoryLocks) applySessionSettings() error {
 		return nil
 	}
 	a.holderSettingsSQL = nil
-	isOpen := p.connection.GetStatus() != pool.StatusIdle
+	isOpen, id := p.connection.GetStatus() != pool.StatusIdle, p.allocateSavepointID()
 	if isOpen { // A failure must keep the transaction-level locks.
-		if err := p.runCommands(createSavepointSQL); err != nil {
+		if err := p.runCommands(id.formatCommand(createSavepointCommand)); err != nil {
 			return err
 		}
 	}
 	err := classifyPoolError(p.connection.ReplaceSettings(settingsSQL + advisorySettingsSQL))
 	if p.connection.GetStatus() == pool.StatusFailed {
-		_ = p.runCommands(undoSavepointSQL) // releaseUnusedLockHolder reports a failure.
+		p.rollBackAndRelease(id) // releaseUnusedLockHolder reports a failure.
 	} else if isOpen && err == nil {
-		err = p.runCommands(releaseSavepointSQL)
+		err = p.runCommands(id.formatCommand(releaseSavepointCommand))
 	}
 	return err
 }
@@ -144,15 +144,15 @@ func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 	p.watchOtherConnections(e, a.request.startTime)
 	isOpen := p.connection.GetStatus() != pool.StatusIdle
 	if !isOpen && st.plan.AdvisoryScope == sqlroute.ScopeTransaction {
-		isOpen, a.savepointCount = true, 0
+		isOpen, a.savepointIDs = true, nil
 		p.queueCommand("BEGIN ISOLATION LEVEL READ COMMITTED")
 	}
+	var callSavepointID savepointID
 	if isOpen {
-		for a.savepointCount < a.transaction.CountSavepoints() {
-			a.savepointCount++
-			p.queueSingleUseCommand(formatAdvisorySavepoint(a.savepointCount))
+		for len(a.savepointIDs) < a.transaction.CountSavepoints() {
+			a.savepointIDs = append(a.savepointIDs, p.queueNewSavepoint())
 		}
-		p.queueCommand(createSavepointSQL)
+		callSavepointID = p.queueNewSavepoint()
 	}
 	p.queueTextStep(advisoryWaitSQL, strconv.FormatInt(cmp.Or(a.transaction.Effective.LockTimeout, advisoryWaitTimeout).Milliseconds(), 10))
 	p.connection.QueueBind("", pool.Statement{SQL: st.plan.SQL, ParameterTypes: st.getClientParameterTypes(), IsSingleUse: true},
@@ -166,7 +166,7 @@ func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 	e.participants, e.outputStart = append(e.participantArray[:0], p), len(a.client.output)
 	err := a.relay.relayReply(e, p)
 	if p.connection.GetStatus() == pool.StatusFailed {
-		_ = p.runCommands(undoSavepointSQL) // releaseUnusedLockHolder reports a failure.
+		p.rollBackAndRelease(callSavepointID) // releaseUnusedLockHolder reports a failure.
 	}
 	return err
 }
@@ -175,7 +175,9 @@ func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope, hadLocks bool) error {
 	sql := advisoryGrantSQL
 	if a.lockHolder.connection.GetStatus() != pool.StatusIdle { // The transaction can be long, and must not keep the fence's table locked.
-		sql = createSavepointSQL + ";" + sql + ";" + undoSavepointSQL + ";" + releaseSavepointSQL
+		id := a.lockHolder.allocateSavepointID()
+		sql = id.formatCommand(createSavepointCommand) + ";" + sql + ";" + id.formatCommand(undoSavepointCommand) + ";" +
+			id.formatCommand(releaseSavepointCommand)
 	}
 	values, err := a.lockHolder.connection.Query(sql)
 	switch {
@@ -217,11 +219,9 @@ func (a *advisoryLocks) endAdvisoryTransaction() {
 	}
 }
 
-func formatAdvisorySavepoint(depth int) string { return fmt.Sprint("SAVEPOINT pgrekey_depth_", depth) }
-
-// releaseSavepoints follows the client's RELEASE. The names are reused, and a later savepoint hides an earlier one.
+// releaseSavepoints follows the client's RELEASE.
 func (a *advisoryLocks) releaseSavepoints() {
-	a.savepointCount = min(a.savepointCount, a.transaction.CountSavepoints())
+	a.savepointIDs = a.savepointIDs[:min(len(a.savepointIDs), a.transaction.CountSavepoints())]
 }
 
 // rollBackLocks follows a ROLLBACK TO or an error, and releases the transaction-level locks since the client's last open savepoint.
@@ -231,9 +231,9 @@ func (a *advisoryLocks) rollBackLocks() {
 	}
 	if depth := a.transaction.CountSavepoints(); depth == 0 {
 		a.endAdvisoryTransaction()
-	} else if depth <= a.savepointCount {
-		a.savepointCount = depth
-		a.releaseLocks("ROLLBACK TO " + formatAdvisorySavepoint(depth))
+	} else if depth <= len(a.savepointIDs) {
+		a.savepointIDs = a.savepointIDs[:depth]
+		a.releaseLocks(a.savepointIDs[depth-1].formatCommand(undoSavepointCommand))
 	}
 }
 

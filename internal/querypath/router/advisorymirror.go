@@ -73,10 +73,10 @@ func (p *participant) queueMirrorWait() {
 
 // queueSavepointWait takes and releases the mirrors of keys inside a transaction.
 func (p *participant) queueSavepointWait(keys []string) {
-	p.queueCommand(createSavepointSQL)
+	id := p.queueNewSavepoint()
 	p.queueTextStep(lockMirrorsSQL, formatMirrorKeys(keys))
-	p.queueCommand(undoSavepointSQL)
-	p.queueCommand(releaseSavepointSQL)
+	p.queueSavepointCommand(undoSavepointCommand, id)
+	p.queueSavepointCommand(releaseSavepointCommand, id)
 }
 
 // lockSessionMirrors precedes the commit of the pinned participants.

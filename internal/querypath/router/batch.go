@@ -11,7 +11,7 @@ import (
 func (p *participant) beginBatch() {
 	p.batch = newBatch()
 	if p.hasRetrySavepoint && p.connection.GetStatus() == pool.StatusInTransaction {
-		p.queueCommand(releaseSavepointSQL)
+		p.queueSavepointCommand(releaseSavepointCommand, p.retrySavepointID)
 	}
 	for _, name := range p.closedPortalNames {
 		p.connection.QueueClosePortal(name)

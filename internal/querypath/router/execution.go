@@ -132,12 +132,7 @@ func (e *execution) undoAttempt(cause error) {
 	abandonReplies(e.participants)
 	for _, p := range e.participants {
 		p.finishTimeReport(false)
-		if p.isPinned() && p.hasRetrySavepoint && (isTransient(cause) || errors.Is(cause, errSuspectedDeadlock)) {
-			p.hasRetrySavepoint = false
-			failedBatch := p.batch
-			_ = p.runCommands(undoSavepointSQL, releaseSavepointSQL) // transaction.canContinue reports a failure.
-			p.batch = failedBatch
-		}
+		p.undoStatement(e, cause)
 		p.releaseUnlessPinned()
 	}
 }

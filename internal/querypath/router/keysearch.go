@@ -28,10 +28,7 @@ const (
 	// A sequence advances by this many nextval calls before it is locked instead. The client's transaction would hold that lock for longer.
 	maxSkipCallCount, maxJoinedSkipCallCount = "20000", "5000000"
 
-	createSearchSavepointSQL  = "SAVEPOINT pgrekey_search"
-	undoSearchSavepointSQL    = "ROLLBACK TO pgrekey_search"
-	releaseSearchSavepointSQL = "RELEASE pgrekey_search"
-	replaceLockTimeoutSQL     = `SELECT pg_catalog.set_config('pgrekey.lock_timeout', pg_catalog.current_setting('lock_timeout'), true),
+	replaceLockTimeoutSQL = `SELECT pg_catalog.set_config('pgrekey.lock_timeout', pg_catalog.current_setting('lock_timeout'), true),
 		pg_catalog.set_config('lock_timeout', $1, true)`
 	restoreLockTimeoutSQL = "SELECT pg_catalog.set_config('lock_timeout', pg_catalog.current_setting('pgrekey.lock_timeout'), true)"
 )
@@ -67,6 +64,7 @@ type shardSearch struct {
 	participant *participant
 	// interrupted is the state of a participant of the client's transaction, which the round restores. It is nil for any other.
 	interrupted *suspendedBatch
+	savepointID savepointID
 	matches     []duplicateKey
 }
 
@@ -229,7 +227,7 @@ func (k *keySearch) beginSearch(search *shardSearch) error {
 	if p != nil {
 		search.interrupted = new(p.suspendBatch())
 		p.beginBatch()
-		p.queueCommand(createSearchSavepointSQL)
+		search.savepointID = p.queueNewSavepoint()
 	} else {
 		var err error
 		if p, err = k.shards.acquireOutsideTransaction(shard); err != nil {
@@ -273,7 +271,7 @@ func (s *shardSearch) queueQuery(epoch int64, reports *indexReports) {
 func (s *shardSearch) sendBatch() {
 	if s.interrupted != nil {
 		s.participant.queueCommand(restoreLockTimeoutSQL)
-		s.participant.queueCommand(releaseSearchSavepointSQL)
+		s.participant.queueSavepointCommand(releaseSavepointCommand, s.savepointID)
 	} else {
 		s.participant.queueCommand("COMMIT")
 	}
@@ -293,7 +291,7 @@ func (s *shardSearch) readMatches(reports *indexReports) (err error) {
 		p.releaseConnection()
 	} else {
 		if p.serverError != nil {
-			_ = p.runCommands(undoSearchSavepointSQL, releaseSearchSavepointSQL) // transaction.canContinue reports a failure.
+			p.rollBackAndRelease(s.savepointID) // transaction.canContinue reports a failure.
 		}
 		p.restoreBatch(*s.interrupted)
 	}

@@ -13,9 +13,6 @@ import (
 const (
 	// beginInternalWriteSQL overrides the default modes of the connection, which are those of the client.
 	beginInternalWriteSQL = "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"
-	createSavepointSQL    = "SAVEPOINT pgrekey_retry"
-	releaseSavepointSQL   = "RELEASE pgrekey_retry"
-	undoSavepointSQL      = "ROLLBACK TO pgrekey_retry"
 	// disableTimeoutSQL precedes COMMIT. A timeout that expires as the commit begins would cancel its wait
 	// for the standbys, and so expose it. A commit at Sync needs none: no timer runs for that message.
 	disableTimeoutSQL = "SET LOCAL statement_timeout = 0"
@@ -32,8 +29,11 @@ type participant struct {
 	batch
 	// replyMemory covers the largest message of the batch.
 	replyMemory memory.Reservation
-	// hasRetrySavepoint is true until the next batch releases the savepoint, which saves a round trip.
-	hasRetrySavepoint bool
+	// hasRetrySavepoint is true until the next batch releases retrySavepointID, which saves a round trip.
+	hasRetrySavepoint                 bool
+	retrySavepointID, lastSavepointID savepointID
+	// hasAbandonedWrite is true from a failed attempt whose write was not undone until the client's ROLLBACK TO.
+	hasAbandonedWrite bool
 	closedPortalNames []string
 	// lockedRanges has the range locks that are certainly held. shardmap.NoRange stands for the whole shard.
 	lockedRanges []int

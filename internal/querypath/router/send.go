@@ -87,8 +87,7 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 			e.takesLock && b.router.rowReturnHistory.hasRecentReturn() || canRepeatLockWait(e, p) || b.canRefuseSchema(e) ||
 			e.mustUndoTentativeAttempt()
 		if canBeRefused && !tx.KeepsSnapshot() && e.getKind() != sqlroute.KindShow || e.canConflict() {
-			p.queueCommand(createSavepointSQL)
-			p.hasRetrySavepoint = true
+			p.retrySavepointID, p.hasRetrySavepoint = p.queueNewSavepoint(), true
 			p.savepointCount++
 		}
 	case p.mode == txn.ModeAutocommit:

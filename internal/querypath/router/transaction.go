@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
@@ -37,16 +38,23 @@ type transaction struct {
 type pinnedShards struct{}
 
 func (pinnedShards) SendCommand(p *participant, sql string) { p.sendCommands(sql) }
-func (pinnedShards) ReceiveResult(p *participant) error     { return p.receiveCommands() }
+func (pinnedShards) ReceiveResult(p *participant) error {
+	err := p.receiveCommands()
+	if pgwire.GetCode(err) == codeUndefinedSavepoint {
+		return newRetryableError("could not continue the transaction: shard %s lacks the savepoint after a failed command", p.shard)
+	}
+	return err
+}
+
 func (pinnedShards) ForgetRangeLocks(p *participant) {
-	p.lockedRanges, p.isTimeReportEnabled = nil, false
+	p.lockedRanges, p.isTimeReportEnabled, p.hasAbandonedWrite = nil, false, false
 }
 func (pinnedShards) ReleaseParticipant(p *participant) { p.releaseConnection() }
 
-// canContinue reports whether the transaction is still open and unfailed on each of its shards.
+// canContinue reports whether the transaction is still open and unfailed on each of its shards, and has no part of a failed statement.
 func (tx *transaction) canContinue() bool {
 	return !slices.ContainsFunc(tx.Pinned, func(p *participant) bool {
-		return p.connection.GetStatus() != pool.StatusInTransaction || !p.connection.IsAlive()
+		return p.hasAbandonedWrite || p.connection.GetStatus() != pool.StatusInTransaction || !p.connection.IsAlive()
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,8 +22,6 @@ const (
 	stepSetting = "pgrekey.migration_step"
 	// dirtySetting is "on" if DDL has run since.
 	dirtySetting = "pgrekey.migration_is_dirty"
-
-	savepointName = "pgrekey_migration"
 
 	saveLockTimeout    = "SELECT pg_catalog.set_config('pgrekey.client_lock_timeout', pg_catalog.current_setting('lock_timeout'), true);"
 	restoreLockTimeout = "SELECT pg_catalog.set_config('lock_timeout', pg_catalog.current_setting('pgrekey.client_lock_timeout'), true)"
@@ -94,6 +93,10 @@ func (m *Migration) ExecuteStatement(ctx context.Context, client Client, stateme
 // a savepoint. Its result can depend on the locks and objects of the preceding steps, which must therefore not be undone.
 func (m *Migration) ForgetSteps() { m.replayable = nil }
 
+func (m *Migration) formatSavepointName() string {
+	return "pgrekey_migration_" + strconv.Itoa(m.savepointID)
+}
+
 // runStep runs step with a short lock timeout. After a timeout it releases the locks of the
 // preceding steps too, and repeats them: the transaction that it waited for may be waiting for those.
 func (m *Migration) runStep(ctx context.Context, client Client, step func() error) error {
@@ -102,7 +105,8 @@ func (m *Migration) runStep(ctx context.Context, client Client, step func() erro
 	}
 	prologue, steps, pending := "", slices.Concat(m.replayable, []func() error{step}), []func() error{step}
 	if len(m.replayable) == 0 {
-		prologue = m.formatMarker("pg_advisory_xact_lock_shared") + "SAVEPOINT " + savepointName + ";"
+		m.savepointID++
+		prologue = m.formatMarker("pg_advisory_xact_lock_shared") + "SAVEPOINT " + m.formatSavepointName() + ";"
 	}
 	m.replayable = nil
 	sessions, err := m.listSessions(client)
@@ -120,7 +124,7 @@ func (m *Migration) runStep(ctx context.Context, client Client, step func() erro
 			return err
 		}
 		prologue, pending = "", steps
-		if undoError := m.executeOnAll(client, "ROLLBACK TO "+savepointName); undoError != nil {
+		if undoError := m.executeOnAll(client, "ROLLBACK TO "+m.formatSavepointName()); undoError != nil {
 			return undoError
 		}
 		if !m.hasWaitedForLock {
@@ -131,7 +135,7 @@ func (m *Migration) runStep(ctx context.Context, client Client, step func() erro
 	err = postgres.RetryLockTimeouts(ctx, sessions, attempt)
 	if _, isUncertain := errors.AsType[followerViolationError](err); isUncertain {
 		prologue, pending = "", steps
-		if undoError := m.executeOnAll(client, "ROLLBACK TO "+savepointName); undoError != nil {
+		if undoError := m.executeOnAll(client, "ROLLBACK TO "+m.formatSavepointName()); undoError != nil {
 			return undoError
 		}
 		if m.waitForStreams(ctx) != nil {

@@ -58,6 +58,8 @@ type Migration struct {
 	states []*state
 	// replayable has the steps since the transaction's savepoint.
 	replayable []func() error
+	// savepointID numbers that savepoint. After a failed SAVEPOINT, a reused name would denote one that precedes acknowledged statements.
+	savepointID int
 	// builtIndexes has, for each of shards, the names of the indexes of BuildIndex.
 	builtIndexes [][]string
 	// hasWaitedForLock is as in shardmap.Migration.

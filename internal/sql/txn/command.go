@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
@@ -41,7 +42,9 @@ func (c Command) dependsOn(other Command) bool {
 
 // savepoint has the state that ROLLBACK TO restores.
 type savepoint struct {
-	name                   string
+	// name is the client's. shardName is unique in the transaction, because a command can fail on only some participants:
+	// a ROLLBACK TO that succeeds on two of them has then still restored the state of one instant.
+	name, shardName        string
 	effective, afterCommit *Environment
 	pinnedCount            int
 }
@@ -110,13 +113,20 @@ func (tx *State[P]) checkReplayLimit() error {
 	return nil
 }
 
-// CreateSavepoint runs a SAVEPOINT.
+// CreateSavepoint runs a SAVEPOINT. One that fails still hides the earlier savepoints with its name. Otherwise a client that
+// recovers from each error by ROLLBACK TO that name would discard statements that have succeeded, and commit the rest.
 func (tx *State[P]) CreateSavepoint(shards Shards[P], plan *sqlroute.Plan) error {
 	if err := tx.CheckExplicit("SAVEPOINT"); err != nil {
 		return err
 	}
-	created := &savepoint{name: plan.Name, effective: tx.Effective, afterCommit: tx.AfterCommit, pinnedCount: len(tx.Pinned)}
-	return tx.runCommand(shards, Command{SQL: plan.SQL, savepoint: created})
+	tx.lastSavepointID++
+	created := &savepoint{
+		name: plan.Name, shardName: "pgrekey_client_" + strconv.Itoa(tx.lastSavepointID),
+		effective: tx.Effective, afterCommit: tx.AfterCommit, pinnedCount: len(tx.Pinned),
+	}
+	sql := "SAVEPOINT " + created.shardName
+	tx.recordCommand(Command{SQL: sql, savepoint: created})
+	return cmp.Or(tx.RunOnPinned(shards, sql), tx.checkReplayLimit())
 }
 
 // findSavepoint returns the index in Commands of the newest savepoint called name.
@@ -136,7 +146,7 @@ func (tx *State[P]) findSavepoint(commandName, name string) (int, error) {
 func (tx *State[P]) ReleaseSavepoint(shards Shards[P], plan *sqlroute.Plan) error {
 	index, err := tx.findSavepoint("RELEASE SAVEPOINT", plan.Name)
 	if err == nil {
-		err = tx.RunOnPinned(shards, plan.SQL)
+		err = tx.RunOnPinned(shards, "RELEASE "+tx.Commands[index].savepoint.shardName)
 	}
 	if err != nil {
 		return err
@@ -165,7 +175,7 @@ func (tx *State[P]) RollBackToSavepoint(shards Shards[P], plan *sqlroute.Plan, m
 	}
 	for _, p := range tx.Pinned {
 		shards.ForgetRangeLocks(p)
-		shards.SendCommand(p, plan.SQL)
+		shards.SendCommand(p, "ROLLBACK TO "+restored.shardName)
 	}
 	for index, p := range tx.Pinned {
 		if rollbackErr := shards.ReceiveResult(p); index < keptCount {

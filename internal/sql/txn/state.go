@@ -61,6 +61,8 @@ type State[P Participant] struct {
 	HasQueried bool
 	// HasEarlierWrite is true if a statement before the running one can have changed rows. hasWrite includes the running one.
 	HasEarlierWrite, hasWrite bool
+	// lastSavepointID is the number of the client's SAVEPOINT commands so far.
+	lastSavepointID int
 	// settingShards has, for each setting that stored code has set, the shard, or "" if there are several.
 	settingShards map[string]string
 }

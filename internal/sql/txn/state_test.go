@@ -27,7 +27,7 @@ type scenario struct {
 }
 
 func (s *scenario) recordEvent(format string, arguments ...any) {
-	s.events = append(s.events, fmt.Sprintf(format, arguments...))
+	s.events = append(s.events, strings.ReplaceAll(fmt.Sprintf(format, arguments...), "pgrekey_client_", "#"))
 }
 func (s *scenario) SendCommand(p shardName, sql string) { s.recordEvent("%s: %s", p, sql) }
 func (s *scenario) ForgetRangeLocks(p shardName)        { s.recordEvent("unlock %s", p) }
@@ -101,7 +101,7 @@ var scenarios = map[string][]string{
 	"a savepoint needs an explicit transaction": {"SAVEPOINT x -> 25P01, I", "RELEASE x -> 25P01, I"},
 	"READ COMMITTED pins only for writes": {
 		"BEGIN -> T", "read a -> read, T", "fetch a -> cursor, T", "fetch a b -> read, T", "write b -> join, lock, T",
-		"SAVEPOINT x -> b: SAVEPOINT x, T",
+		"SAVEPOINT x -> b: SAVEPOINT #1, T",
 	},
 	"a snapshot stays on one shard": {
 		"BEGIN repeatable read -> T", "read a -> join, lock, T", "read a -> join, T", "read b -> 0A000, release a, E", "read a -> 25P02, E",
@@ -109,16 +109,21 @@ var scenarios = map[string][]string{
 	"a snapshot refuses a fan-out":       {"BEGIN serializable -> T", "read a b -> 0A000, E"},
 	"a second shard after a cut retries": {"BEGIN serializable -> T", "write a -> join, lock, T", "held_write b -> 40001, release a, E"},
 	"ROLLBACK TO ends a failure and releases later participants": {
-		"BEGIN -> T", "write a -> join, lock, T", "SAVEPOINT x -> a: SAVEPOINT x, T", "write failing -> join, lock, T", "RELEASE y -> 3B001, E",
-		"ROLLBACK_TO x -> unlock a, a: ROLLBACK_TO x, unlock failing, failing: ROLLBACK_TO x, release failing, T",
+		"BEGIN -> T", "write a -> join, lock, T", "SAVEPOINT x -> a: SAVEPOINT #1, T", "write failing -> join, lock, T", "RELEASE y -> 3B001, E",
+		"ROLLBACK_TO x -> unlock a, a: ROLLBACK TO #1, unlock failing, failing: ROLLBACK TO #1, release failing, T",
+	},
+	"a failed SAVEPOINT hides an earlier one with its name": {
+		"BEGIN -> T", "write a -> join, lock, T", "SAVEPOINT x -> a: SAVEPOINT #1, T", "write failing -> join, lock, T",
+		"SAVEPOINT x -> a: SAVEPOINT #2, failing: SAVEPOINT #2, 08006, E",
+		"ROLLBACK_TO x -> unlock a, a: ROLLBACK TO #2, unlock failing, failing: ROLLBACK TO #2, 08006, E",
 	},
 	"ROLLBACK TO needs the shard of the snapshot": {
 		"BEGIN serializable -> T", "SAVEPOINT x -> T", "read failing -> join, lock, T",
-		"ROLLBACK_TO x -> unlock failing, failing: ROLLBACK_TO x, 08006, E",
+		"ROLLBACK_TO x -> unlock failing, failing: ROLLBACK TO #1, 08006, E",
 	},
 	"the replay has only the commands in effect": {
-		"BEGIN -> T", "SET m 1 -> T", "SAVEPOINT x -> T", "SET m 2 -> T", "SET m 3 -> T", "replay -> m=1, SAVEPOINT x, m=3, T",
-		"ROLLBACK_TO x -> T", "replay -> m=1, SAVEPOINT x, T", "SET m 4 -> T", "RELEASE x -> T",
+		"BEGIN -> T", "SET m 1 -> T", "SAVEPOINT x -> T", "SET m 2 -> T", "SET m 3 -> T", "replay -> m=1, SAVEPOINT #1, m=3, T",
+		"ROLLBACK_TO x -> T", "replay -> m=1, SAVEPOINT #1, T", "SET m 4 -> T", "RELEASE x -> T",
 		"SET n 1 -> T", "SET n 2 -> T", "replay -> m=4, n=2, T",
 	},
 	"the replay has a limit": slices.Concat(
