@@ -2,10 +2,12 @@ package router
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
@@ -19,6 +21,8 @@ type schemaDump struct {
 	participant *participant
 	// sequencePositions is the result of readSequencePositions.
 	sequencePositions []byte
+	// schemaVersion is that of a migration which the snapshot of the catalogs is known to include.
+	schemaVersion int64
 }
 
 func isDumpSession(startupSettings []sqlroute.Setting) bool {
@@ -36,6 +40,31 @@ func (d *schemaDump) connectToShard(shardMap *shardmap.Map) error {
 	connection.RequireReset()
 	d.participant = &participant{shards: d.shards, connection: connection, shard: shard, oids: &oidTranslator{}}
 	d.shards.request.addParticipant(d.participant)
+	if d.schemaVersion, err = readSchemaVersion(d.participant); err != nil {
+		d.participant.releaseConnection()
+		d.participant = nil
+	}
+	d.schemaVersion = max(d.schemaVersion, shardMap.SchemaVersion) // A shard has the version 0 until its first migration.
+	return err
+}
+
+func readSchemaVersion(p *participant) (int64, error) {
+	text, err := p.queryText(fence.SchemaVersionQuery)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(text, 10, 64)
+}
+
+// checkSchemaVersions refuses the snapshots of participants if they can have rows in tables or columns that the dumped schema lacks.
+func (d *schemaDump) checkSchemaVersions(participants []*participant) error {
+	for _, p := range participants {
+		if version, err := readSchemaVersion(p); err != nil {
+			return err
+		} else if version > d.schemaVersion {
+			return newRetryableError("a migration has committed since pg_dump began to read the schema; run pg_dump again")
+		}
+	}
 	return nil
 }
 
@@ -52,8 +81,13 @@ func (d *schemaDump) runStatement(dumped sqlroute.DumpStatement) error {
 	p.connection.QueueExecute("", 0)
 	p.markStatement()
 	p.sendBatch()
-	return d.relay.relayReply(&execution{
+	err := d.relay.relayReply(&execution{
 		portal: &portal{statement: &statement{plan: &sqlroute.Plan{UsesCatalog: true}}}, isSimpleQuery: true,
 		participants: []*participant{p}, outputStart: len(d.relay.client.output),
 	}, p)
+	if err != nil {
+		return err
+	}
+	// The client gets no ParameterStatus, so it would declare the former encoding.
+	return sqlroute.CheckSetting("client_encoding", p.connection.Parameters["client_encoding"])
 }

@@ -86,6 +86,9 @@ func (s *session) beginDumpTransaction() error {
 		err = s.dispatcher.executor.openCommonSnapshot()
 	}
 	if err == nil {
+		err = s.dump.checkSchemaVersions(s.transaction.Pinned)
+	}
+	if err == nil {
 		s.dump.sequencePositions, err = readSequencePositions(s.transaction.Pinned)
 	}
 	return err
