@@ -35,7 +35,7 @@ func (s *Session) DetachServers(ctx context.Context, includesAll bool, confirmOu
 	if len(names) == 0 && !state.Map.IsDetached {
 		return nil, errors.New("the cluster has no attached shard")
 	}
-	includesCurrent := includesAll || state.Map.IsDetached || state.Map.Current.UsesExistingFunction()
+	includesCurrent := includesAll || state.Map.IsDetached || state.Map.Current.UsesExistingFunction() && !state.Map.Current.IsPartialResult
 	if !includesCurrent {
 		names = slices.DeleteFunc(names, state.Map.Current.HasShard)
 	}

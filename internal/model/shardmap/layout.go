@@ -34,6 +34,8 @@ type Layout struct {
 	LookupPlacement *LookupPlacement `json:"lookup_placement,omitempty"`
 	// Origin is nil unless the layout is the target of a partial move.
 	Origin *Origin `json:"origin,omitempty"`
+	// IsPartialResult is true if a partial move has produced the layout, so that an application's own function no longer finds its rows.
+	IsPartialResult bool `json:"is_partial_result,omitempty"`
 	// IsolatedTenants has the tenants that the operator has given their own shards.
 	IsolatedTenants []IsolatedTenant `json:"isolated_tenants,omitempty"`
 	// Hosts has the hosts that the operator chose for the replicas of a managed layout. If it is empty, every host is used.

@@ -169,7 +169,7 @@ func (l *Layout) BuildResult(current *Layout) *Layout {
 		}
 		return l.FindSuccessor(shard)
 	}
-	result.Origin, result.Shards, result.TableKeys = nil, nil, maps.Clone(l.TableKeys)
+	result.Origin, result.IsPartialResult, result.Shards, result.TableKeys = nil, true, nil, maps.Clone(l.TableKeys)
 	indexes := map[string]int{}
 	for _, shard := range slices.Concat(l.Origin.Shards, l.Shards) {
 		shard = findRemainingShard(shard)
