@@ -37,7 +37,7 @@ func (s *session) handleParse(body []byte) error {
 	if parsed.plan.Copy != nil {
 		return pgwire.NewError(codeNotSupported, "COPY is not supported in the extended protocol").AddHint("Send it as a simple query.")
 	}
-	parsed.isSingleUse = name == "" && parsed.parameterCount == 0 || hasRelativeTime(parsed.plan.SQL)
+	parsed.isSingleUse = name == "" && parsed.parameterCount == 0 || sqlroute.HasRelativeTimeConstant(parsed.plan.SQL)
 	parsed.hasRepeatedParameter = repeatsUntypedParameter(parsed.plan.SQL, parsed.parameterTypes)
 	// If Bind follows, the execution reports any error without another round trip.
 	// A named statement is run again, and each execution must have the result type of the first.

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -21,13 +19,6 @@ import (
 
 // fenceParameterTypes follow the client's parameter types.
 var fenceParameterTypes = [...]uint32{pgtype.Int8OID, pgtype.Int4OID, pgtype.VarbitOID}
-
-// relativeTimePattern matches the constants that PostgreSQL evaluates once, at Parse. Such a word
-// can be anywhere in a range, an array, a row or a timestamp. A match outside a constant costs only the plan's reuse.
-var relativeTimePattern = regexp.MustCompile(`(?i)[^a-z_.](?:now|today|tomorrow|yesterday)(?:[^a-z_(\s]|\s+[^(\s])`)
-
-// stringStartPattern matches the start of a string constant.
-var stringStartPattern = regexp.MustCompile(`'|\$(?:[^\d\s$][^\s$]*)?\$`)
 
 // statement is a prepared statement of the client.
 type statement struct {
@@ -111,19 +102,13 @@ func (sp *statementPreparer) createSimpleStatement(sql string) (*statement, erro
 
 // createSimplePortal binds the literals of parsed as parameters if it can, so that the shards need not plan it each time.
 func (sp *statementPreparer) createSimplePortal(parsed *statement) *portal {
-	if sql, values, types := parsed.plan.ParameterizeLiterals(); values != nil && !hasRelativeTime(sql) {
+	if sql, values, types := parsed.plan.ParameterizeLiterals(); values != nil && !sqlroute.HasRelativeTimeConstant(sql) {
 		if bound, err := sp.createStatement(sql, types); err == nil {
 			bound.original = parsed
 			return &portal{statement: bound, arguments: pgwire.Arguments{Values: values, Formats: make([]int16, len(values))}}
 		}
 	}
 	return &portal{statement: parsed}
-}
-
-func hasRelativeTime(sql string) bool {
-	lowerCaseSQL := strings.ToLower(sql)
-	hasWord := slices.ContainsFunc([]string{"now", "day", "tomorrow"}, func(word string) bool { return strings.Contains(lowerCaseSQL, word) })
-	return hasWord && stringStartPattern.MatchString(sql) && relativeTimePattern.MatchString(sql)
 }
 
 func (st *statement) encodeShardParameterTypes() {

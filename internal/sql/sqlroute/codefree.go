@@ -37,5 +37,7 @@ func (p *Plan) inspectCodeFreedom(statement *pg.Node, a *analyzer) {
 	}
 	// A row that changes its partition brings new values to the indexes there.
 	q.keepsUniqueValues = !table.IsPartitioned && !slices.ContainsFunc(q.indexedWrites, canChange) &&
-		!slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsGenerated })
+		!slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
+			return column.IsGenerated || isAssigned(column.Name) && column.FormatRangeViolation() != "" // The row trigger checks that value.
+		})
 }
