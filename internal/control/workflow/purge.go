@@ -71,7 +71,14 @@ func repeatLostPurge(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map
 	if move.Phase != shardmap.PhaseRetiring || !slices.Contains(move.Target.ListServingSources(), shard) {
 		return nil
 	}
-	if hasClosedRanges, err := fence.HasClosedRanges(ctx, conn); err != nil || !hasClosedRanges {
+	hasClosedRanges, err := fence.HasClosedRanges(ctx, conn)
+	if err != nil {
+		return err
+	}
+	// A fence from before the first cut has no closed range either, and still serves those that have moved.
+	state, err := fence.ReadState(ctx, conn)
+	isOpen := func(rangeIndex int) bool { return state.RangeLayoutID == move.Target.ID && !state.Ranges[rangeIndex].IsClosed }
+	if err != nil || !hasClosedRanges && !slices.ContainsFunc(move.Target.ListAllRanges(), isOpen) {
 		return err
 	}
 	return postgres.RunRestricted(ctx, conn, func(restricted *pgx.Conn) error {
