@@ -201,6 +201,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Attached shards numbered their columns differently](bugs/attached-shards-number-columns-differently.md)
 - [The servers of an attached target could not be changed during its move](bugs/attached-target-cannot-be-updated.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
+- [A cached statement kept the constants of its first execution](bugs/cached-statement-kept-its-constants.md)
 - [A cancellation undid the previous statement on one shard](bugs/cancel-undoes-previous-statement.md)
 - [A changed host address left a shard without a reachable primary](bugs/changed-host-address-leaves-no-primary.md)
 - [Every read failed after an upgrade within format version 5](bugs/changed-sql-kept-its-format-version.md)
@@ -243,6 +244,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A drill took over beside a standby that the DSN omitted](bugs/drill-beside-an-unlisted-standby.md)
 - [A drill took over beside an unlisted standby of the same name](bugs/drill-beside-standby-of-same-name.md)
 - [A dropped sequence leaves duplicate numbers](bugs/dropped-sequence-leaves-duplicate-numbers.md)
+- [`pg_dump` combined the schema from before a migration with the rows from after it](bugs/dump-combined-old-schema-with-new-rows.md)
+- [`pg_dump --encoding` wrote a file that does not restore](bugs/dump-declared-wrong-encoding.md)
 - [The dump of a shard loaded, but served nothing](bugs/dumped-fence-is-kept.md)
 - [Names and values in a dump were read as syntax](bugs/dumps-edited-as-text.md)
 - [Each shard generated its own value where one server has one](bugs/each-shard-generates-a-value.md)
@@ -305,7 +308,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The overrides showed in `search_path`, and its readers were refused](bugs/overrides-show-in-search-path.md)
 - [The application's own now() was replaced](bugs/own-now-function-is-replaced.md)
 - [A panic outside a session's goroutine ended the router](bugs/panic-outside-session-ended-router.md)
+- [A literal of a point read changed its meaning as a parameter](bugs/parameterized-literal-changed-its-meaning.md)
 - [One statement could end the router](bugs/parser-limits-underestimated.md)
+- [The result of a partial move was taken for the layout that was attached](bugs/partial-result-was-taken-for-attached-layout.md)
 - [An update across partitions fired triggers that the router ignored](bugs/partition-move-fires-other-triggers.md)
 - [A key update across partitions conflicts with a follower row](bugs/partition-update-conflicts-with-follower-row.md)
 - [An update across partitions duplicated a generated key](bugs/partition-update-duplicates-key.md)
@@ -348,6 +353,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A restored map of an earlier release was not upgraded](bugs/restored-map-of-earlier-release-was-not-upgraded.md)
 - [A restored replica won an election and replaced the intact ones](bugs/restored-replica-wins-election.md)
 - [A restored shard lacked the lookup entries of other shards' rows](bugs/restored-shard-lacks-lookup-entries.md)
+- [A restored source of a partial move served the moved rows again](bugs/restored-source-kept-moved-rows.md)
 - [`retire` accepted an archiver that had hung for under 10 minutes](bugs/retire-accepted-a-recently-hung-archiver.md)
 - [`retire` accepted a suspended archiver after a base backup](bugs/retire-accepted-suspended-archiver-after-base-backup.md)
 - [`retire` missed an archiver that counted no failure](bugs/retire-missed-an-archiver-without-counted-failures.md)
@@ -369,6 +375,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A session's state differed from that on one server](bugs/session-state-differed-from-postgresql.md)
 - [The coalescer, the applier and the verification disagreed on which rows are the same](bugs/several-definitions-of-row-equality.md)
 - [A shared log file made a standby vote before the end of its replay](bugs/shared-log-file-misleads-election.md)
+- [An update without the row trigger stored a time that stops the stream](bugs/skipped-row-trigger-admitted-invalid-time.md)
 - [A failover after a healed partition exceeded 3 s](bugs/slow-failover-after-healed-partition.md)
 - [A spare slot stayed unusable on an idle PostgreSQL 15 shard](bugs/spare-slot-stayed-inconsistent-on-idle-shard.md)
 - [A backlog that drained from the spool had no predicted end](bugs/spool-hides-shrinking-backlog.md)

@@ -16,6 +16,8 @@ column-values/changed-value-generated-tsvector: ["has values that differ from it
 column-values/jsonpath-value-blocks-abort: ["is not valid input for its type"]
 column-values/stored-invalid-value-stops-copy: ["is not valid input for its type"]
 column-values/unsampled-invalid-value-stops-copy: ["is not valid input for its type"]
+column-values/update-of-time-zone-offset-blocks-abort: ["a move cannot copy the new value"]
+column-values/update-stores-invalid-time-during-move: ["a move cannot copy the new value"]
 consumers/cleanup-deletes-shard-with-unconsumed-slot: ["the feed of a logical consumer"]
 consumers/consumer-sees-delete-twice: ["has no replication origin to hide that"]
 consumers/filtered-publication-blocks-abort: ["is not in its replica identity"]
