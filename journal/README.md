@@ -300,6 +300,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [New shards lacked row-level security during the copy](bugs/new-shards-lacked-row-security.md)
 - [A shard stayed without a primary if its host failed during another replica's rewind](bugs/no-election-during-rewind.md)
 - [A server that was no replica of a shard acknowledged or answered for it](bugs/nonmember-acknowledges-commits.md)
+- [A notification arrived before its transaction's rows](bugs/notification-preceded-its-rows.md)
 - [An open transaction that has reused a key stops the streams to its shard](bugs/open-key-reuse-stops-the-streams-to-its-shard.md)
 - [An operator read a reference table without the fence](bugs/operator-reads-without-fence.md)
 - [Operators and casts read the rows of one shard](bugs/operators-and-casts-read-one-shard.md)

@@ -5,11 +5,6 @@
       verdict: "expected 57P01 for the first holder"
     - script: advisory-locks/stale-router-keeps-advisory-lock-after-failover
       verdict: "expected 57P01 for the first holder"
-- title: "A notification before its rows"
-  failures:
-    - script: notifications/notification-precedes-its-rows
-      verdict: "expected a count of notifications without a visible job, out of 500, of 0"
-      is_intermittent: true
 - title: "A cut during a `SERIALIZABLE` transaction"
   failures:
     - script: transactions/cut-hides-serializable-conflict

@@ -8,12 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgproto3"
-
 	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
 
 var (
@@ -35,6 +34,7 @@ type feed struct {
 	// mapConfirmationTime is when the router's map was last known to name every shard that serves.
 	mapConfirmationTime time.Time
 	isProbeRequested    chan struct{}
+	held                heldNotifications
 
 	// The remaining fields require hub.mutex.
 	changedChannels map[string]struct{}
@@ -76,9 +76,7 @@ func (f *feed) receiveNotifications() error {
 		}
 		select {
 		case <-hasInput:
-			if err = f.listener.ReadNotification(); err != nil {
-				err = f.handleLoss(err)
-			}
+			err = f.receiveTransactions()
 		case <-f.isProbeRequested:
 			isFinished, err = f.runProbe(false)
 		case <-ticker.C:
@@ -103,7 +101,7 @@ func (f *feed) closeListener() {
 // handleLoss follows the failure of an established connection. It returns cause if the shard can have notified since the last probe.
 func (f *feed) handleLoss(cause error) error {
 	f.closeListener()
-	if f.hasGap = true; f.activity.CanNotify {
+	if f.hasGap = true; f.activity.CanNotify || len(f.held.notifications) > 0 {
 		return cause
 	}
 	return nil
@@ -117,7 +115,7 @@ func (f *feed) runProbe(mayConnect bool) (isFinished bool, err error) {
 		return f.removeFromHub(), nil
 	}
 	if isNew && mayConnect {
-		f.listener, _ = f.hub.service.Pool.OpenListener(f.shard, f.hub.user, f.storeNotification) // The feed then has no connection.
+		f.listener, _ = f.hub.service.Pool.OpenListener(f.shard, f.hub.user, f.holdNotification) // The feed then has no connection.
 	}
 	if f.listener == nil && !f.hasGap && isOwner(shardMap, f.shard) {
 		return false, nil // No LISTEN has returned yet, so each can wait for the shard.
@@ -125,6 +123,9 @@ func (f *feed) runProbe(mayConnect bool) (isFinished bool, err error) {
 	channelSQL, isDone := f.beginProbe(isNew)
 	if f.listener != nil {
 		err = f.readActivity(channelSQL, isNew)
+	}
+	if err == nil {
+		err = f.releaseNotifications(true)
 	}
 	if err = cmp.Or(err, f.checkCoverage(isNeeded)); err != nil {
 		return false, err
@@ -137,14 +138,15 @@ func (f *feed) runProbe(mayConnect bool) (isFinished bool, err error) {
 func (f *feed) beginProbe(isNew bool) (channelSQL string, isDone chan struct{}) {
 	f.hub.mutex.Lock()
 	defer f.hub.mutex.Unlock()
-	if isNew && f.listener != nil {
+	if delete(f.changedChannels, twophase.AnnouncementChannel); isNew && f.listener != nil {
+		f.changedChannels[twophase.AnnouncementChannel] = struct{}{}
 		for channel := range f.hub.channels {
 			f.changedChannels[channel] = struct{}{}
 		}
 	}
 	var statements strings.Builder
 	for channel := range f.changedChannels {
-		if f.hub.channels[channel] == nil {
+		if f.hub.channels[channel] == nil && channel != twophase.AnnouncementChannel {
 			statements.WriteString("UN")
 		}
 		statements.WriteString("LISTEN " + sqltext.QuoteIdentifier(channel) + ";")
@@ -201,10 +203,6 @@ func (f *feed) removeFromHub() bool {
 	delete(f.hub.feeds, f.shard)
 	close(f.isNextProbeDone)
 	return true
-}
-
-func (f *feed) storeNotification(notification pgproto3.NotificationResponse) {
-	f.hub.appendNotification(f.shard, notification)
 }
 
 func isOwner(shardMap *shardmap.Map, shard string) bool {

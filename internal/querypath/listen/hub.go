@@ -37,7 +37,8 @@ type Service struct {
 	Ctx  context.Context
 	Pool *pool.Pool
 	View *shardmap.View
-	// StaleMapTimeout limits the time for which the map in View can lack a cut that a shard has seen.
+	// StaleMapTimeout limits the time for which the map in View can lack a cut that a shard has seen,
+	// and for which a part of a transaction that has notified can stay prepared.
 	StaleMapTimeout time.Duration
 
 	mutex sync.Mutex

@@ -203,6 +203,7 @@ func (c *commitCoordinator) commitAcrossShards() error {
 	for _, p := range tx.Pinned {
 		commit.AddChecks(p.shard, p.listDeferredAssertions())
 	}
+	notifications.addAnnouncements(commit, tx.Pinned[0])
 	prepareTime := time.Now()
 	if err := commit.Prepare(c.listCommitPrologue(), c.router.finishedCommits.takeCommits(coordinator)); err != nil {
 		for _, p := range tx.Pinned {
@@ -222,7 +223,7 @@ func (c *commitCoordinator) commitAcrossShards() error {
 		return newOutcomeUnknownError(err)
 	}
 	unfinishedShards := commit.Finish()
-	notifications.sendNotifications()
+	notifications.sendNotifications(commit, unfinishedShards == nil)
 	c.portals.closePortals()
 	tx.UnpinParticipants(pinnedShards{}, 0)
 	deadline := time.Now().Add(c.router.HoldTimeout)

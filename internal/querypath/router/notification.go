@@ -79,8 +79,8 @@ func isOnlyNotifier(e *execution, p *participant) bool {
 		!slices.ContainsFunc(e.participants, func(other *participant) bool { return other.hasEffect() || other.isPinned() })
 }
 
-// queuedNotifications has, for each participant with notifications, the statement that sends them.
-type queuedNotifications map[*participant]string
+// queuedNotifications has, for each participant with notifications, those that it must send.
+type queuedNotifications map[*participant]twophase.QueuedNotifications
 
 // readQueuedNotifications precedes a commit on several shards.
 func readQueuedNotifications(participants []*participant) (queued queuedNotifications, err error) {
@@ -96,7 +96,7 @@ func readQueuedNotifications(participants []*participant) (queued queuedNotifica
 		for message := range p.readRows {
 			var row pgproto3.DataRow
 			if row.Decode(message.GetBody()) == nil {
-				queued[p] = sent.FormatSend(string(row.Values[0]))
+				queued[p] = sent.AddList(string(row.Values[0]))
 			}
 		}
 		err = cmp.Or(err, p.getResult())
@@ -104,10 +104,20 @@ func readQueuedNotifications(participants []*participant) (queued queuedNotifica
 	return queued, refuseRetry(err)
 }
 
+// addAnnouncements keeps the routers from relaying a notification of commit before all its parts are visible.
+func (q queuedNotifications) addAnnouncements(commit *twophase.Transaction, coordinator *participant) {
+	if coordinator.notifiesDirectly {
+		commit.AddAnnouncement(coordinator.shard, false)
+	}
+	for p := range q {
+		commit.AddAnnouncement(p.shard, true)
+	}
+}
+
 // sendNotifications follows the commit. After a failure the shard's agent sends them.
-func (q queuedNotifications) sendNotifications() {
-	for p, sql := range q {
-		p.sendCommands(beginInternalWriteSQL, sql, "COMMIT")
+func (q queuedNotifications) sendNotifications(commit *twophase.Transaction, isFinished bool) {
+	for p, queued := range q {
+		p.sendCommands(beginInternalWriteSQL, commit.FormatSend(queued, isFinished), "COMMIT")
 	}
 	for p := range q {
 		p.drainBatch()

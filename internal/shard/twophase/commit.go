@@ -70,11 +70,13 @@ type Transaction struct {
 	// LastStatements has, by shard, a statement that ends step 1. It may be set before Prepare.
 	LastStatements map[string]Statement
 	// checks has the statements of AddChecks, by shard.
-	checks       map[string][]string
-	coordinator  Participant
-	participants []Participant
-	id           string
-	shardMask    ShardMask
+	checks map[string][]string
+	// announcementSQL has the statements of AddAnnouncement, by shard.
+	announcementSQL map[string][]string
+	coordinator     Participant
+	participants    []Participant
+	id              string
+	shardMask       ShardMask
 }
 
 // NewTransaction returns the transaction of at least two participants, of which the first is the coordinator.
@@ -100,7 +102,11 @@ func (t *Transaction) AddChecks(shard string, statements []string) {
 }
 
 func (t *Transaction) formatName(shard string) string {
-	return sqltext.QuoteLiteral(fmt.Sprintf("%s%s:%s:%s:%016x:%s", namePrefix, t.id, t.coordinator.GetShard(), shard, t.shardMask, t.Label))
+	return sqltext.QuoteLiteral(t.formatRawName(shard))
+}
+
+func (t *Transaction) formatRawName(shard string) string {
+	return fmt.Sprintf("%s%s:%s:%s:%016x:%s", namePrefix, t.id, t.coordinator.GetShard(), shard, t.shardMask, t.Label)
 }
 
 // FormatCommit returns the statement of step 4 for shard.
@@ -121,6 +127,9 @@ func (t *Transaction) Prepare(prologue []Statement, finishedSecrets []string) er
 		statements := slices.Clip(prologue)
 		for _, check := range t.checks[shard] {
 			statements = append(statements, Statement{SQL: check})
+		}
+		for _, sql := range t.announcementSQL[shard] {
+			statements = append(statements, Statement{SQL: sql, Arguments: []string{AnnouncementChannel, t.formatRawName("")}})
 		}
 		if last, isSet := t.LastStatements[shard]; isSet {
 			return append(statements, last)

@@ -3,7 +3,9 @@ package twophase
 import (
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/pgrekey/pgrekey/internal/base/sqltext"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -21,6 +23,12 @@ const (
 	// ListUncommittedPartsSQL has the parameters of the shard that runs it and of such names. Spaces separate the names.
 	ListUncommittedPartsSQL = "SELECT pgrekey.list_uncommitted_parts($1, $2)"
 )
+
+// FormatDependencyWait returns WaitForDependenciesSQL with its parameters, for no cut. names may be nil.
+func FormatDependencyWait(mask ShardMask, names []string, timeout time.Duration) string {
+	return strings.NewReplacer("$1", sqltext.QuoteLiteral(mask.FormatArgument()), "$2", "0", "$3", sqltext.QuoteLiteral(strings.Join(names, " ")),
+		"$4", strconv.FormatInt(timeout.Milliseconds(), 10)).Replace(WaitForDependenciesSQL)
+}
 
 // ShardMask has one bit for each shard of a set. Shards can share a bit, which only adds waits.
 type ShardMask uint64

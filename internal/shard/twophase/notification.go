@@ -20,7 +20,7 @@ import (
 var NotificationSQL string
 
 const (
-	// ListNotificationsSQL returns the argument of NotificationSet.FormatSend, or no row.
+	// ListNotificationsSQL returns the argument of NotificationSet.AddList, or no row.
 	ListNotificationsSQL = "SELECT pgrekey.list_notifications()"
 	// SendOwnNotificationsSQL precedes the COMMIT of a transaction that has only one participant.
 	SendOwnNotificationsSQL = "SELECT pgrekey.send_notifications(pg_catalog.pg_current_xact_id_if_assigned(), '{}')"
@@ -29,8 +29,14 @@ const (
 // NotificationSet has the digests of one transaction's notifications. Like PostgreSQL, it sends equal ones once.
 type NotificationSet map[string]bool
 
-// FormatSend adds one participant's list, and returns the statement that sends its new notifications after the commit.
-func (s NotificationSet) FormatSend(list string) string {
+// QueuedNotifications selects the notifications that one participant sends after the commit.
+type QueuedNotifications struct {
+	transactionID  string
+	skippedDigests []string
+}
+
+// AddList adds one participant's list, and returns its new notifications.
+func (s NotificationSet) AddList(list string) QueuedNotifications {
 	transactionID, digests, _ := strings.Cut(list, " ")
 	var skippedDigests []string
 	for digest := range strings.FieldsSeq(digests) {
@@ -39,8 +45,16 @@ func (s NotificationSet) FormatSend(list string) string {
 		}
 		s[digest] = true
 	}
-	return fmt.Sprintf("SELECT pgrekey.send_notifications(%s, %s)",
-		sqltext.QuoteLiteral(transactionID), sqltext.QuoteLiteral(formatArray(skippedDigests)))
+	return QueuedNotifications{transactionID: transactionID, skippedDigests: skippedDigests}
+}
+
+// FormatSend returns the statement that sends queued. If every part of t isFinished, it omits the announcement.
+func (t *Transaction) FormatSend(queued QueuedNotifications, isFinished bool) string {
+	skippedSQL := sqltext.QuoteLiteral(formatArray(queued.skippedDigests))
+	if isFinished {
+		skippedSQL = "pg_catalog.array_append(" + skippedSQL + ", " + t.formatAnnouncementDigest() + ")"
+	}
+	return fmt.Sprintf("SELECT pgrekey.send_notifications(%s, %s)", sqltext.QuoteLiteral(queued.transactionID), skippedSQL)
 }
 
 // sendAbandonedNotifications sends those of the committed transactions in earlierIDs, and returns the IDs of the others.
