@@ -203,6 +203,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
 - [A cached statement kept the constants of its first execution](bugs/cached-statement-kept-its-constants.md)
 - [A cancellation undid the previous statement on one shard](bugs/cancel-undoes-previous-statement.md)
+- [`COMMIT AND CHAIN` lost `DEFERRABLE`](bugs/chained-transaction-lost-deferrable.md)
 - [A changed host address left a shard without a reachable primary](bugs/changed-host-address-leaves-no-primary.md)
 - [Every read failed after an upgrade within format version 5](bugs/changed-sql-kept-its-format-version.md)
 - [The checks of a moved row run as a privileged role](bugs/checks-of-moved-row-run-privileged.md)
@@ -294,6 +295,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A lost slot of a protected range blocked `abort` for good](bugs/lost-slot-of-protected-range-blocks-abort.md)
 - [Controllers and managed targets that were lost together stranded the sources](bugs/lost-targets-stranded-the-sources.md)
 - [A migration failed with 42P01 at its start](bugs/migration-outlives-its-record.md)
+- [A migration reused a prepared statement from before its own DDL](bugs/migration-reused-statement-of-earlier-schema.md)
 - [Migrations checked only the final catalogs](bugs/migrations-check-only-final-catalogs.md)
 - [Revoked privileges blocked a copy or an abort](bugs/missing-privileges-blocked-a-move.md)
 - [A move terminated a `COPY` that was transferring data](bugs/move-terminated-active-copy.md)

@@ -195,7 +195,9 @@ func queueEpilogue(p *participant) {
 func (b *batchSender) buildShardStatement(st *statement, target *sqlroute.Target) pool.Statement {
 	return pool.Statement{
 		SQL: target.SQL, ParameterTypes: st.shardParameterTypes,
-		ParserSettings: b.transaction.Effective.ParserSettings, IsSingleUse: st.isSingleUse,
+		ParserSettings: b.transaction.Effective.ParserSettings,
+		// SchemaVersion does not change between the statements of a migration.
+		IsSingleUse:   st.isSingleUse || b.transaction.migration != nil,
 		SchemaVersion: b.router.View.GetState().Map.SchemaVersion, ResolutionHash: st.plan.GetResolutionHash(),
 	}
 }

@@ -144,6 +144,7 @@ func (tx *State[P]) DiscardSavepoints() {
 // BeginChain makes an empty transaction the one that AND CHAIN begins after ended.
 func (tx *State[P]) BeginChain(ended *State[P]) {
 	tx.IsExplicit, tx.IsolationLevel, tx.IsReadOnly, tx.Opening = true, ended.IsolationLevel, ended.IsReadOnly, ended.Opening
+	tx.IsDeferrable = ended.IsDeferrable
 	if !tx.IsReadOnly && slices.ContainsFunc(ended.Commands, func(replayed Command) bool { return replayed.setsReadOnly }) {
 		if len(tx.Opening) == 0 {
 			tx.Opening = []string{"BEGIN"}
