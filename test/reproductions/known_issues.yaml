@@ -156,6 +156,32 @@
   failures:
     - script: upgrade/upgrade-keeps-direct-sessions-beside-member-role
       verdict: "expected the end of the direct session"
+- title: "A restore point that cannot be recovered"
+  failures:
+    - script: restores/restore-point-spans-archive-gap
+      verdict: "expected cluster restore to finish"
+    - script: restores/restore-point-precedes-archiving-by-former-primary
+      verdict: "expected cluster restore to finish"
+    - script: restores/restore-point-during-copy-to-attached-target-is-unrecoverable
+      verdict: "expected cluster restore to finish"
+- title: "A move after a restore of the cluster"
+  failures:
+    - script: restores/move-after-restore-cannot-archive
+      verdict: "expected cluster backup to finish"
+    - script: restores/restore-point-after-repeated-move-is-unrecoverable
+      verdict: "expected cluster restore to finish"
+- title: "A rolled-back `setval`"
+  failures:
+    - script: sequences/rollback-undoes-setval
+      verdict: "expected an ID above 5000000"
+- title: "A false refusal in `reshard mirror`"
+  failures:
+    - script: move-lifecycle/mirror-reports-gathered-read-as-refused
+      verdict: "expected no error for a read that succeeds after the cutover"
+- title: "Direct clients after a partial move"
+  failures:
+    - script: direct-clients/serving-source-admits-direct-clients-after-retire
+      verdict: "expected a denied login"
 - title: "The text `now` beside a word that PostgreSQL ignores"
   failures:
     - script: time/now-with-ignored-word-is-time-of-each-shard
@@ -273,6 +299,27 @@
     - script: memory/sparse-rows-exceed-agent-memory
       verdict: "expected a peak RSS under 512 MiB"
       is_intermittent: true
+- title: "Unequal definitions after a partial move"
+  failures:
+    - script: schema-copy/partial-move-blocks-later-moves
+      verdict: "expected reshard plan to finish"
+    - script: attach/partial-move-to-newer-version-refuses-migrations
+      verdict: "expected a write, a migration and a plan"
+- title: "`setval` or `ANALYZE` beside open transactions"
+  failures:
+    - script: sequences/setval-blocks-inserts-behind-open-transaction
+      verdict: "expected an insert within 12 s"
+    - script: tools/analyze-deadlocks-across-shards
+      verdict: "expected the end of the first transaction"
+- title: "A snapshot of all shards under saturation"
+  failures:
+    - script: transactions/read-only-snapshot-starves-behind-queued-writers
+      verdict: "expected row count 20000"
+      is_intermittent: true
+- title: "An absent shard that a partial move does not affect"
+  failures:
+    - script: move-lifecycle/unaffected-shard-blocks-partial-cutover
+      verdict: "expected reshard cutover to finish"
 - title: "Many concurrent inserts of one supplied key"
   failures:
     - script: sequences/writers-of-one-supplied-key-starve
@@ -314,6 +361,10 @@
   failures:
     - script: cluster-lifecycle/local-restart-ends-client-sessions
       verdict: "expected no client error"
+- title: "`txid_current()` in a statement by the old key"
+  failures:
+    - script: routing/probe-of-other-shard-refuses-transaction
+      verdict: "expected results of tenant"
 - title: "A password change"
   failures:
     - script: privileges/password-change-breaks-open-sessions
