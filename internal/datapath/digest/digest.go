@@ -25,18 +25,18 @@ type Digest struct {
 	// Identity is a result of change.Table.AppendIdentity.
 	Identity []byte
 	RowHash  uint64
-	// TupleID derives from the row's physical address. It tells a repeated scan of one row from a duplicate.
-	TupleID uint32
+	// TupleID tells a repeated scan of one row from a duplicate, and finds the row again without an index.
+	TupleID TupleID
 }
 
 // fixedBytes is the size of Kind, RowHash and TupleID.
-const fixedBytes = 13
+const fixedBytes = 15
 
 var errMalformed = errors.New("malformed batch of digests")
 
 // AppendTo appends d to a batch. Shards store this format, so fence.FormatVersion covers it.
 func (d *Digest) AppendTo(batch []byte) []byte {
-	batch = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(batch, byte(d.Kind)), d.RowHash), d.TupleID)
+	batch = d.TupleID.appendTo(binary.BigEndian.AppendUint64(append(batch, byte(d.Kind)), d.RowHash))
 	return append(binary.AppendUvarint(batch, uint64(len(d.Identity))), d.Identity...)
 }
 
@@ -52,7 +52,7 @@ func VisitBatch(batch []byte, visit func(Digest)) error {
 			return errMalformed
 		}
 		visit(Digest{
-			Kind: Kind(batch[0]), RowHash: binary.BigEndian.Uint64(batch[1:]), TupleID: binary.BigEndian.Uint32(batch[9:]),
+			Kind: Kind(batch[0]), RowHash: binary.BigEndian.Uint64(batch[1:]), TupleID: DecodeTupleID(batch[9:], false),
 			Identity: remainder[:length],
 		})
 		batch = remainder[length:]

@@ -36,6 +36,21 @@ func TestComparison_ListUnmatched(t *testing.T) {
 	}
 }
 
+func TestComparison_ListUnmatched_HasTheAddressOfEachScannedRow(t *testing.T) {
+	t.Parallel()
+	lastBlock, parked := DecodeTupleID([]byte{255, 255, 255, 254, 4, 0}, false), DecodeTupleID([]byte{0, 0, 0, 0, 0, 1}, true)
+	var batch []byte
+	for _, next := range []Digest{{TupleID: lastBlock}, {TupleID: 1}, {TupleID: 1}, {Kind: KindFollower, TupleID: parked}} {
+		batch = next.AppendTo(batch)
+	}
+	comparison := NewComparison(0)
+	require.NoError(t, VisitBatch(batch, comparison.AddDigest))
+	require.Equal(t, [2][]TupleID{{1, lastBlock}, {parked}}, comparison.ListUnmatched()[0].TupleIDs)
+	require.Equal(t, "(4294967294,1024)", lastBlock.FormatCTID())
+	require.Equal(t, "(0,1)", parked.FormatCTID())
+	require.True(t, parked.IsParked())
+}
+
 func TestPlan_FindsWhatOneComparisonFindsInBoundedSteps(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -58,7 +73,7 @@ func TestPlan_FindsWhatOneComparisonFindsInBoundedSteps(t *testing.T) {
 			}
 			storeParts(Interval{End: EndOfHashes}, parts)
 		}
-		var unmatched [][]byte
+		var unmatched []UnmatchedRow
 		for step := (Step{}); step.PartCount > 0 || step.Interval.End < EndOfHashes; {
 			if step = plan.ChooseStep(maxBytes); step.PartCount > 0 {
 				parts := NewPartitioner(step.Interval, step.PartCount)

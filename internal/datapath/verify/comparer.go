@@ -47,7 +47,7 @@ func (c *comparer) partitionBatches(ctx context.Context, step digest.Step) error
 
 // compareSteps runs steps, which are consecutive, rechecks their unmatched rows and stores the result.
 func (c *comparer) compareSteps(ctx context.Context, steps []digest.Step) error {
-	unmatched := make([][][]byte, len(steps))
+	unmatched := make([][]digest.UnmatchedRow, len(steps))
 	var group errgroup.Group
 	for index, step := range steps {
 		conn := &c.Store.LazyConn
@@ -65,9 +65,9 @@ func (c *comparer) compareSteps(ctx context.Context, steps []digest.Step) error 
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	identities := slices.Concat(unmatched...)
-	if err := c.recheckRows(ctx, identities, c.progress.Findings); err != nil {
-		return fmt.Errorf("read %d rows again: %w", len(identities), err)
+	rows := slices.Concat(unmatched...)
+	if err := c.recheckRows(ctx, rows, c.progress.Findings); err != nil {
+		return fmt.Errorf("read %d rows again: %w", len(rows), err)
 	}
 	return c.Store.saveProgress(ctx, c.Verification.ID, comparisonColumn, c.progress)
 }

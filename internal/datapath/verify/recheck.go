@@ -2,22 +2,19 @@ package verify
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
+	"github.com/pgrekey/pgrekey/internal/datapath/digest"
 	"github.com/pgrekey/pgrekey/internal/datapath/reader"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
 	"github.com/pgrekey/pgrekey/internal/model/change"
-	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -35,9 +32,8 @@ const (
 // errNotComparing refuses a read by key under an outdated map, which would hash other columns than the caller does.
 var errNotComparing = errors.New("the verification has not reached its comparison")
 
-// unmatchedRow is a row that the scans do not show to be equal.
 type unmatchedRow struct {
-	identity   []byte
+	digest.UnmatchedRow
 	table      *change.Table
 	rangeIndex int
 	// isOnFollower is the result of the last read.
@@ -51,12 +47,12 @@ type recheck struct {
 	findings Findings
 }
 
-// recheckRows adds those of identities to findings whose rows differ from their owners'.
-func (v *Verifier) recheckRows(ctx context.Context, identities [][]byte, findings Findings) error {
+// recheckRows adds those of unmatched to findings that differ from their owners'.
+func (v *Verifier) recheckRows(ctx context.Context, unmatched []digest.UnmatchedRow, findings Findings) error {
 	// A row that belongs on another shard of this layout has the owner "", which has no rows.
 	rowsByOwner := map[string][]unmatchedRow{}
-	for _, identity := range identities {
-		table, values, err := v.Schema.DecodeIdentity(identity)
+	for _, row := range unmatched {
+		table, values, err := v.Schema.DecodeIdentity(row.Identity)
 		if err != nil {
 			return err
 		}
@@ -69,7 +65,7 @@ func (v *Verifier) recheckRows(ctx context.Context, identities [][]byte, finding
 			owner = v.Schema.PeerLayout.Shards[location.PeerIndex]
 		}
 		if v.Verification.Ranges.Contains(location.Range) {
-			rowsByOwner[owner] = append(rowsByOwner[owner], unmatchedRow{identity: identity, table: table, rangeIndex: location.Range})
+			rowsByOwner[owner] = append(rowsByOwner[owner], unmatchedRow{UnmatchedRow: row, table: table, rangeIndex: location.Range})
 		}
 	}
 	r := &recheck{Verifier: v, findings: findings}
@@ -161,7 +157,9 @@ func (r *recheck) findDifferences(ctx context.Context, owner string, rows []unma
 	}
 	request := &shufflepb.RowsRequest{Shard: owner, VerificationId: r.Verification.ID, Follower: r.Schema.Shard}
 	for _, row := range rows {
-		request.Identities = append(request.Identities, row.identity)
+		request.Identities = append(request.Identities, row.Identity)
+		request.OwnerTupleIds = append(request.OwnerTupleIds, encodeTupleIDs(row.TupleIDs[digest.KindOwner]))
+		request.FollowerTupleIds = append(request.FollowerTupleIds, encodeTupleIDs(row.TupleIDs[digest.KindFollower]))
 	}
 	response, err := read(ctx, request)
 	if err != nil {
@@ -179,17 +177,28 @@ func (r *recheck) findDifferences(ctx context.Context, owner string, rows []unma
 		if !r.Schema.IsForward() {
 			found.left, found.right = found.right, found.left
 		}
-		if found.left.isEqual(found.right) {
+		var description string
+		switch {
+		case followerSum.GetIsMissedByLookup():
+			description = describeMissedRow(found.key, r.Schema.Shard, row.table)
+		case ownerSum.GetIsMissedByLookup():
+			description = describeMissedRow(found.key, owner, row.table)
+		case found.left.isEqual(found.right):
 			continue
-		}
-		description := found.describeRow()
-		if owner == "" {
+		case owner == "":
 			description = fmt.Sprintf("row (%s) is on %s but belongs on another shard", found.key, r.Schema.Shard)
+		default:
+			description = found.describeRow()
 		}
 		row.isOnFollower = followerSum.GetRowCount() > 0
 		differingRows, descriptions = append(differingRows, row), append(descriptions, description)
 	}
 	return differingRows, descriptions, nil
+}
+
+func describeMissedRow(key, shard string, table *change.Table) string {
+	return fmt.Sprintf("row (%s) is on %s, but its unique index does not find it; run REINDEX TABLE %s there, and verify again",
+		key, shard, table.QuotedName)
 }
 
 // HashRows implements shufflepb.ShuffleServer.
@@ -198,7 +207,7 @@ func (v *Verifier) HashRows(ctx context.Context, request *shufflepb.RowsRequest)
 		return nil, errNotComparing
 	}
 	err = v.Servers.RunQuery(ctx, func(ctx context.Context, session *bulkread.Session) error {
-		sums, err = v.sumRows(ctx, session.Conn, request.GetIdentities())
+		sums, err = v.sumRows(ctx, session.Conn, request)
 		return err
 	})
 	return sums, err
@@ -218,54 +227,14 @@ func (v *Verifier) RecheckRows(ctx context.Context, reader *reader.Reader, reque
 	response, follower := &shufflepb.RecheckRowsResponse{}, request.GetFollower()
 	err = reader.HoldAtSnapshot(ctx, session, []string{follower}, func(ctx context.Context) (err error) {
 		response.Follower, err = callPeer(ctx, v, follower, shufflepb.ShuffleClient.HashRows,
-			&shufflepb.RowsRequest{Shard: follower, VerificationId: v.Verification.ID, Identities: request.GetIdentities()})
+			&shufflepb.RowsRequest{
+				Shard: follower, VerificationId: v.Verification.ID, Follower: follower,
+				Identities: request.GetIdentities(), FollowerTupleIds: request.GetFollowerTupleIds(),
+			})
 		return err
 	})
 	if err == nil {
-		response.Owner, err = v.sumRows(ctx, session.Conn, request.GetIdentities())
+		response.Owner, err = v.sumRows(ctx, session.Conn, request)
 	}
 	return response, err
-}
-
-// sumRows reads the rows of each identity. A parked row counts unless the shard owns its range, because no client then sees it.
-func (v *Verifier) sumRows(ctx context.Context, conn *pgx.Conn, identities [][]byte) (*shufflepb.RowSums, error) {
-	batch, binaryFormat, statementNames := &pgconn.Batch{}, []int16{pgx.BinaryFormatCode}, map[*change.Table]string{}
-	for _, identity := range identities {
-		table, values, err := v.Schema.DecodeIdentity(identity)
-		if err != nil {
-			return nil, err
-		}
-		if statementNames[table] == "" {
-			query := v.formatRowQuery(table, table.QuotedName) + " UNION ALL " + v.formatParkedRowQuery(table)
-			statement, err := conn.Prepare(ctx, query, query)
-			if err != nil {
-				return nil, err
-			}
-			statementNames[table] = statement.Name
-		}
-		parameters, formatCodes := change.BindValues(table.ListIdentityValues(values))
-		batch.ExecPrepared(statementNames[table], parameters, formatCodes, binaryFormat)
-	}
-	results, err := conn.PgConn().ExecBatch(ctx, batch).ReadAll()
-	sums := &shufflepb.RowSums{}
-	for _, result := range results {
-		sum := &shufflepb.RowSum{RowCount: int64(len(result.Rows))}
-		for _, row := range result.Rows {
-			sum.Checksum, sum.Name = sum.GetChecksum()+binary.BigEndian.Uint64(row[0]), string(row[1])
-		}
-		sums.Sums = append(sums.Sums, sum)
-	}
-	return sums, err
-}
-
-func (v *Verifier) formatParkedRowQuery(table *change.Table) string {
-	layout := v.Schema.RangeLayout
-	rangeIndex := fencesql.FormatRangeExpression(layout, layout.TableKeys[table.QuotedName].FormatIDExpression(""))
-	owned := shardmap.NewRangeSet(layout.CountRanges(), v.OwnedRanges.ListRanges()...)
-	return v.formatRowQuery(table, table.FormatParkedName()) + " AND NOT " + fencesql.FormatMembershipCondition(owned, rangeIndex)
-}
-
-func (v *Verifier) formatRowQuery(table *change.Table, relation string) string {
-	return fmt.Sprintf("SELECT %s, %s FROM ONLY %s WHERE %s", formatRowHash(table.Table, relation, v.Verification),
-		formatIdentity(table.Table, v.Schema), relation, table.FormatIdentityCondition(relation))
 }

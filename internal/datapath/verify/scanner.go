@@ -123,7 +123,8 @@ func (s *Scanner) scanChunk(ctx context.Context, session *bulkread.Session, tabl
 			return err
 		}
 		next.Identity = table.AppendIdentity(next.Identity[:0], values)
-		next.RowHash, next.TupleID = binary.BigEndian.Uint64(fields[len(fields)-2].Data), foldTupleID(fields[len(fields)-1].Data)
+		next.RowHash = binary.BigEndian.Uint64(fields[len(fields)-2].Data)
+		next.TupleID = digest.DecodeTupleID(fields[len(fields)-1].Data, isParked)
 		batch := &batches[len(batches)-1]
 		next.Kind = digest.KindFollower
 		if s.OwnedRanges.Contains(location.Range) && !location.IsMisplaced {
@@ -144,12 +145,6 @@ func (s *Scanner) scanChunk(ctx context.Context, session *bulkread.Session, tabl
 		s.addBatches(batches)
 	}
 	return err
-}
-
-// foldTupleID reduces a binary ctid to 32 bits, which differ for any two rows within 64 GB.
-func foldTupleID(ctid []byte) uint32 {
-	const offsetBitCount = 9
-	return binary.BigEndian.Uint32(ctid)<<offsetBitCount + uint32(binary.BigEndian.Uint16(ctid[4:]))
 }
 
 func (s *Scanner) addBatches(batches [][]byte) {

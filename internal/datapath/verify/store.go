@@ -195,7 +195,7 @@ func (s *Store) partitionBatches(ctx context.Context, id int64, plan digest.Plan
 }
 
 // listUnmatched compares the digests in the interval of step.
-func listUnmatched(ctx context.Context, session *postgres.LazyConn, step digest.Step) ([][]byte, error) {
+func listUnmatched(ctx context.Context, session *postgres.LazyConn, step digest.Step) ([]digest.UnmatchedRow, error) {
 	comparison := digest.NewComparison(min(step.ByteCount, maxStepBytes))
 	err := session.Run(ctx, func(conn *pgx.Conn) error {
 		rows, _ := conn.Query(ctx, "SELECT digests FROM pgrekey.digest_batch WHERE first_hash >= $1 AND first_hash < $2",

@@ -2,8 +2,9 @@
 //
 // Tables with a key are compared by the agents, in the steps of shardmap.VerificationStep. Each shard is scanned once,
 // in chunks with their own snapshots, so a row that changes meanwhile can be found in any version, twice or not at all.
-// A row that both scans find once and equal is verified. Every other is read again by its key, and is a mismatch
-// only if it differs while its follower has applied exactly the owner's snapshot.
+// A row that both scans find once and equal is verified. Every other is read again, by its key and at the addresses where
+// the scans found it. It is a mismatch only if it differs while its follower has applied exactly the owner's snapshot, or if its key
+// does not find it. So every row is counted without an index, and a range passes only with equal row counts.
 //
 // Rows without a key cannot be read again, and reference tables have no stream. Those are compared in snapshots
 // that all shards take together: the former whole, the latter by intervals of their key.

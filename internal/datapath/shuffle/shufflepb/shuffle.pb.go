@@ -1065,10 +1065,12 @@ type RowsRequest struct {
 	VerificationId int64                  `protobuf:"varint,2,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// Results of change.Table.AppendIdentity.
 	Identities [][]byte `protobuf:"bytes,3,rep,name=identities,proto3" json:"identities,omitempty"`
-	// Used by RecheckRows only.
-	Follower      string `protobuf:"bytes,4,opt,name=follower,proto3" json:"follower,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Follower   string   `protobuf:"bytes,4,opt,name=follower,proto3" json:"follower,omitempty"`
+	// Each has one element for each identity: where the scan of that shard has found it.
+	OwnerTupleIds    []*TupleIDs `protobuf:"bytes,5,rep,name=owner_tuple_ids,json=ownerTupleIds,proto3" json:"owner_tuple_ids,omitempty"`
+	FollowerTupleIds []*TupleIDs `protobuf:"bytes,6,rep,name=follower_tuple_ids,json=followerTupleIds,proto3" json:"follower_tuple_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RowsRequest) Reset() {
@@ -1129,6 +1131,65 @@ func (x *RowsRequest) GetFollower() string {
 	return ""
 }
 
+func (x *RowsRequest) GetOwnerTupleIds() []*TupleIDs {
+	if x != nil {
+		return x.OwnerTupleIds
+	}
+	return nil
+}
+
+func (x *RowsRequest) GetFollowerTupleIds() []*TupleIDs {
+	if x != nil {
+		return x.FollowerTupleIds
+	}
+	return nil
+}
+
+type TupleIDs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Values of digest.TupleID.
+	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TupleIDs) Reset() {
+	*x = TupleIDs{}
+	mi := &file_shuffle_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TupleIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TupleIDs) ProtoMessage() {}
+
+func (x *TupleIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_shuffle_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TupleIDs.ProtoReflect.Descriptor instead.
+func (*TupleIDs) Descriptor() ([]byte, []int) {
+	return file_shuffle_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TupleIDs) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // RowSums has one element for each identity of the request.
 type RowSums struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1139,7 +1200,7 @@ type RowSums struct {
 
 func (x *RowSums) Reset() {
 	*x = RowSums{}
-	mi := &file_shuffle_proto_msgTypes[17]
+	mi := &file_shuffle_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1212,7 @@ func (x *RowSums) String() string {
 func (*RowSums) ProtoMessage() {}
 
 func (x *RowSums) ProtoReflect() protoreflect.Message {
-	mi := &file_shuffle_proto_msgTypes[17]
+	mi := &file_shuffle_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1225,7 @@ func (x *RowSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowSums.ProtoReflect.Descriptor instead.
 func (*RowSums) Descriptor() ([]byte, []int) {
-	return file_shuffle_proto_rawDescGZIP(), []int{17}
+	return file_shuffle_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RowSums) GetSums() []*RowSum {
@@ -1181,14 +1242,16 @@ type RowSum struct {
 	// The sum of the rows' hashes, modulo 2^64.
 	Checksum uint64 `protobuf:"varint,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The identity as text, if there is a row.
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// True if one of the rows was found by its tuple ID, but not by its identity.
+	IsMissedByLookup bool `protobuf:"varint,4,opt,name=is_missed_by_lookup,json=isMissedByLookup,proto3" json:"is_missed_by_lookup,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RowSum) Reset() {
 	*x = RowSum{}
-	mi := &file_shuffle_proto_msgTypes[18]
+	mi := &file_shuffle_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1263,7 @@ func (x *RowSum) String() string {
 func (*RowSum) ProtoMessage() {}
 
 func (x *RowSum) ProtoReflect() protoreflect.Message {
-	mi := &file_shuffle_proto_msgTypes[18]
+	mi := &file_shuffle_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1276,7 @@ func (x *RowSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowSum.ProtoReflect.Descriptor instead.
 func (*RowSum) Descriptor() ([]byte, []int) {
-	return file_shuffle_proto_rawDescGZIP(), []int{18}
+	return file_shuffle_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RowSum) GetRowCount() int64 {
@@ -1237,6 +1300,13 @@ func (x *RowSum) GetName() string {
 	return ""
 }
 
+func (x *RowSum) GetIsMissedByLookup() bool {
+	if x != nil {
+		return x.IsMissedByLookup
+	}
+	return false
+}
+
 type RecheckRowsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         *RowSums               `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1247,7 +1317,7 @@ type RecheckRowsResponse struct {
 
 func (x *RecheckRowsResponse) Reset() {
 	*x = RecheckRowsResponse{}
-	mi := &file_shuffle_proto_msgTypes[19]
+	mi := &file_shuffle_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1329,7 @@ func (x *RecheckRowsResponse) String() string {
 func (*RecheckRowsResponse) ProtoMessage() {}
 
 func (x *RecheckRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shuffle_proto_msgTypes[19]
+	mi := &file_shuffle_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1342,7 @@ func (x *RecheckRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRowsResponse.ProtoReflect.Descriptor instead.
 func (*RecheckRowsResponse) Descriptor() ([]byte, []int) {
-	return file_shuffle_proto_rawDescGZIP(), []int{19}
+	return file_shuffle_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecheckRowsResponse) GetOwner() *RowSums {
@@ -1371,20 +1441,25 @@ const file_shuffle_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12'\n" +
 	"\x0fverification_id\x18\x02 \x01(\x03R\x0everificationId\x12\x18\n" +
 	"\adigests\x18\x03 \x01(\fR\adigests\"\x16\n" +
-	"\x14StoreDigestsResponse\"\x88\x01\n" +
+	"\x14StoreDigestsResponse\"\x9a\x02\n" +
 	"\vRowsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12'\n" +
 	"\x0fverification_id\x18\x02 \x01(\x03R\x0everificationId\x12\x1e\n" +
 	"\n" +
 	"identities\x18\x03 \x03(\fR\n" +
 	"identities\x12\x1a\n" +
-	"\bfollower\x18\x04 \x01(\tR\bfollower\"9\n" +
+	"\bfollower\x18\x04 \x01(\tR\bfollower\x12D\n" +
+	"\x0fowner_tuple_ids\x18\x05 \x03(\v2\x1c.pgrekey.shuffle.v1.TupleIDsR\rownerTupleIds\x12J\n" +
+	"\x12follower_tuple_ids\x18\x06 \x03(\v2\x1c.pgrekey.shuffle.v1.TupleIDsR\x10followerTupleIds\"\x1c\n" +
+	"\bTupleIDs\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"9\n" +
 	"\aRowSums\x12.\n" +
-	"\x04sums\x18\x01 \x03(\v2\x1a.pgrekey.shuffle.v1.RowSumR\x04sums\"U\n" +
+	"\x04sums\x18\x01 \x03(\v2\x1a.pgrekey.shuffle.v1.RowSumR\x04sums\"\x84\x01\n" +
 	"\x06RowSum\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x03R\browCount\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x04R\bchecksum\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\x81\x01\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12-\n" +
+	"\x13is_missed_by_lookup\x18\x04 \x01(\bR\x10isMissedByLookup\"\x81\x01\n" +
 	"\x13RecheckRowsResponse\x121\n" +
 	"\x05owner\x18\x01 \x01(\v2\x1b.pgrekey.shuffle.v1.RowSumsR\x05owner\x127\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1b.pgrekey.shuffle.v1.RowSumsR\bfollower2\xf5\x06\n" +
@@ -1415,7 +1490,7 @@ func file_shuffle_proto_rawDescGZIP() []byte {
 }
 
 var file_shuffle_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shuffle_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_shuffle_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_shuffle_proto_goTypes = []any{
 	(StreamState_Stage)(0),           // 0: pgrekey.shuffle.v1.StreamState.Stage
 	(*Stream)(nil),                   // 1: pgrekey.shuffle.v1.Stream
@@ -1435,16 +1510,17 @@ var file_shuffle_proto_goTypes = []any{
 	(*StoreDigestsRequest)(nil),      // 15: pgrekey.shuffle.v1.StoreDigestsRequest
 	(*StoreDigestsResponse)(nil),     // 16: pgrekey.shuffle.v1.StoreDigestsResponse
 	(*RowsRequest)(nil),              // 17: pgrekey.shuffle.v1.RowsRequest
-	(*RowSums)(nil),                  // 18: pgrekey.shuffle.v1.RowSums
-	(*RowSum)(nil),                   // 19: pgrekey.shuffle.v1.RowSum
-	(*RecheckRowsResponse)(nil),      // 20: pgrekey.shuffle.v1.RecheckRowsResponse
-	nil,                              // 21: pgrekey.shuffle.v1.StreamState.TablesEntry
+	(*TupleIDs)(nil),                 // 18: pgrekey.shuffle.v1.TupleIDs
+	(*RowSums)(nil),                  // 19: pgrekey.shuffle.v1.RowSums
+	(*RowSum)(nil),                   // 20: pgrekey.shuffle.v1.RowSum
+	(*RecheckRowsResponse)(nil),      // 21: pgrekey.shuffle.v1.RecheckRowsResponse
+	nil,                              // 22: pgrekey.shuffle.v1.StreamState.TablesEntry
 }
 var file_shuffle_proto_depIdxs = []int32{
 	2,  // 0: pgrekey.shuffle.v1.Watermark.position:type_name -> pgrekey.shuffle.v1.Position
 	0,  // 1: pgrekey.shuffle.v1.StreamState.stage:type_name -> pgrekey.shuffle.v1.StreamState.Stage
 	3,  // 2: pgrekey.shuffle.v1.StreamState.watermark:type_name -> pgrekey.shuffle.v1.Watermark
-	21, // 3: pgrekey.shuffle.v1.StreamState.tables:type_name -> pgrekey.shuffle.v1.StreamState.TablesEntry
+	22, // 3: pgrekey.shuffle.v1.StreamState.tables:type_name -> pgrekey.shuffle.v1.StreamState.TablesEntry
 	6,  // 4: pgrekey.shuffle.v1.TableProgress.loaded_blocks:type_name -> pgrekey.shuffle.v1.BlockInterval
 	1,  // 5: pgrekey.shuffle.v1.BeginGenerationRequest.stream:type_name -> pgrekey.shuffle.v1.Stream
 	3,  // 6: pgrekey.shuffle.v1.BeginGenerationRequest.start:type_name -> pgrekey.shuffle.v1.Watermark
@@ -1454,35 +1530,37 @@ var file_shuffle_proto_depIdxs = []int32{
 	1,  // 10: pgrekey.shuffle.v1.ApplyChangesRequest.stream:type_name -> pgrekey.shuffle.v1.Stream
 	2,  // 11: pgrekey.shuffle.v1.ApplyChangesRequest.from:type_name -> pgrekey.shuffle.v1.Position
 	3,  // 12: pgrekey.shuffle.v1.ApplyChangesRequest.to:type_name -> pgrekey.shuffle.v1.Watermark
-	19, // 13: pgrekey.shuffle.v1.RowSums.sums:type_name -> pgrekey.shuffle.v1.RowSum
-	18, // 14: pgrekey.shuffle.v1.RecheckRowsResponse.owner:type_name -> pgrekey.shuffle.v1.RowSums
-	18, // 15: pgrekey.shuffle.v1.RecheckRowsResponse.follower:type_name -> pgrekey.shuffle.v1.RowSums
-	5,  // 16: pgrekey.shuffle.v1.StreamState.TablesEntry.value:type_name -> pgrekey.shuffle.v1.TableProgress
-	1,  // 17: pgrekey.shuffle.v1.Shuffle.OpenStream:input_type -> pgrekey.shuffle.v1.Stream
-	7,  // 18: pgrekey.shuffle.v1.Shuffle.BeginGeneration:input_type -> pgrekey.shuffle.v1.BeginGenerationRequest
-	8,  // 19: pgrekey.shuffle.v1.Shuffle.LoadRows:input_type -> pgrekey.shuffle.v1.LoadRowsRequest
-	1,  // 20: pgrekey.shuffle.v1.Shuffle.FinishCopy:input_type -> pgrekey.shuffle.v1.Stream
-	10, // 21: pgrekey.shuffle.v1.Shuffle.ApplyChanges:input_type -> pgrekey.shuffle.v1.ApplyChangesRequest
-	11, // 22: pgrekey.shuffle.v1.Shuffle.FetchRows:input_type -> pgrekey.shuffle.v1.FetchRowsRequest
-	13, // 23: pgrekey.shuffle.v1.Shuffle.AddLookupEntries:input_type -> pgrekey.shuffle.v1.LookupEntries
-	15, // 24: pgrekey.shuffle.v1.Shuffle.StoreDigests:input_type -> pgrekey.shuffle.v1.StoreDigestsRequest
-	17, // 25: pgrekey.shuffle.v1.Shuffle.HashRows:input_type -> pgrekey.shuffle.v1.RowsRequest
-	17, // 26: pgrekey.shuffle.v1.Shuffle.RecheckRows:input_type -> pgrekey.shuffle.v1.RowsRequest
-	4,  // 27: pgrekey.shuffle.v1.Shuffle.OpenStream:output_type -> pgrekey.shuffle.v1.StreamState
-	4,  // 28: pgrekey.shuffle.v1.Shuffle.BeginGeneration:output_type -> pgrekey.shuffle.v1.StreamState
-	9,  // 29: pgrekey.shuffle.v1.Shuffle.LoadRows:output_type -> pgrekey.shuffle.v1.LoadRowsResponse
-	4,  // 30: pgrekey.shuffle.v1.Shuffle.FinishCopy:output_type -> pgrekey.shuffle.v1.StreamState
-	4,  // 31: pgrekey.shuffle.v1.Shuffle.ApplyChanges:output_type -> pgrekey.shuffle.v1.StreamState
-	12, // 32: pgrekey.shuffle.v1.Shuffle.FetchRows:output_type -> pgrekey.shuffle.v1.FetchRowsResponse
-	14, // 33: pgrekey.shuffle.v1.Shuffle.AddLookupEntries:output_type -> pgrekey.shuffle.v1.AddLookupEntriesResponse
-	16, // 34: pgrekey.shuffle.v1.Shuffle.StoreDigests:output_type -> pgrekey.shuffle.v1.StoreDigestsResponse
-	18, // 35: pgrekey.shuffle.v1.Shuffle.HashRows:output_type -> pgrekey.shuffle.v1.RowSums
-	20, // 36: pgrekey.shuffle.v1.Shuffle.RecheckRows:output_type -> pgrekey.shuffle.v1.RecheckRowsResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 13: pgrekey.shuffle.v1.RowsRequest.owner_tuple_ids:type_name -> pgrekey.shuffle.v1.TupleIDs
+	18, // 14: pgrekey.shuffle.v1.RowsRequest.follower_tuple_ids:type_name -> pgrekey.shuffle.v1.TupleIDs
+	20, // 15: pgrekey.shuffle.v1.RowSums.sums:type_name -> pgrekey.shuffle.v1.RowSum
+	19, // 16: pgrekey.shuffle.v1.RecheckRowsResponse.owner:type_name -> pgrekey.shuffle.v1.RowSums
+	19, // 17: pgrekey.shuffle.v1.RecheckRowsResponse.follower:type_name -> pgrekey.shuffle.v1.RowSums
+	5,  // 18: pgrekey.shuffle.v1.StreamState.TablesEntry.value:type_name -> pgrekey.shuffle.v1.TableProgress
+	1,  // 19: pgrekey.shuffle.v1.Shuffle.OpenStream:input_type -> pgrekey.shuffle.v1.Stream
+	7,  // 20: pgrekey.shuffle.v1.Shuffle.BeginGeneration:input_type -> pgrekey.shuffle.v1.BeginGenerationRequest
+	8,  // 21: pgrekey.shuffle.v1.Shuffle.LoadRows:input_type -> pgrekey.shuffle.v1.LoadRowsRequest
+	1,  // 22: pgrekey.shuffle.v1.Shuffle.FinishCopy:input_type -> pgrekey.shuffle.v1.Stream
+	10, // 23: pgrekey.shuffle.v1.Shuffle.ApplyChanges:input_type -> pgrekey.shuffle.v1.ApplyChangesRequest
+	11, // 24: pgrekey.shuffle.v1.Shuffle.FetchRows:input_type -> pgrekey.shuffle.v1.FetchRowsRequest
+	13, // 25: pgrekey.shuffle.v1.Shuffle.AddLookupEntries:input_type -> pgrekey.shuffle.v1.LookupEntries
+	15, // 26: pgrekey.shuffle.v1.Shuffle.StoreDigests:input_type -> pgrekey.shuffle.v1.StoreDigestsRequest
+	17, // 27: pgrekey.shuffle.v1.Shuffle.HashRows:input_type -> pgrekey.shuffle.v1.RowsRequest
+	17, // 28: pgrekey.shuffle.v1.Shuffle.RecheckRows:input_type -> pgrekey.shuffle.v1.RowsRequest
+	4,  // 29: pgrekey.shuffle.v1.Shuffle.OpenStream:output_type -> pgrekey.shuffle.v1.StreamState
+	4,  // 30: pgrekey.shuffle.v1.Shuffle.BeginGeneration:output_type -> pgrekey.shuffle.v1.StreamState
+	9,  // 31: pgrekey.shuffle.v1.Shuffle.LoadRows:output_type -> pgrekey.shuffle.v1.LoadRowsResponse
+	4,  // 32: pgrekey.shuffle.v1.Shuffle.FinishCopy:output_type -> pgrekey.shuffle.v1.StreamState
+	4,  // 33: pgrekey.shuffle.v1.Shuffle.ApplyChanges:output_type -> pgrekey.shuffle.v1.StreamState
+	12, // 34: pgrekey.shuffle.v1.Shuffle.FetchRows:output_type -> pgrekey.shuffle.v1.FetchRowsResponse
+	14, // 35: pgrekey.shuffle.v1.Shuffle.AddLookupEntries:output_type -> pgrekey.shuffle.v1.AddLookupEntriesResponse
+	16, // 36: pgrekey.shuffle.v1.Shuffle.StoreDigests:output_type -> pgrekey.shuffle.v1.StoreDigestsResponse
+	19, // 37: pgrekey.shuffle.v1.Shuffle.HashRows:output_type -> pgrekey.shuffle.v1.RowSums
+	21, // 38: pgrekey.shuffle.v1.Shuffle.RecheckRows:output_type -> pgrekey.shuffle.v1.RecheckRowsResponse
+	29, // [29:39] is the sub-list for method output_type
+	19, // [19:29] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_shuffle_proto_init() }
@@ -1496,7 +1574,7 @@ func file_shuffle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shuffle_proto_rawDesc), len(file_shuffle_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
