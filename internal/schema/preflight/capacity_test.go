@@ -74,7 +74,7 @@ func TestPlan_CheckCapacity_StatesCostsAndRetention(t *testing.T) {
 	require.NoError(t, plan.WriteText(&text))
 	for _, expected := range []string{
 		`shard1_000 +200 MB/s +1.4 minutes \(17 GB\) +primary`, `"public"."visits" +25 GB +1m40s`, `copy .* 52m5s +scans`,
-		`verify .* 84 kB +3m16s`, `retire .* 84 kB +3m16s`, "retention of shard1_000 is under 10 minutes",
+		`verify .* 88 kB +3m16s`, `retire .* 88 kB +3m16s`, "retention of shard1_000 is under 10 minutes",
 	} {
 		require.Regexp(t, expected, text.String())
 	}

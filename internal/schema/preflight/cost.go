@@ -10,7 +10,7 @@ import (
 )
 
 // digestBytesPerRow is the size of a verification's two digests of a row whose identity has three bigint columns.
-const digestBytesPerRow = 2 * 42
+const digestBytesPerRow = 2 * 44
 
 // Costs is what a move takes from the cluster.
 type Costs struct {
