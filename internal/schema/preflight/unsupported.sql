@@ -58,6 +58,21 @@ FROM pg_trigger JOIN application_relation ON application_relation.oid = tgrelid 
 WHERE tgtype & 3 = 3 AND tgname > '~pgrekey_' AND tgname !~ '^~pgrekey_' AND atttypid IN (TABLE text_format_type)
 
 UNION ALL
+SELECT DISTINCT format('unique index %s predates a change of collation %s from version %s to %s, so a stream might not find its rows',
+                       indexrelid::regclass, collation_oid::regcollation, recorded_version, actual_version),
+    format('run REINDEX for each index with that collation, and then %s', refresh_sql)
+FROM pg_index JOIN application_relation ON application_relation.oid = indrelid
+JOIN (
+    SELECT oid, collversion, pg_collation_actual_version(oid), format('ALTER COLLATION %s REFRESH VERSION', oid::regcollation)
+    FROM pg_collation WHERE oid = ANY (ARRAY(SELECT DISTINCT unnest(indcollation) FROM pg_index)) AND collversion IS NOT NULL
+    UNION ALL
+    SELECT 'pg_catalog."default"'::regcollation::oid, datcollversion, pg_database_collation_actual_version(oid),
+        format('ALTER DATABASE %I REFRESH COLLATION VERSION', datname)
+    FROM pg_database WHERE datname = current_database()
+) AS collation_version (collation_oid, recorded_version, actual_version, refresh_sql) ON collation_oid = ANY (indcollation)
+WHERE indisunique AND recorded_version <> actual_version
+
+UNION ALL
 SELECT format('subscription "%s" writes to this shard without a router, and the new shards would not receive its changes', subname),
     'drop the subscription'
 FROM pg_subscription JOIN pg_database ON pg_database.oid = subdbid WHERE datname = current_database()

@@ -119,7 +119,8 @@ CROSS JOIN LATERAL (
             json_agg(concat(pg_get_indexdef(indexrelid, key_number, false), '::' || enum_domain.base_oid::regtype::text,
                 ' COLLATE ' || nullif(key_collation, coalesce(attcollation, 0))::regcollation::text) ORDER BY key_number) AS expressions,
             CASE WHEN bool_or(sql <> '=') THEN json_agg(sql ORDER BY key_number) END AS operators,
-            bool_and(is_plain AND attnotnull AND attgenerated = '' AND oprname <> '*=') AS is_total
+            bool_and(is_plain AND attnotnull AND attgenerated = '' AND oprname <> '*=' AND NOT EXISTS (
+                SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND NOT convalidated AND conkey[1] = attnum)) AS is_total
         FROM generate_series(1, indnkeyatts) AS key_number
         LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[key_number - 1]
         LEFT JOIN domain_base AS enum_domain ON domain_oid = atttypid AND typtype = 'e'

@@ -7,7 +7,9 @@ candidate AS (
     JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1]),
     LATERAL (SELECT relation.relreplident = 'd' AND indisprimary OR relation.relreplident = 'i' AND indisreplident) AS flag (is_present)
     WHERE i.indisunique AND i.indisvalid AND i.indimmediate AND i.indpred IS NULL AND i.indexprs IS NULL
-    GROUP BY 1, 2 HAVING bool_and(a.attnotnull AND (a.attgenerated = '' OR is_present))
+    -- Since PostgreSQL 18, attnotnull is also set for a NOT VALID constraint, beside which rows can have NULL.
+    GROUP BY 1, 2 HAVING bool_and(a.attnotnull AND (a.attgenerated = '' OR is_present) AND NOT EXISTS (
+        SELECT FROM pg_constraint WHERE conrelid = a.attrelid AND contype = 'n' AND NOT convalidated AND conkey[1] = a.attnum))
 ),
 choice AS (
     -- Updates of a published table fail if its replica identity has a virtual column.
