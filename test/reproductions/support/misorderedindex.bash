@@ -13,3 +13,11 @@ create_table_with_misordered_index() {
     dsn=${admin_dsns[0]} run_sql "UPDATE pg_collation SET $locale_column = 'en-u-kn' WHERE collname = 'codes'"
     [[ ! ${WITHOUT_TRIGGER:-} ]] || dsn=${admin_dsns[0]} run_sql "REINDEX TABLE vouchers"
 }
+
+delete_row_and_roll_back() {
+    attach_servers 0 <<<SELECT
+    run_move --shards 1
+    assert_sql "deleted code" V-500 "DELETE FROM vouchers WHERE customer_id = 1 AND tenant_id = 1 AND code = 'V-500' RETURNING code"
+    assert_pgrekey reshard rollback
+    assert_sql "row count and sum" '2999|29990' "SELECT count(*), sum(amount) FROM vouchers"
+}
