@@ -28,6 +28,11 @@ func completeTables(shardMap *shardmap.Map, presentTables []catalog.Table) []cat
 			table.HasTimeWriter, table.HasUnloggedRows = presentTable.HasTimeWriter, presentTable.HasUnloggedRows
 			table.HasInsertCode, table.HasBeforeUpdateTrigger = presentTable.HasInsertCode, presentTable.HasBeforeUpdateTrigger
 		}
+		isNullable := func(name string) bool { return table.FindColumn(name).IsNullable }
+		// Earlier formats accepted a key column with NOT NULL ... NOT VALID. A running move has stored its rows' identities.
+		if isPresent && shardMap.Move == nil && slices.ContainsFunc(table.PrimaryKey, isNullable) {
+			table.PrimaryKey = presentTable.PrimaryKey
+		}
 		if hasFirstFormat(shardMap) {
 			completeColumns(table, &presentTable)
 		}
