@@ -302,6 +302,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [New shards lacked row-level security during the copy](bugs/new-shards-lacked-row-security.md)
 - [A shard stayed without a primary if its host failed during another replica's rewind](bugs/no-election-during-rewind.md)
 - [A server that was no replica of a shard acknowledged or answered for it](bugs/nonmember-acknowledges-commits.md)
+- [A unique index over old NULLs counted as the primary key](bugs/not-valid-not-null-counted-as-key.md)
 - [A notification arrived before its transaction's rows](bugs/notification-preceded-its-rows.md)
 - [An open transaction that has reused a key stops the streams to its shard](bugs/open-key-reuse-stops-the-streams-to-its-shard.md)
 - [An operator read a reference table without the fence](bugs/operator-reads-without-fence.md)
@@ -423,6 +424,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An upgraded primary counted as foreign data after two crashes](bugs/upgraded-primary-is-foreign.md)
 - [An upsert by a generated key reported a false violation](bugs/upsert-reports-false-violation.md)
 - [An upsert by a generated key was refused between cuts](bugs/upsert-updates-follower-row.md)
+- [The verification accepted the rows that the applier had missed](bugs/verification-shared-the-appliers-lookup.md)
 - [A schema file's view bypassed forced row-level security](bugs/view-bypassed-forced-row-security.md)
 - [A standby's wildcard stopped commits after a switchover](bugs/wildcard-on-attached-standby.md)
 - [Direct writes bypassed the fence or the stream](bugs/writes-bypass-fence.md)

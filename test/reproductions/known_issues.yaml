@@ -35,19 +35,9 @@
   failures:
     - script: drills/drill-takes-over-beside-standby-with-only-spare-name
       verdict: "expected the rows 1 2"
-- title: "A key column with `NOT NULL ... NOT VALID`"
+- title: "A rollback onto a damaged index"
   failures:
-    - script: verification/not-valid-not-null-key-duplicates-rows
-      verdict: "expected rows A-1|10 A-3|30"
-    - script: verification/not-valid-not-null-key-loses-rows-in-rollback
-      verdict: "expected amounts 10 20 30"
-    - script: verification/not-valid-not-null-replica-identity-blocks-abort
-      verdict: "expected reshard abort to finish"
-- title: "A damaged index"
-  failures:
-    - script: verification/misordered-index-loses-row-at-retire
-      verdict: "expected row count and sum 3000|30067"
-    - script: verification/misordered-index-revives-deleted-row
+    - script: verification/misordered-index-revives-row-in-rollback
       verdict: "expected row count and sum 2999|29990"
 - title: "Generated keys of a batch insert"
   failures:

@@ -153,3 +153,6 @@ upgrade/upgrade-accepts-refused-trigger: ["was created or changed without a rout
 upgrade/upgrade-omits-check-of-assigned-key: ["the router cannot move it, because trigger require_account"]
 upserts/redirected-upsert-runs-trigger-on-other-shard: ["ON CONFLICT cannot be applied"]
 verification/cutover-adopts-outdated-verification: ["the layouts differ"]
+verification/misordered-index-loses-row-at-retire: ["its unique index does not find it; run REINDEX"]
+verification/misordered-index-revives-deleted-row: ["its unique index does not find it; run REINDEX"]
+verification/outdated-collation-revives-row-in-rollback: ["predates a change of collation"]
