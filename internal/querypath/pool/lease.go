@@ -46,13 +46,16 @@ type lease struct {
 // ConfirmLease returns nil if every answer that the connection has received so far came from the
 // shard's current primary, and showed no commit that a signal or the postmaster's death exposed. An error wraps ErrUnavailable.
 func (c *Connection) ConfirmLease(ctx context.Context) error {
-	if c.lacksPostmasterCheck {
+	if c.lacksPostmasterCheck || c.owner.server.canHideWarnings.Load() {
 		return c.ConfirmByHeartbeat(ctx)
 	}
 	if err := c.waitForLoggedCommits(ctx); err != nil {
 		return err
 	}
-	return c.RequireLease(ctx)
+	if err := c.RequireLease(ctx); err != nil || !c.owner.server.canHideWarnings.Load() { // A renewal can have changed it.
+		return err
+	}
+	return c.ConfirmByHeartbeat(ctx)
 }
 
 // ConfirmByPostmasterCheck is ConfirmLease for an answer whose batch lacked fencesql.PostmasterCheck. The connection must be idle.
@@ -113,6 +116,7 @@ func (c *Connection) waitForLease(ctx context.Context, minExpiry time.Duration) 
 // sendHeartbeat extends the lease of the connection's incarnation. It also makes
 // every earlier commit of the server quorum-durable, which a restart does not.
 func (c *Connection) sendHeartbeat() error {
+	c.checkLogLevels()
 	sendTime := readClock()
 	values, err := c.queryWithTimeout(heartbeatSQL)
 	if err != nil {
@@ -235,6 +239,7 @@ func (s *server) renewLease(connection *Connection, isRequested bool) (*Connecti
 		return connection, err
 	}
 	connection.refreshSessionCount(sessionCountInterval) // The heartbeat reports a lost connection.
+	connection.checkLogLevels()
 	if !isRequested && connection.extendLeaseFromWAL() {
 		return connection, nil
 	}

@@ -64,9 +64,12 @@ type server struct {
 	// revocationTime is the readClock of the last revokeLease. It requires mutex.
 	revocationTime time.Duration
 	// needsRowAge is true once the server has been unable to report exposed commits.
-	needsRowAge   atomic.Bool
-	lastLogReport atomic.Pointer[logReport]
-	sessionCount  atomic.Pointer[sessionCount]
+	needsRowAge atomic.Bool
+	// canHideWarnings is the result of the last checkLogLevels, and nextLogLevelCheckTime a value of readClock.
+	canHideWarnings       atomic.Bool
+	nextLogLevelCheckTime atomic.Int64
+	lastLogReport         atomic.Pointer[logReport]
+	sessionCount          atomic.Pointer[sessionCount]
 	// connectionCount is the number of connections that have logged in.
 	connectionCount atomic.Int64
 	// congestionEndTime is a value of readClock.

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -38,8 +37,8 @@ const setLockTimeoutSQL = "SELECT pg_catalog.set_config('lock_timeout', $1, true
 // disableSessionTimeoutSQL is disableTimeoutSQL for COMMIT PREPARED, which runs after every SET LOCAL has ended and allows no new one.
 const disableSessionTimeoutSQL = "SET statement_timeout = 0;"
 
-// guardWithoutTimeoutSQL is disableTimeoutSQL and postgres.CommitGuard in one statement.
-const guardWithoutTimeoutSQL = "SELECT pg_catalog.set_config('statement_timeout', '0', true), " + postgres.CommitGuardCall
+// guardWithoutTimeoutSQL is disableTimeoutSQL and commitGuardSQL in one statement.
+const guardWithoutTimeoutSQL = "SELECT pg_catalog.set_config('statement_timeout', '0', true), " + postgres.CommitGuardCall + ", " + logLevelGuard
 
 // deferredHandlerTimeout replaces the lock timeout for deferred triggers that could catch its error. It also limits their work.
 const deferredHandlerTimeout = time.Minute
@@ -135,7 +134,7 @@ func (p *participant) commitTransaction(client *clientConn) error {
 	guardSQL := guardWithoutTimeoutSQL
 	if runsTriggers || assertions != nil || p.queuesNotifications {
 		p.queueCommand(disableTimeoutSQL)
-		guardSQL = postgres.CommitGuard
+		guardSQL = commitGuardSQL
 	}
 	if runsTriggers { // The guard restores the setting, and a returned row must fail the transaction before it commits.
 		p.statementStep = p.stepCount
@@ -251,8 +250,8 @@ func moveOwnerFirst(participants []*participant, move *shardmap.Move) {
 	}
 }
 
-// listCommitPrologue checks the deferred constraints, which can wait for locks. It then restores synchronous_commit,
-// which a trigger can have disabled, and the role of the connection, because only the role that prepared a transaction may commit it.
+// listCommitPrologue checks the deferred constraints, which can wait for locks. It then restores the settings
+// of commitsettings.go, and the role of the connection, because only the role that prepared a transaction may commit it.
 func (c *commitCoordinator) listCommitPrologue() (prologue []twophase.Statement) {
 	tx := c.transaction
 	addCommand := func(sql string) { prologue = append(prologue, twophase.Statement{SQL: sql}) }
@@ -271,14 +270,15 @@ func (c *commitCoordinator) listCommitPrologue() (prologue []twophase.Statement)
 		addCommand(disableTimeoutSQL)
 	}
 	prologue = append(prologue, runDeferredTriggers)
-	addCommand(formatSynchronousCommit(tx.Initial, false))
+	addCommand(formatCommitSettings(tx.Initial, false))
+	addCommand(sessionLogLevelGuardSQL)
 	if tx.Initial.TransactionTimeout > 0 || tx.Effective.TransactionTimeout > 0 {
 		addCommand(disableTransactionTimeoutSQL)
 	}
 	if tx.Effective == tx.Initial {
 		return prologue
 	}
-	addCommand(formatSynchronousCommit(tx.Effective, true))
+	addCommand(formatCommitSettings(tx.Effective, true))
 	_, isChanged := txn.FindSetting(tx.Effective.Settings, "session_authorization")
 	if user, isSet := txn.FindSetting(tx.Initial.Settings, "session_authorization"); isSet || isChanged {
 		addCommand(txn.FormatSetting(sqlroute.Setting{Name: "session_authorization", Value: user, IsReset: !isSet}, true))
@@ -292,12 +292,6 @@ func (c *commitCoordinator) listCommitPrologue() (prologue []twophase.Statement)
 func (tx *transaction) canCatchDeferredHandlerTimeout() bool {
 	return !tx.Effective.HasLockTimeout && slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.hasDeferredHandler }) &&
 		slices.ContainsFunc(tx.Pinned, func(p *participant) bool { return p.canCatchSignal })
-}
-
-// formatSynchronousCommit returns the statement that gives synchronous_commit its value in environment.
-func formatSynchronousCommit(environment *txn.Environment, isLocal bool) string {
-	value, _ := txn.FindSetting(environment.Settings, "synchronous_commit")
-	return txn.FormatSetting(sqlroute.Setting{Name: "synchronous_commit", Value: cmp.Or(value, "on")}, isLocal)
 }
 
 // repeatFinish returns nil once shard has durably committed its part, whether by this call or by an agent.

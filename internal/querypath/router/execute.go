@@ -149,7 +149,7 @@ func (x *executor) finishRouting(e *execution) error {
 	if e.needsReferenceLocks() {
 		return errNeedsReferenceLocks
 	}
-	if canDisableSynchronousCommit(e.portal.statement.plan.GetEffects()) {
+	if plan := e.portal.statement.plan; canDisableSynchronousCommit(plan.GetEffects()) || plan.CanDeferCommitSetting() {
 		e.deferCommit() // A commit at Sync would run deferred triggers after postgres.CommitGuard.
 	}
 	if e.getKind() == sqlroute.KindWrite && e.mustUndoTentativeAttempt() {

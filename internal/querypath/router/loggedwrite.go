@@ -11,5 +11,5 @@ import (
 
 // loggedWriteCheckSQL replaces commitCheckSQL after a statement with sqlroute.Plan.LogsCountedRows.
 // It checks the postmaster only if the transaction has no ID, and returns one row if it did.
-const loggedWriteCheckSQL = "SELECT WHERE CASE WHEN " + postgres.CommitGuardCall + " IS NOT NULL AND (" + fence.RowReturnCheck + ") " +
-	"THEN CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NULL THEN " + fencesql.PostmasterCheck + " END END"
+const loggedWriteCheckSQL = "SELECT WHERE CASE WHEN " + postgres.CommitGuardCall + " IS NOT NULL AND " + logLevelGuard +
+	" AND (" + fence.RowReturnCheck + ") THEN CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NULL THEN " + fencesql.PostmasterCheck + " END END"

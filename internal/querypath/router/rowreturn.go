@@ -8,7 +8,6 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/model/fencesql"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
-	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
@@ -20,7 +19,7 @@ import (
 const (
 	writeCheckPortal = "pgrekey_write_check"
 	writeCheckSQL    = "SELECT " + fencesql.PostmasterCheck + ", " + fence.RowReturnCheck
-	commitCheckSQL   = postgres.CommitGuard + ", " + fencesql.PostmasterCheck + ", " + fence.RowReturnCheck
+	commitCheckSQL   = commitGuardSQL + ", " + fencesql.PostmasterCheck + ", " + fence.RowReturnCheck
 	// cursorCheckSQL has one row for each fetch.
 	cursorCheckSQL = writeCheckSQL + ", pg_catalog.generate_series(1, 1::bigint << 62)"
 )

@@ -21,12 +21,40 @@ BEGIN
 END $$;
 
 -- Returns true, and sends the size of the server's log, or 0 if a warning would not change it at once. A pipe has the size 0.
+-- Without O_APPEND, which is 02000 in the octal flags of the descriptor, a message can overwrite earlier ones.
 CREATE OR REPLACE FUNCTION pgrekey.report_log_size() RETURNS boolean
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RAISE INFO '%', CASE WHEN current_setting('log_destination') ~* 'stderr' AND current_setting('log_min_messages') IN ('notice', 'warning')
+            AND pg_read_file('/proc/self/fdinfo/2', 0, 100, true) ~ 'flags:\s+[0-7]*[2367][0-7]{3}\n'
         THEN coalesce((pg_stat_file('/proc/self/fd/2', true)).size, 0) ELSE 0 END USING ERRCODE = 'PR041';
     RETURN true;
+END $$;
+
+-- Returns true if the session's commit either logs that warning, or is on a server whose log no router relies on.
+-- It lowers log_min_messages if its owner may, for the transaction if is_local and else for the session.
+CREATE OR REPLACE FUNCTION pgrekey.require_logged_warnings(is_local boolean) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    level_source text;
+BEGIN
+    IF current_setting('pgrekey.log_size', true) IS NULL OR current_setting('log_min_messages') ~ '^(debug[1-5]?|info|notice|warning)$' THEN
+        RETURN true;
+    ELSIF has_parameter_privilege('log_min_messages', 'SET') THEN
+        RETURN set_config('log_min_messages', 'warning', is_local) IS NOT NULL;
+    ELSIF pgrekey.find_postmaster_path() IS NULL THEN
+        RETURN true;
+    ELSIF EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) AS entry WHERE starts_with(entry, 'log_min_messages=')) THEN
+        RETURN true;
+    END IF;
+    level_source := (SELECT source FROM pg_settings WHERE name = 'log_min_messages');
+    IF level_source IN ('configuration file', 'command line') THEN
+        RETURN true;
+    END IF;
+    -- A router replaces a session that still has a former default of its role.
+    RAISE EXCEPTION 'log_min_messages = % is not supported: it would hide the warning of a commit that no standby has', current_setting('log_min_messages')
+        USING ERRCODE = CASE level_source WHEN 'session' THEN '0A000' ELSE '40001' END,
+            HINT = format('Set it to warning, or run GRANT SET ON PARAMETER log_min_messages TO %I.', current_user);
 END $$;
 
 -- Returns true, or raises if the postmaster has exited or is shutting down. It runs for every

@@ -16,6 +16,8 @@ const seedSetting = "seed"
 var (
 	trueValues  = []string{"on", "true", "yes", "1"}
 	falseValues = []string{"off", "false", "no", "0"}
+	// warningLevels include warnings, both for a client and for the log.
+	warningLevels = []string{"warning", "notice", "info", "debug", "debug1", "debug2", "debug3", "debug4", "debug5"}
 )
 
 // guardedSettings has the values that a client may choose, the first being the recommended one.
@@ -25,8 +27,8 @@ var guardedSettings = map[string]struct {
 }{
 	"synchronous_commit":       {append(slices.Clone(trueValues), "remote_apply"), "an acknowledged write could be lost in a failover"},
 	"session_replication_role": {[]string{"origin"}, "it would disable the triggers of the fence"},
-	"client_min_messages": {[]string{"warning", "notice", "log", "info", "debug", "debug1", "debug2", "debug3", "debug4", "debug5"},
-		"it would hide the warning of a commit that no standby has"},
+	"client_min_messages":      {append(slices.Clone(warningLevels), "log"), "it would hide the warning of a commit that no standby has"},
+	"log_min_messages":         {warningLevels, "it would hide the warning of a commit that no standby has"},
 	// SQL_ASCII disables conversion, so the bytes are still UTF-8.
 	"client_encoding":             {[]string{"utf8", "utf-8", "utf_8", "unicode", "sql_ascii"}, "text keys are hashed as UTF-8"},
 	"standard_conforming_strings": {trueValues, "the router and the shards would parse strings differently"},
