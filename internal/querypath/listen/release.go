@@ -56,12 +56,19 @@ func (f *feed) receiveTransactions() error {
 	return f.releaseNotifications(true)
 }
 
-// releaseNotifications appends the held notifications to the log once their transactions have committed on every shard that serves.
+// releaseNotifications appends the held notifications to the log once their transactions have committed on every shard that serves,
+// and the standbys have them: a signal that ends a commit's wait for the standbys also sends its notifications.
 // Without hasAllAnnouncements, it waits for every prepared transaction that includes the feed's shard.
 func (f *feed) releaseNotifications(hasAllAnnouncements bool) error {
 	held := f.held
 	f.held = heldNotifications{}
-	if len(held.notifications) > 0 && (len(held.announcements) > 0 || !hasAllAnnouncements) {
+	if len(held.notifications) == 0 {
+		return nil
+	}
+	if err := f.listener.ConfirmByHeartbeat(f.hub.ctx); err != nil {
+		return err
+	}
+	if len(held.announcements) > 0 || !hasAllAnnouncements {
 		if err := f.waitForParts(held.announcements, hasAllAnnouncements); err != nil {
 			return err
 		}

@@ -80,6 +80,11 @@ func (l *Listener) Query(sql string) ([]string, error) {
 // RequireLease is Connection.RequireLease.
 func (l *Listener) RequireLease(ctx context.Context) error { return l.connection.RequireLease(ctx) }
 
+// ConfirmByHeartbeat is Connection.ConfirmByHeartbeat. It does not use the session, so onNotification may call it.
+func (l *Listener) ConfirmByHeartbeat(ctx context.Context) error {
+	return l.connection.ConfirmByHeartbeat(ctx)
+}
+
 // Close ends the session.
 func (l *Listener) Close() { l.connection.close() }
 
