@@ -286,6 +286,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Large values in one heap block stopped the copy](bugs/large-block-stopped-the-copy.md)
 - [A locking read with LIMIT saw a part of a transaction](bugs/locking-read-combines-snapshots.md)
 - [A locking read with LIMIT misses a row whose key changes and changes back](bugs/locking-read-misses-returned-row.md)
+- [The log's size missed an exposed commit](bugs/log-missed-exposed-commit.md)
 - [Logins needed an old shard after the last cut](bugs/logins-needed-an-old-shard.md)
 - [A join by the old key lost its follower filter](bugs/lookup-drops-follower-filter.md)
 - [A lost shard that owned no range coordinated a commit](bugs/lost-coordinator-owned-no-range.md)
@@ -303,6 +304,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A shard stayed without a primary if its host failed during another replica's rewind](bugs/no-election-during-rewind.md)
 - [A server that was no replica of a shard acknowledged or answered for it](bugs/nonmember-acknowledges-commits.md)
 - [A unique index over old NULLs counted as the primary key](bugs/not-valid-not-null-counted-as-key.md)
+- [A listener got the notification of a lost commit](bugs/notification-of-lost-commit.md)
 - [A notification arrived before its transaction's rows](bugs/notification-preceded-its-rows.md)
 - [An open transaction that has reused a key stops the streams to its shard](bugs/open-key-reuse-stops-the-streams-to-its-shard.md)
 - [An operator read a reference table without the fence](bugs/operator-reads-without-fence.md)
@@ -404,6 +406,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Corrections of the time stored wrong values](bugs/time-corrections-store-wrong-values.md)
 - [A time wrapper enabled a trigger that a partition had disabled](bugs/time-wrapper-enables-partition-trigger.md)
 - [Timers belonged to connections, not to requests](bugs/timers-belonged-to-connections.md)
+- [A trigger hid the warning of a cancelled commit](bugs/trigger-hides-warning-of-cancelled-commit.md)
 - [A trigger reads a soft-deleted follower row](bugs/trigger-reads-updated-follower-row.md)
 - [Two clusters moved databases of one server](bugs/two-moves-share-a-server.md)
 - [An unchecked configuration disabled failovers](bugs/unchecked-instance-configuration.md)

@@ -13,18 +13,6 @@
   failures:
     - script: direct-clients/later-member-role-reads-outdated-shard
       verdict: "expected a denied login, or the total 99"
-- title: "A cancelled commit that no standby has"
-  failures:
-    - script: transactions/trigger-hides-warning-of-cancelled-commit
-      verdict: "expected the count of the acknowledged row to be 1"
-    - script: failover/role-log-level-exposes-cancelled-commit
-      verdict: "expected balance 1 after a read of 1"
-    - script: failover/overwritten-log-exposes-terminated-commit
-      verdict: "expected balance 1 after a read of 1"
-    - script: failover/terminated-commit-is-read-if-log-is-not-appended
-      verdict: "expected balance 1 on the promoted standby after a read of 1"
-    - script: notifications/notification-of-lost-commit
-      verdict: "expected no notification of a transaction without an effect"
 - title: "Hosts that swap their addresses"
   failures:
     - script: transactions/resolver-asks-other-shard-after-address-change
