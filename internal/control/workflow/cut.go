@@ -91,7 +91,7 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 		d.cuts.recordFailure(move, batch, err)
 		return d.failOnDrift(ctx, shardMap, err)
 	}
-	if err := d.excludeBeforeFirstCut(ctx, shardMap); err != nil {
+	if err := d.excludeBeforeCut(ctx, shardMap, owners); err != nil {
 		return err
 	}
 	return d.runCut(ctx, cluster, shardMap, batch)

@@ -23,20 +23,40 @@ const (
 	standbyExclusionTimeout = time.Second
 )
 
-// excludeBeforeFirstCut keeps every direct client from reading a row that a cut has made outdated.
-func (d *driver) excludeBeforeFirstCut(ctx context.Context, shardMap *shardmap.Map) error {
+// excludeBeforeCut keeps every direct client from reading a row that a cut from owners makes outdated.
+// After the first cut, maintainExclusion ends the sessions, so a cut only waits for the denial of new roles.
+func (d *driver) excludeBeforeCut(ctx context.Context, shardMap *shardmap.Map, owners []string) error {
 	if shardMap.Move.EverMoved.CountRanges() > 0 {
-		return nil
+		return d.runOnPrimaries(ctx, owners, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+			_, err := directclient.DenyLogins(ctx, conn, shardMap)
+			return err
+		})
 	}
 	return d.runOnPrimaries(ctx, shardMap.ListSources(), func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		_, err := d.excludeDirectClients(ctx, conn, shardMap, shard)
-		return err
+		return d.excludeDirectClients(ctx, conn, shardMap, shard)
+	})
+}
+
+// excludeBeforeRetirement fails if a source admits a role that only a superuser can deny. A retirement can omit a lost source,
+// so it leaves every other failure to maintainExclusion.
+func (d *driver) excludeBeforeRetirement(ctx context.Context, shardMap *shardmap.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, closedShardTimeout)
+	defer cancel()
+	return fanout.RunOnShards(ctx, shardMap.ListSources(), func(ctx context.Context, shard string) error {
+		err := d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+			_, err := directclient.DenyLogins(ctx, conn, shardMap)
+			return err
+		})
+		if _, isAdmitted := errors.AsType[directclient.AdmittedRoleError](err); isAdmitted {
+			return err
+		}
+		return nil
 	})
 }
 
 // excludeDirectClients denies the direct logins to shard, and ends the direct sessions on the primary of conn and on the standbys that answer.
-func (w *Workflow) excludeDirectClients(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string,
-) (hasReachedStandbys bool, err error) {
+// It ends them even if it cannot deny a login.
+func (w *Workflow) excludeDirectClients(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
 	endSessions := func(ctx context.Context, conn *pgx.Conn) error {
 		clients, err := directclient.EndSessions(ctx, conn, shardMap)
 		if len(clients) > 0 {
@@ -44,15 +64,16 @@ func (w *Workflow) excludeDirectClients(ctx context.Context, conn *pgx.Conn, sha
 		}
 		return err
 	}
-	if isDenied, err := directclient.DenyLogins(ctx, conn, shardMap); err != nil || !isDenied {
-		return true, err
+	isOutdated, err := directclient.DenyLogins(ctx, conn, shardMap)
+	// Before the first cut no row is outdated, and the error prevents that cut.
+	if !isOutdated || err != nil && shardMap.FindLayout(shard) != nil && shardMap.Move.EverMoved.CountRanges() == 0 {
+		return err
 	}
-	if err := endSessions(ctx, conn); err != nil {
-		return false, err
-	}
+	err = errors.Join(err, endSessions(ctx, conn))
 	ctx, cancel := context.WithTimeout(ctx, standbyExclusionTimeout)
 	defer cancel()
-	return shardconn.FindStandbys(w.Connector, w.Shuffle.View.GetState(), shard).RunOnAll(ctx, endSessions) == nil, nil
+	_ = shardconn.FindStandbys(w.Connector, w.Shuffle.View.GetState(), shard).RunOnAll(ctx, endSessions) // maintainExclusion repeats it.
+	return err
 }
 
 // admitDirectClients follows the removal of the range fence of shard.
@@ -77,24 +98,20 @@ func listOutdatedShards(state *shardmap.State) []string {
 }
 
 // maintainExclusion repeats excludeDirectClients until ctx ends, because an upgrade can follow the first cut, a failover can lose
-// the denial, and roles can be created. For a closed shard, once in each term suffices.
+// the denial, and roles can be created, also on a closed shard.
 func (w *Workflow) maintainExclusion(ctx context.Context) {
-	for finishedTerms := map[string]int64{}; ; {
+	for {
 		state := w.Shuffle.View.GetState()
-		shards := slices.DeleteFunc(listOutdatedShards(state), func(shard string) bool { return finishedTerms[shard] == state.Groups[shard].Term })
 		roundCtx, cancel := context.WithTimeout(ctx, exclusionInterval)
-		maps.Copy(finishedTerms, fanout.CollectResults(shards, func(shard string) (finishedTerm int64, err error) {
-			err = w.getPrimaries(nil).RunOnShard(roundCtx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-				hasReachedStandbys, err := w.excludeDirectClients(ctx, conn, state.Map, shard)
+		fanout.RunOnAll(listOutdatedShards(state), func(shard string) {
+			_ = w.getPrimaries(nil).RunOnShard(roundCtx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+				err := w.excludeDirectClients(ctx, conn, state.Map, shard)
 				if err != nil && !errors.Is(err, context.Canceled) {
 					w.Logger.Warn("cannot exclude the direct clients of an outdated shard", "shard", shard, "error", err)
-				} else if hasReachedStandbys && state.Map.FindLayout(shard) == nil {
-					finishedTerm = state.Groups[shard].Term
 				}
 				return err
 			})
-			return finishedTerm, err
-		}))
+		})
 		cancel()
 		if timeutil.Sleep(ctx, exclusionInterval) != nil {
 			return

@@ -52,6 +52,9 @@ func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
 	if err := d.waitForIndexRecovery(ctx); err != nil { // Nothing flushes the queues after the move.
 		return err
 	}
+	if err := d.excludeBeforeRetirement(ctx, shardMap); err != nil {
+		return err
+	}
 	switch problem, err := d.findArchivingProblem(ctx, shardMap); {
 	case err != nil:
 		return err
@@ -127,8 +130,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 			if err := removeStreams(ctx, conn, shardMap, shard); err != nil {
 				return err
 			}
-			_, err := d.excludeDirectClients(ctx, conn, shardMap, shard)
-			return err
+			return d.excludeDirectClients(ctx, conn, shardMap, shard)
 		})
 		if err != nil {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)

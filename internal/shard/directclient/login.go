@@ -42,11 +42,14 @@ var (
 			Replace(rolesTemplate)
 )
 
+// AdmittedRoleError names the roles that can use the application's rows and whose logins only a superuser can deny, and the remedy.
+type AdmittedRoleError struct{ error }
+
 // DenyLogins denies the direct logins to the primary of the administrator's conn, unless the shard has left the move of shardMap.
-// It returns an error with the remedy if a role that can use the application's rows remains admitted.
-func DenyLogins(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (isDenied bool, err error) {
+// isOutdated is true if it has not, also with an error such as an AdmittedRoleError.
+func DenyLogins(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (isOutdated bool, err error) {
 	err = runWhileFenceMatches(ctx, conn, fmt.Sprint("range_layout_id IS NOT NULL AND epoch <= ", shardMap.Epoch), func() error {
-		isDenied = true
+		isOutdated = true
 		names, err := listRoles(ctx, conn, shardMap, "can_log_in")
 		if err != nil {
 			return err
@@ -60,10 +63,11 @@ func DenyLogins(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (is
 		if names, err = listRoles(ctx, conn, shardMap, canUseRowsCondition); err != nil || len(names) == 0 {
 			return err
 		}
-		return fmt.Errorf("role %s could read outdated rows without a router, and role %s may not deny its login; as a superuser, run %s",
-			strings.Join(names, ", "), conn.Config().User, formatAlterRoles(conn, names, denialClause))
+		return AdmittedRoleError{fmt.Errorf(
+			"role %s could read outdated rows without a router, and role %s may not deny its login; as a superuser, run %s",
+			strings.Join(names, ", "), conn.Config().User, formatAlterRoles(conn, names, denialClause))}
 	})
-	return isDenied && err == nil, err
+	return isOutdated, err
 }
 
 // AdmitLogins undoes DenyLogins on a shard whose fence has no ranges.
