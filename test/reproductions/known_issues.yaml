@@ -9,10 +9,6 @@
   failures:
     - script: transactions/cut-hides-serializable-conflict
       verdict: "expected 40001 for one of the transactions"
-- title: "A later login role with direct access"
-  failures:
-    - script: direct-clients/later-member-role-reads-outdated-shard
-      verdict: "expected a denied login, or the total 99"
 - title: "Hosts that swap their addresses"
   failures:
     - script: transactions/resolver-asks-other-shard-after-address-change
@@ -130,10 +126,6 @@
       verdict: "expected a backfill rate above 0"
     - script: move-lifecycle/resolve-reports-deletion-of-kept-row
       verdict: "expected after a reported deletion the row count 1"
-- title: "An upgrade after a cut, beside a login that cannot be denied"
-  failures:
-    - script: upgrade/upgrade-keeps-direct-sessions-beside-member-role
-      verdict: "expected the end of the direct session"
 - title: "A restore point that cannot be recovered"
   failures:
     - script: restores/restore-point-spans-archive-gap
