@@ -166,6 +166,9 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 		if err := storedtime.InstallWrappers(ctx, conn, shardMap.Tables); err != nil {
 			return err
 		}
+		if _, err := fence.RecordSQL(ctx, conn); err != nil {
+			return err
+		}
 		return sequence.RecordIntervalEnds(ctx, conn, intervalEnds[shardIndex])
 	})
 	if refusal := a.inspector.GetRefusal(); err == nil && refusal != nil {

@@ -106,6 +106,9 @@ func (s *Session) InitializeCluster(ctx context.Context, request *Request) error
 		if err := storedtime.InstallWrappers(ctx, conn, shardMap.Tables); err != nil {
 			return err
 		}
+		if _, err := fence.RecordSQL(ctx, conn); err != nil {
+			return err
+		}
 		return runWithoutReplicaTriggers(ctx, conn, func() error { return fence.DeleteMisplacedRows(ctx, conn, shardMap, layout.Shards[shardIndex]) })
 	})
 	if err != nil {

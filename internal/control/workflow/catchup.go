@@ -50,6 +50,8 @@ func (d *driver) waitForStreams(ctx context.Context, shardMap *shardmap.Map) err
 		if err := d.installTimeWrappers(withShardRetries(ctx), shardMap, layout.Shards); err != nil {
 			return err
 		}
+	} else if err := runSQLAlignment(withShardRetries(ctx), d.newSQLAlignment(shardMap, true)); err != nil {
+		return err
 	}
 	return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) {
 		newest.Move.CopiedBytes = max(newest.Move.CopiedBytes, progress.sumCopiedBytes(newest.Move.Target))

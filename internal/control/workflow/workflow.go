@@ -116,6 +116,7 @@ func (w *Workflow) Run(ctx context.Context) {
 	tasks.Go(func() { w.paceHosts(ctx) })
 	tasks.Go(func() { w.distributeMapCopies(ctx) })
 	tasks.Go(func() { w.balanceSequences(ctx) })
+	tasks.Go(func() { w.maintainRecordedSQL(ctx) })
 	tasks.Go(func() { w.checkAssumptions(ctx) })
 	tasks.Go(func() { w.manageIndexOutages(ctx) })
 	tasks.Go(func() { w.judgeTraffic(ctx, &d.trafficVerdict) })

@@ -226,10 +226,10 @@ func (p *participant) listRepeatedAssertions() (statements []string) {
 	return statements
 }
 
-// confirmObjectToken uses the pool's reserve, because the session already holds a connection.
+// confirmObjectToken uses an auxiliary connection, because the session already holds a connection.
 func (x *executor) confirmObjectToken(e *execution, p *participant) error {
 	connection, err := x.router.pool.Acquire(x.shards.request.ctx, pool.Request{
-		Shard: p.shard, User: x.shards.user, Login: &x.shards.login, IsInTransaction: true,
+		Shard: p.shard, User: x.shards.user, Login: &x.shards.login, IsInTransaction: true, IsAuxiliary: true,
 		SettingsSQL: x.transaction.Initial.SettingsSQL, CustomSettings: x.shards.customSettings.getRequest(nil),
 	})
 	if err != nil {

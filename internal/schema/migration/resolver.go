@@ -19,7 +19,10 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
-const resolverRetryInterval = 100 * time.Millisecond
+const (
+	resolverRetryInterval = 100 * time.Millisecond
+	sqlAlignmentTimeout   = 5 * time.Second
+)
 
 // errPending means that a step must be repeated after pollInterval.
 var errPending = errors.New("the migration is still running")
@@ -146,6 +149,9 @@ func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) e
 	if index := slices.Index(isCommitted, !isCommitted[0]); index >= 0 {
 		return fmt.Errorf("shards %s and %s have different outcomes", shards[0], shards[index])
 	}
+	if isCommitted[0] {
+		r.alignRecordedSQL(ctx, shards)
+	}
 	failpoint.Reach("migration-outcome-read")
 	return r.updateMigration(ctx, id, func(newest *shardmap.Map) error {
 		switch proposal := newest.Migration.Proposal; {
@@ -162,6 +168,16 @@ func (r *Resolver) publishOutcome(ctx context.Context, shardMap *shardmap.Map) e
 		}
 		return nil
 	})
+}
+
+// alignRecordedSQL only logs a failure, because the leader repeats the alignment periodically.
+func (r *Resolver) alignRecordedSQL(ctx context.Context, shards []string) {
+	ctx, cancel := context.WithTimeout(ctx, sqlAlignmentTimeout)
+	defer cancel()
+	primaries := &shardconn.Primaries{View: r.View, Connector: r.Connector}
+	if err := (&fence.SQLAlignment{RunOnPrimaries: primaries.RunOnShards, Shards: shards}).AlignShards(ctx); err != nil {
+		r.Logger.Warn("cannot record the SQL of a migration's objects yet", "error", err)
+	}
 }
 
 // listRemainingShards omits the layout that a running request closes without a verification. One of its shards can be lost for good.

@@ -20,7 +20,11 @@ func readChangedDefinitions(ctx context.Context, conn *pgx.Conn, request Request
 	if result.Stamp, err = drift.ReadStamp(ctx, conn); err != nil {
 		return Result{}, err
 	}
-	if result.Shard = request.Shard; result.Stamp == request.KnownStamp {
+	sqlHash, err := fence.ReadSQLHash(ctx, conn)
+	if err != nil {
+		return Result{}, err
+	}
+	if result.Shard, result.Stamp = request.Shard, result.Stamp+" "+sqlHash; result.Stamp == request.KnownStamp {
 		return result, nil
 	}
 	earlierObjects, err := fence.ReadObjects(ctx, conn)

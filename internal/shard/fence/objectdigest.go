@@ -19,7 +19,9 @@ import (
 // See journal/decisions/object-digests.md.
 
 //go:embed objectdigest.sql
-var objectDigestSQL string
+var digestFunctionsSQL string
+
+var objectDigestSQL = recordedSQLSQL + digestFunctionsSQL
 
 //go:embed typecode.sql
 var typeCodeSQL string

@@ -6,7 +6,7 @@ RETURN pg_catalog.format(' %s:', pg_catalog.current_setting('server_version_num'
 
 -- Returns each unqualified name of object_names that exists, or every name if that is null, with the text of all that the name makes a write run.
 -- With is_read, it covers only what a read runs: views, policies and functions.
--- The text has no OID, so it is equal on shards with equal schemas. A partition belongs to its root, and adds only what it does not inherit.
+-- The text has no OID and prefers the recorded SQL, so it is equal on shards with equal schemas. A partition belongs to its root, and adds only what it does not inherit.
 -- Planning the query costs several times more than running it, and each new backend pays that while it holds row locks.
 -- So the query has one generic plan, whose index scans suit a schema of any size.
 CREATE OR REPLACE FUNCTION pgrekey.describe_objects(object_names name[], is_read boolean)
@@ -34,22 +34,24 @@ BEGIN
             SELECT CASE WHEN tgisinternal THEN concat_ws(' ', tgfoid, coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid::regclass))
                 -- A router takes the word EXECUTE for dynamic SQL, which reaches every object.
                 ELSE concat_ws(' ', tgtype, tgdeferrable, tginitdeferred,
-                    replace(regexp_replace(pg_get_triggerdef(oid), '^.*? (BEFORE|AFTER|INSTEAD) ', ''), ' EXECUTE FUNCTION ', ' ')) END
+                    replace(regexp_replace(coalesce(pgrekey.find_recorded_sql(oid, 'tgqual'), pg_get_triggerdef(oid)),
+                        '^.*? (BEFORE|AFTER|INSTEAD) ', ''), ' EXECUTE FUNCTION ', ' ')) END
             FROM pg_trigger WHERE NOT is_read AND tgrelid = relation_oid AND tgparentid = 0 AND tgenabled <> 'D' AND tgname !~ '^[!~]?pgrekey_'
                 -- These functions implement CASCADE, SET NULL and SET DEFAULT.
                 AND (NOT tgisinternal OR tgfoid IN (1646, 1647, 1650, 1651, 1652, 1653))
             UNION ALL
-            SELECT concat('unique ', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey) ORDER BY 1),
+            SELECT concat('unique ', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY 1),
                 CASE WHEN indexprs IS NOT NULL OR indpred IS NOT NULL OR indisexclusion THEN indexrelid::regclass END)
             FROM pg_index WHERE NOT is_read AND indrelid = relation_oid AND (indisunique OR indisexclusion) AND indisvalid
                 AND coalesce(pg_partition_root(indexrelid), indexrelid) = indexrelid AND indexrelid::regclass::text !~ '\.pgrekey_'
             UNION ALL
             -- Deparsing without a relation takes no lock.
-            SELECT (SELECT concat(quote_ident(attname || ' default'), ' ', pg_get_expr(adbin, 0)) FROM pg_attribute WHERE (attrelid, attnum) = (adrelid, adnum))
+            SELECT (SELECT concat(quote_ident(attname || ' default'), ' ', coalesce(pgrekey.find_recorded_sql(pg_attrdef.oid, 'adbin'), pg_get_expr(adbin, 0)))
+                    FROM pg_attribute WHERE (attrelid, attnum) = (adrelid, adnum))
             FROM pg_attrdef WHERE NOT is_read AND adrelid = relation_oid AND adbin::text ~ ':funcformat 0 |SQLVALUEFUNCTION|:funcformat 3 ' AND adbin::text !~ '[{]VAR '
             UNION ALL
-            SELECT (SELECT concat(quote_ident(attname || ' default'), ' ', pg_get_expr(typdefaultbin, 0)) FROM pg_type
-                    WHERE oid = atttypid AND typdefaultbin IS NOT NULL)
+            SELECT (SELECT concat(quote_ident(attname || ' default'), ' ', coalesce(pgrekey.find_recorded_sql(oid, 'typdefaultbin'), pg_get_expr(typdefaultbin, 0)))
+                    FROM pg_type WHERE oid = atttypid AND typdefaultbin IS NOT NULL)
             FROM pg_attribute WHERE NOT is_read AND attrelid = relation_oid AND atttypid >= 16384 AND NOT atthasdef
             UNION ALL
             -- The user's functions in checks and generated columns. Package exemption adds pgrekey.is_applier_session on some shards only.
@@ -61,31 +63,38 @@ BEGIN
             SELECT objid::regclass::text FROM pg_depend
             WHERE NOT is_read AND (refclassid, refobjid, classid, deptype) = ('pg_class'::regclass, relation_oid, 'pg_class'::regclass, 'i') AND refobjsubid > 0
             UNION ALL
-            SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_class = relation_oid AND ev_enabled <> 'D' AND (NOT is_read OR ev_type = '1')
+            SELECT concat(CASE ev_type WHEN '1' THEN 'CREATE RULE "_RETURN" ' END,
+                coalesce(pgrekey.find_recorded_sql(oid, 'ev_action'), CASE ev_type WHEN '1' THEN pg_get_viewdef(ev_class) ELSE pg_get_ruledef(oid) END))
+            FROM pg_rewrite WHERE ev_class = relation_oid AND ev_enabled <> 'D' AND (NOT is_read OR ev_type = '1')
             UNION ALL
-            SELECT concat_ws(' ', polcmd, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
+            SELECT concat_ws(' ', polcmd, coalesce(pgrekey.find_recorded_sql(oid, 'polqual'), pg_get_expr(polqual, polrelid)),
+                coalesce(pgrekey.find_recorded_sql(oid, 'polwithcheck'), pg_get_expr(polwithcheck, polrelid)))
             FROM pg_policy WHERE polrelid = relation_oid AND (SELECT relrowsecurity FROM pg_class WHERE oid = polrelid)))
         FROM member
         UNION ALL
-        SELECT proname, NULL, oid, concat_ws(E'\n', pg_get_expr(proargdefaults, 0), prosrc, pg_get_function_sqlbody(oid), provolatile, prosecdef, proconfig,
-            oidvectortypes(proargtypes))
+        SELECT proname, NULL, oid, concat_ws(E'\n', coalesce(pgrekey.find_recorded_sql(oid, 'proargdefaults'), pg_get_expr(proargdefaults, 0)), prosrc,
+            coalesce(pgrekey.find_recorded_sql(oid, 'prosqlbody'), pg_get_function_sqlbody(oid)), provolatile, prosecdef, proconfig, oidvectortypes(proargtypes))
         FROM pg_proc WHERE proname = ANY (object_names) AND prolang NOT IN (12, 13) -- Internal and C.
             AND pronamespace::regnamespace::text !~ '^(pg_|(pgrekey|pgrekey_override|information_schema)$)'
     )
     -- Version 15 qualifies more columns of a view than later versions do, and those quote more keywords, such as json.
     -- So the digest omits the qualifiers, and a suffix with the major version covers them for the shards of that version.
+    -- A last suffix has a digest of each unique index.
     SELECT root_name, CASE WHEN is_read THEN 'r' ELSE '' END || left(encode(sha256(convert_to(string_agg(DISTINCT regexp_replace(
             CASE WHEN sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))' THEN regexp_replace(sql, '("[^"]*"|\w+)\.', '', 'g') ELSE sql END,
-            '"([a-z_]+)"', '\1', 'g') COLLATE "C", E'\n;'), 'UTF8')), 'hex'), 16) COLLATE "default"
+            '"([a-z_]+)"', '\1', 'g') COLLATE "C", E'\n;') FILTER (WHERE NOT is_index), 'UTF8')), 'hex'), 16) COLLATE "default"
             || coalesce(pgrekey.format_version_tag() || left(encode(sha256(convert_to(string_agg(DISTINCT sql COLLATE "C", E'\n;')
-                FILTER (WHERE sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))'), 'UTF8')), 'hex'), 16), '') COLLATE "default",
+                FILTER (WHERE sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))'), 'UTF8')), 'hex'), 16), '') COLLATE "default"
+            || coalesce('|' || string_agg(DISTINCT left(encode(sha256(convert_to(regexp_replace(sql, '"([a-z_]+)"', '\1', 'g'), 'UTF8')), 'hex'), 16) COLLATE "C", ',')
+                FILTER (WHERE is_index), '') COLLATE "default",
         string_agg(DISTINCT sql, E'\n;') COLLATE "default",
         array_remove(array_agg(DISTINCT relation_oid), NULL), array_remove(array_agg(DISTINCT function_oid), NULL)
-    FROM part GROUP BY root_name;
+    FROM part, LATERAL (SELECT function_oid IS NULL AND starts_with(sql, 'unique {')) AS kind (is_index) GROUP BY root_name;
 END $$;
 REVOKE EXECUTE ON FUNCTION pgrekey.describe_objects FROM PUBLIC;
 
 -- Raises unless each key of digests has that digest, which is empty for an absent object, and starts with r for a read.
+-- The shard may lack a unique index, as during a concurrent build, because an index only makes a router refuse writes.
 -- Returns the OIDs behind those names.
 -- Above READ COMMITTED it only returns the OIDs, because the transaction's snapshot can be older than the definitions that it runs.
 CREATE OR REPLACE FUNCTION pgrekey.compare_objects(digests jsonb, OUT relation_oids oid[], OUT function_oids oid[])
@@ -97,6 +106,7 @@ DECLARE
     present_digests jsonb := '{}';
     expected_digest text;
     present_digest text;
+    has_other_index boolean;
     sequence_oid regclass;
 BEGIN
     relation_oids := '{}'; function_oids := '{}';
@@ -112,10 +122,12 @@ BEGIN
     END IF;
     FOREACH object_name IN ARRAY object_names LOOP
         expected_digest := digests ->> object_name; present_digest := coalesce(present_digests ->> object_name, '');
+        has_other_index := NOT string_to_array(split_part(present_digest, '|', 2), ',') <@ string_to_array(split_part(expected_digest, '|', 2), ',');
+        expected_digest := split_part(expected_digest, '|', 1); present_digest := split_part(present_digest, '|', 1);
         IF strpos(expected_digest, pgrekey.format_version_tag()) = 0 THEN
             expected_digest := split_part(expected_digest, ' ', 1); present_digest := split_part(present_digest, ' ', 1);
         END IF;
-        IF expected_digest <> present_digest THEN
+        IF expected_digest <> present_digest OR has_other_index THEN
             RAISE EXCEPTION 'the router lacks the present definition of "%"', object_name USING ERRCODE = 'PR002', TABLE = 'object_digest';
         END IF;
     END LOOP;
@@ -166,6 +178,7 @@ END $$;
 
 -- Prepares a statement whose plan is a constant, and which DDL on any object of digests invalidates. Its unreferenced WITH query
 -- is never planned, so it needs no lock and no privilege. A function that no call can name unambiguously is compared in each execution.
+-- It replaces the backend's oldest check if that has max_check_count.
 -- It must never execute a prepared statement, because the caller can have replaced that. Returns the versions of the functions.
 CREATE OR REPLACE FUNCTION pgrekey.prepare_object_check(statement_name text, digests jsonb) RETURNS text[]
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -179,6 +192,9 @@ DECLARE
     routine record;
     calls text := 'true';
     conditions text := 'true';
+    -- As many as the statements that a router keeps on a connection.
+    max_check_count CONSTANT integer := 256;
+    check_names text[];
 BEGIN
     IF NOT has_event_trigger THEN
         -- A trigger refers to its function by the OID.
@@ -200,8 +216,10 @@ BEGIN
                 conditions, routine.oid, pg_get_functiondef(routine.oid), pgrekey.read_function_versions(ARRAY[routine.oid]));
         END IF;
     END LOOP;
-    IF EXISTS (SELECT FROM pg_prepared_statement() WHERE name = statement_name) THEN
-        EXECUTE format('DEALLOCATE %I', statement_name);
+    check_names := ARRAY(SELECT name FROM pg_prepared_statement()
+        WHERE name = statement_name OR starts_with(name, 'pgrekey_objects_') ORDER BY name = statement_name DESC, prepare_time);
+    IF check_names[1] = statement_name OR cardinality(check_names) >= max_check_count THEN
+        EXECUTE format('DEALLOCATE %I', check_names[1]);
     END IF;
     EXECUTE format('PREPARE %I AS WITH dependency AS (SELECT ARRAY[''%s''::oid], ARRAY[%s])
         SELECT CASE WHEN %s THEN pgrekey.check_objects_once(%L, %L, %L) ELSE '''' END', statement_name,

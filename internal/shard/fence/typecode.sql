@@ -18,7 +18,8 @@ BEGIN
         FROM pg_cast WHERE oid >= 16384
         UNION ALL
         -- A check with only immutable built-in functions has the same result on each shard. 1247 is pg_type.
-        SELECT 1247, contypid, connamespace, false, concat_ws(' ', contypid::regtype, 'check', pg_get_expr(conbin, 0)), conbin::text
+        SELECT 1247, contypid, connamespace, false, concat_ws(' ', contypid::regtype, 'check',
+            coalesce(pgrekey.find_recorded_sql(oid, 'conbin'), pg_get_expr(conbin, 0))), conbin::text
         FROM pg_constraint WHERE contypid >= 16384 AND (conbin::text ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ' OR EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'funcid ([0-9]+)', 'g') AS call
             WHERE call[1]::oid >= 16384 OR (SELECT provolatile <> 'i' FROM pg_proc WHERE oid = call[1]::oid)))
@@ -57,6 +58,18 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION pgrekey.store_type_code_digest FROM PUBLIC;
 
+-- Stores the present digest on a shard with the event trigger. Its DDL fires no other event trigger.
+CREATE OR REPLACE FUNCTION pgrekey.refresh_type_code_digest() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'pgrekey_ddl_plans') THEN
+        RETURN;
+    ELSIF NOT pgrekey.has_type_code((pgrekey.describe_type_code()).digest) THEN
+        LOCK pgrekey.schema_state IN SHARE UPDATE EXCLUSIVE MODE; -- It waits for another transaction that stores a digest, but for no statement.
+        PERFORM pgrekey.store_type_code_digest((pgrekey.describe_type_code()).digest);
+    END IF;
+END $$;
+REVOKE EXECUTE ON FUNCTION pgrekey.refresh_type_code_digest FROM PUBLIC;
+
 -- A new function, cast or constraint of a domain invalidates no plan, but a change of pg_namespace invalidates all.
 CREATE OR REPLACE FUNCTION pgrekey.invalidate_plans() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -64,10 +77,7 @@ BEGIN
     IF tg_tag ~ '^DROP ' OR EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
         WHERE NOT in_extension AND coalesce(schema_name, '') !~ '^(pg_temp$|pgrekey($|_override$|_ddl_))')
     THEN
-        IF NOT pgrekey.has_type_code((pgrekey.describe_type_code()).digest) THEN
-            LOCK pgrekey.schema_state IN SHARE UPDATE EXCLUSIVE MODE; -- It waits for another transaction that stores a digest, but for no statement.
-            PERFORM pgrekey.store_type_code_digest((pgrekey.describe_type_code()).digest);
-        END IF;
+        PERFORM pgrekey.refresh_type_code_digest();
         EXECUTE format('CREATE SCHEMA pgrekey_ddl_plans_%1$s; DROP SCHEMA pgrekey_ddl_plans_%1$s', pg_current_xact_id());
     END IF;
 END $$;
@@ -78,6 +88,7 @@ DO $$ BEGIN
         DROP EVENT TRIGGER IF EXISTS pgrekey_ddl_plans;
         PERFORM pgrekey.store_type_code_digest((pgrekey.describe_type_code()).digest);
         ALTER FUNCTION pgrekey.invalidate_plans SET session_replication_role = replica; -- Its own DDL fires no other event trigger.
+        ALTER FUNCTION pgrekey.refresh_type_code_digest SET session_replication_role = replica;
         CREATE EVENT TRIGGER pgrekey_ddl_plans ON ddl_command_end WHEN tag IN (
             'CREATE FUNCTION', 'ALTER FUNCTION', 'CREATE PROCEDURE', 'ALTER PROCEDURE', 'ALTER ROUTINE', 'CREATE AGGREGATE', 'ALTER AGGREGATE',
             'CREATE OPERATOR', 'ALTER OPERATOR', 'DROP OPERATOR', 'CREATE CAST', 'DROP CAST', 'CREATE DOMAIN', 'ALTER DOMAIN', 'DROP DOMAIN'

@@ -1,4 +1,4 @@
--- Returns the JSON form of Definitions.
+-- Returns the JSON form of Definitions. It prefers the SQL of fence/recordedsql.sql, for which it needs no table lock.
 SELECT json_build_object(
     'relations', (
         SELECT json_agg(json_build_object(
@@ -18,7 +18,8 @@ SELECT json_build_object(
                     WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS index_keys
                 WHERE indrelid = relation.oid AND relkind = 'r' AND (indisunique OR indisexclusion) AND indisvalid
                     AND NOT starts_with(index_name, 'pgrekey_')),
-            'view_query', CASE relkind WHEN 'v' THEN pg_get_viewdef(relation.oid) END,
+            'view_query', CASE relkind WHEN 'v' THEN coalesce(
+                (SELECT pgrekey.find_recorded_sql(oid, 'ev_action') FROM pg_rewrite WHERE ev_class = relation.oid AND ev_type = '1'), pg_get_viewdef(relation.oid)) END,
             'view_columns', (SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = relation.oid AND relkind = 'v'),
             'is_definer_view', relkind = 'v' AND NOT EXISTS (
                 SELECT FROM pg_options_to_table((SELECT reloptions FROM pg_class WHERE oid = relation.oid))
@@ -29,7 +30,8 @@ SELECT json_build_object(
                     THEN polcmd IN ('w', 'd') AND NOT EXISTS (
                         SELECT FROM pg_policy WHERE polrelid = relation.oid AND polpermissive AND polcmd IN ('r', '*')
                             AND (polroles = '{0}' OR polroles @> policy.polroles)
-                            AND pg_get_expr(polqual, polrelid) IN ('true', pg_get_expr(policy.polqual, polrelid)))
+                            AND coalesce(pgrekey.find_recorded_sql(oid, 'polqual'), pg_get_expr(polqual, polrelid))
+                                IN ('true', coalesce(pgrekey.find_recorded_sql(policy.oid, 'polqual'), pg_get_expr(policy.polqual, polrelid))))
                     ELSE polcmd = 'r' END),
             'defaults', (
                 SELECT json_object_agg(attname, sql) FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
@@ -45,11 +47,11 @@ SELECT json_build_object(
             -- The functions are now, transaction_timestamp and statement_timestamp.
             -- Operations 0 to 8 are CURRENT_DATE to LOCALTIMESTAMP(n).
             'time_check_sql', (
-                SELECT string_agg(pg_get_expr(conbin, conrelid), '; ' ORDER BY conname) FROM (
+                SELECT string_agg(coalesce(pgrekey.find_recorded_sql(oid, 'conbin'), pg_get_expr(conbin, conrelid)), '; ' ORDER BY conname) FROM (
                     -- OFFSET keeps the pattern from being tested on every constraint for each relation.
-                    SELECT conname, conrelid, conbin FROM pg_constraint WHERE conrelid = relation.oid
+                    SELECT oid, conname, conrelid, conbin FROM pg_constraint WHERE conrelid = relation.oid
                     UNION ALL
-                    SELECT conname, conrelid, conbin FROM pg_constraint WHERE conrelid = 0 AND contypid = ANY (ARRAY(
+                    SELECT oid, conname, conrelid, conbin FROM pg_constraint WHERE conrelid = 0 AND contypid = ANY (ARRAY(
                         SELECT atttypid FROM pg_attribute WHERE attrelid = relation.oid AND atttypid >= 16384)) OFFSET 0) AS own_constraint
                 WHERE conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [0-8] '),
             'unreadable_columns', CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation.oid AND attacl IS NOT NULL)
@@ -68,10 +70,11 @@ SELECT json_build_object(
                 WHERE ev_class = relation.oid AND privilege_type = 'SELECT' AND refclassid = 'pg_class'::regclass
                     AND NOT has_table_privilege(grantee, refobjid, 'SELECT')),
             'policy_conditions', CASE WHEN relrowsecurity THEN (
-                SELECT json_object_agg(polname, pg_get_expr(polqual, polrelid) ORDER BY polname)
+                SELECT json_object_agg(polname, coalesce(pgrekey.find_recorded_sql(oid, 'polqual'), pg_get_expr(polqual, polrelid)) ORDER BY polname)
                 FROM pg_policy WHERE polrelid = relation.oid AND polqual IS NOT NULL) END,
             'policy_sql', (
-                SELECT string_agg(concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), ' ' ORDER BY polname)
+                SELECT string_agg(concat_ws(' ', coalesce(pgrekey.find_recorded_sql(oid, 'polqual'), pg_get_expr(polqual, polrelid)),
+                    coalesce(pgrekey.find_recorded_sql(oid, 'polwithcheck'), pg_get_expr(polwithcheck, polrelid))), ' ' ORDER BY polname)
                 FROM pg_policy WHERE polrelid = relation.oid AND relrowsecurity)
         ) ORDER BY nspname, relname)
         FROM changed_relation AS relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f')),
@@ -83,7 +86,8 @@ SELECT json_build_object(
             'extension', (
                 SELECT extname FROM pg_depend JOIN pg_extension ON pg_extension.oid = refobjid
                 WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e'),
-            'body', concat_ws(E'\n', pg_get_expr(proargdefaults, 0), prosrc, pg_get_function_sqlbody(pg_proc.oid), (
+            'body', concat_ws(E'\n', default_sql, prosrc, CASE WHEN prosqlbody IS NOT NULL
+                THEN coalesce(pgrekey.find_recorded_sql(pg_proc.oid, 'prosqlbody'), pg_get_function_sqlbody(pg_proc.oid)) END, (
                 SELECT array_to_string(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn], '() ') || '()'
                 FROM pg_aggregate WHERE aggfnoid = pg_proc.oid)),
             'argument_count', pronargs,
@@ -91,7 +95,7 @@ SELECT json_build_object(
                 SELECT json_agg(json_build_object('name', name, 'type_name', format_type(type_oid, NULL), 'mode', mode) ORDER BY ordinality)
                 FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames, proargmodes) WITH ORDINALITY AS argument (type_oid, name, mode)),
             'result_type_name', format_type(prorettype, NULL),
-            'default_sql', pg_get_expr(proargdefaults, 0),
+            'default_sql', default_sql,
             'is_aggregate', prokind IN ('a', 'w'),
             'returns_set', proretset,
             'is_definer', prosecdef,
@@ -99,7 +103,7 @@ SELECT json_build_object(
             'is_trigger', prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),
             'is_immutable', provolatile = 'i',
             'takes_time', EXISTS (SELECT FROM pg_type WHERE oid = ANY (proargtypes) AND typcategory = 'D'),
-            'resolves_names_late', prosqlbody IS NULL AND coalesce(pg_get_expr(proargdefaults, 0), '') !~ '(now|_timestamp|pg_notify)\(',
+            'resolves_names_late', prosqlbody IS NULL AND coalesce(default_sql, '') !~ '(now|_timestamp|pg_notify)\(',
             'has_own_search_path', EXISTS (
                 SELECT FROM unnest(proconfig) AS setting WHERE setting ~ '^search_path=(?!pgrekey_override, pg_catalog\M)'),
             'takes_row', EXISTS (SELECT FROM pg_type WHERE oid = proargtypes[0] AND typcategory IN ('C', 'P')) OR EXISTS (
@@ -114,7 +118,9 @@ SELECT json_build_object(
         ) ORDER BY pg_proc.oid::regprocedure::text COLLATE "C")
         FROM pg_proc
         JOIN application_schema ON application_schema.oid = pronamespace
-        JOIN pg_language ON pg_language.oid = prolang),
+        JOIN pg_language ON pg_language.oid = prolang,
+        LATERAL (SELECT CASE WHEN proargdefaults IS NOT NULL
+            THEN coalesce(pgrekey.find_recorded_sql(pg_proc.oid, 'proargdefaults'), pg_get_expr(proargdefaults, 0)) END) AS arguments (default_sql)),
     'composite_fields', (
         SELECT json_object_agg(format_type(reltype, NULL),
             ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = pg_class.oid AND NOT attisdropped ORDER BY attnum))
@@ -208,39 +214,45 @@ SELECT json_build_object(
     'implicit_code', implicit_code,
     'owner_limits', owner_limits)
 FROM (
-        WITH expression (kind, name, relation_oid, tree) AS (
-            SELECT 'default of column', attname, adrelid, adbin FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
-            UNION ALL SELECT 'constraint', conname, conrelid, conbin FROM pg_constraint WHERE conislocal
-            UNION ALL SELECT 'default of domain', typname, 0, typdefaultbin FROM pg_type
-            UNION ALL SELECT 'index', relname, indrelid, tree FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid, LATERAL (VALUES (indexprs), (indpred)) AS part (tree)
-            UNION ALL SELECT 'partition key', relname, partrelid, partexprs FROM pg_partitioned_table JOIN pg_class ON pg_class.oid = partrelid
-            UNION ALL SELECT 'statistics object', stxname, stxrelid, stxexprs FROM pg_statistic_ext
-            UNION ALL SELECT 'policy', polname, polrelid, tree FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS part (tree)
+        WITH expression (kind, name, relation_oid, tree, object_oid, part_name) AS (
+            SELECT 'default of column', attname, adrelid, adbin, oid, 'adbin' FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+            UNION ALL SELECT 'constraint', conname, conrelid, conbin, oid, 'conbin' FROM pg_constraint WHERE conislocal
+            UNION ALL SELECT 'default of domain', typname, 0, typdefaultbin, oid, 'typdefaultbin' FROM pg_type
+            UNION ALL SELECT 'index', relname, indrelid, tree, oid, part_name FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid,
+                LATERAL (VALUES (indexprs, 'indexprs'), (indpred, 'indpred')) AS part (tree, part_name)
+            UNION ALL SELECT 'partition key', relname, partrelid, partexprs, NULL, NULL FROM pg_partitioned_table JOIN pg_class ON pg_class.oid = partrelid
+            UNION ALL SELECT 'statistics object', stxname, stxrelid, stxexprs, NULL, NULL FROM pg_statistic_ext
+            UNION ALL SELECT 'policy', polname, polrelid, tree, oid, part_name FROM pg_policy,
+                LATERAL (VALUES (polqual, 'polqual'), (polwithcheck, 'polwithcheck')) AS part (tree, part_name)
         ), inspected_builtin AS MATERIALIZED (
             SELECT oid::text FROM pg_proc WHERE oid < 16384
                 AND proname ~ '_to_xml|^pg_(try_)?advisory_lock|^current_s|^txid_current|^jsonb?_populate_record$|^pg_current_xact_id|^(ts_stat|ts_rewrite|currval|lastval|setval|setseed|set_config)$'
         ), code (kind, name, relation_oid, sql) AS (
-            -- Deparsing locks the table, so it is limited to the expressions that can reach other code.
-            SELECT kind, name, relation_oid, pg_get_expr(tree, relation_oid) FROM expression
+            -- Deparsing with a relation locks it, so it is limited to the expressions that can reach other code.
+            SELECT kind, name, relation_oid, sql FROM expression, LATERAL (SELECT coalesce(pgrekey.find_recorded_sql(object_oid, part_name),
+                pg_get_expr(tree, CASE WHEN tree::text ~ '[{](VAR|SUBLINK) ' THEN relation_oid ELSE 0 END))) AS deparsed (sql)
             WHERE tree::text ~ '[{](SUBLINK|SQLVALUEFUNCTION :op 14) ' -- Operation 14 is CURRENT_SCHEMA.
                 -- A conversion to a built-in type with a time of day, other than a default of 'now'. The OIDs include arrays and ranges.
                 OR CASE WHEN tree::text ~ '[{]JSONEXPR |:resulttype (1083|111[45]|118[345]|1266|1270|39(08|09|10|11)|453[34]) :resultcollid 0 :coerceformat '
-                    THEN pg_get_expr(tree, relation_oid) !~ '[(]''now''::text[)]::' END
+                    THEN sql !~ '[(]''now''::text[)]::' END
                 OR EXISTS (SELECT FROM regexp_matches(tree::text, ':funcid (\d+)', 'g') AS call WHERE call[1]::oid >= 16384 OR call[1] IN (TABLE inspected_builtin))
             UNION ALL
             -- time_check_sql omits a domain that is a part of another type.
-            SELECT 'constraint', conname, 0, pg_get_expr(conbin, 0) FROM pg_constraint JOIN pg_type ON pg_type.oid = contypid
+            SELECT 'constraint', conname, 0, coalesce(pgrekey.find_recorded_sql(pg_constraint.oid, 'conbin'), pg_get_expr(conbin, 0))
+            FROM pg_constraint JOIN pg_type ON pg_type.oid = contypid
             WHERE contypid >= 16384 AND conbin::text ~ ':funcid (1299|2647|2648) |SQLVALUEFUNCTION :op [0-8] ' AND EXISTS (
                 SELECT FROM pg_depend LEFT JOIN pg_class ON (classid, objid) = (pg_class.tableoid, pg_class.oid)
                 WHERE refclassid = pg_type.tableoid AND refobjid IN (contypid, typarray) AND deptype = 'n'
                     AND (classid = pg_type.tableoid OR relkind = 'c' OR refobjid = typarray))
             UNION ALL
-            SELECT 'trigger', tgname, tgrelid, replace(substring(pg_get_triggerdef(oid) FROM ' FOR EACH .*'), ' EXECUTE FUNCTION ', ' ')
+            SELECT 'trigger', tgname, tgrelid,
+                replace(substring(coalesce(pgrekey.find_recorded_sql(oid, 'tgqual'), pg_get_triggerdef(oid)) FROM ' FOR EACH .*'), ' EXECUTE FUNCTION ', ' ')
             FROM pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgname !~ '^[!~]?pgrekey_'
                 -- An enabled trigger of a partitioned table stands for those of its partitions.
                 AND (tgparentid = 0 OR (SELECT parent.tgenabled = 'D' FROM pg_trigger AS parent WHERE parent.oid = pg_trigger.tgparentid))
             UNION ALL
-            SELECT 'rule', rulename, ev_class, substring(pg_get_ruledef(oid) FROM '\sON (?:INSERT|UPDATE|DELETE) (TO .*)')
+            SELECT 'rule', rulename, ev_class,
+                substring(coalesce(pgrekey.find_recorded_sql(oid, 'ev_action'), pg_get_ruledef(oid)) FROM '\sON (?:INSERT|UPDATE|DELETE) (TO .*)')
             FROM pg_rewrite WHERE ev_type <> '1' AND ev_enabled <> 'D' AND ev_class >= 16384
             UNION ALL
             SELECT kind, name, 0, function_oid::regproc::text || '()'

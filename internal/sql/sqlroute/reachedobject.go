@@ -195,14 +195,17 @@ func (s *objectSearch) addName(name string, includesAbsent bool) {
 // scanSQL also reads the string constants of stored code. Those of a client's statement differ between the plans of one query.
 func (s *objectSearch) scanSQL(sql string, isStored bool) {
 	tokens := lexer{sql: sql}
-	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+	var previous token
+	for current := tokens.readToken(); current.kind != tokenEnd; previous, current = current, tokens.readToken() {
 		switch following := tokens; {
 		case isStored && current.isWord("execute"): // Dynamic SQL can compute any name.
 			for name := range s.objects {
 				s.addName(name, false)
 			}
 		case current.kind == tokenWord, current.text[0] == '"':
-			s.addName(parseIdentifierToken(current), following.readToken().isSymbol("(") && !current.isWord(keywordsBeforeParenthesis...))
+			// AS precedes an alias with its columns, or a type with its modifiers.
+			isCall := following.readToken().isSymbol("(") && !current.isWord(keywordsBeforeParenthesis...) && !previous.isWord("as")
+			s.addName(parseIdentifierToken(current), isCall)
 		case isStored && current.kind >= tokenString && current.kind <= tokenQuoted:
 			for _, word := range wordPattern.FindAllString(current.text, -1) {
 				s.addName(parseIdentifierToken(token{text: word}), false)
