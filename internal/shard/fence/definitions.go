@@ -91,6 +91,7 @@ var definitions = []string{
 	sequence.SchemaSQL,
 	directclient.SchemaSQL,
 	directclient.DDLGuardSQL,
+	recordedSQLSQL,
 	objectDigestSQL,
 	typeCodeSQL,
 	postgres.ProtectionSQL,

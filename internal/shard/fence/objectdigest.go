@@ -19,9 +19,7 @@ import (
 // See journal/decisions/object-digests.md.
 
 //go:embed objectdigest.sql
-var digestFunctionsSQL string
-
-var objectDigestSQL = recordedSQLSQL + digestFunctionsSQL
+var objectDigestSQL string
 
 //go:embed typecode.sql
 var typeCodeSQL string
