@@ -123,10 +123,10 @@ func RecordRepeatedMigration(ctx context.Context, primaries *shardconn.Primaries
 // compareWithPeer returns the changes that lead from the schema on conn to that of peer.
 func compareWithPeer(ctx context.Context, primaries *shardconn.Primaries, conn *pgx.Conn, peer string) (differences []string, err error) {
 	err = primaries.RunOnShard(ctx, peer, func(ctx context.Context, peerConn *pgx.Conn, _ string) error {
-		digests, err := drift.ReadDigests(ctx, conn, drift.ScopeSchema)
-		peerDigests, peerErr := drift.ReadDigests(ctx, peerConn, drift.ScopeSchema)
+		digests, err := drift.RefreshSchemaDigests(ctx, conn, nil, drift.SchemaDigests{})
+		peerDigests, peerErr := drift.RefreshSchemaDigests(ctx, peerConn, nil, drift.SchemaDigests{})
 		if err = errors.Join(err, peerErr); err == nil {
-			differences = digests.ListChanges(peerDigests)
+			differences = digests.ListDifferences(peerDigests)
 		}
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -31,7 +32,7 @@ func recordOldSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map
 }
 
 func checkPlannedSchema(shardMap *shardmap.Map, digests drift.Digests) error {
-	if digests.ComputeSum() != shardMap.Move.SchemaSum {
+	if !slices.Contains(strings.Split(shardMap.Move.SchemaSum, " "), digests.ComputeSum()) { // An original and a copy can have different sums.
 		return errors.New("the schema changed after the plan; run `pgrekey reshard abort` and start again")
 	}
 	return nil

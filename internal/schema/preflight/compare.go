@@ -34,6 +34,20 @@ func (r *report) checkSources(sources []*source) {
 	}
 }
 
+func (s *source) hasSameDigest(other *source, key digestKey) bool {
+	return s.digests[key] == other.digests[key] || !key.isData && s.schemaDigests.IsRespelling(other.schemaDigests, key.object)
+}
+
+// joinSchemaSums returns the value of shardmap.Move.SchemaSum.
+func joinSchemaSums(sources []*source) string {
+	var sums []string
+	for _, source := range sources {
+		sums = append(sums, source.schemaSum)
+	}
+	slices.Sort(sums)
+	return strings.Join(slices.Compact(sums), " ")
+}
+
 // listDifferences returns a problem for each digest that differs between first and other.
 func listDifferences(first, other *source) []refusal.Problem {
 	allDigests := maps.Clone(first.digests)
@@ -43,7 +57,7 @@ func listDifferences(first, other *source) []refusal.Problem {
 		firstDigest, otherDigest := first.digests[key], other.digests[key]
 		problem := refusal.Problem{Remedy: "make the schema the same on every shard"}
 		switch {
-		case firstDigest == otherDigest, key.isData && (firstDigest == "" || otherDigest == ""):
+		case first.hasSameDigest(other, key), key.isData && (firstDigest == "" || otherDigest == ""):
 			continue
 		case key.isData:
 			problem.Reason = fmt.Sprintf("the rows of reference table %s differ from those on %s", key.object, first.shard)

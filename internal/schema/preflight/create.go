@@ -41,7 +41,7 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		return nil, err
 	}
 
-	plan := &Plan{Tables: sources[0].tables, SchemaSum: sources[0].schemaSum, CurrentKeyColumns: shardMap.Current.KeyColumns}
+	plan := &Plan{Tables: sources[0].tables, SchemaSum: joinSchemaSums(sources), CurrentKeyColumns: shardMap.Current.KeyColumns}
 	canSplitTenants := findings.checkMove(shardMap, request, sources, plan)
 	if err := findings.getRefusal(); err != nil {
 		return nil, err

@@ -26,8 +26,7 @@ const (
 type ShardSchema struct {
 	source
 	// assumed has the values of the session's settings.
-	assumed       Request
-	schemaDigests drift.SchemaDigests
+	assumed Request
 	// reuse covers the elements of earlierRelations that are still valid.
 	reuse            *introspect.Reuse
 	earlierRelations []catalog.Relation
@@ -48,10 +47,11 @@ func InspectSchema(ctx context.Context, conn *pgx.Conn, shard string, referenceT
 	if err != nil {
 		return nil, err
 	}
-	if schema.schemaDigests, err = drift.RefreshSchemaDigests(ctx, conn, reuse, earlier.schemaDigests); err != nil {
+	digests, err := drift.RefreshSchemaDigests(ctx, conn, reuse, earlier.schemaDigests)
+	if err != nil {
 		return nil, err
 	}
-	schema.setDigests(schema.schemaDigests.Digests)
+	schema.setDigests(digests)
 	return schema, schema.readReferenceDigests(ctx)
 }
 

@@ -22,7 +22,7 @@ func compareReferenceTable(ctx context.Context, sources []*source, table *catalo
 	definition, content := digestKey{object: "table " + table.FormatName()}, digestKey{object: table.FormatName(), isData: true}
 	leader := sources[0]
 	sources = slices.DeleteFunc(slices.Clone(sources), func(other *source) bool { // That difference is reported instead.
-		return other.digests[definition] != leader.digests[definition]
+		return !other.hasSameDigest(leader, definition)
 	})
 	hasDifference := func() bool {
 		return slices.ContainsFunc(sources, func(other *source) bool { return other.digests[content] != leader.digests[content] })

@@ -47,8 +47,9 @@ type source struct {
 	published   []publishedTable
 	unsupported []refusal.Problem
 	// digests has a hash of each object's definition and of each reference table's rows.
-	digests   map[digestKey]string
-	schemaSum string
+	digests       map[digestKey]string
+	schemaDigests drift.SchemaDigests
+	schemaSum     string
 	// tableSizes is by catalog.Table.FormatName.
 	tableSizes map[string]tableSize
 	// firstCounter and lastCounter bound the interval in which the write rate was measured.
@@ -167,14 +168,14 @@ func (s *source) inspectShard(ctx context.Context, connector *postgres.Connector
 	if s.tableSizes, err = readTableSizes(ctx, s.conn); err != nil {
 		return err
 	}
-	digests, err := drift.ReadDigests(ctx, s.conn, drift.ScopeSchema)
+	digests, err := drift.RefreshSchemaDigests(ctx, s.conn, nil, drift.SchemaDigests{})
 	s.setDigests(digests)
 	return err
 }
 
-func (s *source) setDigests(definitions drift.Digests) {
-	s.schemaSum, s.digests = definitions.ComputeSum(), make(map[digestKey]string, len(definitions))
-	for object, digest := range definitions {
+func (s *source) setDigests(definitions drift.SchemaDigests) {
+	s.schemaDigests, s.schemaSum, s.digests = definitions, definitions.ComputeSum(), make(map[digestKey]string, len(definitions.Digests))
+	for object, digest := range definitions.Digests {
 		s.digests[digestKey{object: object}] = digest
 	}
 }
