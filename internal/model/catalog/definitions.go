@@ -1,5 +1,12 @@
 package catalog
 
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+)
+
 // Definitions has the objects through which a statement runs SQL that its own text does not contain.
 type Definitions struct {
 	Relations    []Relation     `json:"relations"`
@@ -49,6 +56,23 @@ type Object struct {
 	ReadSQL    string `json:"read_sql"`
 	// RelationSchema is empty unless the name has exactly one relation, without partitions, and no function.
 	RelationSchema string `json:"relation_schema"`
+}
+
+// SelectColumnHashes returns the results of pgrekey.hash_column in o.ReadDigest that belong to one of names.
+func (o Object) SelectColumnHashes(names []string) (hashes []string) {
+	_, suffixes, _ := strings.Cut(o.ReadDigest, "|")
+	_, columns, _ := strings.Cut(suffixes, "|")
+	prefixes := make([]string, len(names))
+	for index, name := range names {
+		sum := sha256.Sum256([]byte(name))
+		prefixes[index] = hex.EncodeToString(sum[:4])
+	}
+	for hash := range strings.SplitSeq(columns, ",") {
+		if slices.Contains(prefixes, hash[:len(hash)/2]) {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
 }
 
 // The values of TypeCode.CastContext for a cast that needs no syntax.
@@ -118,6 +142,8 @@ type Relation struct {
 	// Columns and GeneratedKeys are those of a table. Unlike the map, they include the effects of DDL without a router.
 	Columns       []string       `json:"columns"`
 	GeneratedKeys []GeneratedKey `json:"generated_keys"`
+	// ColumnTypesHash changes with the type of any column.
+	ColumnTypesHash string `json:"column_types_hash"`
 	// ViewQuery and ViewColumns are empty unless the relation is a view.
 	ViewQuery      string   `json:"view_query"`
 	ViewColumns    []string `json:"view_columns"`

@@ -14,6 +14,12 @@ func FormatPlainTableCheck(tableName string) string {
 	return "pgrekey.check_plain_table(" + sqltext.QuoteLiteral(tableName) + ")"
 }
 
+// FormatColumnTypeCheck returns the condition that no column of tableName, in SQL syntax, has another type than in hashes,
+// a result of catalog.Object.SelectColumnHashes.
+func FormatColumnTypeCheck(tableName string, hashes []string) string {
+	return "pgrekey.check_column_types(" + sqltext.QuoteLiteral(tableName) + ", " + sqltext.FormatTextArray(hashes) + ")"
+}
+
 // FormatPolicyCheck returns the condition that the shard has digests, which must be those of tables that the statement names.
 // It requires READ COMMITTED.
 func FormatPolicyCheck(digests string) string {

@@ -4,6 +4,21 @@
 CREATE OR REPLACE FUNCTION pgrekey.format_version_tag() RETURNS text LANGUAGE sql STABLE
 RETURN pg_catalog.format(' %s:', pg_catalog.current_setting('server_version_num')::integer / 10000);
 
+-- Returns an element of the last suffix of a digest. Its caller has search_path = pg_catalog, and the planner inlines it.
+CREATE OR REPLACE FUNCTION pgrekey.hash_column(column_name name, type_oid oid) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE AS $$
+    SELECT left(encode(sha256(convert_to(column_name, 'UTF8')), 'hex'), 8)
+        || left(encode(sha256(convert_to(replace(format_type(type_oid, NULL), '"', ''), 'UTF8')), 'hex'), 8)
+$$;
+
+-- Reports whether a column has another type than expected. Both arrays have results of hash_column, and can lack columns of the other.
+CREATE OR REPLACE FUNCTION pgrekey.has_retyped_column(present text[], expected text[]) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+    IF present <@ expected THEN
+        RETURN false;
+    END IF;
+    RETURN EXISTS (SELECT FROM (SELECT unnest(present) EXCEPT SELECT unnest(expected)) AS other (hash) WHERE left(hash, 8) IN (SELECT left(unnest(expected), 8)));
+END $$;
+
 -- Returns each unqualified name of object_names that exists, or every name if that is null, with the text of all that the name makes a write run.
 -- With is_read, it covers only what a read runs: views, policies and functions.
 -- The text has no OID and prefers the recorded SQL, so it is equal on shards with equal schemas. A partition belongs to its root, and adds only what it does not inherit.
@@ -79,14 +94,18 @@ BEGIN
     )
     -- Version 15 qualifies more columns of a view than later versions do, and those quote more keywords, such as json.
     -- So the digest omits the qualifiers, and a suffix with the major version covers them for the shards of that version.
-    -- A last suffix has a digest of each unique index.
+    -- Two more suffixes have a digest of each unique index and of each column.
     SELECT root_name, CASE WHEN is_read THEN 'r' ELSE '' END || left(encode(sha256(convert_to(string_agg(DISTINCT regexp_replace(
             CASE WHEN sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))' THEN regexp_replace(sql, '("[^"]*"|\w+)\.', '', 'g') ELSE sql END,
             '"([a-z_]+)"', '\1', 'g') COLLATE "C", E'\n;') FILTER (WHERE NOT is_index), 'UTF8')), 'hex'), 16) COLLATE "default"
             || coalesce(pgrekey.format_version_tag() || left(encode(sha256(convert_to(string_agg(DISTINCT sql COLLATE "C", E'\n;')
                 FILTER (WHERE sql ~ '^(CREATE RULE "_RETURN"|\n(BEGIN ATOMIC|RETURN))'), 'UTF8')), 'hex'), 16), '') COLLATE "default"
-            || coalesce('|' || string_agg(DISTINCT left(encode(sha256(convert_to(regexp_replace(sql, '"([a-z_]+)"', '\1', 'g'), 'UTF8')), 'hex'), 16) COLLATE "C", ',')
-                FILTER (WHERE is_index), '') COLLATE "default",
+            || '|' || coalesce(string_agg(DISTINCT left(encode(sha256(convert_to(regexp_replace(sql, '"([a-z_]+)"', '\1', 'g'), 'UTF8')), 'hex'), 16) COLLATE "C", ',')
+                FILTER (WHERE is_index), '') COLLATE "default"
+            || '|' || array_to_string(ARRAY(SELECT DISTINCT pgrekey.hash_column(attname, atttypid) COLLATE "C" FROM pg_class, LATERAL (
+                SELECT attname, atttypid FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped OFFSET 0) AS own
+                WHERE relname = root_name AND relkind IN ('r', 'p', 'v') AND NOT relispartition
+                    AND relnamespace::regnamespace::text !~ '^(pg_|(pgrekey|pgrekey_override|information_schema)$)' ORDER BY 1), ',') COLLATE "default",
         string_agg(DISTINCT sql, E'\n;') COLLATE "default",
         array_remove(array_agg(DISTINCT relation_oid), NULL), array_remove(array_agg(DISTINCT function_oid), NULL)
     FROM part, LATERAL (SELECT function_oid IS NULL AND starts_with(sql, 'unique {')) AS kind (is_index) GROUP BY root_name;
@@ -95,6 +114,7 @@ REVOKE EXECUTE ON FUNCTION pgrekey.describe_objects FROM PUBLIC;
 
 -- Raises unless each key of digests has that digest, which is empty for an absent object, and starts with r for a read.
 -- The shard may lack a unique index, as during a concurrent build, because an index only makes a router refuse writes.
+-- It may have other columns, but no other type of a column, because a prepared statement keeps the types that its parameters once got.
 -- Returns the OIDs behind those names.
 -- Above READ COMMITTED it only returns the OIDs, because the transaction's snapshot can be older than the definitions that it runs.
 CREATE OR REPLACE FUNCTION pgrekey.compare_objects(digests jsonb, OUT relation_oids oid[], OUT function_oids oid[])
@@ -106,7 +126,7 @@ DECLARE
     present_digests jsonb := '{}';
     expected_digest text;
     present_digest text;
-    has_other_index boolean;
+    has_other_part boolean;
     sequence_oid regclass;
 BEGIN
     relation_oids := '{}'; function_oids := '{}';
@@ -122,12 +142,13 @@ BEGIN
     END IF;
     FOREACH object_name IN ARRAY object_names LOOP
         expected_digest := digests ->> object_name; present_digest := coalesce(present_digests ->> object_name, '');
-        has_other_index := NOT string_to_array(split_part(present_digest, '|', 2), ',') <@ string_to_array(split_part(expected_digest, '|', 2), ',');
+        has_other_part := NOT string_to_array(split_part(present_digest, '|', 2), ',') <@ string_to_array(split_part(expected_digest, '|', 2), ',')
+            OR pgrekey.has_retyped_column(string_to_array(split_part(present_digest, '|', 3), ','), string_to_array(split_part(expected_digest, '|', 3), ','));
         expected_digest := split_part(expected_digest, '|', 1); present_digest := split_part(present_digest, '|', 1);
         IF strpos(expected_digest, pgrekey.format_version_tag()) = 0 THEN
             expected_digest := split_part(expected_digest, ' ', 1); present_digest := split_part(present_digest, ' ', 1);
         END IF;
-        IF expected_digest <> present_digest OR has_other_index THEN
+        IF expected_digest <> present_digest OR has_other_part THEN
             RAISE EXCEPTION 'the router lacks the present definition of "%"', object_name USING ERRCODE = 'PR002', TABLE = 'object_digest';
         END IF;
     END LOOP;
@@ -278,6 +299,25 @@ BEGIN
         RAISE EXCEPTION 'the router lacks the present definition of %', table_name USING ERRCODE = 'PR002', TABLE = 'object_digest';
     END IF;
     RETURN true;
+END $$;
+
+-- Volatile, so that its snapshot follows the statement's table locks.
+CREATE OR REPLACE FUNCTION pgrekey.compare_column_types(table_oid regclass, hashes text[]) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND CASE
+        WHEN strpos(hashes::text, left(encode(sha256(convert_to(attname, 'UTF8')), 'hex'), 8)) > 0
+        THEN pgrekey.has_retyped_column(ARRAY[pgrekey.hash_column(attname, atttypid)], hashes) END)
+    THEN
+        RAISE EXCEPTION 'the router lacks the present column types of %', table_oid USING ERRCODE = 'PR002', TABLE = 'object_digest';
+    END IF;
+    RETURN true;
+END $$;
+
+-- It has the caller's search_path. hashes has results of hash_column.
+CREATE OR REPLACE FUNCTION pgrekey.check_column_types(table_name text, hashes text[]) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+    RETURN pgrekey.compare_column_types(pg_catalog.to_regclass(table_name), hashes);
 END $$;
 
 -- Raises unless the shard has digests, and they have no other objects than relations. The planned statement names those, and so depends on them.

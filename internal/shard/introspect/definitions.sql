@@ -7,6 +7,9 @@ SELECT json_build_object(
             'columns', (
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
                 WHERE attrelid = relation.oid AND relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped),
+            'column_types_hash', (
+                SELECT md5(array_agg(ROW(attname, format_type(atttypid, NULL)) ORDER BY attname)::text) FROM pg_attribute
+                WHERE attrelid = relation.oid AND attnum > 0 AND NOT attisdropped),
             'generated_keys', (
                 SELECT json_agg(json_build_object('name', index_name, 'columns', names,
                     'generated_column', CASE WHEN indisunique AND indimmediate THEN generated_names[1] END,

@@ -58,14 +58,42 @@ func formatRelationName(reference *pg.RangeVar) string {
 	return sqltext.Identifier{reference.Schemaname, reference.Relname}.Sanitize()
 }
 
+// listIdentifiers returns the distinct words and quoted names of sql.
+func listIdentifiers(sql string) (names []string) {
+	tokens := lexer{sql: sql}
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		if current.kind == tokenWord || current.text[0] == '"' {
+			names = append(names, parseIdentifierToken(current))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// selectColumnHashes returns the hashes of the columns of tableName, in SQL syntax, that have one of columnNames.
+// A parameter gets its type from such a column, and a prepared statement keeps that type if the column gets another.
+func (s *schema) selectColumnHashes(tableName string, columnNames []string) (hashes []string) {
+	if parts, err := catalog.ParseQualifiedName(tableName); err == nil {
+		name := parts[len(parts)-1]
+		for _, candidate := range append([]string{name}, s.rootNames[name]...) {
+			hashes = append(hashes, s.objects[candidate].SelectColumnHashes(columnNames)...)
+		}
+	}
+	return hashes
+}
+
 // addPlanCheck makes the check the first condition, because the planner skips those after a false constant.
 func (a *analyzer) addPlanCheck(statement *pg.Node, sql string) {
 	var conditions []string
 	if _, exists := a.schema.objects[catalog.TypeCodeName]; exists {
 		conditions = append(conditions, a.schema.formatTypeCodeCheck(sql))
 	}
+	mentionedNames := listIdentifiers(sql)
 	for _, name := range a.dependence.plainTableNames {
 		conditions = append(conditions, fencesql.FormatPlainTableCheck(name))
+		if hashes := a.schema.selectColumnHashes(name, mentionedNames); hashes != nil {
+			conditions = append(conditions, fencesql.FormatColumnTypeCheck(name, hashes))
+		}
 	}
 	if a.dependence.policyTableNames != nil {
 		search := a.schema.newObjectSearch(true)

@@ -18,7 +18,7 @@ import (
 
 // This file finds the objects whose definitions a statement depends on. It is lexical, so it can find too many.
 
-// GetResolutionHash returns a value that changes with the definitions by which PostgreSQL resolves the statement's calls, casts and defaults.
+// GetResolutionHash returns a value that changes with the definitions by which PostgreSQL resolves the statement's calls, casts, defaults and parameters.
 // A shard keeps a prepared statement across such DDL, so the router must prepare it again.
 func (p *Plan) GetResolutionHash() uint64 {
 	if p.query == nil {
@@ -33,8 +33,8 @@ func hashResolution(definitions *catalog.Definitions) uint64 {
 	for _, function := range definitions.Functions {
 		_, _ = fmt.Fprintf(hash, "%q %q %q", function.Schema, function.Name, function.Arguments)
 	}
-	for _, relation := range definitions.Relations { // Those of domains invalidate no plan.
-		_, _ = fmt.Fprintf(hash, "%q", relation.Defaults)
+	for _, relation := range definitions.Relations { // The defaults of domains invalidate no plan.
+		_, _ = fmt.Fprintf(hash, "%q %s", relation.Defaults, relation.ColumnTypesHash)
 	}
 	return hash.Sum64()
 }
