@@ -8,4 +8,4 @@
 
 **Fix.** [Each shard records the SQL of its objects](../decisions/recorded-sql.md), and copies record that of their original. That entry has the cost and the rejected options.
 
-**Tests:** `copied-definition-has-other-digest`, `varchar-list-in-trigger-blocks-writes-between-cuts`, `copied-conditions-stay-usable-after-partial-move`.
+**Tests:** `copied-definition-has-other-digest`, `varchar-list-in-trigger-blocks-writes-between-cuts`, `copied-conditions-stay-usable-after-partial-move`, `partial-move-makes-table-with-view-unusable`.

@@ -12,4 +12,4 @@ The [recorded SQL](../decisions/recorded-sql.md) cannot serve here: shards befor
 
 **Cost.** The catalog query also returns the definitions with `AND`, `OR` or `ARRAY`. Statements pay nothing.
 
-**Tests:** `TestSchemaDigests_ListDifferences_IgnoresOnlyWhatADumpChanges`, `copied-conditions-stay-usable-after-partial-move`.
+**Tests:** `TestSchemaDigests_ListDifferences_IgnoresOnlyWhatADumpChanges`, `copied-conditions-stay-usable-after-partial-move`, `partial-move-blocks-later-moves`.
