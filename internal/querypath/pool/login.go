@@ -14,7 +14,8 @@ import (
 // Connections are pooled by the name of their role, which can pass to another role while a session is open. So before a session
 // uses a connection that can have later keys or a later OID than its own, it checks that the name still has its OID on one shard.
 
-const roleOIDSQL = "SELECT (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = %s)"
+// roleOIDSQL needs no privilege on a catalog.
+const roleOIDSQL = "SELECT pg_catalog.to_regrole(pg_catalog.quote_ident(%s))::pg_catalog.oid"
 
 // roleIdentity is the OID of a role on one shard.
 type roleIdentity struct{ shard, oid string }

@@ -23,8 +23,10 @@ const (
 			WHERE s.setrole IN (0, r.oid) AND s.setdatabase IN (0, d.oid) AND entry <> '` + postgres.DenialEntry + `'
 			ORDER BY s.setrole, s.setdatabase, entry))::pg_catalog.text
 		FROM pg_catalog.pg_roles AS r, pg_catalog.pg_database AS d WHERE r.rolname = %s AND d.datname = pg_catalog.current_database())`
-	codeInvalidPassword = "28P01"
-	codeQueryCanceled   = "57014"
+	// minimalDefinitionSQL has only the OID, in the format of roleDefinitionSQL.
+	minimalDefinitionSQL = `SELECT (SELECT pg_catalog.concat('(', oid, ',)') FROM (` + roleOIDSQL + `) AS role (oid) WHERE oid IS NOT NULL)`
+	codeInvalidPassword  = "28P01"
+	codeQueryCanceled    = "57014"
 )
 
 // roleDefinition is what one server has last reported about a role.
@@ -56,7 +58,10 @@ func (c *Connection) checkRole() bool {
 func (c *Connection) readRoleDefinition() {
 	readTime := readClock()
 	values, err := c.queryWithTimeout(fmt.Sprintf(roleDefinitionSQL, sqltext.QuoteLiteral(c.owner.user)))
-	text := pgwire.GetCode(err) // The role may lack access to the catalogs.
+	if code := pgwire.GetCode(err); code != "" && code != codeQueryCanceled { // The role may lack access to the catalogs.
+		values, err = c.queryWithTimeout(fmt.Sprintf(minimalDefinitionSQL, sqltext.QuoteLiteral(c.owner.user)))
+	}
+	text := pgwire.GetCode(err)
 	if err == nil {
 		text = values[0]
 	} else if text == "" || text == codeQueryCanceled {
