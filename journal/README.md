@@ -87,6 +87,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The plan's estimates of disk and duration](decisions/plan-estimates.md)
 - [Commits that become visible before the standbys have them](decisions/postmaster-death.md)
 - [Protocol details of 0.2.0](decisions/protocol-details.md)
+- [Each shard records the SQL of its objects](decisions/recorded-sql.md)
 - [An allow-list for the triggers of reference tables](decisions/reference-trigger-allow-list.md)
 - [Failover past a replay backlog](decisions/replay-backlog.md)
 - [Splitting the replica](decisions/replica-split.md)
@@ -211,11 +212,15 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A write committed after its session had lost an advisory lock](bugs/commit-followed-lost-advisory-lock.md)
 - [The outcome of a commit was assumed](bugs/commit-outcomes-were-assumed.md)
 - [A common table hid the target of a gathered write](bugs/common-table-hides-gathered-target.md)
+- [A concurrent unique index stopped its table's writes](bugs/concurrent-unique-index-blocked-writes.md)
+- [The confirmation of a view's definition deadlocked the pool](bugs/confirmation-of-digests-deadlocked-pool.md)
 - [`conflicts resolve` failed in a trigger on a table with forced row-level security](bugs/conflict-resolution-under-forced-row-security.md)
 - [INSERT ... SELECT stored the constant of an omitted grouping set](bugs/constant-of-omitted-grouping-set.md)
 - [A downstream consumer sees the parking of a follower row as a delete](bugs/consumer-sees-parking-as-delete.md)
 - [Controllers discarded the map to join an empty cluster](bugs/controllers-discard-map.md)
+- [A copied view, policy or trigger had another digest than its original](bugs/copied-definition-had-other-digest.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copied-directory-addresses-original.md)
+- [`plan` and `attach` took a copied shard for a different one](bugs/copied-shard-differed-from-its-original.md)
 - [The batches of a COPY fired triggers early, repeatedly or never](bugs/copy-batches-fire-triggers-early.md)
 - [A large `COPY` kept what a conditional update had stored for its first batch](bugs/copy-filters-by-partial-aggregate.md)
 - [A large `COPY` refused an upserted aggregate, and accepted one that is stored once](bugs/copy-misjudges-stored-aggregates.md)
@@ -236,6 +241,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [`detach` kept the increment of a renamed sequence with intervals](bugs/detach-keeps-increment-of-renamed-sequence.md)
 - [`detach` rewound a sequence that direct DDL had renamed](bugs/detach-rewinds-a-renamed-sequence.md)
 - [`detach` rewound a sequence that never had a scheme](bugs/detach-rewinds-a-sequence-without-a-scheme.md)
+- [The digest took `INCLUDE` columns for key columns](bugs/digest-took-include-columns-for-key-columns.md)
+- [Writes and logins waited for the lock of an unused table](bugs/digests-waited-for-table-locks.md)
 - [Triggers and sequences of direct DDL gave each shard its own result](bugs/direct-ddl-is-not-checked.md)
 - [A direct rename of a generated key failed every insert](bugs/direct-rename-fails-inserts.md)
 - [A direct rewrite during a cut was lost](bugs/direct-rewrite-during-a-cut-is-lost.md)
@@ -307,6 +314,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A unique index over old NULLs counted as the primary key](bugs/not-valid-not-null-counted-as-key.md)
 - [A listener got the notification of a lost commit](bugs/notification-of-lost-commit.md)
 - [A notification arrived before its transaction's rows](bugs/notification-preceded-its-rows.md)
+- [Prepared object checks accumulated on backends](bugs/object-checks-accumulated-on-backends.md)
 - [An open transaction that has reused a key stops the streams to its shard](bugs/open-key-reuse-stops-the-streams-to-its-shard.md)
 - [An operator read a reference table without the fence](bugs/operator-reads-without-fence.md)
 - [Operators and casts read the rows of one shard](bugs/operators-and-casts-read-one-shard.md)
@@ -325,6 +333,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A plan refused a check within its owner's rights](bugs/plan-refused-check-within-owners-rights.md)
 - [The planner could skip the read assertion](bugs/planner-skips-read-assertion.md)
 - [Pooled connections cached authorization](bugs/pooled-connections-cached-authorization.md)
+- [A pooled statement kept the former type of a column](bugs/prepared-statement-kept-former-column-type.md)
 - [A column called "order" stalls writes between cuts](bugs/quoted-keyword-ends-trigger-condition.md)
 - [A read by the old key pinned a connection that it had released](bugs/read-by-old-key-pinned-released-connection.md)
 - [A read shows the wrong modes of its transaction](bugs/read-shows-wrong-transaction-modes.md)
@@ -398,6 +407,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A trigger or a foreign key reads an older reference row than its client](bugs/stored-code-reads-old-reference-row.md)
 - [The stream read a whole tenant for each updated row](bugs/stream-finds-rows-by-secondary-index.md)
 - [A shard had no primary after a power loss during a transaction with many savepoints](bugs/subtransactions-block-restart.md)
+- [A new role got a renamed role's connections if `pg_roles` was revoked](bugs/successor-role-was-unnoticed-without-pg-roles.md)
 - [A new owner generated a key that a client had supplied](bugs/supplied-key-is-generated-after-cut.md)
 - [A switchover and back left a gap in the WAL archive](bugs/switchback-leaves-archive-gap.md)
 - [`cutover --tenant` refused a tenant whose rows were new](bugs/tenant-cutover-misses-new-rows.md)

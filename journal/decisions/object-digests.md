@@ -118,6 +118,8 @@ A first version nested its conditions in one `AND`, which the deparser flattens,
 The session's default level counts too, because the reads of a `READ COMMITTED` transaction run at that level until it is pinned.
 Writes keep the separate assertion: an `INSERT` has no clause for a condition, and a write's plan depends neither on trigger functions nor on the tables of cascades.
 
+**Later.** [Recorded SQL](recorded-sql.md) replaced the deparser in the comparison.
+
 **Not covered.** While two shards have different definitions of one table, the router alternates between them, and that table's writes wait about 0.1 to 0.2 s.
 [Direct DDL that no name reveals](direct-ddl.md) covers operators, casts, overloads, domains and restored functions.
 

@@ -106,14 +106,6 @@
   failures:
     - script: direct-ddl/directly-attached-partition-lacks-lookup-entries
       verdict: "expected the customers 1001 1002 1003 1004 1005 1006 1007 1008 1009 1010 1011 1012 1013 1014 1015 1016 1017 1018 1019 1020"
-- title: "A direct unique constraint with `INCLUDE`"
-  failures:
-    - script: direct-ddl/digest-takes-include-columns-for-key-columns
-      verdict: "expected at most 1 row with id 7"
-- title: "A new role with a former name"
-  failures:
-    - script: privileges/successor-role-reads-as-renamed-role-without-pg-roles
-      verdict: "expected SQLSTATE 42501 for the new role's read"
 - title: "A reference write for a consumer"
   failures:
     - script: consumers/consumer-sees-reference-write-on-every-shard
@@ -156,20 +148,6 @@
   failures:
     - script: time/now-with-ignored-word-is-time-of-each-shard
       verdict: "expected count of times 1, got 2"
-- title: "Definitions that differ as text"
-  failures:
-    - script: direct-ddl/varchar-list-in-trigger-blocks-writes-between-cuts
-      verdict: "expected the new total and the view's row count 1 and 100"
-    - script: direct-ddl/copied-definition-has-other-digest
-      verdict: "expected row count of one customer 40"
-    - script: direct-ddl/concurrent-unique-index-blocks-writes
-      verdict: "expected the total during the build 1"
-- title: "An exclusive lock on another table"
-  failures:
-    - script: direct-ddl/write-waits-for-lock-on-unused-table
-      verdict: "expected inserted key 1"
-    - script: direct-ddl/new-router-refuses-logins-during-table-lock
-      verdict: "expected total 7 within 30 s of the router's restart"
 - title: "Transactions that wait for each other's connections"
   failures:
     - script: connections/open-portals-deadlock-pool
@@ -183,9 +161,6 @@
       is_intermittent: true
     - script: connections/reference-writes-deadlock-pools
       verdict: "expected every transaction to commit"
-      is_intermittent: true
-    - script: connections/repeatable-reads-of-view-deadlock-pool
-      verdict: "expected every read to succeed"
       is_intermittent: true
     - script: memory/large-statements-deadlock-memory-and-pool
       verdict: "expected 150 commits"
@@ -271,8 +246,6 @@
       is_intermittent: true
 - title: "Unequal definitions after a partial move"
   failures:
-    - script: schema-copy/partial-move-blocks-later-moves
-      verdict: "expected reshard plan to finish"
     - script: attach/partial-move-to-newer-version-refuses-migrations
       verdict: "expected a write, a migration and a plan"
 - title: "`setval` or `ANALYZE` beside open transactions"
