@@ -21,6 +21,7 @@ Found by independent testers (models).
 
 A direct session that sets its own level remains invisible, as does a full disk. Both are stated in the guarantees.
 
-**Cost.** None for a point read. One `current_setting` for each commit, one further step in a commit on several shards, and one catalog query for each renewal of a lease. None of them was measured.
+**Cost.** None for a point read. One `current_setting` for each commit, one further step in a commit on several shards, and one catalog query for each renewal of a lease.
+In a PL/pgSQL loop on PostgreSQL 18, this check and that of `client_min_messages` together added 2.6, 3.3 and 0.3 µs, and the query took 100, 51 and 52 µs. The shared machine had 22% steal time.
 
 **Tests:** `role-log-level-exposes-cancelled-commit`, `overwritten-log-exposes-terminated-commit`, `terminated-commit-is-read-if-log-is-not-appended`, `TestRun_TriggerHidesNoCanceledCommit`, `TestRun_AnswersWaitForHeartbeatsIfARoleLogsNoWarnings`.
