@@ -52,6 +52,8 @@ type advisoryLocks struct {
 	lockHolder *participant
 	// savepointIDs has a savepoint of lockHolder for each of the client's open savepoints that precede the last call.
 	savepointIDs []savepointID
+	// proofTime precedes the last reply on lockHolder; see advisoryproof.go.
+	proofTime time.Time
 	// heldKeys has the last result of mirrorKeysSQL.
 	heldKeys map[string]bool
 	// holderSettingsSQL has the settings with which lockHolder was acquired, or is nil once it has had others, which a rollback can undo.
@@ -179,6 +181,7 @@ func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope, ha
 		sql = id.formatCommand(createSavepointCommand) + ";" + sql + ";" + id.formatCommand(undoSavepointCommand) + ";" +
 			id.formatCommand(releaseSavepointCommand)
 	}
+	a.proofTime = time.Now()
 	values, err := a.lockHolder.connection.Query(sql)
 	switch {
 	case err != nil:
@@ -194,14 +197,6 @@ func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope, ha
 		}
 	}
 	a.recordHeldLocks(values[2], scope == sqlroute.ScopeTransaction)
-	return nil
-}
-
-// checkAdvisoryLocks precedes each statement of a session that holds a lock, and the commit of one that holds a session-level lock.
-func (a *advisoryLocks) checkAdvisoryLocks() error {
-	if p := a.lockHolder; !p.connection.IsAlive() || p.shard != getLockShard(a.view.GetState().Map) {
-		return a.endSessionWithoutLocks(errAdvisoryLocksLost)
-	}
 	return nil
 }
 

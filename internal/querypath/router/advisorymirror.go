@@ -79,13 +79,12 @@ func (p *participant) queueSavepointWait(keys []string) {
 	p.queueSavepointCommand(releaseSavepointCommand, id)
 }
 
-// lockSessionMirrors precedes the commit of the pinned participants.
-func (c *shardConnector) lockSessionMirrors() error {
-	if len(c.sessionMirrorKeys) == 0 {
+// lockMirrors takes the mirrors of keys on the pinned participants.
+func (tx *transaction) lockMirrors(keys []string) error {
+	if len(keys) == 0 {
 		return nil
 	}
-	keys := sqltext.QuoteLiteral(formatMirrorKeys(c.sessionMirrorKeys))
-	return c.transaction.RunOnPinned(pinnedShards{}, strings.Replace(lockMirrorsSQL, "$1", keys, 1))
+	return tx.RunOnPinned(pinnedShards{}, strings.Replace(lockMirrorsSQL, "$1", sqltext.QuoteLiteral(formatMirrorKeys(keys)), 1))
 }
 
 // queueLockMirrors precedes every step of a statement on p that reads a table.

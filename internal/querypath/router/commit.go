@@ -101,15 +101,10 @@ func (c *commitCoordinator) commitPinned() error {
 	case !tx.canContinue():
 		return errTransactionLost
 	}
-	if err := c.shards.lockSessionMirrors(); err != nil {
+	if err := c.advisoryLocks.proveLocksForCommit(); err != nil {
 		return err
 	}
-	if len(c.shards.sessionMirrorKeys) > 0 { // A later holder waits for the mirrors, but an earlier one has not seen this transaction.
-		if err := c.advisoryLocks.checkAdvisoryLocks(); err != nil {
-			return err
-		}
-	}
-	if len(tx.Pinned) == 1 {
+	if c.request.mayHaveCommitted = true; len(tx.Pinned) == 1 {
 		return tx.Pinned[0].commitTransaction(c.client)
 	}
 	return c.commitAcrossShards()

@@ -137,6 +137,9 @@ func (x *executor) finishRouting(e *execution) error {
 	if e.getKind() == sqlroute.KindWrite {
 		x.portals.recordWrite(e.portal.statement.plan)
 	}
+	if len(x.shards.sessionMirrorKeys) > 0 && e.getKind().NeedsWriteAssertion() && len(e.route.Targets) == 1 {
+		e.deferCommit() // proveLocksForCommit must precede the commit.
+	}
 	if e.route.WritesReferenceTable {
 		return admitReferenceWrite(e)
 	}
@@ -154,9 +157,6 @@ func (x *executor) finishRouting(e *execution) error {
 	}
 	if e.getKind() == sqlroute.KindWrite && e.mustUndoTentativeAttempt() {
 		e.deferCommit()
-	}
-	if len(x.shards.sessionMirrorKeys) > 0 && e.getKind() == sqlroute.KindWrite && len(e.route.Targets) == 1 {
-		e.deferCommit() // lockSessionMirrors must precede the commit.
 	}
 	if e.route.ReportsCommits && e.getKind().NeedsWriteAssertion() && len(e.route.Targets) == 1 {
 		observed := x.router.commitDigests.getDigest(e.route.Targets[0].Shard)

@@ -60,7 +60,6 @@ func (tc *transactionControl) commitTransaction() error {
 		return err
 	}
 	if tc.transaction.Pinned != nil {
-		tc.request.mayHaveCommitted = true
 		if err := tc.coordinator.resolveDeferredConflicts(); err != nil {
 			return err
 		}
