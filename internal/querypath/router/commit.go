@@ -92,6 +92,11 @@ func (c *commitCoordinator) commitPinned() error {
 	if err := tx.waitForDeferredDependencies(); err != nil {
 		return err
 	}
+	for _, p := range tx.Pinned {
+		if err := p.lockSerializableReads(); err != nil {
+			return err
+		}
+	}
 	if err := tx.clock.reviewReports(tx.Pinned, nil); err != nil {
 		return err
 	}

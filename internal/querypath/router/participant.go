@@ -56,6 +56,7 @@ type participant struct {
 	// hasDeferredCommitSetting is true if the commit can run a trigger that changes synchronous_commit.
 	hasDeferredCommitSetting bool
 	deferredAssertions       deferredAssertions
+	serializableReads        serializableReads
 	relocationRole
 	notifierRole
 	timeReport

@@ -193,6 +193,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	b.queuePrologue(e, p, target)
 	p.queueDependencyWait()
 	b.queueRangeSetLock(e, p, target)
+	p.recordSerializableRead(e, target)
 	p.watchOtherConnections(e, b.router.readClock())
 	b.transaction.queueLockMirrors(p)
 	b.transaction.queueIdleTimeout(e, p)

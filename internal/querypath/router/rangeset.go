@@ -7,6 +7,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
+	"github.com/pgrekey/pgrekey/internal/sql/txn"
 )
 
 // The write assertion locks no set of ranges. These steps keep a cut from changing the outcome of a statement that waits for a row.
@@ -19,7 +20,8 @@ func (b *batchSender) queueRangeSetLock(e *execution, p *participant, target *sq
 		target.Ranges != nil && e.route.LocksWholeShard:
 		p.recordLockRequest(shardmap.NoRange)
 		p.queueTextStep(fence.LockOwnedRanges, strconv.FormatInt(e.shardMap.Epoch, 10))
-	case target.Ranges != nil && e.portal.statement.plan.InsertsRows():
+	case target.Ranges != nil && e.portal.statement.plan.InsertsRows(),
+		target.Ranges != nil && e.mode == txn.ModeAutocommit && b.transaction.IsSerializable(): // It has no lockSerializableReads.
 		p.queueStep(pool.Statement{SQL: fence.LockRangeSet}, &b.fenceArguments.Arguments)
 	}
 }

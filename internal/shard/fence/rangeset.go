@@ -7,7 +7,7 @@ var rangeSetSQL string
 
 // The statements that keep a cut from changing the outcome of a statement on a set of ranges.
 const (
-	// LockRangeSet precedes an INSERT. Its parameters are those of fencesql.WriteAssertion.
+	// LockRangeSet precedes an INSERT, or a commit at SERIALIZABLE. Its parameters are those of fencesql.WriteAssertion.
 	LockRangeSet = "SELECT pgrekey.lock_range_set($1::bigint, $3::varbit), $2::integer"
 	// LockOwnedRanges replaces it if the statement can lock a row in any range of the shard. Its parameter is the router's map epoch.
 	LockOwnedRanges = "SELECT pgrekey.lock_range_set($1::bigint, NULL)"
