@@ -228,6 +228,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [COPY omitted a column that direct DDL had added](bugs/copy-omits-directly-added-column.md)
 - [A crash of a single replica could stop its archiving](bugs/crash-of-single-replica-stops-archiving.md)
 - [`MOVE` and `CLOSE` missed named portals](bugs/cursor-commands-missed-portals.md)
+- [A cut hid a conflict from SERIALIZABLE](bugs/cut-hid-serializable-conflict.md)
 - [A cut holds its ranges while the controllers have no majority](bugs/cut-holds-ranges-without-majority.md)
 - [A cut lost rows that a writer had parked](bugs/cut-lost-rows-that-a-writer-had-parked.md)
 - [A cut passes a statement on a set of ranges](bugs/cut-passes-statement-on-range-set.md)
@@ -420,6 +421,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A trigger hid the warning of a cancelled commit](bugs/trigger-hides-warning-of-cancelled-commit.md)
 - [A trigger reads a soft-deleted follower row](bugs/trigger-reads-updated-follower-row.md)
 - [Two clusters moved databases of one server](bugs/two-moves-share-a-server.md)
+- [Two sessions held one advisory lock after a failed link](bugs/two-sessions-held-one-advisory-lock.md)
 - [An unchecked configuration disabled failovers](bugs/unchecked-instance-configuration.md)
 - [A power loss just after a failover left a shard without a primary](bugs/unfinished-first-segment-blocks-election.md)
 - [An unused branch of a trigger stalls or fails writes between cuts](bugs/unused-trigger-branch-stalls-writes.md)

@@ -1,14 +1,4 @@
 # The scripts that are expected to fail, under the titles of docs/known-issues.md. See test/README.md#reproductions.
-- title: "An advisory lock after a failed link"
-  failures:
-    - script: advisory-locks/partition-gives-advisory-lock-to-two-sessions
-      verdict: "expected 57P01 for the first holder"
-    - script: advisory-locks/stale-router-keeps-advisory-lock-after-failover
-      verdict: "expected 57P01 for the first holder"
-- title: "A cut during a `SERIALIZABLE` transaction"
-  failures:
-    - script: transactions/cut-hides-serializable-conflict
-      verdict: "expected 40001 for one of the transactions"
 - title: "Hosts that swap their addresses"
   failures:
     - script: transactions/resolver-asks-other-shard-after-address-change
