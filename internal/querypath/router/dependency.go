@@ -103,6 +103,15 @@ func (d *lockDependencies) computeMask(shard string) (mask twophase.ShardMask) {
 	return mask
 }
 
+// recordDeferredLocks follows the waits before a commit, whose deferred constraints and triggers can get further locks.
+func (d *lockDependencies) recordDeferredLocks(participants []*participant) {
+	for _, p := range participants {
+		if slices.ContainsFunc(d.locks, func(lock shardLock) bool { return lock.shard == p.shard }) { // A transaction can pin a shard to read.
+			d.recordLock(p.shard)
+		}
+	}
+}
+
 // hasFixedSnapshot reports whether a wait would no longer change what the transaction sees.
 func (tx *transaction) hasFixedSnapshot() bool { return tx.KeepsSnapshot() && tx.Pinned != nil }
 

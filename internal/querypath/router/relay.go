@@ -118,7 +118,9 @@ func (r *replyRelay) fetchFromCursor(e *execution) error {
 	if assertsObjects {
 		p.executeObjectAssertion()
 	}
-	p.seesLaterCommits = e.getKind().NeedsWriteAssertion()
+	if p.seesLaterCommits = e.getKind().NeedsWriteAssertion(); p.seesLaterCommits {
+		r.request.dependencies.recordLock(p.shard)
+	}
 	p.executeWriteCheck(e.portal.cursorName)
 	p.columns, p.readsSequence = e.portal.cursorColumns, e.portal.statement.plan.ReadsSequence()
 	p.sendBatch()
