@@ -10,6 +10,6 @@ An `UPDATE` or a unique insert that serves as a lock had the same window, also o
 **Fix.** After a write or a row lock on one shard, a session's next statement on each other shard waits for the prepared transactions that the two have in common.
 [lock-dependencies.md](../decisions/lock-dependencies.md) has the options and the cost.
 
-A second tester found that a later fetch of a `FOR UPDATE` portal was not counted as a lock. It now is, and so is a commit, whose deferred constraints can wait for one.
+A second tester found that a later fetch of a `FOR UPDATE` portal was not counted as a lock. It now is.
 
 **Test.** `row-lock-is-released-before-commit-is-visible`, `later-fetch-of-locking-portal-misses-commit` and `TestRun_LockHolderSeesWholeTransaction`.

@@ -1,28 +1,22 @@
 package router
 
 import (
-	"context"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
 
 // A session sees all of each transaction from which it has got a lock. After a write or a row lock on one shard, its next statement
 // on each other shard first waits for the prepared transactions that the two have in common; see twophase/dependency.go.
 //
-// A transaction in doubt must not stop the sessions that got nothing from it. So that wait is short, and the router then asks the
-// shards of the session's locks. If the transaction has not committed on any of them, it has released no lock there.
-// See journal/decisions/lock-dependencies.md.
+// dependencyreview.go continues after a wait that has timed out. See journal/decisions/lock-dependencies.md.
 
 const (
 	// dependencyWaitTimeout bounds the use of a pooled connection. The request is then held in the router.
 	dependencyWaitTimeout = 50 * time.Millisecond
-	// dependencyConnectTimeout bounds the wait for a connection to the shard of a lock, without which the statement keeps waiting.
-	dependencyConnectTimeout = 250 * time.Millisecond
 	// unknownShard stands for the shards that the check of a key has searched, which can be any.
 	unknownShard = ""
 )
@@ -36,14 +30,19 @@ type lockDependencies struct {
 	coveredNumbers map[string]int64
 	// awaitedNames has, by shard, the only dependencies that remain after a wait has timed out. The next lock clears it.
 	awaitedNames map[string][]string
+	// firstWaitTime precedes each wait of the running attempt, or is zero.
+	firstWaitTime time.Time
 }
 
 type shardLock struct {
 	shard          string
 	mask           twophase.ShardMask
 	sequenceNumber int64
+	// endTime follows the grant of the lock.
+	endTime time.Time
 }
 
+// recordLock follows a statement that can have got a lock on shard.
 func (d *lockDependencies) recordLock(shard string) {
 	lock := shardLock{shard: shard, mask: twophase.AllShards}
 	if index := slices.IndexFunc(d.locks, func(lock shardLock) bool { return lock.shard == shard }); index >= 0 {
@@ -53,7 +52,7 @@ func (d *lockDependencies) recordLock(shard string) {
 		lock.mask = twophase.ComputeShardMask(shard)
 	}
 	d.sequenceNumber++
-	lock.sequenceNumber = d.sequenceNumber
+	lock.sequenceNumber, lock.endTime = d.sequenceNumber, time.Now()
 	d.locks, d.awaitedNames = append(d.locks, lock), nil
 }
 
@@ -69,6 +68,9 @@ func (d *lockDependencies) recordWait(shard string) {
 
 // recordAttempt follows an attempt that the shards have answered with err. An error, such as a unique violation, can follow a lock too.
 func (d *lockDependencies) recordAttempt(tx *transaction, e *execution, err error) {
+	if err == nil {
+		d.firstWaitTime = time.Time{}
+	}
 	if err == nil && !tx.hasFixedSnapshot() {
 		for index := range e.route.Targets {
 			d.recordWait(e.route.Targets[index].Shard)
@@ -101,15 +103,6 @@ func (d *lockDependencies) listUncoveredLocks(shard string, yield func(shardLock
 func (d *lockDependencies) computeMask(shard string) (mask twophase.ShardMask) {
 	d.listUncoveredLocks(shard, func(lock shardLock) { mask |= lock.mask })
 	return mask
-}
-
-// recordDeferredLocks follows the waits before a commit, whose deferred constraints and triggers can get further locks.
-func (d *lockDependencies) recordDeferredLocks(participants []*participant) {
-	for _, p := range participants {
-		if slices.ContainsFunc(d.locks, func(lock shardLock) bool { return lock.shard == p.shard }) { // A transaction can pin a shard to read.
-			d.recordLock(p.shard)
-		}
-	}
 }
 
 // hasFixedSnapshot reports whether a wait would no longer change what the transaction sees.
@@ -156,6 +149,9 @@ func (tx *transaction) waitForDeferredDependencies() error {
 
 func (p *participant) queueWaitStep(timeout time.Duration) {
 	d := &p.shards.request.dependencies
+	if d.firstWaitTime.IsZero() {
+		d.firstWaitTime = time.Now()
+	}
 	p.queueTextStep(twophase.WaitForDependenciesSQL, d.computeMask(p.shard).FormatArgument(), strconv.FormatInt(p.shards.getTransferEpoch(), 10),
 		strings.Join(d.awaitedNames[p.shard], " "), strconv.FormatInt(timeout.Milliseconds(), 10))
 }
@@ -165,63 +161,4 @@ func (c *shardConnector) getTransferEpoch() int64 {
 		return move.TransferEpoch
 	}
 	return 0
-}
-
-// narrowDependencies follows a failed attempt. After a wait that has timed out, the next one is only for those of
-// the same transactions that can have released a lock to the session, so that later ones cannot starve the statement.
-func (c *shardConnector) narrowDependencies(e *execution) {
-	d := &c.request.dependencies
-	for _, p := range e.participants {
-		if p.serverError == nil || p.serverError.TableName != twophase.DependencyErrorTable || p.serverError.Detail == "" {
-			continue
-		}
-		names := c.selectPossibleDependencies(p.shard, strings.Fields(p.serverError.Detail))
-		if len(names) == 0 {
-			d.recordWait(p.shard)
-			continue
-		} else if d.awaitedNames == nil {
-			d.awaitedNames = map[string][]string{}
-		}
-		d.awaitedNames[p.shard] = names
-	}
-}
-
-// selectPossibleDependencies returns those of the prepared parts on shard that can have committed where the session has got a lock.
-func (c *shardConnector) selectPossibleDependencies(shard string, names []string) (possibleNames []string) {
-	namesBySource, transferEpoch := map[string][]string{}, c.getTransferEpoch()
-	for _, name := range names {
-		dependency := twophase.ParseDependency(name)
-		c.request.dependencies.listUncoveredLocks(shard, func(lock shardLock) {
-			if lock.shard == unknownShard || dependency.Epoch < transferEpoch { // The coordinator commits first.
-				namesBySource[dependency.Coordinator] = append(namesBySource[dependency.Coordinator], name)
-			} else if lock.mask&dependency.ShardMask != 0 {
-				namesBySource[lock.shard] = append(namesBySource[lock.shard], name)
-			}
-		})
-	}
-	for source, sourceNames := range namesBySource {
-		uncommittedNames := c.listUncommittedParts(source, sourceNames)
-		possibleNames = append(possibleNames, slices.DeleteFunc(sourceNames, func(name string) bool { return slices.Contains(uncommittedNames, name) })...)
-	}
-	slices.Sort(possibleNames)
-	return slices.Compact(possibleNames)
-}
-
-// listUncommittedParts returns those of names whose transactions have not committed on shard, and none if it does not answer.
-func (c *shardConnector) listUncommittedParts(shard string, names []string) []string {
-	ctx, cancel := context.WithTimeout(c.request.ctx, dependencyConnectTimeout)
-	defer cancel()
-	connection, err := c.router.pool.Acquire(ctx, pool.Request{
-		Shard: shard, User: c.user, SettingsSQL: c.transaction.Initial.SettingsSQL, IsAuxiliary: true,
-	})
-	if err != nil {
-		return nil
-	}
-	p := &participant{shards: c, connection: connection, shard: shard}
-	defer p.releaseConnection()
-	text, err := p.queryText(twophase.ListUncommittedPartsSQL, shard, strings.Join(names, " "))
-	if err != nil {
-		return nil
-	}
-	return strings.Fields(text)
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/querypath/router"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
@@ -115,4 +117,29 @@ func TestRun_LockHolderSeesWholeTransaction(t *testing.T) {
 		requireOldTotal(unrelatedIndex)
 		require.Empty(t, commit.Finish())
 	})
+}
+
+func TestRun_SilentCoordinatorHoldsOnlyLaterLockHolders(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 0, router.Options{HoldTimeout: testTimeout})
+	proxyAddress, isMuted := startProxy(t, c.servers[0].Address)
+	c.updateState(func(state *shardmap.State) { setPrimary(t, state, state.Map.Current.Shards[0], proxyAddress) })
+	earlier, later := c.openConnection(), c.openConnection()
+	executeSQL(t, c.openConnection(), "INSERT INTO items VALUES (1, $1, 1), (1, $2, 1)", c.findCustomer(0), c.findCustomer(1))
+	readTotalSQL := fmt.Sprint("SELECT total FROM items WHERE customer_id = ", c.findCustomer(1))
+	for _, conn := range []*pgx.Conn{earlier, later} { // Any shard can describe a new statement.
+		require.NoError(t, <-startQuery(t, conn, readTotalSQL, 0))
+	}
+	executeSQL(t, earlier, formatAddition(c.findCustomer(0), 0))
+	time.Sleep(2 * time.Second) // The router cannot order the lock and the PREPARE more closely than the latency of its wait.
+	commit := c.prepareOnShards(2, "UPDATE items SET total = 1")
+	require.NoError(t, commit.Decide())
+	executeSQL(t, later, formatAddition(c.findCustomer(0), 0))
+
+	isMuted.Store(true)
+	heldRead := startQuery(t, later, readTotalSQL, 1)
+	require.NoError(t, <-startQuery(t, earlier, readTotalSQL, 0))
+	requireHeld(t, heldRead)
+	require.Empty(t, commit.Finish())
+	require.NoError(t, <-heldRead)
 }

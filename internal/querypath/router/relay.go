@@ -119,7 +119,7 @@ func (r *replyRelay) fetchFromCursor(e *execution) error {
 		p.executeObjectAssertion()
 	}
 	if p.seesLaterCommits = e.getKind().NeedsWriteAssertion(); p.seesLaterCommits {
-		r.request.dependencies.recordLock(p.shard)
+		defer r.request.dependencies.recordLock(p.shard)
 	}
 	p.executeWriteCheck(e.portal.cursorName)
 	p.columns, p.readsSequence = e.portal.cursorColumns, e.portal.statement.plan.ReadsSequence()

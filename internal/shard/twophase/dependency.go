@@ -13,16 +13,12 @@ import (
 // one part while another is still prepared. That part is a dependency: the session's next statement on its shard must wait for it.
 // Every part is prepared before any commits, so one that a shard prepares after the lock was granted is no dependency.
 
-// DependencyErrorTable is the table name in the error of WaitForDependenciesSQL. Its detail has the names of the remaining parts.
+// DependencyErrorTable is the table name in the error of WaitForDependenciesSQL.
 const DependencyErrorTable = "pgrekey_dependency"
 
-const (
-	// WaitForDependenciesSQL precedes a statement's snapshot. It calls no function unless the server has a prepared transaction.
-	// Its parameters are a ShardMask, shardmap.Move.TransferEpoch, the names that replace these two or "", and a timeout in milliseconds.
-	WaitForDependenciesSQL = "SELECT pgrekey.wait_for_dependencies($1, $2, $3, $4) FROM pg_catalog.pg_prepared_xact() LIMIT 1"
-	// ListUncommittedPartsSQL has the parameters of the shard that runs it and of such names. Spaces separate the names.
-	ListUncommittedPartsSQL = "SELECT pgrekey.list_uncommitted_parts($1, $2)"
-)
+// WaitForDependenciesSQL precedes a statement's snapshot. It calls no function unless the server has a prepared transaction.
+// Its parameters are a ShardMask, shardmap.Move.TransferEpoch, the names that replace these two or "", and a timeout in milliseconds.
+const WaitForDependenciesSQL = "SELECT pgrekey.wait_for_dependencies($1, $2, $3, $4) FROM pg_catalog.pg_prepared_xact() LIMIT 1"
 
 // FormatDependencyWait returns WaitForDependenciesSQL with its parameters, for no cut. names may be nil.
 func FormatDependencyWait(mask ShardMask, names []string, timeout time.Duration) string {
@@ -47,22 +43,41 @@ func (m ShardMask) FormatArgument() string {
 	return strconv.FormatInt(int64(m), 10) //nolint:gosec // Two's complement.
 }
 
-// Dependency is what the name of a prepared part says about its transaction.
+// Dependency is a prepared part that WaitForDependenciesSQL has not seen end.
 type Dependency struct {
-	Coordinator string
-	ShardMask   ShardMask
+	Name, Coordinator string
+	ShardMask         ShardMask
 	// Epoch is that of the map under which the commit began, or 0. Later cuts can have moved its committed rows to other shards.
 	Epoch int64
+	// Age is the time from its PREPARE to the start of the wait, on the shard's wall clock. It is negative if that was set back.
+	Age time.Duration
 }
 
-// ParseDependency decodes a name from the error of WaitForDependenciesSQL.
-func ParseDependency(name string) Dependency {
-	fields := strings.Split(name, ":")
-	if len(fields) != 6 {
-		return Dependency{ShardMask: AllShards}
+// ParseDependencies decodes the detail of that statement's error. The shard has checked the format of each name.
+func ParseDependencies(detail string) (dependencies []Dependency) {
+	for entry := range strings.FieldsSeq(detail) {
+		name, ageText, _ := strings.Cut(entry, "=")
+		fields := strings.Split(name, ":")
+		if len(fields) != 6 {
+			continue
+		}
+		mask, _ := strconv.ParseUint(fields[4], 16, 64)
+		epochText, _, _ := strings.Cut(fields[5], ".")
+		epoch, _ := strconv.ParseInt(epochText, 10, 64)
+		microseconds, _ := strconv.ParseInt(ageText, 10, 64)
+		dependencies = append(dependencies, Dependency{
+			Name: name, Coordinator: fields[2], ShardMask: ShardMask(mask), Epoch: epoch, Age: time.Duration(microseconds) * time.Microsecond,
+		})
 	}
-	mask, _ := strconv.ParseUint(fields[4], 16, 64) // The shard has checked the format.
-	epochText, _, _ := strings.Cut(fields[5], ".")
-	epoch, _ := strconv.ParseInt(epochText, 10, 64)
-	return Dependency{Coordinator: fields[2], ShardMask: ShardMask(mask), Epoch: epoch}
+	return dependencies
+}
+
+// FormatUncommittedParts returns the query of those of dependencies whose part on shard, which must run it, has not committed.
+// Spaces separate their names.
+func FormatUncommittedParts(shard string, dependencies []Dependency) string {
+	names := make([]string, len(dependencies))
+	for index, dependency := range dependencies {
+		names[index] = dependency.Name
+	}
+	return "SELECT pgrekey.list_uncommitted_parts(" + sqltext.QuoteLiteral(shard) + ", " + sqltext.QuoteLiteral(strings.Join(names, " ")) + ")"
 }

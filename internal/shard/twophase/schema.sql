@@ -42,11 +42,12 @@ BEGIN
 END $$;
 
 -- dependency.go describes the next two functions. Returns when the selected prepared transactions have ended, or raises after timeout_ms
--- with the names of the remaining ones. selected_names, unless it is empty, replaces the selection by shard_mask and transfer_epoch.
+-- with the name of each remaining one and its age in microseconds at the call.
+-- selected_names, unless it is empty, replaces the selection by shard_mask and transfer_epoch.
 CREATE OR REPLACE FUNCTION pgrekey.wait_for_dependencies(shard_mask bigint, transfer_epoch bigint, selected_names text, timeout_ms integer)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    deadline timestamptz := clock_timestamp() + timeout_ms * interval '1 ms';
+    start_time timestamptz := clock_timestamp();
     awaited_names text[] := string_to_array(selected_names, ' ');
 BEGIN
     IF selected_names = '' THEN
@@ -58,9 +59,11 @@ BEGIN
                 AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()));
     END IF;
     WHILE cardinality(awaited_names) > 0 LOOP
-        IF clock_timestamp() > deadline THEN
+        IF clock_timestamp() > start_time + timeout_ms * interval '1 ms' THEN
             RAISE EXCEPTION 'a transaction from which the session can have got a lock is still prepared'
-                USING ERRCODE = 'PR002', TABLE = 'pgrekey_dependency', DETAIL = array_to_string(awaited_names, ' ');
+                USING ERRCODE = 'PR002', TABLE = 'pgrekey_dependency', DETAIL = (
+                    SELECT coalesce(string_agg(gid || '=' || (date_part('epoch', start_time - prepared) * 1e6)::bigint, ' '), '')
+                    FROM pg_prepared_xact() WHERE gid = ANY (awaited_names));
         END IF;
         PERFORM pg_sleep(0.001);
         awaited_names := ARRAY(SELECT gid FROM pg_prepared_xact() WHERE gid = ANY (awaited_names));
