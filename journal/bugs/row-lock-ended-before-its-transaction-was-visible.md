@@ -10,6 +10,8 @@ An `UPDATE` or a unique insert that serves as a lock had the same window, also o
 **Fix.** After a write or a row lock on one shard, a session's next statement on each other shard waits for the prepared transactions that the two have in common.
 [lock-dependencies.md](../decisions/lock-dependencies.md) has the options and the cost.
 
-A second tester found that a later fetch of a `FOR UPDATE` portal was not counted as a lock. It now is.
+A second tester found that a later fetch of a `FOR UPDATE` portal was not counted as a lock. Nor was the violation of a deferred unique constraint. Both now are.
+That tester also showed two stalls that the fix had added while a coordinator was down: of any session that had ever written on it, and of a read on a pinned shard, which lacked a savepoint and so never asked the other shards.
 
-**Test.** `row-lock-is-released-before-commit-is-visible`, `later-fetch-of-locking-portal-misses-commit` and `TestRun_LockHolderSeesWholeTransaction`.
+**Test.** `row-lock-is-released-before-commit-is-visible`, `later-fetch-of-locking-portal-misses-commit`, `deferred-unique-violation-precedes-its-transaction`,
+`earlier-write-blocks-reads-of-healthy-shard`, `undecided-transaction-fails-transactions-of-healthy-shards`, `TestRun_SilentCoordinatorHoldsOnlyLaterLockHolders` and `TestRun_LockHolderSeesWholeTransaction`.

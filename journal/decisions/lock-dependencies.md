@@ -18,14 +18,14 @@ A cut can move a committed row away from A, so a transaction that is older than 
 
 **Transactions in doubt.** B cannot tell whether T is decided. After 50 ms the router therefore asks the coordinator and the shards of the session's locks, and stops waiting for a transaction that has not committed there.
 The remaining names replace the mask in the next attempt. Otherwise, with commits that take over 50 ms, each attempt would find new ones and the statement would starve.
-A pinned connection without a retry savepoint waits without asking, as for a reference write.
+On a pinned connection the wait needs a savepoint. A write after 32 of them waits without asking, because more subtransactions would slow every snapshot.
 
 **A coordinator that is down.** The first version held the session then. But a failover usually leaves such transactions, so most sessions that had written on the failed shard would stop on the others too.
 If the coordinator does not answer, the router now also passes a transaction that was prepared after the session's lock, by its age on B's wall clock.
 That is wrong only if a router has failed between two steps of a commit, the coordinator is down, and B's clock has been set back meanwhile.
 A session whose lock followed the `PREPARE` stays held until the failover. The exact alternative, a snapshot after every write and the coordinator's transaction ID in each name, was not built: every write would pay a step.
 
-**Not covered.** A lock that only a deferred constraint has waited for, and a session that learns of T from another session, and has got neither a lock nor a notification itself.
+**Not covered.** A session that learns of T from another session, and has got neither a lock nor a notification itself.
 
 **Cost.** No round trip. A session that only reads, or stays on one shard, sends nothing more.
 Otherwise the first statement on a shard after a write elsewhere has one more step, which calls no function unless the server has a prepared transaction. A batch of point reads shares that step.

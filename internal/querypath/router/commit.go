@@ -89,9 +89,6 @@ func (c *commitCoordinator) commitPinned() error {
 		return err
 	}
 	tx := c.transaction
-	if err := tx.waitForDeferredDependencies(); err != nil {
-		return err
-	}
 	for _, p := range tx.Pinned {
 		if err := p.lockSerializableReads(); err != nil {
 			return err

@@ -17,7 +17,7 @@ func (c *commitCoordinator) setConstraintModes(plan *sqlroute.Plan) error {
 			return err
 		}
 	}
-	if err := tx.SetModes(pinnedShards{}, plan); err != nil || !needsCheck {
+	if err := c.shards.runDeferredChecks(func() error { return tx.SetModes(pinnedShards{}, plan) }); err != nil || !needsCheck {
 		return c.reviewDeferredForeignKeys(startTime, err)
 	}
 	return tx.RunOnPinned(pinnedShards{}, fence.CheckSavedRowReturnCount)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
 
@@ -123,28 +125,59 @@ func (p *participant) queueDependencyWait() {
 	switch tx := p.shards.transaction; {
 	case tx.KeepsSnapshot(), tx.canKeepSnapshot() && !p.isPinned(), p.shards.request.dependencies.computeMask(p.shard) == 0:
 	case p.statementStep != noStep: // The first statement of a statement batch has waited.
-	case p.isPinned() && !p.hasRetrySavepoint: // The error would end the transaction.
+	case !p.isPinned(), p.hasRetrySavepoint:
+		p.queueWaitStep(dependencyWaitTimeout)
+	case p.seesLaterCommits && p.savepointCount >= maxLockWaitSavepointCount: // A write would give the savepoint a transaction ID.
 		p.queueWaitStep(p.shards.router.HoldTimeout)
 	default:
+		if p.retrySavepointID, p.hasRetrySavepoint = p.queueNewSavepoint(), true; p.seesLaterCommits {
+			p.savepointCount++
+		}
 		p.queueWaitStep(dependencyWaitTimeout)
 	}
 }
 
-// waitForDeferredDependencies precedes the commit, whose deferred triggers can read what a later lock protects.
-func (tx *transaction) waitForDeferredDependencies() error {
-	for _, p := range tx.Pinned {
-		runsDeferredCode := p.hasDeferredMarker || len(p.deferredAssertions.tokens) > 0
-		if !runsDeferredCode || tx.KeepsSnapshot() || p.shards.request.dependencies.computeMask(p.shard) == 0 {
-			continue
-		}
-		p.beginBatch()
-		p.queueWaitStep(p.shards.router.HoldTimeout)
-		p.sendBatch()
-		if err := p.receiveCommands(); err != nil {
-			return err
+// runsDeferredCode reports whether the commit or a SET CONSTRAINTS can run a trigger on p.
+func (p *participant) runsDeferredCode() bool {
+	return p.hasDeferredMarker || len(p.deferredAssertions.tokens) > 0
+}
+
+// runDeferredChecks calls run, which checks the deferred constraints of the pinned participants and can unpin them.
+// Their triggers can read what a later lock protects, and they can get locks themselves, as a unique violation shows.
+func (c *shardConnector) runDeferredChecks(run func() error) error {
+	participants := slices.Clone(c.transaction.Pinned)
+	for _, p := range participants {
+		if p.runsDeferredCode() && !c.transaction.KeepsSnapshot() {
+			if err := c.runWithRetry(func(*shardmap.Map) error { return p.waitForDependencies() }); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	err := run()
+	for _, p := range participants {
+		if err != nil && !strings.HasPrefix(pgwire.GetCode(err), "08") || p.runsDeferredCode() {
+			c.request.dependencies.recordLock(p.shard)
+		}
+	}
+	return err
+}
+
+// waitForDependencies is the wait of the pinned p in a round trip of its own.
+func (p *participant) waitForDependencies() error {
+	if p.shards.request.dependencies.computeMask(p.shard) == 0 {
+		return nil
+	}
+	p.beginBatch()
+	id := p.queueNewSavepoint()
+	p.queueWaitStep(dependencyWaitTimeout)
+	p.queueSavepointCommand(releaseSavepointCommand, id)
+	p.sendBatch()
+	p.drainBatch()
+	err := p.getResult()
+	if p.shards.narrowDependencies(&execution{participants: []*participant{p}}); isTransient(err) {
+		p.rollBackAndRelease(id)
+	}
+	return err
 }
 
 func (p *participant) queueWaitStep(timeout time.Duration) {

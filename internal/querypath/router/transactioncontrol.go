@@ -64,7 +64,7 @@ func (tc *transactionControl) commitTransaction() error {
 			return err
 		}
 		startTime := time.Now()
-		if err := tc.coordinator.commitPinned(); err != nil {
+		if err := tc.shards.runDeferredChecks(tc.coordinator.commitPinned); err != nil {
 			err = tc.coordinator.reviewDeferredForeignKeys(startTime, err)
 			return tc.transaction.reviewCommitFailure(tc.router.View.GetState().Map, err)
 		}
