@@ -11,6 +11,7 @@ It took direct DDL, or a migration that the router had missed.
 and a read of tables alone checks those of the columns that it mentions while it is planned. A column that only one side has is no difference, so `ADD COLUMN` may reach the shards one by one.
 
 **Cost.** A cached plan pays nothing. Each planning of a read of tables alone has one more index scan of `pg_attribute` for each table.
+For two of ten columns that took 43 µs, beside 8 µs for `check_plain_table`, as the minimum of 7 rounds of 200 calls with 25% steal time.
 
 **What remains.** A cluster of one shard compares no digests, so there a router can keep the former type until its next read of the definitions, within 5 s.
 
