@@ -10,6 +10,9 @@ It searched the whole text for relative times, and omitted `now(` to skip the fu
 
 **Fix.** The lexer now finds the constants, and only those are searched, without an exception. The key also has `timezone_abbreviations`, `xmloption` and `lc_monetary`.
 
-**Cost.** One more pass of the lexer over a statement that has `now`, `day` or `tomorrow`, which replaces two regular expressions. Not measured.
+A second tester found the same with escapes such as `E'\x6eow'`, and with `bytea_output` and `extra_float_digits`, whose output functions the planner folds.
+A statement is now cached only if the text of each constant is its value, and the key has those two settings.
 
-**Tests:** `time/now-with-parentheses-keeps-first-time`, `sessions/point-read-uses-other-sessions-abbreviations`, `TestHasRelativeTimeConstant_ReadsOnlyConstants`.
+**Cost.** One more pass of the lexer for each `Parse`, which replaces a lower-case copy and two regular expressions. Not measured. A statement with a backslash in an `E''` constant is planned at each execution.
+
+**Tests:** `time/now-with-parentheses-keeps-first-time`, `sessions/point-read-uses-other-sessions-abbreviations`, `time/escaped-now-keeps-first-time`, `sessions/cached-statement-keeps-other-sessions-output-format`, `TestHasRelativeTimeConstant_ReadsOnlyConstants`.

@@ -34,7 +34,7 @@ var environmentSQL = `SELECT (SELECT pg_catalog.string_agg(pg_catalog.quote_iden
 	pg_catalog.current_setting('session_replication_role'), pg_catalog.current_setting('idle_session_timeout'),
 	coalesce(pg_catalog.current_setting('transaction_timeout', true), '0'),
 	pg_catalog.concat_ws(' ', pg_catalog.current_setting('timezone_abbreviations'), pg_catalog.current_setting('xmloption'),
-		pg_catalog.current_setting('lc_monetary')),
+		pg_catalog.current_setting('lc_monetary'), pg_catalog.current_setting('bytea_output')),
 	pg_catalog.current_setting('` + strings.Join(catalog.FixedSettingNames, "'), pg_catalog.current_setting('") + "')"
 
 type environmentKey struct{ user, settingsSQL string }
@@ -127,7 +127,7 @@ func parseEnvironment(resolved *txn.Environment, values []string) (err error) {
 	}
 	resolved.HasLockTimeout, resolved.HasStatementTimeout = resolved.LockTimeout > 0, resolved.StatementTimeout > 0
 	resolved.ParserSettings = strings.Join([]string{string(resolved.SearchPath), fixed["timezone"], fixed["datestyle"],
-		fixed["intervalstyle"], values[6]}, "\x00")
+		fixed["intervalstyle"], fixed["extra_float_digits"], values[6]}, "\x00")
 	resolved.ExtraFloatDigits, err = strconv.Atoi(fixed["extra_float_digits"])
 	return err
 }

@@ -10,7 +10,9 @@ import (
 
 func TestHasRelativeTimeConstant_ReadsOnlyConstants(t *testing.T) {
 	t.Parallel()
-	for _, constant := range []string{"'now'", "'NOW ()'", "'[now(),infinity)'", "$$today$$", `E'tomorrow\n'`, "'10:00 yesterday'"} {
+	for _, constant := range []string{
+		"'now'", "'NOW ()'", "'[now(),infinity)'", "$$today$$", "'10:00 yesterday'", `E'\x6eow'`, `U&'\006eow'`, "'n'\n'ow'",
+	} {
 		assert.True(t, sqlroute.HasRelativeTimeConstant("UPDATE tokens SET used_at = "+constant), constant)
 	}
 	for _, value := range []string{"now(), state = 'unknown'", "today /* 'now' */", "now() - interval '1 day'"} {
