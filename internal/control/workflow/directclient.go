@@ -78,6 +78,9 @@ func (w *Workflow) excludeDirectClients(ctx context.Context, conn *pgx.Conn, sha
 
 // admitDirectClients follows the removal of the range fence of shard.
 func (w *Workflow) admitDirectClients(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+	if layout := shardMap.GetServingLayout(); layout.IsPartialResult && layout.UsesExistingFunction() {
+		return nil // A direct client would still look on shard for the rows that have left it.
+	}
 	remainingSQL, err := directclient.AdmitLogins(ctx, conn, shardMap)
 	if remainingSQL != "" {
 		w.Logger.Warn("only a superuser can admit the direct logins of some roles again", "shard", shard, "sql", remainingSQL)
