@@ -130,10 +130,6 @@
   failures:
     - script: move-lifecycle/mirror-reports-gathered-read-as-refused
       verdict: "expected no error for a read that succeeds after the cutover"
-- title: "Direct clients after a partial move"
-  failures:
-    - script: direct-clients/serving-source-admits-direct-clients-after-retire
-      verdict: "expected a denied login"
 - title: "The text `now` beside a word that PostgreSQL ignores"
   failures:
     - script: time/now-with-ignored-word-is-time-of-each-shard
@@ -302,3 +298,7 @@
   failures:
     - script: privileges/password-change-breaks-open-sessions
       verdict: "expected the session to continue,"
+- title: "A timestamp that a cast has rounded past the last year"
+  failures:
+    - script: column-values/cast-stores-invalid-time-in-plain-column
+      verdict: "expected reshard cutover to finish"
