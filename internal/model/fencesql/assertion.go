@@ -67,6 +67,9 @@ func SelectWriteAssertion(destination *shardmap.Destination) string {
 // The read assertion includes it. It must follow a write or a locking read, which also sees commits after its snapshot.
 const PostmasterCheck = "pgrekey.assert_postmaster_alive()"
 
+// ReadAssertion is FormatReadAssertion as a statement of its own, with the parameters of WriteAssertion.
+const ReadAssertion = "SELECT pgrekey.assert_readable($1::bigint, $2::integer, $3::varbit)"
+
 // FormatReadAssertion returns the condition that a statement
 // must evaluate in its own snapshot, before it uses a row. The
 // three parameters from firstParameter are those of WriteAssertion.

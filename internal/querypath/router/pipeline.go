@@ -203,6 +203,7 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	e.conflicts.queuePrologue(p, e.route.ConflictRisk)
 	p.queuePreparedCheck(e)
 	p.queueVisibilityPrologue(e)
+	b.queueEarlyReadAssertion(e, p)
 	p.beginEntryReports(e)
 	e.keys.queueSelection(p, e.route.ReportedKeys)
 	e.rowMove.queueAuthorization(p)

@@ -114,6 +114,13 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	}
 }
 
+// queueEarlyReadAssertion keeps a closed shard from answering with an error of stored code that runs before the statement's own assertion.
+func (b *batchSender) queueEarlyReadAssertion(e *execution, p *participant) {
+	if !e.takesLock && e.portal.statement.plan.NeedsEarlyAssertion() {
+		p.queueStep(pool.Statement{SQL: fencesql.ReadAssertion}, &b.fenceArguments.Arguments)
+	}
+}
+
 func (b *batchSender) queueWriteAssertion(e *execution, p *participant, target *sqlroute.Target) {
 	needsTimeReport, sql := p.requestTimeReport(e), fencesql.SelectWriteAssertion(&target.Destination)
 	switch {

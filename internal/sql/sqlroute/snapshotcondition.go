@@ -33,6 +33,12 @@ func (a *analyzer) addReadConditions(statement *pg.Node, conditions []string) {
 	selection.LimitOffset = a.parseExpression("CASE WHEN " + strings.Join(conditions, " AND ") + " THEN 0::pg_catalog.int8 END")
 }
 
+// NeedsEarlyAssertion reports whether fencesql.ReadAssertion must precede a read. PostgreSQL can run stored code, and so read a table,
+// while it converts a parameter or plans the statement.
+func (p *Plan) NeedsEarlyAssertion() bool {
+	return p.ReachesStoredCode() && (p.Kind == KindRead || p.Kind == KindAnyShard && p.needsOwner())
+}
+
 // isGatedByWhere reports whether statement is a SELECT that reads no row unless it evaluates an uncorrelated condition in its top WHERE
 // clauses. Only a subquery expression, which a view or a policy can have too, or stored code can read a row outside of the FROM clause.
 func (p *Plan) isGatedByWhere(statement *pg.Node) bool {
