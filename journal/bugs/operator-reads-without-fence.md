@@ -6,9 +6,11 @@ Found by an independent tester (a model).
 
 **Cause.** A statement without sharded tables was asserted only if it named a reference table, or a function that does. The functions of operators, casts and domains did not count.
 
-**Fix.** Every such statement that can reach stored code runs on an owner and asserts, except a query of the catalogs, whose OIDs must come from one shard.
-If an operator, a cast or a domain uses a reference table, the statement also counts as a read of it, and so waits for a write that has committed on another copy.
+**Fix.** If an operator, a cast or a domain that the statement can run uses a reference table, through any chain of them, the statement counts as a read of that table.
+It then runs on an owner, asserts, and waits for a write that has committed on another copy.
 
-**Cost.** One assertion for a call of a user's function without tables. Point reads and writes are unchanged.
+**Failed attempt.** Sending every call of stored code to an owner separated a function that reads only the catalogs from its session's catalog queries, whose OIDs it then did not find.
 
-**Tests:** `operator-reads-reference-table-without-fence`, `TestRouter_AnswersNothingUnderAStaleMap`.
+**Cost.** One assertion for such a statement. Point reads and writes are unchanged.
+
+**Tests:** `operator-reads-reference-table-without-fence`, `function-runs-apart-from-catalog-queries`, `function-with-transaction-id-is-refused-after-cutover`, `TestRouter_AnswersNothingUnderAStaleMap`.

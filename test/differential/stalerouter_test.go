@@ -34,12 +34,14 @@ const (
 		CREATE FUNCTION convert_price(price) RETURNS integer STABLE RETURN $1.amount * get_rate($1.code);
 		CREATE CAST (price AS integer) WITH FUNCTION convert_price;
 		CREATE DOMAIN known_code AS text CHECK (get_rate(VALUE) IS NOT NULL);
+		CREATE FUNCTION add_rate(integer, text) RETURNS integer STABLE RETURN $1 + get_rate($2);
+		CREATE AGGREGATE sum_rates(text) (SFUNC = add_rate, STYPE = integer, INITCOND = 0);
 		CREATE VIEW rate_alert AS SELECT 1 AS level WHERE EXISTS (SELECT FROM currencies WHERE rate > 100);`
 )
 
 var storedCodeReads = []string{
 	"SELECT @@@ 'USD'", "SELECT ### 'USD'", "SELECT apply_operator('USD')", "SELECT ROW(5, 'USD')::price::integer",
-	"SELECT 'USD'::known_code", "TABLE rate_alert", "VALUES (get_rate('USD')) LIMIT 0",
+	"SELECT 'USD'::known_code", "TABLE rate_alert", "VALUES (get_rate('USD')) LIMIT 0", "SELECT sum_rates('USD')",
 }
 
 // A router that has missed a retirement reaches only closed shards, so it must answer no statement that uses a table.

@@ -22,10 +22,8 @@ func (p *Plan) ReadsSequence() bool {
 }
 
 // needsOwner reports whether a statement without sharded tables must run on a shard that owns a range.
-// Another shard can have stale reference rows, and sequence values that have been given to others. Stored code can use both.
-func (p *Plan) needsOwner() bool {
-	return p.query.readsReferenceTable || p.query.callsNextval || p.ReachesStoredCode() && !p.UsesCatalog
-}
+// Another shard can have stale reference rows, and sequence values that have been given to others.
+func (p *Plan) needsOwner() bool { return p.query.readsReferenceTable || p.query.callsNextval }
 
 // sequenceNamePattern captures the last part of a name that ends a string constant or a parameter.
 var sequenceNamePattern = regexp.MustCompile(`(?:"([^"]+)"|([^\s.'"]+))(?:'|$)`)

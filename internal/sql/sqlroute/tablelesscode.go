@@ -76,10 +76,26 @@ func (a *analyzer) inspectTablelessCode(sql string) {
 	for _, code := range codes {
 		a.dependence.reachesStoredCode = true
 		for _, effects := range code.effects {
-			a.readsReferenceTable = a.readsReferenceTable || slices.ContainsFunc(effects.Uses, func(use TableUse) bool { return use.Table.IsReference })
+			a.readsReferenceTable = a.readsReferenceTable || a.schema.reachesReferenceTable(effects)
 			if effects.explainShardDependence() != "" {
 				a.dependence.shardDependentCode = appendDistinct(a.dependence.shardDependentCode, dependentCode{effects, effects.formatIdentity(), a.schema})
 			}
 		}
 	}
+}
+
+// reachesReferenceTable reports whether first, or an operator, a cast or a domain that it can run through any chain, uses a reference table.
+func (s *schema) reachesReferenceTable(first *CodeEffects) bool {
+	reached := []*CodeEffects{first}
+	for next := 0; next < len(reached); next++ { //nolint:intrange // The loop appends to reached.
+		if slices.ContainsFunc(reached[next].Uses, func(use TableUse) bool { return use.Table.IsReference }) {
+			return true
+		}
+		for _, source := range reached[next].sources {
+			for _, code := range s.listTablelessCode(contextAssignment, source.sql, source.functionName) {
+				reached = appendDistinct(reached, code.effects...)
+			}
+		}
+	}
+	return false
 }
