@@ -77,7 +77,9 @@ func repeatLostPurge(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map
 	}
 	// A fence from before the first cut has no closed range either, and still serves those that have moved.
 	state, err := fence.ReadState(ctx, conn)
-	isOpen := func(rangeIndex int) bool { return state.RangeLayoutID == move.Target.ID && !state.Ranges[rangeIndex].IsClosed }
+	isOpen := func(rangeIndex int) bool {
+		return state.RangeLayoutID == move.Target.ID && !state.Ranges[rangeIndex].IsClosed
+	}
 	if err != nil || !hasClosedRanges && !slices.ContainsFunc(move.Target.ListAllRanges(), isOpen) {
 		return err
 	}
