@@ -30,6 +30,7 @@ type shardConnector struct {
 	advisoryLockShard string
 	// sessionMirrorKeys has the session-level advisory locks, oldest first; see advisorymirror.go.
 	sessionMirrorKeys []string
+	referenceCheck    referenceCheck
 	// onResultTypeChange is called when a shard reports that the result type of the running statement has changed.
 	onResultTypeChange func()
 }

@@ -37,7 +37,7 @@ func (x *executor) divideStatement(e *execution, refusal error) error {
 		if err != nil {
 			return err
 		} else if evaluation != nil {
-			return (&evaluator{executor: x, Evaluation: evaluation, execution: e}).runStatement()
+			return x.runDividedWrite(e, (&evaluator{executor: x, Evaluation: evaluation, execution: e}).runStatement)
 		}
 	}
 	return (&gatherer{executor: x, execution: e}).runStatement(refusal)

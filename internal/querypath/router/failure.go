@@ -16,6 +16,9 @@ func (x *executor) concludeFailure(e *execution, err error) error {
 		_, err = failed.classifyServerError(transactionFacts{})
 	}
 	switch {
+	case x.shards.referenceCheck.hasFailed:
+		e.undoAttempt(&transientError{cause: err})
+		return err
 	case failed == nil:
 	case isTransient(err):
 		err = e.conflicts.reviewUnownedRow(e, failed, err)

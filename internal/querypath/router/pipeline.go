@@ -131,6 +131,9 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 		!x.transaction.KeepsSnapshot() {
 		return errNeedsRowSelection
 	}
+	if err := x.beginReferenceCheck(e); err != nil {
+		return err
+	}
 	e.conflicts.selectLevel(e, e.route.ConflictRisk)
 	e.keys.beginAttempt(&x.router.sentinelKeys, e)
 	if err := e.selectMode(x.transaction); err != nil {
@@ -171,7 +174,9 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	if err == nil {
 		err = x.confirmReferenceSnapshot(e)
 	}
-	err = e.conflicts.verifyKeys(x.shards, e, err)
+	if err = e.conflicts.verifyKeys(x.shards, e, err); err == nil {
+		err = x.finishReferenceCheck(e)
+	}
 	if replacement := classifyMergeError(e, err); replacement != nil {
 		e.undoAttempt(&transientError{cause: err})
 		return replacement

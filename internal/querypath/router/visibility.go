@@ -130,7 +130,7 @@ func (p *participant) queueVisibilityPrologue(e *execution) {
 	}
 	plan := e.portal.statement.plan
 	if plan.ReadsReferenceCopy() || plan.GetEffects().ReadsReferenceTable && !e.route.WritesReferenceTable && !e.holdsReferenceLock ||
-		p.shards.transaction.referenceSnapshot.shard != "" {
+		p.shards.transaction.referenceSnapshot.shard != "" || p.shards.referenceCheck.isDivided {
 		timeout := referenceWaitTimeout
 		if p.isPinned() && !p.hasRetrySavepoint {
 			timeout = p.shards.router.HoldTimeout

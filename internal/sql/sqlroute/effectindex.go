@@ -164,7 +164,17 @@ func (s *schema) scanImplicitCode(code *CodeEffects) (fired firedCode) {
 			}
 		}
 	}
+	fired.effects.readsReferenceInSnapshot = fired.effects.ReadsReferenceTable && !s.isVolatileTrigger(code)
 	return fired
+}
+
+// isVolatileTrigger reports whether code is a trigger that calls one function, whose statements take their own snapshots.
+func (s *schema) isVolatileTrigger(code *CodeEffects) bool {
+	if code.Kind != "trigger" || len(code.sources) < 2 {
+		return false
+	}
+	function := s.functions[code.sources[1].functionName]
+	return function != nil && function.class == classVolatile
 }
 
 // addCode indexes fired, the result for code of table. table is nil for a view, an operator, a cast or a domain.

@@ -29,6 +29,8 @@ type Effects struct {
 	HasShardedReferenceCode bool
 	// ReadsReferenceTable is true if stored code or a foreign key can read a reference table.
 	ReadsReferenceTable bool
+	// readsReferenceInSnapshot is true if such code uses the snapshot of the statement, as a volatile trigger function does not.
+	readsReferenceInSnapshot bool
 	// ReadsCursorView is true if the statement reads pg_cursors.
 	ReadsCursorView bool
 	// ReadsChannels is true if the statement calls pg_listening_channels.
@@ -135,6 +137,7 @@ func (e *Effects) addEffects(other Effects, subject string) {
 	e.CanCatchSignal, e.hasDeferredWrite = e.CanCatchSignal || other.CanCatchSignal, e.hasDeferredWrite || other.hasDeferredWrite
 	e.HasShardedReferenceCode = e.HasShardedReferenceCode || other.HasShardedReferenceCode
 	e.ReadsReferenceTable = e.ReadsReferenceTable || other.ReadsReferenceTable
+	e.readsReferenceInSnapshot = e.readsReferenceInSnapshot || other.readsReferenceInSnapshot
 	e.ReadsSequenceState = e.ReadsSequenceState || other.ReadsSequenceState
 	e.readsDate, e.ReadsTimeSetting = e.readsDate || other.readsDate, e.ReadsTimeSetting || other.ReadsTimeSetting
 	e.DeferredModes.AddModes(other.DeferredModes)

@@ -16,6 +16,11 @@ func (p *Plan) ReadsReferenceCopy() bool {
 	return p.query != nil && p.query.readsReferenceTable && !p.query.writesReferenceTable
 }
 
+// ReadsReferenceInSnapshot is ReadsReferenceCopy, and also counts the stored code that shares the statement's snapshot, such as a default.
+func (p *Plan) ReadsReferenceInSnapshot() bool {
+	return p.ReadsReferenceCopy() || p.query != nil && p.query.effects.readsReferenceInSnapshot && !p.query.writesReferenceTable
+}
+
 // analyzeReferenceWrite fills the plan of a statement that writes a reference table.
 func (p *Plan) analyzeReferenceWrite(a *analyzer, statement *pg.Node) *Error {
 	if len(a.relations) > 0 || slices.ContainsFunc(a.insertedRows, func(row *relation) bool { return !row.table.IsReference }) {

@@ -22,8 +22,7 @@ func (a *analyzer) formatDigest(targets []*pg.Node, top *scope) string {
 	var values []string
 	for _, target := range targets {
 		value := target.GetResTarget().Val
-		if containsNode(func(node *pg.Node) bool { return node.GetSubLink() != nil }, value) && !isStar(value) && !a.isVolatile(value) &&
-			!a.schema.containsClass([]*pg.Node{value}, classSet) {
+		if containsNode(a.readsTable, value) && !isStar(value) && !a.isVolatile(value) && !a.schema.containsClass([]*pg.Node{value}, classSet) {
 			values = append(values, a.formatExpression(value)) // By itself, a subquery can raise an error that a CASE avoids.
 			continue
 		}
@@ -41,6 +40,17 @@ func (a *analyzer) formatDigest(targets []*pg.Node, top *scope) string {
 		}, value)
 	}
 	return "pg_catalog.md5(ROW(" + strings.Join(values, ", ") + `)::pg_catalog.text COLLATE pg_catalog."C")`
+}
+
+// readsTable reports whether node is a subquery, or can run a function that reads a reference table.
+func (a *analyzer) readsTable(node *pg.Node) bool {
+	if call := node.GetFuncCall(); call != nil {
+		function := a.schema.findUserFunction(call)
+		return function != nil && function.readsReferenceTable
+	} else if expression := node.GetAExpr(); expression != nil {
+		return a.schema.effects.ofOperator[getString(expression.Name[len(expression.Name)-1])].ReadsReferenceTable
+	}
+	return node.GetSubLink() != nil || node.GetTypeCast() != nil && a.schema.effects.ofOperator[castOperator].ReadsReferenceTable
 }
 
 // formatIdentityColumn returns the last column of step. The parameter after firstParameter has the fetched identities.
