@@ -249,6 +249,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A direct rewrite during a cut was lost](bugs/direct-rewrite-during-a-cut-is-lost.md)
 - [Evidence of divergence stopped no cut, and `resync` deleted the last copy of a row](bugs/divergence-did-not-stop-cuts.md)
 - [A divided transaction left follower rows without their parent](bugs/divided-transaction-leaves-orphaned-follower-rows.md)
+- [A divided write read two states of a reference table](bugs/divided-write-reads-two-reference-states.md)
 - [`cluster down` left the processes running after a typo in the configuration](bugs/down-leaves-processes.md)
 - [A drill took over beside a standby that the DSN omitted](bugs/drill-beside-an-unlisted-standby.md)
 - [A drill took over beside an unlisted standby of the same name](bugs/drill-beside-standby-of-same-name.md)

@@ -30,16 +30,6 @@
     - script: restores/restored-shard-serves-with-outdated-residue-class
       verdict: "expected the count of duplicate primary keys 0"
       is_intermittent: true
-- title: "A statement with two snapshots"
-  failures:
-    - script: gathered-statements/split-insert-reads-two-states-of-reference-table
-      verdict: "expected count of statements that stored two rates 0"
-      is_intermittent: true
-    - script: gathered-statements/evaluated-insert-stores-half-of-transaction
-      verdict: "expected count of rows whose total and rate belong to different states 0"
-      is_intermittent: true
-    - script: gathered-statements/limited-read-with-function-sees-half-of-transaction
-      verdict: "expected ids and counts 1|3 2|3 or 2|2 3|2"
 - title: "A locking portal on several shards"
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row
