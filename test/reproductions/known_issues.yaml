@@ -30,6 +30,10 @@
     - script: restores/restored-shard-serves-with-outdated-residue-class
       verdict: "expected the count of duplicate primary keys 0"
       is_intermittent: true
+- title: "A large `COPY` whose default reads a reference table"
+  failures:
+    - script: copy-statement/copy-batches-read-two-states-of-reference-table
+      verdict: "expected count of rates 1, got 2"
 - title: "A locking portal on several shards"
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row
