@@ -12,6 +12,8 @@ FROM pg_roles AS role, LATERAL (
         SELECT FROM pg_db_role_setting JOIN pg_database ON pg_database.oid = setdatabase
         WHERE setrole = role.oid AND datname = current_database() AND ':denial_entry' = ANY (setconfig))
 ) AS access (can_use_rows, has_denial_setting)
-WHERE (rolcanlogin OR has_denial_setting) AND NOT rolsuper AND rolname NOT IN (session_user, ':restricted_role')
+-- A role keeps its sessions when it loses LOGIN.
+WHERE (rolcanlogin OR has_denial_setting OR role.oid IN (SELECT usesysid FROM pg_stat_activity))
+    AND NOT rolsuper AND rolname NOT IN (session_user, ':restricted_role')
     AND (has_denial_setting OR rolname = ANY ($1::text[])
          OR NOT (rolreplication OR rolcreaterole OR pg_has_role(oid, 'pg_read_all_stats', 'USAGE') AND NOT can_use_rows))
