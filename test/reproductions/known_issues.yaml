@@ -34,6 +34,10 @@
   failures:
     - script: copy-statement/copy-batches-read-two-states-of-reference-table
       verdict: "expected count of rates 1, got 2"
+- title: "A login that is created after a partial move"
+  failures:
+    - script: direct-clients/later-login-reads-source-after-partial-move
+      verdict: "expected a denied login"
 - title: "A locking portal on several shards"
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row
