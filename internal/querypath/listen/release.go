@@ -2,6 +2,7 @@ package listen
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
@@ -22,6 +24,8 @@ const (
 	// partWaitTimeout bounds the use of a pooled connection, and partRetryDelay precedes the next.
 	partWaitTimeout = 50 * time.Millisecond
 	partRetryDelay  = 5 * time.Millisecond
+	// partConnectTimeout bounds the waits of one attempt for a connection and for the lease.
+	partConnectTimeout = time.Second
 )
 
 // heldNotifications has what a feed has received and not appended to the log.
@@ -97,21 +101,25 @@ func (f *feed) waitForParts(announcements []string, hasAllAnnouncements bool) er
 	return group.Wait()
 }
 
-// waitOnShard skips a shard without a range, which can be absent. A cut waits for its prepared transactions before it gets one.
+// waitOnShard also asks a shard without a range, because the map can be stale. It skips one that is absent: a cut
+// waits for that shard's prepared transactions before it gets a range.
 func (f *feed) waitOnShard(ctx context.Context, shard string, names []string) error {
 	sql := twophase.FormatDependencyWait(twophase.ComputeShardMask(f.shard), names, partWaitTimeout)
-	for isOwner(f.hub.service.View.GetState().Map, shard) {
+	for {
 		err := f.runOnShard(ctx, shard, sql)
-		if err == nil {
-			break
+		serverError, isAnswer := errors.AsType[*pgwire.Error](err)
+		isPrepared := isAnswer && serverError.TableName == twophase.DependencyErrorTable
+		if err == nil || !isPrepared && !isOwner(f.hub.service.View.GetState().Map, shard) {
+			return nil
 		} else if timeutil.Sleep(ctx, partRetryDelay) != nil {
 			return fmt.Errorf("a transaction that has notified did not commit on shard %s within %s: %w", shard, f.hub.service.StaleMapTimeout, err)
 		}
 	}
-	return nil
 }
 
 func (f *feed) runOnShard(ctx context.Context, shard, sql string) error {
+	ctx, cancel := context.WithTimeout(ctx, partConnectTimeout)
+	defer cancel()
 	connection, err := f.hub.service.Pool.Acquire(ctx, pool.Request{Shard: shard, User: f.hub.user, IsAuxiliary: true})
 	if err != nil {
 		return err

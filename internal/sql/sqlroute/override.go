@@ -116,7 +116,7 @@ func (s *schema) scanOverridableEffects(code *CodeEffects) Effects {
 	if masked != code {
 		effects = selectTimeEffects(effects, s.scanImplicitTimeReads(masked))
 	}
-	effects.HasDirectNotify = masked.explainUnpreparable() != ""
+	effects.HasDirectNotify = masked.explainUnpreparable() != "" || code.canNotifyDynamically()
 	effects.HasOverridableNotify = masked != code && strings.Contains(code.Text, "pg_notify") ||
 		strings.Contains(code.Text, notifyWrapperMarker)
 	return effects

@@ -1,6 +1,19 @@
 package sqlroute
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
+
+var (
+	executeWordPattern   = regexp.MustCompile(`(?i)\bexecute\b`)
+	notifyLiteralPattern = regexp.MustCompile(`(?i)['$]\s*notify\s`)
+)
+
+// canNotifyDynamically reports whether the code has an EXECUTE, and a text from which that can make a notification.
+func (c *CodeEffects) canNotifyDynamically() bool {
+	return executeWordPattern.MatchString(c.Text) && notifyLiteralPattern.MatchString(c.Text)
+}
 
 // explainUnpreparable returns why PREPARE TRANSACTION can fail after the code has run, or "". It completes the sentence "it ...".
 func (c *CodeEffects) explainUnpreparable() string {
