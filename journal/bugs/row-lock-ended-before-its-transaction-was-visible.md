@@ -13,5 +13,5 @@ An `UPDATE` or a unique insert that serves as a lock had the same window, also o
 A second tester found that a later fetch of a `FOR UPDATE` portal was not counted as a lock. Nor was the violation of a deferred unique constraint. Both now are.
 That tester also showed two stalls that the fix had added while a coordinator was down: of any session that had ever written on it, and of a read on a pinned shard, which lacked a savepoint and so never asked the other shards.
 
-**Test.** `row-lock-is-released-before-commit-is-visible`, `later-fetch-of-locking-portal-misses-commit`, `deferred-unique-violation-precedes-its-transaction`,
+**Test.** `row-lock-is-released-before-commit-is-visible`, `later-fetch-of-locking-portal-misses-commit`, `deferred-unique-violation-precedes-its-transaction`, `set-constraints-after-lock-misses-commit`,
 `earlier-write-blocks-reads-of-healthy-shard`, `undecided-transaction-fails-transactions-of-healthy-shards`, `TestRun_SilentCoordinatorHoldsOnlyLaterLockHolders` and `TestRun_LockHolderSeesWholeTransaction`.
