@@ -8,4 +8,7 @@
 
 **Fix.** [Each shard records the SQL of its objects](../decisions/recorded-sql.md), and copies record that of their original. That entry has the cost and the rejected options.
 
-**Tests:** `copied-definition-has-other-digest`, `varchar-list-in-trigger-blocks-writes-between-cuts`, `copied-conditions-stay-usable-after-partial-move`, `partial-move-makes-table-with-view-unusable`.
+**A gap of the first fix,** found by another tester, a model. The original's record lacked a column that had been added later, so after its drop only the copy deparsed the view again, for good.
+When a copy takes the SQL, every shard's record now gets the present names.
+
+**Tests:** `dropped-column-blocks-view-after-partial-move`, `copied-definition-has-other-digest`, `varchar-list-in-trigger-blocks-writes-between-cuts`, `copied-conditions-stay-usable-after-partial-move`, `partial-move-makes-table-with-view-unusable`.

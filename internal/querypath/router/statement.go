@@ -141,7 +141,8 @@ func (sp *statementPreparer) refreshPlan(st *statement, shardMap *shardmap.Map) 
 		if err != nil {
 			return err
 		}
-		if st.searchPath != searchPath {
+		// Under another hash the pool prepares the statement again, so no shard would report its changed result type.
+		if st.searchPath != searchPath || st.plan.GetResolutionHash() != plan.GetResolutionHash() {
 			st.describedVersion = unknownVersion
 		}
 		st.plan, st.planner, st.searchPath = plan, planner, searchPath

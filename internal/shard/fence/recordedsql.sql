@@ -170,6 +170,13 @@ END $$;
 CREATE OR REPLACE FUNCTION pgrekey.adopt_sql(exported jsonb, is_copy boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     LOCK pgrekey.recorded_sql IN SHARE ROW EXCLUSIVE MODE;
+    IF is_copy THEN -- An older record lacks the columns and enum labels that were added since, and would miss their renames.
+        UPDATE pgrekey.recorded_sql AS recorded SET names = present.names
+        FROM (SELECT object_oid, part, sha256(convert_to(tree, 'UTF8')) AS tree_hash, pgrekey.read_tree_names(class_oid, object_oid, tree) AS names
+              FROM pgrekey.list_stored_trees() JOIN pgrekey.recorded_sql USING (object_oid, part) OFFSET 0) AS present
+        WHERE (present.object_oid, present.part, present.tree_hash) = (recorded.object_oid, recorded.part, recorded.tree_hash)
+            AND present.names @> recorded.names AND present.names <> recorded.names;
+    END IF;
     UPDATE pgrekey.recorded_sql SET sql = value ->> 0, original_names = CASE WHEN is_copy THEN names ELSE original_names END,
         original_hash = CASE WHEN is_copy THEN sha256(convert_to(value ->> 0, 'UTF8')) ELSE original_hash END
     FROM jsonb_each(exported)
