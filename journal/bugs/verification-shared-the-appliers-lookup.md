@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** The second read also fetches each address at which a scan found the identity, in the same statement, and compares the identity's bytes without an operator.
 A row that only its address finds fails the verification, which names `REINDEX`. So each row of a scan is counted again unless it is gone, and the row counts of a range are equal if those of all its identities are.
-`attach` and `plan` also refuse a unique index whose collation has another version than the recorded one.
+`attach` and `plan` also refuse a unique index whose collation has another version than the recorded one. That includes the collations inside composite types, ranges and `jsonb`, which a second tester found missing.
 
 **Options not taken.**
 
@@ -16,8 +16,8 @@ A row that only its address finds fails the verification, which names `REINDEX`.
 - The former 32-bit tuple ID: it is ambiguous above 64 GB, and did not tell a table from its parked rows.
 - A divergence for each delete that finds no row: the copy may lack the row of such a delete, so ordinary rollbacks could wait for a verification.
 
-**Still open.** A rollback runs no verification, so it can serve a missed change if the recorded version hides the damage. Proving the order would take a scan of each such index.
+**Still open.** A rollback runs no verification, so it can serve a missed change if the recorded version hides the damage, or if the collation changes during the move. Proving the order would take a scan of each such index.
 
 **Cost.** None for statements. A digest has 2 more bytes, so a row takes 88 bytes instead of 84. The second read of a changed row fetches one more tuple, and repeats the lookup if that tuple is still there.
 
-**Tests:** `misordered-index-loses-row-at-retire`, `misordered-index-revives-deleted-row`, `outdated-collation-revives-row-in-rollback`.
+**Tests:** `misordered-index-loses-row-at-retire`, `misordered-index-revives-deleted-row`, `outdated-collation-revives-row-in-rollback`, `outdated-collation-of-composite-key-revives-row`.

@@ -18,6 +18,14 @@ WITH RECURSIVE unsupported_type (type_oid, cause) AS (
     WHERE typnamespace = 'pg_catalog'::regnamespace AND starts_with(typname, 'reg')
     UNION
     SELECT container.type_oid, cause FROM type_component AS container JOIN unsupported_type ON component_oid = unsupported_type.type_oid
+), inner_collation (type_oid, collation_oid) AS (
+    -- The collations that order a type's values, and that pg_index.indcollation omits.
+    SELECT oid, attcollation FROM pg_type,
+        LATERAL (SELECT attcollation FROM pg_attribute WHERE attrelid = typrelid AND attcollation <> 0 AND NOT attisdropped OFFSET 0) AS field
+    WHERE typrelid <> 0 AND (oid IN (TABLE used_type) OR typarray IN (TABLE used_type))
+    UNION SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngcollation FROM pg_range WHERE rngcollation <> 0
+    UNION SELECT 'jsonb'::regtype::oid, 'pg_catalog."default"'::regcollation::oid
+    UNION SELECT container.type_oid, collation_oid FROM type_component AS container JOIN inner_collation ON component_oid = inner_collation.type_oid
 )
 SELECT format(reason, formatted_name), remedy
 FROM application_relation
@@ -64,13 +72,16 @@ SELECT DISTINCT format('unique index %s predates a change of collation %s from v
 FROM pg_index JOIN application_relation ON application_relation.oid = indrelid
 JOIN (
     SELECT oid, collversion, pg_collation_actual_version(oid), format('ALTER COLLATION %s REFRESH VERSION', oid::regcollation)
-    FROM pg_collation WHERE oid = ANY (ARRAY(SELECT DISTINCT unnest(indcollation) FROM pg_index)) AND collversion IS NOT NULL
+    FROM pg_collation WHERE collversion IS NOT NULL
+        AND oid = ANY (ARRAY(SELECT unnest(indcollation) FROM pg_index UNION SELECT collation_oid FROM inner_collation))
     UNION ALL
     SELECT 'pg_catalog."default"'::regcollation::oid, datcollversion, pg_database_collation_actual_version(oid),
         format('ALTER DATABASE %I REFRESH COLLATION VERSION', datname)
     FROM pg_database WHERE datname = current_database()
-) AS collation_version (collation_oid, recorded_version, actual_version, refresh_sql) ON collation_oid = ANY (indcollation)
-WHERE indisunique AND recorded_version <> actual_version
+) AS collation_version (collation_oid, recorded_version, actual_version, refresh_sql) ON recorded_version <> actual_version
+WHERE indisunique AND (collation_oid = ANY (indcollation) OR collation_oid IN (
+    SELECT inner_collation.collation_oid FROM pg_attribute JOIN inner_collation ON type_oid = atttypid
+    WHERE attrelid = indexrelid AND attnum <= indnkeyatts))
 
 UNION ALL
 SELECT format('subscription "%s" writes to this shard without a router, and the new shards would not receive its changes', subname),
