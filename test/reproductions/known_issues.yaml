@@ -13,6 +13,8 @@
   failures:
     - script: verification/misordered-index-revives-row-in-rollback
       verdict: "expected row count and sum 2999|29990"
+    - script: verification/collation-change-during-move-revives-row-in-rollback
+      verdict: "expected row count and sum 2999|29990"
 - title: "Generated keys of a batch insert"
   failures:
     - script: sequences/batch-insert-generates-keys-out-of-order

@@ -155,4 +155,5 @@ upserts/redirected-upsert-runs-trigger-on-other-shard: ["ON CONFLICT cannot be a
 verification/cutover-adopts-outdated-verification: ["the layouts differ"]
 verification/misordered-index-loses-row-at-retire: ["its unique index does not find it; run REINDEX"]
 verification/misordered-index-revives-deleted-row: ["its unique index does not find it; run REINDEX"]
+verification/outdated-collation-of-composite-key-revives-row: ["predates a change of collation"]
 verification/outdated-collation-revives-row-in-rollback: ["predates a change of collation"]
