@@ -123,6 +123,12 @@ func (o *Operator) copyShard(ctx context.Context, installation *postgres.Install
 		if err := os.RemoveAll(outputDirectory); err != nil {
 			return err
 		}
+		conn, err := o.Connector.WithShardName(shard).Connect(ctx, address, state.Map.Database) // pg_basebackup accepts any shard.
+		if err != nil {
+			errs = append(errs, fmt.Errorf("connect to %s: %w", address, err))
+			continue
+		}
+		_ = conn.Close(ctx) // It has served its purpose.
 		output, err := installation.CreateClientCommand(ctx, o.Connector, address, state.Map.Database, "pg_basebackup",
 			"--pgdata", outputDirectory, "--checkpoint", "fast", "--no-password").CombinedOutput()
 		if err == nil {

@@ -107,7 +107,7 @@ func (p *groupProber) probeReplica(ctx context.Context, state *shardmap.State, g
 		if newest := p.view.GetState(); newest.Hosts[replica.Host] != nil {
 			state = newest
 		}
-		connConfig := p.connector.BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database)
+		connConfig := p.connector.WithShardName(group.Name).BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database)
 		connConfig.DialFunc = tcputil.DialWithPeerTimeout
 		connConfig.RuntimeParams["application_name"] = "pgrekey_probe"
 		connConfig.RuntimeParams["plan_cache_mode"] = "force_generic_plan"

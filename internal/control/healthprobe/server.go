@@ -60,7 +60,7 @@ func (p *serverProber) selectServers(ctx context.Context, state *shardmap.State,
 			key := server{address, group.Term}
 			conn := p.conns[key]
 			if conn == nil {
-				conn = &postgres.LazyConn{Config: p.connector.WithLogin(group.GetLogin()).BuildConfig(address, state.Map.Database)}
+				conn = &postgres.LazyConn{Config: p.connector.WithLogin(group.GetLogin()).WithShardName(group.Name).BuildConfig(address, state.Map.Database)}
 				conn.Config.RuntimeParams["application_name"] = "pgrekey_probe"
 			}
 			selected[key] = conn

@@ -15,7 +15,7 @@ const shortCheckpointDuration = 100 * time.Millisecond
 func (o *Operator) writeDirtyPages(ctx context.Context, group *shardmap.Group) error {
 	for previous := time.Duration(0); ; {
 		startTime := time.Now()
-		_, err := queryColumn[any](ctx, o, group.GetPrimary(), "CHECKPOINT")
+		_, err := queryColumn[any](ctx, o, group.Name, group.GetPrimary(), "CHECKPOINT")
 		duration := time.Since(startTime)
 		if err != nil || duration < shortCheckpointDuration || previous != 0 && duration > previous*3/4 {
 			return err

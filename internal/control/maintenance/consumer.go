@@ -8,11 +8,11 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/consumer"
 )
 
-func (o *Operator) readConsumerSlots(ctx context.Context, replica shardmap.Replica) ([]consumer.Slot, error) {
+func (o *Operator) readConsumerSlots(ctx context.Context, shard string, replica shardmap.Replica) ([]consumer.Slot, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.ReadyTimeout)
 	defer cancel()
 	state := o.View.GetState()
-	return consumer.ReadSlots(ctx, o.Connector.BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database))
+	return consumer.ReadSlots(ctx, o.Connector.WithShardName(shard).BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database))
 }
 
 // checkConsumers refuses the slots of replica for which describeEffect does not return "".
@@ -22,7 +22,7 @@ func (o *Operator) checkConsumers(replica shardmap.Replica, slots []consumer.Slo
 
 // checkFailoverSlots refuses a switchover of group while its primary has a slot that no standby synchronizes.
 func (o *Operator) checkFailoverSlots(ctx context.Context, group *shardmap.Group) error {
-	slots, err := o.readConsumerSlots(ctx, group.GetPrimary())
+	slots, err := o.readConsumerSlots(ctx, group.Name, group.GetPrimary())
 	if err != nil {
 		return err
 	}
@@ -41,11 +41,11 @@ func (o *Operator) checkSlotCopies(ctx context.Context, group *shardmap.Group, t
 	if targetIndex < 0 || targetIndex == group.PrimaryIndex {
 		return nil
 	}
-	slots, err := o.readConsumerSlots(ctx, group.GetPrimary())
+	slots, err := o.readConsumerSlots(ctx, group.Name, group.GetPrimary())
 	if err != nil || len(slots) == 0 {
 		return err
 	}
-	copies, err := o.readConsumerSlots(ctx, group.Replicas[targetIndex])
+	copies, err := o.readConsumerSlots(ctx, group.Name, group.Replicas[targetIndex])
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func (o *Operator) checkReplacedConsumers(ctx context.Context, group *shardmap.G
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	slots, _ := o.readConsumerSlots(ctx, group.Replicas[index]) // The host may be down, which has already ended its feeds.
+	slots, _ := o.readConsumerSlots(ctx, group.Name, group.Replicas[index]) // The host may be down, which has already ended its feeds.
 	return o.checkConsumers(group.Replicas[index], slots, func(_ string, slot consumer.Slot) string {
 		if slot.IsFailover {
 			return ""

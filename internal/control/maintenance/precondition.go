@@ -17,11 +17,12 @@ import (
 const maxReplayLag = 100 * time.Millisecond
 
 // queryColumn returns the single column of the result of query on replica.
-func queryColumn[Value any](ctx context.Context, o *Operator, replica shardmap.Replica, query string, arguments ...any) ([]Value, error) {
+func queryColumn[Value any](ctx context.Context, o *Operator, shard string, replica shardmap.Replica, query string, arguments ...any,
+) ([]Value, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.ReadyTimeout)
 	defer cancel()
 	state := o.View.GetState()
-	conn, err := o.Connector.Connect(ctx, state.FormatReplicaAddress(replica), state.Settings.Database)
+	conn, err := o.Connector.WithShardName(shard).Connect(ctx, state.FormatReplicaAddress(replica), state.Settings.Database)
 	if err != nil {
 		return nil, err
 	}
@@ -32,12 +33,12 @@ func queryColumn[Value any](ctx context.Context, o *Operator, replica shardmap.R
 
 // checkReplay returns nil if every standby replays the primary's WAL within maxReplayLag.
 func (o *Operator) checkReplay(ctx context.Context, group *shardmap.Group) error {
-	positions, err := queryColumn[string](ctx, o, group.GetPrimary(), "SELECT pg_current_wal_flush_lsn()::text")
+	positions, err := queryColumn[string](ctx, o, group.Name, group.GetPrimary(), "SELECT pg_current_wal_flush_lsn()::text")
 	if err := cmp.Or(err, timeutil.Sleep(ctx, maxReplayLag)); err != nil {
 		return err
 	}
 	for _, replica := range group.Replicas {
-		isLagging, err := queryColumn[bool](ctx, o, replica, "SELECT pg_is_in_recovery() AND pg_last_wal_replay_lsn() < $1::text::pg_lsn",
+		isLagging, err := queryColumn[bool](ctx, o, group.Name, replica, "SELECT pg_is_in_recovery() AND pg_last_wal_replay_lsn() < $1::text::pg_lsn",
 			positions[0])
 		if err != nil {
 			return err
@@ -59,7 +60,7 @@ func (o *Operator) checkSlots(ctx context.Context, group *shardmap.Group, target
 	defer cancel()
 	state := o.View.GetState()
 	buildConfig := func(replica shardmap.Replica) *pgx.ConnConfig {
-		return o.Connector.BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database)
+		return o.Connector.WithShardName(group.Name).BuildConfig(state.FormatReplicaAddress(replica), state.Settings.Database)
 	}
 	canTakeOver, err := spareslot.CanTakeOver(ctx, buildConfig(group.GetPrimary()), buildConfig(group.Replicas[targetIndex]))
 	if err == nil && !canTakeOver {

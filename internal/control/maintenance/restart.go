@@ -61,7 +61,7 @@ func (o *Operator) checkLimits(ctx context.Context, group *shardmap.Group) error
 	if len(group.Replicas) == 1 {
 		return nil
 	}
-	lowered, err := queryColumn[string](ctx, o, group.GetPrimary(), `SELECT name || ': ' || current_setting(name)
+	lowered, err := queryColumn[string](ctx, o, group.Name, group.GetPrimary(), `SELECT name || ': ' || current_setting(name)
 		FROM (SELECT DISTINCT ON (name) name, setting FROM pg_file_settings WHERE name = ANY ($1) ORDER BY name, seqno DESC) AS configured
 		WHERE substring(setting FROM '^[1-9]\d*$')::bigint < current_setting(name)::bigint`, physical.StandbyLimitNames)
 	if err == nil && len(lowered) > 0 {

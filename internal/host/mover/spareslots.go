@@ -88,7 +88,7 @@ func (m *Mover) requestSlotAdvance(shard string, position walpos.LSN) {
 
 func (m *Mover) runKeeper(ctx context.Context, state *shardmap.State, key keeperKey) {
 	group := state.Groups[key.shard]
-	connector := m.Connector.WithLogin(group.GetLogin())
+	connector := m.Connector.WithLogin(group.GetLogin()).WithShardName(group.Name)
 	keeper := spareslot.Keeper{
 		Primary:    connector.BuildConfig(state.FormatPrimaryAddress(group), state.Map.Database),
 		Server:     connector.BuildConfig(key.address, state.Map.Database),

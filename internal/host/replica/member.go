@@ -9,6 +9,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/failover"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/physical"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
 // groupMember is the identity of one replica in its group, and reaches the group and its other members.
@@ -28,8 +29,12 @@ func (g *groupMember) castVote(ctx context.Context, group *shardmap.Group, vote 
 	return g.updateGroup(ctx, failover.CastVote(group.Term, g.index, vote))
 }
 
+func (g *groupMember) buildConnector() *postgres.Connector {
+	return g.manager.Connector.WithShardName(g.shard)
+}
+
 func (g *groupMember) buildConnConfig(member shardmap.Replica) *pgx.ConnConfig {
-	return g.manager.Connector.BuildConfig(g.manager.View.GetState().FormatReplicaAddress(member), g.database)
+	return g.buildConnector().BuildConfig(g.manager.View.GetState().FormatReplicaAddress(member), g.database)
 }
 
 func (g *groupMember) buildWALSource(primary *pgx.ConnConfig, isSynchronous bool) physical.Source {

@@ -49,7 +49,7 @@ func (r *restarter) restartForSpareSlot(ctx context.Context, group *shardmap.Gro
 		return err
 	}
 	primaryAddress := r.self.formatPrimaryAddress(group)
-	primary, err := r.manager.Connector.Connect(ctx, primaryAddress, r.self.database)
+	primary, err := r.self.buildConnector().Connect(ctx, primaryAddress, r.self.database)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (s *spareSlotFile) prepareSpareSlot(group *shardmap.Group, primaryAddress s
 func (s *spareSlotFile) writeSpareSlot(primaryAddress string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), spareSlotTimeout)
 	defer cancel()
-	primary, err := s.manager.Connector.Connect(ctx, primaryAddress, s.self.database)
+	primary, err := s.self.buildConnector().Connect(ctx, primaryAddress, s.self.database)
 	if err != nil {
 		return err
 	}

@@ -82,7 +82,7 @@ func (s *standbyRole) attachStandby(ctx context.Context, group *shardmap.Group) 
 		}
 	}
 	primaryAddress := s.self.formatPrimaryAddress(group)
-	primary, err := s.manager.Connector.Connect(ctx, primaryAddress, s.self.database)
+	primary, err := s.self.buildConnector().Connect(ctx, primaryAddress, s.self.database)
 	if err != nil {
 		return err
 	}

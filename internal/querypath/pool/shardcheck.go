@@ -2,13 +2,10 @@ package pool
 
 import (
 	"fmt"
-	"regexp"
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
+	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
-
-// clusterNamePattern captures the shard in the cluster_name of a managed instance.
-var clusterNamePattern = regexp.MustCompile(`^(shard\d+_\d+)-[0-9a-f]{16}$`)
 
 // checkShardName fails if the server belongs to another shard, as after a change of a host's address.
 // All instances have the same certificate and roles, and the fence of a query does not name its shard.
@@ -17,13 +14,12 @@ func (c *Connection) checkShardName() error {
 	if server.login != (auth.Login{}) {
 		return c.checkAttachedShardName()
 	}
-	values, err := c.queryWithTimeout("SELECT pg_catalog.current_setting('cluster_name')")
+	values, err := c.queryWithTimeout(postgres.ShowClusterNameSQL)
 	if err != nil {
 		return c.markLost(err)
 	}
-	if match := clusterNamePattern.FindStringSubmatch(values[0]); match != nil && match[1] != server.shard {
-		return fmt.Errorf("%w: the address %s of shard %s reaches shard %s; start the agent of each host whose address has changed",
-			ErrUnavailable, server.address, server.shard, match[1])
+	if err := postgres.CheckClusterName(values[0], server.shard); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrUnavailable, server.address, err)
 	}
 	return nil
 }

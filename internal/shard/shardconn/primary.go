@@ -21,10 +21,10 @@ func ConnectToPrimary(ctx context.Context, connector *postgres.Connector, state 
 	return BuildGroupConnector(connector, state.Map, group).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
 }
 
-// BuildGroupConnector returns the connector for the servers of group. It refuses an attached server that has another shard of shardMap.
+// BuildGroupConnector returns the connector for the servers of group. It refuses a server that has another shard of shardMap.
 func BuildGroupConnector(connector *postgres.Connector, shardMap *shardmap.Map, group *shardmap.Group) *postgres.Connector {
 	if connector = connector.WithLogin(group.GetLogin()); group.Attachment == nil {
-		return connector
+		return connector.WithShardName(group.Name)
 	}
 	return connector.WithValidation(func(ctx context.Context, conn *pgconn.PgConn) error {
 		return shardMap.CheckShardName(group.Name, func(sql string) (string, error) {
