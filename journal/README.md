@@ -187,6 +187,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An added column had the time of each shard](bugs/added-column-has-time-of-each-shard.md)
 - [A migration left a generated key with duplicates](bugs/added-key-gets-generated-duplicates.md)
 - [An advisory lock's key was computed under earlier settings](bugs/advisory-lock-used-earlier-settings.md)
+- [An agent believed another shard after a change of addresses](bugs/agent-believed-another-shard-after-address-change.md)
 - [An agent never exited after SIGTERM during a cut](bugs/agent-never-exits-during-cut.md)
 - [Ordinary roles could read and write the tables of schema `pgrekey`](bugs/ambient-privileges-on-own-tables.md)
 - [Any role on a shard could store commit tags and lookup receipts](bugs/any-role-records-commit-tags.md)

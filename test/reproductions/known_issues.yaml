@@ -1,10 +1,4 @@
 # The scripts that are expected to fail, under the titles of docs/known-issues.md. See test/README.md#reproductions.
-- title: "Hosts that swap their addresses"
-  failures:
-    - script: transactions/resolver-asks-other-shard-after-address-change
-      verdict: "expected the balances -100 100"
-    - script: transactions/collector-deletes-decision-after-address-change
-      verdict: "expected the balances -100 100"
 - title: "A drill beside an unlisted standby"
   failures:
     - script: drills/drill-takes-over-beside-standby-with-only-spare-name
