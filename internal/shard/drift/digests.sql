@@ -2,7 +2,7 @@
 -- shard, because the new shards get the definitions of one source. A digest has
 -- no OID, attribute number, storage parameter, replica identity or option of a sequence but its type.
 -- relation_oid is the relation that the object belongs to, or 0. The text is empty unless respellDefinition can change it.
-SELECT object, md5(text) AS digest, relation_oid, CASE WHEN text ~ ' (AND|OR) |ARRAY\[' THEN text ELSE '' END AS text
+SELECT object, md5(text) AS digest, relation_oid, CASE WHEN text ~ ' (AND|OR|AS) |ARRAY\[' THEN text ELSE '' END AS text
 FROM (SELECT object, string_agg(definition, ';' ORDER BY definition COLLATE "C") AS text, min(relation_oid) AS relation_oid FROM (
     SELECT CASE relkind WHEN 'S' THEN 'sequence ' WHEN 'v' THEN 'view ' WHEN 'm' THEN 'view ' WHEN 'c' THEN 'type ' ELSE 'table ' END || formatted_name,
         ROW(relkind, relpersistence, relowner::regrole, relforcerowsecurity,

@@ -1,21 +1,31 @@
 package drift
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-// Parsing deparsed SQL changes it: an AND that starts another AND joins it, as does an OR, and the cast of an ARRAY moves to its elements.
-// Both keep the meaning. So definitions that are equal after these two changes are equal, like an original and its restored copy.
+// Parsing deparsed SQL changes it: an AND that starts another AND joins it, as does an OR, the cast of an ARRAY moves to its elements,
+// and an unnamed constant gets the name of its type. Each keeps the meaning.
+// So definitions that are equal after these changes are equal, like an original and its restored copy.
 
 var (
 	// sourceBodyPattern starts the body of a function that PostgreSQL stores as text.
 	sourceBodyPattern = regexp.MustCompile(`\$(function|procedure)`)
 	arrayCastPattern  = regexp.MustCompile(`^(::(?:[\w."]+|character varying|double precision|bit varying|time(?:stamp)? with(?:out)? time zone)(?:\([\d,]+\))?)\[\]`)
+	// aliasedCastPattern has the cast, its type's name, the rest of that after modifiers, and the alias.
+	aliasedCastPattern = regexp.MustCompile(`^(::(?:\w+\.)?"*(\w+(?: varying| precision)?)"*(?:\([\d,]+\))?( with(?:out)? time zone)?(?:\[\])?) AS "*(\w+)"*(?:[\s,;)]|$)`)
+	// internalTypeNames has pg_type.typname where that differs from the deparser's name.
+	internalTypeNames = map[string]string{
+		"smallint": "int2", "integer": "int4", "bigint": "int8", "real": "float4", "double precision": "float8", "boolean": "bool",
+		"character": "bpchar", "character varying": "varchar", "bit varying": "varbit", "time without time zone": "time",
+		"time with time zone": "timetz", "timestamp without time zone": "timestamp", "timestamp with time zone": "timestamptz",
+	}
 )
 
-// respellDefinition makes both changes in definition, which has the deparser's parentheses around each AND and OR.
+// respellDefinition makes those changes in definition, which has the deparser's parentheses around each AND and OR.
 func respellDefinition(definition string) string {
 	if body := sourceBodyPattern.FindStringIndex(definition); body != nil {
 		return respellDefinition(definition[:body[0]]) + definition[body[0]:]
@@ -24,20 +34,34 @@ func respellDefinition(definition string) string {
 	for position := 0; position < len(definition); {
 		end := findTokenEnd(definition, position)
 		token := definition[position:end]
-		if token[0] == '(' && len(token) > 1 {
+		switch {
+		case token[0] == '(' && len(token) > 1:
 			inner := flattenOperands(flattenOperands(respellDefinition(token[1:len(token)-1]), " AND "), " OR ")
 			token = "(" + inner + ")"
 			if cast := arrayCastPattern.FindStringSubmatch(definition[end:]); cast != nil && isFlatArray(inner) {
 				elements := splitOperands(inner[len("ARRAY["):len(inner)-1], ", ")
 				token, end = "ARRAY[("+strings.Join(elements, ")"+cast[1]+", (")+")"+cast[1]+"]", end+len(cast[0])
 			}
-		} else if token[0] == '[' && len(token) > 1 {
+		case token[0] == '[' && len(token) > 1:
 			token = "[" + respellDefinition(token[1:len(token)-1]) + "]"
+		case token == ":":
+			if cast, length := cutDefaultAlias(definition[position:]); length > 0 {
+				token, end = cast, position+length
+			}
 		}
 		result.WriteString(token)
 		position = end
 	}
 	return result.String()
+}
+
+// cutDefaultAlias returns the cast that starts text, and its length with its alias. length is 0 unless that is the name of its type.
+func cutDefaultAlias(text string) (cast string, length int) {
+	match := aliasedCastPattern.FindStringSubmatch(text)
+	if match == nil || match[4] != cmp.Or(internalTypeNames[match[2]+match[3]], match[2]) {
+		return "", 0
+	}
+	return match[1], len(strings.TrimRight(match[0], " \t\n,;)"))
 }
 
 // findTokenEnd returns the end of the string constant or the bracketed text that starts at start, or else start + 1.

@@ -33,7 +33,9 @@ func TestSchemaDigests_ListDifferences_IgnoresOnlyWhatADumpChanges(t *testing.T)
 				is_open boolean GENERATED ALWAYS AS (%[2]s) STORED);
 			CREATE INDEX ON public.%[1]s (tax) WHERE %[2]s; CREATE POLICY open ON public.%[1]s USING (%[2]s);
 			CREATE VIEW public.open_%[1]s AS SELECT total FROM public.%[1]s WHERE %[2]s;`
-		var schema string
+		schema := `CREATE VIEW public.constants AS SELECT 'a'::text AS a, 'a'::varchar AS b, 1::bigint AS c, now() AS d, '{}'::int[] AS e
+			UNION ALL SELECT 'b', 'b', NULL, NULL, NULL WHERE EXISTS (SELECT 'x') AND EXISTS (SELECT NULL);
+			CREATE FUNCTION public.get_letter() RETURNS text BEGIN ATOMIC SELECT 'x'; END;`
 		for index, condition := range conditions {
 			schema += fmt.Sprintf(template, fmt.Sprint("invoices_", index), condition)
 		}
