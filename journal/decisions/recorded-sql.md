@@ -23,6 +23,8 @@ Commits of records wait for no standby, because a later call repeats them. The s
 | Hash parse trees with names in place of OIDs | Trees differ as the texts do, and also by column numbers and versions. |
 | Read the definitions with a `lock_timeout` | A statement on an unread object would have no safe plan. |
 
+A tester, a model, found that `pg_depend` omits the type of an empty `ARRAY`, so a record outlived that type's rename. The names now include such types from the tree (`renamed-type-stays-in-recorded-view`).
+
 **What remains.** An object from direct DDL is deparsed, with its locks, until the leader has recorded it. So are partition keys and statistics objects that call the application's functions.
 Shards whose views, policies or triggers really differ, as during direct DDL on one after another, still make a statement on several of them wait.
 

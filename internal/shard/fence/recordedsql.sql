@@ -49,6 +49,8 @@ BEGIN
     SELECT jsonb_object_agg(address, regexp_replace(name, '"([a-z_]+)"', '\1', 'g')), array_agg(refobjid) FILTER (WHERE refclassid = 'pg_type'::regclass)
     INTO names, type_oids
     FROM (SELECT refclassid, refobjid, refobjsubid FROM pg_depend WHERE (classid, objid) = (class_oid, object_oid)
+          -- pg_depend omits the types that only an empty array or the cast of a function prints.
+          UNION SELECT 'pg_type'::regclass::oid, field[1]::oid, 0 FROM regexp_matches(tree, ':(?:array_typeid|funcresulttype) ([0-9]{5,})', 'g') AS field
           UNION ALL SELECT class_oid, object_oid, 0) AS dependency,
         LATERAL (
             SELECT concat_ws(' ', refclassid, refobjid), identity FROM pg_identify_object(refclassid, refobjid, 0)
