@@ -445,5 +445,6 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The verification accepted the rows that the applier had missed](bugs/verification-shared-the-appliers-lookup.md)
 - [A schema file's view bypassed forced row-level security](bugs/view-bypassed-forced-row-security.md)
 - [A standby's wildcard stopped commits after a switchover](bugs/wildcard-on-attached-standby.md)
+- [A write waited for a balancer that had slowed down](bugs/write-waited-for-slow-sequence-balancer.md)
 - [Writers of one supplied key starve one another (open)](bugs/writers-of-one-supplied-key-starve.md)
 - [Direct writes bypassed the fence or the stream](bugs/writes-bypass-fence.md)

@@ -19,9 +19,10 @@ import (
 
 const (
 	// The positions of the sequences are read every balanceInterval, but for at most 1/balanceIdleFactor of the time.
+	// A write that uses a directly created sequence waits for the next pass, so maxBalanceInterval is well below the routers' hold timeout.
 	balanceInterval    = time.Second
 	balanceIdleFactor  = 50
-	maxBalanceInterval = 30 * time.Second
+	maxBalanceInterval = 4 * time.Second
 	// balanceTimeout ends the wait for a silent shard. The next attempt continues from the changes that were made.
 	balanceTimeout = time.Minute
 	// balanceFailureLogDelay keeps the failures of a cut, a migration or a failover out of the log.
@@ -136,7 +137,7 @@ func (d *driver) recordSequences(ctx context.Context, cluster *sequence.Cluster)
 	return cluster.AcceptSequences(ctx, disjointNames)
 }
 
-// balanceSequences runs a sequence.Balancer until ctx ends. No client depends on it.
+// balanceSequences runs a sequence.Balancer and recordSequences until ctx ends.
 func (w *Workflow) balanceSequences(ctx context.Context) {
 	d := &driver{Workflow: w}
 	defer d.connections.CloseConnections(ctx)
