@@ -16,6 +16,8 @@ const (
 	migrationReportDelay = 2 * time.Second
 	// blockedRollbackTimeout is how long a rollback may return no range before an open migration is aborted.
 	blockedRollbackTimeout = 5 * time.Second
+	// migrationHoldTimeout is how long the start of a move waits for a running migration before it plans.
+	migrationHoldTimeout = 5 * time.Second
 )
 
 func (w *Workflow) resolveMigrations(ctx context.Context) {
@@ -94,6 +96,19 @@ func checkUpdateDuringMigration(expected, updated *shardmap.Map) error {
 		return errSuperseded
 	}
 	return nil
+}
+
+// holdMigrations keeps frequent migrations from outdating every plan of a move. Without the hold, checkNoMigrationSince still decides.
+func (w *Workflow) holdMigrations(ctx context.Context, shardMap *shardmap.Map) (release func()) {
+	ctx, cancel := context.WithTimeout(ctx, migrationHoldTimeout)
+	defer cancel()
+	cluster := &migration.Cluster{View: w.Shuffle.View, Store: w.Store, Connector: w.Connector}
+	release, err := cluster.HoldMigrations(ctx, shardMap.ListShards()[0], w.loadState)
+	if err != nil {
+		w.Logger.Info("planning a move without holding the migrations", "error", err)
+		return func() {}
+	}
+	return release
 }
 
 // checkNoMigrationSince refuses to start a move whose plan was made under planned.

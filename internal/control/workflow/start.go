@@ -121,6 +121,10 @@ func (w *Workflow) confirmRefusal(ctx context.Context, planned *shardmap.Map, re
 // StartMove begins the move of request. It returns a nil plan if that move is already running.
 func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request preflight.Request) (*preflight.Plan, error) {
 	state, err := w.loadState(ctx)
+	if err == nil && state.Map.Move == nil && !state.Map.IsDetached {
+		defer w.holdMigrations(ctx, state.Map)()
+		state, err = w.loadState(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,8 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// livenessTimeout is how long a paused or partitioned router keeps its locks.
 	livenessTimeout = 5 * time.Second
+	// holdRetryInterval spaces the attempts of HoldMigrations, each of which opens a connection.
+	holdRetryInterval = 100 * time.Millisecond
 	// terminationTimeout bounds the attempt to reach a shard with the sessions of a migration that cannot commit.
 	terminationTimeout = 2 * time.Second
 
@@ -32,6 +34,28 @@ const (
 	markerLockClass = 1380339277
 )
 
+var errLivenessLockHeld = errors.New("another migration is beginning, or a move is being planned")
+
+// HoldMigrations waits for the running migration, and keeps others from beginning until release is called. ctx bounds only the call.
+// The hold is lost with the first shard's primary, so only progress may depend on it.
+func (c *Cluster) HoldMigrations(ctx context.Context, firstShard string, loadState func(context.Context) (*shardmap.State, error),
+) (release func(), err error) {
+	for {
+		if release, err = c.holdLivenessLock(ctx, firstShard); err == nil {
+			state, err := loadState(ctx)
+			if err == nil && state.Map.Migration == nil {
+				return release, nil
+			}
+			release() // Resolver ends that migration only while the lock is free.
+		} else if !errors.Is(err, errLivenessLockHeld) {
+			return nil, err
+		}
+		if err := timeutil.Sleep(ctx, holdRetryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // holdLivenessLock takes the lock on shard, and keeps it until release is called. ctx bounds only the call.
 func (c *Cluster) holdLivenessLock(ctx context.Context, shard string) (release func(), err error) {
 	conns, err := c.connectToPrimaries(ctx, []string{shard})
@@ -40,7 +64,7 @@ func (c *Cluster) holdLivenessLock(ctx context.Context, shard string) (release f
 		err = conns[0].QueryRow(ctx, takeLivenessLock, fmt.Sprint(livenessTimeout.Milliseconds())).Scan(&isLocked, nil)
 	}
 	if err == nil && !isLocked {
-		err = errors.New("another migration is beginning")
+		err = errLivenessLockHeld
 	}
 	if err != nil {
 		conns.close(ctx)
