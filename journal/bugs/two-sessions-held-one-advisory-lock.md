@@ -10,6 +10,9 @@
 That now also holds for transaction-level locks, for participants that joined without a statement, and for locking reads that commit by themselves. Other statements need the lease and a reply from the last second.
 The lease alone, which the tester proposed, does not suffice: it is renewed on another connection as soon as the link is back.
 
+A reviewer (a model) then found by reading that the last statement of an implicit transaction still committed by itself, without that proof, under a transaction-level lock.
+It now has a separate commit too, which costs it a round trip. `implicit-transaction-commits-after-lost-lock` shows it.
+
 **Cost** (not measured). Only holders pay: one round trip to the first shard for each commit and at most one in each second, and one more to the participants of a commit on several shards under a transaction-level lock.
 A holder's statements on any shard now wait while the first shard cannot commit, and its session ends after 10 s of that.
 

@@ -137,7 +137,8 @@ func (x *executor) finishRouting(e *execution) error {
 	if e.getKind() == sqlroute.KindWrite {
 		x.portals.recordWrite(e.portal.statement.plan)
 	}
-	if len(x.shards.sessionMirrorKeys) > 0 && e.getKind().NeedsWriteAssertion() && len(e.route.Targets) == 1 {
+	holdsAdvisoryLock := len(x.shards.sessionMirrorKeys)+len(x.transaction.mirrorKeys) > 0
+	if holdsAdvisoryLock && e.getKind().NeedsWriteAssertion() && len(e.route.Targets) == 1 {
 		e.deferCommit() // proveLocksForCommit must precede the commit.
 	}
 	if e.route.WritesReferenceTable {
