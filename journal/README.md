@@ -157,6 +157,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Audit of the promises](measurements/audit.md)
 - [The baseline](measurements/baseline.md)
 - [What the correctness fixes cost a router's clients](measurements/cost-of-fixes.md)
+- [What the fixes up to 54e65aa1 cost an unchanged application](measurements/cost-of-lock-and-fence-fixes.md)
 - [Design review: data path, orchestration, tests and benchmarks](measurements/design-review-data-path.md)
 - [Design review of the query path, the commands and the manual](measurements/design-review-query-path.md)
 - [Endurance runs of the rewritten data path and election](measurements/endurance-runs.md)
@@ -309,6 +310,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A migration failed with 42P01 at its start](bugs/migration-outlives-its-record.md)
 - [A migration reused a prepared statement from before its own DDL](bugs/migration-reused-statement-of-earlier-schema.md)
 - [Migrations checked only the final catalogs](bugs/migrations-check-only-final-catalogs.md)
+- [Frequent migrations starved the start of a move](bugs/migrations-starved-start-of-move.md)
 - [Revoked privileges blocked a copy or an abort](bugs/missing-privileges-blocked-a-move.md)
 - [A move terminated a `COPY` that was transferring data](bugs/move-terminated-active-copy.md)
 - [New shards lacked row-level security during the copy](bugs/new-shards-lacked-row-security.md)
