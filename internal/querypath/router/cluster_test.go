@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"os"
+	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
@@ -315,6 +317,8 @@ func executeSQL(t testing.TB, conn *pgx.Conn, sql string, arguments ...any) {
 func tryExecute(t testing.TB, conn *pgx.Conn, sql string, arguments ...any) error {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
+	// The stacks precede the timeout, which ends the statement's session.
+	defer time.AfterFunc(testTimeout*9/10, func() { _ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) }).Stop()
 	_, err := conn.Exec(ctx, sql, arguments...)
 	return err
 }

@@ -50,7 +50,7 @@ const (
 const (
 	maxMessageBytes        = 256 << 20
 	maxStartupMessageBytes = 10000
-	// maxBufferedResultBytes limits a result that cannot be streamed to the client.
+	// maxBufferedResultBytes limits a result that cannot be streamed to the client. pgrekey.end_departures has the same limit.
 	maxBufferedResultBytes = 64 << 20
 	// maxNamedObjectCount limits the named statements of a session, and also its named portals.
 	maxNamedObjectCount = 10000

@@ -111,7 +111,9 @@ func (m *rowMove) readDepartedRows(statement *execution) (rows []sqlroute.MovedR
 			continue
 		}
 		reply, err := m.steps.runStep(newShardStep(p.shard, bindInternalCall(fence.EndDepartures), sqlroute.ConflictImpossible))
-		if err != nil {
+		if pgwire.GetCode(err) == codeLimitExceeded {
+			return nil, errResultTooLarge
+		} else if err != nil {
 			return nil, err
 		}
 		for _, message := range reply {

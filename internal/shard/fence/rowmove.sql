@@ -165,6 +165,11 @@ BEGIN
     DELETE FROM pgrekey.authorized_row_move
     WHERE transaction_id = pg_current_xact_id() AND is_departing AND current_query() = 'SELECT pgrekey.end_departures()';
     PERFORM pgrekey.require_authorization(FOUND);
+    -- No router buffers more (maxBufferedResultBytes). The lengths are stored, so this refusal reads no row's text.
+    PERFORM FROM pgrekey.departed_row WHERE transaction_id = pg_current_xact_id() HAVING sum(octet_length(row_text)) > 64 << 20;
+    IF FOUND THEN
+        RAISE program_limit_exceeded USING MESSAGE = 'the text of the departed rows exceeds 64 MiB';
+    END IF;
     PERFORM set_config('pgrekey.row_move_xid', '', true), pgrekey.emit_marker('pgrekey_row_move', ''),
         pgrekey.check_remaining_referrers(array_agg(relation), array_agg(row_text))
     FROM pgrekey.departed_row WHERE transaction_id = pg_current_xact_id();
