@@ -326,6 +326,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Another router missed a new trigger that supplies a generated key](bugs/other-router-misses-new-key-trigger.md)
 - [nextval returned used values of an overlapping sequence](bugs/overlapping-sequence-returns-used-values.md)
 - [The overrides showed in `search_path`, and its readers were refused](bugs/overrides-show-in-search-path.md)
+- [The refusal of an oversized row move took over a minute](bugs/oversized-row-move-times-out.md)
 - [The application's own now() was replaced](bugs/own-now-function-is-replaced.md)
 - [A panic outside a session's goroutine ended the router](bugs/panic-outside-session-ended-router.md)
 - [A literal of a point read changed its meaning as a parameter](bugs/parameterized-literal-changed-its-meaning.md)
