@@ -68,24 +68,12 @@
       verdict: "expected reshard abort to finish"
 - title: "A repair of reference rows"
   failures:
-    - script: restores/restore-of-all-shards-deletes-referenced-row
+    - script: restores/restore-revives-row-without-its-reference-row
       verdict: "expected the invoices without a currency: 0"
-    - script: restores/repair-fails-on-renumbered-reference-rows
-      verdict: "expected an answer within 45 s of the restore"
-- title: "A repeated migration after a restore"
-  failures:
-    - script: restores/repeated-migration-duplicates-inserted-rows
-      verdict: "expected the credits 1|100 2|100"
 - title: "An archive outage"
   failures:
-    - script: archiving/replace-host-deletes-unarchived-wal
-      verdict: "expected segment"
     - script: archiving/intermittent-archive-outage-leaves-unreported-gap
       verdict: "expected segment"
-- title: "A standby that was never created"
-  failures:
-    - script: failover/uncreated-standby-makes-one-lost-disk-fatal
-      verdict: "expected 3 rows within 30 s"
 - title: "A partition that is attached directly"
   failures:
     - script: direct-ddl/directly-attached-partition-lacks-lookup-entries

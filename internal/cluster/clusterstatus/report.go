@@ -48,6 +48,8 @@ type ReplicaReport struct {
 	Error string `json:"error,omitempty"`
 	// IsWaitingForPeer is true if Error is a failed connection, which ends when another replica is back.
 	IsWaitingForPeer bool `json:"is_waiting_for_peer,omitempty"`
+	// HasUnarchivedWAL is true if the replica has segments that its host has yet to archive.
+	HasUnarchivedWAL bool `json:"has_unarchived_wal,omitempty"`
 }
 
 // Topology is the part of a shardmap.State that a status shows.

@@ -140,6 +140,10 @@ func (o *Operator) checkReplacementStep(ctx context.Context, group *shardmap.Gro
 			return fmt.Errorf("its primary is on the host; start the host's agent or stop its PostgreSQL: %w", err)
 		}
 	case replacement == nil:
+		// A host that is down has no report, and its replacement must not wait.
+		if report, err := o.fetchReport(ctx, host); err == nil && report.Replicas[group.Name].HasUnarchivedWAL {
+			return fmt.Errorf("host %s has WAL that the archive lacks; repair the archive, or stop the host's agent to give that WAL up", host)
+		}
 	case slices.Contains(replacement.ObsoleteHosts, host),
 		group.FindReplicaIndex(host) == replacement.Index && replacement.Replica.Host != host &&
 			slices.Contains(candidateHosts, replacement.Replica.Host):

@@ -116,6 +116,9 @@ func RecordRepeatedMigration(ctx context.Context, primaries *shardconn.Primaries
 		} else if err != nil {
 			return err
 		}
+		if err := fence.CheckUnfencedRows(ctx, conn, shardMap, shard); err != nil {
+			return err
+		}
 		return finishMigration(ctx, conn, shardMap, shard, id)
 	})
 }

@@ -3,7 +3,6 @@ package restore
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -42,7 +41,7 @@ func (r *repair) chooseReferenceSource(lackedPeerCounts map[string]int) string {
 		case r.groups[shard].IsOnlyUnproven:
 			return lackedPeerCounts[shard]
 		}
-		return math.MaxInt
+		return 2*len(r.owners) + lackedPeerCounts[shard]
 	}
 	return slices.MinFunc(candidates, func(a, b string) int { return cmp.Compare(rankShard(a), rankShard(b)) })
 }

@@ -52,6 +52,9 @@ func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
 	if err := d.waitForIndexRecovery(ctx); err != nil { // Nothing flushes the queues after the move.
 		return err
 	}
+	if err := checkReplicasAreCreated(d.Shuffle.View.GetState(), shardMap.Move.Target.Shards); err != nil {
+		return err
+	}
 	if err := d.excludeBeforeRetirement(ctx, shardMap); err != nil {
 		return err
 	}
@@ -74,6 +77,24 @@ func (d *driver) retireMove(ctx context.Context, shardMap *shardmap.Map) error {
 		return d.enterPhase(ctx, shardMap, nextPhase)
 	}
 	return d.verifyRanges(ctx, shardMap, nil, func(newest *shardmap.Map) { setPhase(newest, nextPhase) })
+}
+
+// checkReplicasAreCreated fails if one of shards has too few replicas with data to elect a primary after the loss of one disk.
+func checkReplicasAreCreated(state *shardmap.State, shards []string) error {
+	for _, shard := range shards {
+		group := state.Groups[shard]
+		// An attached shard has no disk IDs, nor has one whose file system provides none.
+		if group == nil || len(group.DiskIDs) == 0 || len(group.DiskIDs) > group.CountSynchronousStandbys()+1 {
+			continue
+		}
+		for index, replica := range group.Replicas {
+			if group.DiskIDs[index] == "" {
+				return fmt.Errorf("waiting, because the replica of shard %[1]s on host %[2]s has never been ready, so the shard could not survive "+
+					"the loss of a disk; start that host's agent, or run `pgrekey cluster replace-host --host %[2]s`", shard, replica.Host)
+			}
+		}
+	}
+	return nil
 }
 
 // hasLostOldShard returns the argument of checkRetirement. It asks the shards only if the result matters. shardMap may be nil.

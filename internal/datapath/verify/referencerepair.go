@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,6 +25,8 @@ const (
 	repairBatchKeyCount = 256
 	// maxRepairRoundCount bounds the comparisons of one table. A round skips the rows that are written after its snapshots.
 	maxRepairRoundCount = 10
+	// constraintViolationClass begins the SQLSTATEs of unique and exclusion constraints.
+	constraintViolationClass = "23"
 )
 
 // referenceRepair makes the reference tables of one shard equal to those of their leader.
@@ -108,13 +111,37 @@ func (r *referenceRepair) repairTable(ctx context.Context, table *change.Table) 
 			return keyCount, err
 		}
 		keyCount += len(differences)
-		for batch := range slices.Chunk(differences, repairBatchKeyCount) {
-			if err := r.holdWrites(func() error { return r.replaceRows(ctx, table, batch) }); err != nil {
-				return keyCount, err
-			}
+		replacedCount, err := r.replaceInBatches(ctx, table, differences)
+		// A row of a later batch can have the unique value that a new row needs.
+		if strings.HasPrefix(postgres.GetSQLState(err), constraintViolationClass) {
+			err = r.replaceAfterDeletion(ctx, table, differences[replacedCount:])
+		}
+		if err != nil {
+			return keyCount, err
 		}
 	}
 	return keyCount, fmt.Errorf("its rows still differ after %d rounds", maxRepairRoundCount)
+}
+
+func (r *referenceRepair) replaceInBatches(ctx context.Context, table *change.Table, differences []*rowDifference) (replacedCount int, err error) {
+	for batch := range slices.Chunk(differences, repairBatchKeyCount) {
+		if err := r.holdWrites(func() error { return r.replaceRows(ctx, table, batch) }); err != nil {
+			return replacedCount, err
+		}
+		replacedCount += len(batch)
+	}
+	return replacedCount, nil
+}
+
+// replaceAfterDeletion deletes all surplus rows before it inserts the first missing one, so the follower lacks their keys meanwhile.
+func (r *referenceRepair) replaceAfterDeletion(ctx context.Context, table *change.Table, differences []*rowDifference) error {
+	var deletions, insertions []*rowDifference
+	for _, difference := range differences {
+		deletions = append(deletions, &rowDifference{surplus: difference.surplus})
+		insertions = append(insertions, &rowDifference{missing: difference.missing})
+	}
+	_, err := r.replaceInBatches(ctx, table, append(deletions, insertions...))
+	return err
 }
 
 func (r *referenceRepair) compareTable(ctx context.Context, table *change.Table) ([]*rowDifference, error) {

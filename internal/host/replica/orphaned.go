@@ -80,6 +80,19 @@ func (a *walArchive) keepReadySegments() error {
 	return a.linkOrphans("pg_wal/", names)
 }
 
+// hasUnarchivedSegments reports whether the replica has orphans, or segments that keepReadySegments has yet to link.
+func (a *walArchive) hasUnarchivedSegments() bool {
+	if a.getCommand() == "" {
+		return false
+	}
+	// The links precede the signal file, so this order misses neither.
+	if !a.instance.IsStandby() && a.hasFile(archiveStatusPrefix+"*.ready") {
+		return true
+	}
+	entries, _ := os.ReadDir(a.getOrphanPath()) // Most replicas have no such directory.
+	return len(entries) > 0
+}
+
 // keepReleasedSegments precedes an advance of the slot of standby to targetLSN, which primary has reported on timeline.
 // It links each retained segment of an earlier timeline that primary has not queued, also after targetLSN: primary can lack
 // those, and archives its own timeline without waiting for them. It returns the position to which the slot may advance.

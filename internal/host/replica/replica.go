@@ -245,5 +245,6 @@ func (r *replica) killAndUpdateGroup(ctx context.Context, step failover.Step) er
 
 func (r *replica) buildReport() clusterstatus.ReplicaReport {
 	report := clusterstatus.ReplicaReport{PID: r.instance.FindPostmasterPID(), DataDirectory: r.instance.GetDataPath()}
+	report.HasUnarchivedWAL = r.archive.hasUnarchivedSegments()
 	return r.health.completeReport(report)
 }

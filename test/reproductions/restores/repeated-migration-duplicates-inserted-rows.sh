@@ -18,7 +18,12 @@ restore_without_later_wal $shard
 if [[ ! ${WITHOUT_TRIGGER:-} ]]; then
     wait_until 30 has_lost_migration $shard || fail_setup "the status names no lost migration: $result"
     dsn=$(get_shard_dsn $shard) try_sql "SET ROLE $owner" BEGIN "$migration" COMMIT || accept_refusal
-    try_pgrekey cluster acknowledge --shard $shard || { [[ $result == *credits* ]] && accept_refusal; fail_setup "cluster acknowledge: $result"; }
+    if ! try_pgrekey cluster acknowledge --shard $shard; then
+        [[ $result == *'DELETE FROM'*credits* ]] || fail_setup "cluster acknowledge: $result"
+        remedy=DELETE${result#*DELETE}
+        dsn=$(get_shard_dsn $shard) run_sql "SET ROLE $owner" "$remedy"
+        assert_pgrekey cluster acknowledge --shard $shard
+    fi
 fi
 timeout_seconds=5 wait_until 30 try_sql "SELECT * FROM credits ORDER BY 1" || report_fault "an answer" "$result"
 assert_equal "the credits" "1|100 2|100" "$result"
