@@ -364,10 +364,14 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A reference table's trigger took another path on the copies](bugs/reference-trigger-takes-other-path-on-copies.md)
 - [A reference table's trigger with a depth guard wrote twice on the copies](bugs/reference-trigger-with-depth-guard-fires-twice.md)
 - [A `BEFORE` trigger's validation failed falsely on the copies](bugs/reference-validation-reads-its-own-write.md)
+- [The repair copied the reference tables from the shard that had lost the most](bugs/repair-copies-reference-rows-from-oldest-shard.md)
+- [The repair never ended after a reference table was renumbered](bugs/repair-fails-on-renumbered-reference-rows.md)
 - [A repeated `cluster attach` erased the record of a drill](bugs/repeated-attach-forgets-drill.md)
 - [A repeated `up`, `start` or `run` ignored flags that disagreed](bugs/repeated-command-ignores-flags.md)
+- [A repeated migration stored the rows of other shards](bugs/repeated-migration-duplicates-inserted-rows.md)
 - [Repeated parking keeps a cut from finishing](bugs/repeated-parking-starves-a-cut.md)
 - [A repeated read sends two row descriptions](bugs/repeated-read-sends-two-descriptions.md)
+- [`replace-host` deleted the only copies of unarchived WAL](bugs/replace-host-deletes-unarchived-wal.md)
 - [A replaced standby blocked every later failover](bugs/replaced-standby-blocks-later-failover.md)
 - [In-doubt transactions blocked writes after their coordinator's failover](bugs/resolver-waits-after-failover.md)
 - [A shard stayed closed after a restore from an archive that lacked the end of a move](bugs/restore-loses-end-of-move.md)
@@ -378,6 +382,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A restored source of a partial move served the moved rows again](bugs/restored-source-kept-moved-rows.md)
 - [`retire` accepted an archiver that had hung for under 10 minutes](bugs/retire-accepted-a-recently-hung-archiver.md)
 - [`retire` accepted a suspended archiver after a base backup](bugs/retire-accepted-suspended-archiver-after-base-backup.md)
+- [`retire` accepted a shard whose third replica had never been created](bugs/retire-accepts-uncreated-standby.md)
 - [`retire` missed an archiver that counted no failure](bugs/retire-missed-an-archiver-without-counted-failures.md)
 - [A retired shard granted advisory locks](bugs/retired-shard-granted-advisory-lock.md)
 - [Rewrites changed a statement's meaning](bugs/rewrites-change-meaning.md)
