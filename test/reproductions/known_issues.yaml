@@ -38,24 +38,10 @@
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row
       verdict: "expected amounts 10 30"
-- title: "A catalog state that `pg_dump` omits"
+- title: "An altered function of an extension"
   failures:
-    - script: schema-copy/disabled-foreign-key-triggers-delete-rows
-      verdict: "expected invoice count 1"
-    - script: schema-copy/invalid-unique-index-blocks-abort
-      verdict: "expected reshard abort to end"
-    - script: schema-copy/invalid-unique-index-is-not-enforced-after-cutover
-      verdict: "expected SQLSTATE 23505 for a duplicate after the cutover"
-    - script: schema-copy/pending-detach-blocks-start-and-abort
-      verdict: "expected reshard abort to finish"
     - script: schema-copy/altered-extension-function-stops-copy
       verdict: "expected reshard start to finish or to be refused"
-- title: "`moddatetime` with a precision"
-  failures:
-    - script: column-values/moddatetime-precision-blocks-cutover
-      verdict: "expected reshard cutover to finish"
-    - script: column-values/moddatetime-precision-changes-time-in-rollback
-      verdict: "expected updated_at"
 - title: "A move to a later PostgreSQL version"
   failures:
     - script: column-values/stemmer-of-later-version-blocks-cutover

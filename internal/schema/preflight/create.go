@@ -37,6 +37,9 @@ func CreatePlan(ctx context.Context, connector *postgres.Connector, state *shard
 		defer sources[index].closeConnection(ctx)
 	}
 	err := inspectSources(ctx, connector, state, sources)
+	if err == nil {
+		err = runOnSources(ctx, sources, func(ctx context.Context, source *source) error { return source.checkUnreproducedStates(ctx) })
+	}
 	if err != nil {
 		return nil, err
 	}
