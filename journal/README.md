@@ -336,6 +336,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A key update across partitions conflicts with a follower row](bugs/partition-update-conflicts-with-follower-row.md)
 - [An update across partitions duplicated a generated key](bugs/partition-update-duplicates-key.md)
 - [pg_upgrade changed the identity of an attached shard](bugs/pg-upgrade-changes-shard-identity.md)
+- [The plan accepted states that the new shards would lack](bugs/plan-accepts-states-that-new-shards-lack.md)
 - [A plan refused a check within its owner's rights](bugs/plan-refused-check-within-owners-rights.md)
 - [The planner could skip the read assertion](bugs/planner-skips-read-assertion.md)
 - [Pooled connections cached authorization](bugs/pooled-connections-cached-authorization.md)
