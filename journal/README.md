@@ -161,6 +161,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Design review: data path, orchestration, tests and benchmarks](measurements/design-review-data-path.md)
 - [Design review of the query path, the commands and the manual](measurements/design-review-query-path.md)
 - [Endurance runs of the rewritten data path and election](measurements/endurance-runs.md)
+- [The full-size move under statements with only the old key](measurements/full-size-old-key.md)
 - [Fuzzing the parsers](measurements/fuzzing.md)
 - [Measurements of 0.1.0](measurements/measurements-0.1.0.md)
 - [What the fixes of 0.5.0 cost a move](measurements/measurements-0.5.0.md)
