@@ -77,7 +77,7 @@ func (r *rolePool) openForWaiter() {
 		switch {
 		case isTimedOut && isOverBudget:
 			r.deliverConnection(delivery{err: r.server.newBudgetError(ErrExhausted)})
-		case isTimedOut || state.allowsDial() && !isOverBudget || r.server.ctx.Err() != nil:
+		case isTimedOut || state.allowsDial() && r.slowStart.allowsDial(state, readClock()) && !isOverBudget || r.server.ctx.Err() != nil:
 			if err := r.runHandshake(state.hasPriority()); !errors.Is(err, errOverBudget) || r.server.ctx.Err() != nil {
 				r.finishDial(err)
 				return

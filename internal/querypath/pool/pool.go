@@ -94,6 +94,8 @@ type Pool struct {
 	loginTimes map[string]*atomic.Int64
 	servers    map[string]*server
 	rolePools  map[Key]*rolePool
+	// slowStarts has that of each role pool that was closed and has no successor yet.
+	slowStarts map[Key]slowStart
 	// holds has the switchovers in progress, by shard.
 	holds map[string]switchoverHold
 }
@@ -101,7 +103,7 @@ type Pool struct {
 // New returns a pool that closes all its connections when ctx ends.
 func New(ctx context.Context, options Options) *Pool {
 	p := &Pool{
-		ctx: ctx, options: options, loginTimes: map[string]*atomic.Int64{},
+		ctx: ctx, options: options, loginTimes: map[string]*atomic.Int64{}, slowStarts: map[Key]slowStart{},
 		keys: map[string]*userKeys{}, servers: map[string]*server{}, rolePools: map[Key]*rolePool{}, holds: map[string]switchoverHold{},
 		reserveTokens: make(chan struct{}, countReserveTokens(options.MaxConnectionCount)),
 	}
@@ -188,6 +190,8 @@ func (p *Pool) findRolePool(key Key) (*rolePool, error) {
 	}
 	if p.rolePools[key] == nil {
 		p.rolePools[key] = newRolePool(p.servers[key.shard], key.user)
+		p.rolePools[key].slowStart = p.slowStarts[key]
+		delete(p.slowStarts, key)
 		p.rolePools[key].definition.loginTime = p.getLoginTime(key.user)
 		p.rolePools[key].definition.user = p.getUserKeys(key.user)
 	}
@@ -224,5 +228,10 @@ func (p *Pool) closeDeposedServers() {
 
 // deleteClosedRolePools requires mutex.
 func (p *Pool) deleteClosedRolePools() {
-	maps.DeleteFunc(p.rolePools, func(_ Key, rolePool *rolePool) bool { return rolePool.server.ctx.Err() != nil })
+	for key, rolePool := range p.rolePools {
+		if rolePool.server.ctx.Err() != nil {
+			p.slowStarts[key] = newSlowStart(rolePool.admission)
+			delete(p.rolePools, key)
+		}
+	}
 }

@@ -42,6 +42,8 @@ type rolePool struct {
 	mutex sync.Mutex
 	// idle is ordered by release time.
 	idle []*Connection
+	// slowStart applies to the dials for waiters.
+	slowStart slowStart
 	// waiters hold a slot and receive the next connection that is released or opened, so
 	// that no request waits for a handshake while another connection is free.
 	// They are empty unless idle is, and dialCount is positive unless they are empty.
@@ -282,6 +284,7 @@ func (r *rolePool) finishDial(err error) {
 
 // deliverNew is deliver, but an idle new connection is used last, since its caches are cold. It requires mutex.
 func (r *rolePool) deliverNew(connection *Connection) {
+	r.slowStart.recordConnection(readClock())
 	if len(r.idle) == 0 {
 		r.deliverConnection(delivery{connection: connection})
 		return
