@@ -33,6 +33,9 @@ func (d *driver) verifyRanges(ctx context.Context, shardMap *shardmap.Map, range
 		return errPaused
 	}
 	if running := shardMap.GetVerification(); running == nil || !slices.Equal(running.Ranges, ranges) {
+		if err := d.failovers.waitForBacklog(ctx); err != nil { // The checks of the schemas would load every primary.
+			return err
+		}
 		return d.beginVerification(withShardRetries(ctx), shardMap, ranges)
 	}
 	return d.runDuringStep(ctx, shardMap, func(ctx context.Context) error { return d.runVerificationStep(ctx, shardMap, onMatch) })

@@ -74,6 +74,7 @@ type driver struct {
 	firstOwners []string
 	parity      parityState
 	mapCopies   copyBarrier
+	failovers   failoverTracker
 	// consumerRequestID is the cutover that has passed requireConsumers.
 	consumerRequestID int64
 	// checkedShards has the shards that compareEpochs has read.
@@ -104,6 +105,7 @@ func (w *Workflow) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { w.resolveMigrations(ctx) })
 	tasks.Go(func() { w.confirmMaps(ctx) })
+	tasks.Go(func() { d.failovers.watchFailovers(ctx, w.Shuffle.View) })
 	// A restore can write the first map, in the format of an earlier release.
 	if _, err := w.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool { return state.Map != nil }); err != nil {
 		return
