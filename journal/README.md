@@ -37,6 +37,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Writes whose shards depend on values that PostgreSQL computes](decisions/evaluated-writes.md)
 - [Exact values](decisions/exact-values.md)
 - [Primaries return after a failover](decisions/failback.md)
+- [The backlog after a failover](decisions/failover-backlog.md)
 - [Failover](decisions/failover.md)
 - [Routing by the old key built every destination first](decisions/fan-out-cache.md)
 - [The fault harness](decisions/fault-harness.md)
