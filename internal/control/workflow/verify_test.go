@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/datapath/digest"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 )
@@ -146,6 +147,30 @@ func TestVerification_ContinuesAfterRestartsOfEveryAgent(t *testing.T) {
 	require.Contains(t, f.waitForRequest(), "row (id=40000, ")
 	scannedCount := f.countScannedRows(source) - earlierCount
 	require.Less(t, scannedCount, int64(len(f.queryTexts(f.conns[source], "SELECT id::text FROM invoices"))), "the scan started over")
+}
+
+func TestVerification_ReadsAheadOfABlockedFollowerButStoresNoProgress(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, formatInvoiceSchema(200))
+	f.startMove()
+	f.waitUntilStreaming()
+	source, blockedFollower, otherFollower := f.layouts[0][0], f.layouts[1][0], f.layouts[1][1]
+	// Only the first chunk of source has rows of blockedFollower, and each chunk takes one round.
+	tenantID := f.queryTexts(f.conns[otherFollower], "SELECT min(tenant_id)::text FROM invoices")[0]
+	f.executeSQL(connectAsApplication(t, f.servers[source]), fmt.Sprintf(
+		"INSERT INTO invoices SELECT id, %d, %s, id, 0, create_body(id) FROM generate_series(201, 16000) AS id", f.findCustomer(0), tenantID))
+	f.waitForRowCount(f.conns[otherFollower], "SELECT id::text FROM invoices WHERE id = 16000", 1)
+	lock := f.servers[blockedFollower].Connect(t)
+	f.executeSQL(lock, "BEGIN; LOCK pgrekey.digest_batch IN SHARE MODE")
+	f.setThrottle(shardmap.Throttle{MaxRate: 4e5})
+	f.submitRequest(shardmap.CommandVerify, 0)
+
+	// Each other source has one round, so source has sent at least three.
+	f.waitForRowCount(f.conns[otherFollower], fmt.Sprintf(`SELECT '' FROM pgrekey.digest_batch WHERE get_byte(digests, 0) = %d
+		HAVING count(DISTINCT xmin::text) >= %d`, digest.KindOwner, len(f.layouts[0])+2), 1)
+	require.Empty(t, f.queryTexts(f.conns[source], "SELECT scan_progress::text FROM pgrekey.verification WHERE scan_progress IS NOT NULL"))
+	f.executeSQL(lock, "COMMIT")
+	require.Empty(t, f.waitForRequest())
 }
 
 func TestVerification_DoesNotWaitForAWritingTransaction(t *testing.T) {

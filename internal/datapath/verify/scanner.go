@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -17,23 +18,39 @@ import (
 )
 
 const (
-	// roundDuration is how long a scan runs before it stores its digests and its progress. A fault repeats that much.
+	// roundDuration is how long a round takes new chunks. A fault repeats the rounds whose progress is not stored.
 	roundDuration = 2 * time.Second
+	// maxRoundCount bounds the rounds that are being read or stored.
+	maxRoundCount = parallelStepCount
 	// barrierInterval spaces the commits with which a session yields to replay.
 	barrierInterval = 250 * time.Millisecond
 )
 
 // Scanner is one run of shardmap.StepScan on one shard.
+//
+// It reads consecutive chunks in rounds. The next round begins as soon as one has started its last chunk, so no session
+// waits for another's chunk or for a follower's commit. Rounds store their progress in order, each after its digests.
 type Scanner struct {
 	*Verifier
 	// TotalBytes and ScannedBytes are sizes on disk, for progress reports.
 	TotalBytes, ScannedBytes atomic.Int64
 
-	mutex   sync.Mutex
-	planner *scanPlanner
-	// batches has the digests of the round for each shard of the other layout, and then for this one.
+	// planner belongs to the round that has not closed its isDispatched.
+	planner      *scanPlanner
+	idleSessions chan *bulkread.Session
+}
+
+// scanRound is a sequence of chunks whose digests are stored together.
+type scanRound struct {
+	// isDispatched is closed when the round has started its last chunk.
+	isDispatched chan struct{}
+	// isStored receives whether the round has stored its progress, and isPreviousStored is that of the previous round.
+	isStored, isPreviousStored chan bool
+
+	mutex sync.Mutex
+	// batches has the digests for each shard of the other layout, and then for this one.
 	batches    [][]byte
-	batchBytes int
+	batchBytes atomic.Int64
 }
 
 // ScanTables continues from the stored progress.
@@ -52,60 +69,98 @@ func (s *Scanner) ScanTables(ctx context.Context, sessions []*bulkread.Session) 
 		heapBytes += next.storage.BlockCount * blockBytes
 	}
 	s.ScannedBytes.Store(s.planner.countScannedBytes())
-	for err == nil && !s.planner.isFinished() {
-		err = s.runWithMemory(ctx, heapBytes/2, func() error { return s.runRound(ctx, sessions) })
+	s.idleSessions = make(chan *bulkread.Session, len(sessions))
+	for _, session := range sessions {
+		s.idleSessions <- session
 	}
-	return err
+	return s.runRounds(ctx, heapBytes/2)
 }
 
-func (s *Scanner) runRound(ctx context.Context, sessions []*bulkread.Session) error {
-	s.batches, s.batchBytes = make([][]byte, len(s.Schema.PeerLayout.Shards)+1), 0
-	deadline := time.Now().Add(roundDuration)
-	group, groupCtx := errgroup.WithContext(ctx)
-	for _, session := range sessions {
-		group.Go(func() error { return s.scanChunks(groupCtx, session, deadline) })
+// runRounds gives each round the memory for digests of digestBytes. After an error, the rounds that are already read still get stored.
+func (s *Scanner) runRounds(ctx context.Context, digestBytes int64) error {
+	rounds, readCtx := errgroup.WithContext(ctx)
+	rounds.SetLimit(maxRoundCount)
+	isStored := make(chan bool, 1)
+	isStored <- true
+	for !s.planner.isFinished() {
+		round := &scanRound{
+			isDispatched: make(chan struct{}), isStored: make(chan bool, 1), isPreviousStored: isStored,
+			batches: make([][]byte, len(s.Schema.PeerLayout.Shards)+1),
+		}
+		isStored = round.isStored
+		rounds.Go(func() error {
+			defer close(round.isStored)
+			return s.runWithMemory(readCtx, digestBytes, func() error { return s.runRound(ctx, readCtx, round) })
+		})
+		select {
+		case <-round.isDispatched:
+		case <-readCtx.Done():
+			return cmp.Or(rounds.Wait(), context.Cause(ctx))
+		}
 	}
-	if err := group.Wait(); err != nil {
+	return rounds.Wait()
+}
+
+// runRound reads under readCtx, and stores under ctx. It stores no progress after an earlier round has failed.
+func (s *Scanner) runRound(ctx, readCtx context.Context, round *scanRound) error {
+	reads, readCtx := errgroup.WithContext(readCtx)
+	var progress scanProgress
+	var scannedBytes int64
+	reads.Go(func() error {
+		err := s.dispatchChunks(readCtx, round, reads)
+		if err == nil {
+			progress, scannedBytes = s.planner.progress, s.planner.countScannedBytes()
+			close(round.isDispatched)
+		}
+		return err
+	})
+	if err := reads.Wait(); err != nil {
 		return err
 	}
 	if _, err := s.Servers.EmitBarrier(ctx); err != nil {
 		return err
 	}
-	if err := s.sendBatches(ctx); err != nil {
+	if err := s.sendBatches(ctx, round.batches); err != nil || !<-round.isPreviousStored {
 		return err
 	}
-	s.ScannedBytes.Store(s.planner.countScannedBytes())
-	return s.Store.saveProgress(ctx, s.Verification.ID, scanColumn, s.planner.progress)
+	s.ScannedBytes.Store(scannedBytes)
+	if err := s.Store.saveProgress(ctx, s.Verification.ID, scanColumn, progress); err != nil {
+		return err
+	}
+	round.isStored <- true
+	return nil
 }
 
-func (s *Scanner) scanChunks(ctx context.Context, session *bulkread.Session, deadline time.Time) error {
-	for time.Now().Before(deadline) {
-		scanned, chunk := s.takeChunk()
+// dispatchChunks starts the read of each chunk of round in reads. A session whose read has failed is not used again.
+func (s *Scanner) dispatchChunks(ctx context.Context, round *scanRound, reads *errgroup.Group) error {
+	// The chunks that are being read fill the other half of maxStepBytes.
+	for deadline := time.Now().Add(roundDuration); time.Now().Before(deadline) && round.batchBytes.Load() < maxStepBytes/2; {
+		scanned, chunk := s.planner.takeChunk()
 		if scanned == nil {
 			return nil
 		}
 		if err := s.WaitForBytes(ctx, scanned.estimateBytes(chunk.CountBlocks())); err != nil {
 			return err
 		}
-		err := bulkread.SplitUntilRead(chunk, func(chunk bulkread.Chunk) error { return s.scanChunk(ctx, session, scanned.table, chunk) })
-		if err != nil {
-			return fmt.Errorf("scan table %s: %w", chunk.Relation, err)
+		var session *bulkread.Session
+		select {
+		case session = <-s.idleSessions:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
+		reads.Go(func() error {
+			err := bulkread.SplitUntilRead(chunk, func(chunk bulkread.Chunk) error { return s.scanChunk(ctx, round, session, scanned.table, chunk) })
+			if err != nil {
+				return fmt.Errorf("scan table %s: %w", chunk.Relation, err)
+			}
+			s.idleSessions <- session
+			return nil
+		})
 	}
 	return nil
 }
 
-// takeChunk returns nil at the end of the round.
-func (s *Scanner) takeChunk() (*relation, bulkread.Chunk) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.batchBytes >= maxStepBytes/2 { // The chunks that are being read fill the rest.
-		return nil, bulkread.Chunk{}
-	}
-	return s.planner.takeChunk()
-}
-
-func (s *Scanner) scanChunk(ctx context.Context, session *bulkread.Session, table *change.Table, chunk bulkread.Chunk) error {
+func (s *Scanner) scanChunk(ctx context.Context, round *scanRound, session *bulkread.Session, table *change.Table, chunk bulkread.Chunk) error {
 	selectList := table.FormatIdentitySelectList() + ", " + formatRowHash(table.Table, chunk.Relation, s.Verification) + ", ctid"
 	fields, values := make([]change.Value, len(table.Identity)+2), make([]change.Value, len(table.Columns))
 	batches := make([][]byte, len(s.Schema.PeerLayout.Shards)+1)
@@ -142,24 +197,25 @@ func (s *Scanner) scanChunk(ctx context.Context, session *bulkread.Session, tabl
 	}
 	err := session.ReadUnconfirmedChunk(ctx, chunk, selectList, addRow, interval)
 	if err == nil {
-		s.addBatches(batches)
+		round.addBatches(batches)
 	}
 	return err
 }
 
-func (s *Scanner) addBatches(batches [][]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (r *scanRound) addBatches(batches [][]byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for index, batch := range batches {
-		s.batches[index], s.batchBytes = append(s.batches[index], batch...), s.batchBytes+len(batch)
+		r.batches[index] = append(r.batches[index], batch...)
+		r.batchBytes.Add(int64(len(batch)))
 	}
 }
 
-// sendBatches returns when the followers have stored the digests of the round. Storing them twice is harmless.
-func (s *Scanner) sendBatches(ctx context.Context) error {
+// sendBatches returns when the followers have stored the batches of a round. Storing them twice is harmless.
+func (s *Scanner) sendBatches(ctx context.Context, batches [][]byte) error {
 	peers, id := s.Schema.PeerLayout.Shards, s.Verification.ID
 	group, ctx := errgroup.WithContext(ctx)
-	for index, batch := range s.batches {
+	for index, batch := range batches {
 		if len(batch) == 0 {
 			continue
 		}
