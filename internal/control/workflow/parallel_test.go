@@ -83,3 +83,17 @@ func testParallelApply(t *testing.T, hasFailures bool) {
 	f.runRequest(shardmap.CommandVerify, 0)
 	require.EqualValues(t, 1, findSource(f.getStatus(), source).Generation)
 }
+
+// The rows of one statement have the same xmin and cmin.
+func TestWorkflow_AppliesManyInsertsInFewStatements(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, parallelSchema)
+	f.startMove()
+	f.waitUntilStreaming()
+	destination := f.conns[f.findHotDestination()]
+	f.writeHotRows("INSERT INTO items SELECT id, :customer, :tenant, id, 0, (ARRAY[NULL, '', repeat(md5(id::text), 100)])[id % 3 + 1] " +
+		"FROM generate_series(1, 9000) AS id")
+	f.waitForRowCount(destination, "SELECT id::text FROM items", 9000)
+	f.requireLayoutsEqualOracle()
+	require.Less(t, len(f.queryTexts(destination, "SELECT DISTINCT format('%s %s', xmin, cmin) FROM items")), 4500, "INSERT or COPY statements")
+}

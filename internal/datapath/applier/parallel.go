@@ -2,6 +2,8 @@ package applier
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,8 +26,12 @@ import (
 // update starts, and the coordinator repeats the rows of a worker that failed, in their order.
 // While workers run, the coordinator holds no lock that they need.
 
-// minChangesPerWorker makes a worker's statements outweigh its round trips.
-const minChangesPerWorker = 128
+const (
+	// minChangesPerWorker makes a worker's statements outweigh its round trips.
+	minChangesPerWorker = 128
+	// minCopyRowCount makes the inserts that a COPY replaces outweigh its round trip and its commit.
+	minCopyRowCount = 100
+)
 
 // applyInParallel applies what it can of changes, whose tables have a key, on workers.
 // It returns the changes whose removals and writes are left for the transaction's own session, and rowWriter.missing.
@@ -41,17 +47,17 @@ func (t *applyTransaction) applyInParallel(ctx context.Context, changes []*chang
 	if err != nil || len(workers) < 2 {
 		return changes, changes, nil, err
 	}
-	failed, _, err := t.runWorkers(ctx, workers, changes, (*rowWriter).queueRemoval)
+	failed, _, err := t.runWorkers(ctx, workers, changes, (*rowWriter).removeRows)
 	if err != nil || len(failed) > 0 {
 		return changes, changes, nil, err
 	}
-	writes, missing, err = t.runWorkers(ctx, workers, changes, (*rowWriter).queueWrite)
+	writes, missing, err = t.runWorkers(ctx, workers, changes, (*rowWriter).writeRows)
 	return nil, writes, missing, err
 }
 
 // runWorkers divides changes among workers. failed has the changes of the workers whose transaction the server rolled back.
 func (t *applyTransaction) runWorkers(ctx context.Context, workers []*session, changes []*change.NetChange,
-	queue func(*rowWriter, context.Context, *change.NetChange),
+	apply func(*rowWriter, context.Context, []*change.NetChange) (failed []*change.NetChange, err error),
 ) (failed, missing []*change.NetChange, err error) {
 	var group errgroup.Group
 	var resultMutex sync.Mutex
@@ -59,15 +65,12 @@ func (t *applyTransaction) runWorkers(ctx context.Context, workers []*session, c
 		part := changes[len(changes)*workerIndex/len(workers) : len(changes)*(workerIndex+1)/len(workers)]
 		group.Go(func() error {
 			writer := &rowWriter{schema: t.Schema, session: worker, parked: tupleSet{}}
-			for _, net := range part {
-				queue(writer, ctx, net)
-			}
-			err := writer.flushWrites(ctx)
+			unapplied, err := apply(writer, ctx, part)
 			resultMutex.Lock()
 			defer resultMutex.Unlock()
 			switch {
 			case err == nil:
-				missing = append(missing, writer.missing...)
+				failed, missing = append(failed, unapplied...), append(missing, writer.missing...)
 				t.parked.addTuples(writer.parked)
 			case worker.conn.IsClosed():
 				return err
@@ -79,4 +82,50 @@ func (t *applyTransaction) runWorkers(ctx context.Context, workers []*session, c
 	}
 	err = group.Wait()
 	return failed, missing, err
+}
+
+// removeRows runs the deletes of a worker.
+func (w *rowWriter) removeRows(ctx context.Context, changes []*change.NetChange) ([]*change.NetChange, error) {
+	for _, net := range changes {
+		w.queueRemoval(ctx, net)
+	}
+	return nil, w.flushWrites(ctx)
+}
+
+// writeRows runs the inserts and updates of a worker. Many inserts into one table become a COPY, which costs a fraction of their
+// statements. Those come last, because an insert releases no unique value. Each is a transaction, and failed has its changes if it fails.
+func (w *rowWriter) writeRows(ctx context.Context, changes []*change.NetChange) (failed []*change.NetChange, err error) {
+	insertsByTable := map[int][]*change.NetChange{}
+	for _, net := range changes {
+		if isBinaryInsert(net) {
+			insertsByTable[net.TableIndex] = append(insertsByTable[net.TableIndex], net)
+		}
+	}
+	maps.DeleteFunc(insertsByTable, func(tableIndex int, inserts []*change.NetChange) bool {
+		return len(inserts) < minCopyRowCount || w.schema.Tables[tableIndex].HasTextColumn()
+	})
+	for _, net := range changes {
+		if insertsByTable[net.TableIndex] == nil || !isBinaryInsert(net) {
+			w.queueWrite(ctx, net)
+		}
+	}
+	if err := w.flushWrites(ctx); err != nil {
+		return nil, err
+	}
+	for _, tableIndex := range slices.Sorted(maps.Keys(insertsByTable)) {
+		var rows []byte
+		for _, net := range insertsByTable[tableIndex] {
+			rows = change.AppendCopyRow(rows, net.Values)
+		}
+		if err := w.session.storePieces(ctx, w.schema.Tables[tableIndex], [][]byte{rows}, false); w.session.conn.IsClosed() && err != nil {
+			return nil, err
+		} else if err != nil {
+			failed = append(failed, insertsByTable[tableIndex]...)
+		}
+	}
+	return failed, nil
+}
+
+func isBinaryInsert(net *change.NetChange) bool {
+	return net.Kind == change.KindInsert && !slices.ContainsFunc(net.Values, func(value change.Value) bool { return !value.IsPresent || value.IsText })
 }

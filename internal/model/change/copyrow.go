@@ -11,6 +11,19 @@ const (
 	CopyTrailer = "\xff\xff"
 )
 
+// AppendCopyRow appends values, which are present and in binary format, as one binary COPY row.
+func AppendCopyRow(rows []byte, values []Value) []byte {
+	rows = binary.BigEndian.AppendUint16(rows, uint16(len(values))) //nolint:gosec // A table has at most 1,600 columns.
+	for _, value := range values {
+		length := len(value.Data)
+		if value.Data == nil {
+			length = -1
+		}
+		rows = append(binary.BigEndian.AppendUint32(rows, uint32(length)), value.Data...) //nolint:gosec // The length is signed.
+	}
+	return rows
+}
+
 // ParseCopyRow splits exactly one binary COPY row into values, which then point into row.
 func ParseCopyRow(row []byte, values []Value) error {
 	remainder, err := CutCopyRow(row, values)
