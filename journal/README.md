@@ -206,6 +206,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Attached shards numbered their columns differently](bugs/attached-shards-number-columns-differently.md)
 - [The servers of an attached target could not be changed during its move](bugs/attached-target-cannot-be-updated.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
+- [A bulk insert delayed a cutover by over 90 s on a busy machine](bugs/bulk-insert-delays-cutover.md)
 - [A cached statement kept the constants of its first execution](bugs/cached-statement-kept-its-constants.md)
 - [A cancellation undid the previous statement on one shard](bugs/cancel-undoes-previous-statement.md)
 - [`COMMIT AND CHAIN` lost `DEFERRABLE`](bugs/chained-transaction-lost-deferrable.md)
