@@ -79,11 +79,15 @@ END $$;
 
 -- Returns false if setval, RESTART or START has left the residue class of an interleaved sequence.
 CREATE OR REPLACE FUNCTION pgrekey.is_sequence_aligned(target regclass) RETURNS boolean
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-RETURN NOT EXISTS (
-    SELECT FROM pgrekey.altered_sequence JOIN pg_catalog.pg_sequence ON seqrelid = relation, pgrekey.read_sequence(seqrelid)
-    WHERE relation = target AND stage = 'interleaved' AND seqincrement = applied_increment
-        AND (mod(last_value::numeric - applied_remainder, seqincrement), mod(seqstart::numeric - applied_remainder, seqincrement)) <> (0, 0));
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    -- The position ignores snapshots. So its lock, which waits for a change of the class, must precede the snapshot that has the class.
+    SELECT pg_sequence_last_value(seqrelid) FROM pgrekey.altered_sequence JOIN pg_sequence ON seqrelid = relation
+    WHERE relation = target AND stage = 'interleaved';
+    SELECT NOT EXISTS (
+        SELECT FROM pgrekey.altered_sequence JOIN pg_sequence ON seqrelid = relation, pgrekey.read_sequence(seqrelid)
+        WHERE relation = target AND stage = 'interleaved' AND seqincrement = applied_increment
+            AND (mod(last_value::numeric - applied_remainder, seqincrement), mod(seqstart::numeric - applied_remainder, seqincrement)) <> (0, 0));
+$$;
 
 -- Returns false if DDL without a router has created target or removed its class, so that another shard can issue its values.
 CREATE OR REPLACE FUNCTION pgrekey.has_own_values(target regclass) RETURNS boolean LANGUAGE sql
