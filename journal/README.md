@@ -213,6 +213,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A changed host address left a shard without a reachable primary](bugs/changed-host-address-leaves-no-primary.md)
 - [Every read failed after an upgrade within format version 5](bugs/changed-sql-kept-its-format-version.md)
 - [The checks of a moved row run as a privileged role](bugs/checks-of-moved-row-run-privileged.md)
+- [A change of a sequence's class failed a client's transaction](bugs/class-change-refuses-sequence.md)
 - [`cleanup` deleted more shards than it had asked about](bugs/cleanup-deletes-unconfirmed-shards.md)
 - [A write committed after its session had lost an advisory lock](bugs/commit-followed-lost-advisory-lock.md)
 - [The outcome of a commit was assumed](bugs/commit-outcomes-were-assumed.md)
