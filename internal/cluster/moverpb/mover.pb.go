@@ -7,12 +7,11 @@
 package moverpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -205,8 +204,10 @@ func (*GetCapacityRequest) Descriptor() ([]byte, []int) {
 type PaceRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	BytesPerSecond float64                `protobuf:"fixed64,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shard whose commits the host times, or empty.
+	ProbedShard   string `protobuf:"bytes,2,opt,name=probed_shard,json=probedShard,proto3" json:"probed_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PaceRequest) Reset() {
@@ -244,6 +245,13 @@ func (x *PaceRequest) GetBytesPerSecond() float64 {
 		return x.BytesPerSecond
 	}
 	return 0
+}
+
+func (x *PaceRequest) GetProbedShard() string {
+	if x != nil {
+		return x.ProbedShard
+	}
+	return ""
 }
 
 // PaceReport has the fields of throttle.Sample.
@@ -1475,9 +1483,10 @@ const file_mover_proto_rawDesc = "" +
 	"\n" +
 	"\vmover.proto\x12\x10pgrekey.mover.v1\"\x14\n" +
 	"\x12GetProgressRequest\"\x14\n" +
-	"\x12GetCapacityRequest\"7\n" +
+	"\x12GetCapacityRequest\"Z\n" +
 	"\vPaceRequest\x12(\n" +
-	"\x10bytes_per_second\x18\x01 \x01(\x01R\x0ebytesPerSecond\"\x84\x02\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
+	"\fprobed_shard\x18\x02 \x01(\tR\vprobedShard\"\x84\x02\n" +
 	"\n" +
 	"PaceReport\x12\x17\n" +
 	"\ais_busy\x18\x01 \x01(\bR\x06isBusy\x12-\n" +

@@ -37,6 +37,7 @@ func expectsPacedWork(state *shardmap.State) bool {
 func (w *Workflow) paceHosts(ctx context.Context) {
 	var controller *throttle.Controller
 	var samples map[string]throttle.Sample
+	var targets map[string]throttle.ProbeTarget
 	for layoutID := 0; ; {
 		state, err := w.Shuffle.View.WaitUntil(ctx, needsPacing)
 		if err != nil || ctx.Err() != nil {
@@ -46,23 +47,23 @@ func (w *Workflow) paceHosts(ctx context.Context) {
 			layoutID, controller, samples = state.Map.Move.Target.ID, throttle.NewController(), nil
 		}
 		startTime, hosts := time.Now(), slices.Sorted(maps.Keys(state.Hosts))
-		samples, controller.IsIsolated = w.runPaceInterval(ctx, state, hosts, controller.AssignRates(state.Map.Throttle, samples, hosts))
+		samples, targets = w.runPaceInterval(ctx, state, hosts, controller.AssignRates(state.Map.Throttle, samples, hosts), targets)
 		_ = timeutil.Sleep(ctx, throttle.Interval-time.Since(startTime)) // Every call may have failed at once.
-		if len(samples) == 0 {
+		if targets == nil {
 			w.Shuffle.View.WaitWithTimeout(ctx, idlePaceInterval, expectsPacedWork)
 		}
 	}
 }
 
-// runPaceInterval returns the samples of the hosts that have paced work and answer, and throttle.IsIsolated.
+// runPaceInterval returns the samples of the hosts that answer, and the next targets. Those are nil if no host has paced work.
 func (w *Workflow) runPaceInterval(ctx context.Context, state *shardmap.State, hosts []string,
-	rates map[string]float64,
-) (map[string]throttle.Sample, bool) {
+	rates map[string]float64, targets map[string]throttle.ProbeTarget,
+) (map[string]throttle.Sample, map[string]throttle.ProbeTarget) {
 	ctx, cancel := context.WithTimeout(ctx, paceTimeout)
 	defer cancel()
 	reports := callAgents(ctx, w, state, hosts,
 		func(ctx context.Context, host string, agent moverpb.MoverClient) (*moverpb.PaceReport, error) {
-			return agent.RunPaceInterval(ctx, &moverpb.PaceRequest{BytesPerSecond: rates[host]})
+			return agent.RunPaceInterval(ctx, &moverpb.PaceRequest{BytesPerSecond: rates[host], ProbedShard: targets[host].Shard})
 		})
 	// The host that scans a standby has to keep up with the changes that the primary's host sends.
 	inboxRates := map[string]float64{}
@@ -72,12 +73,15 @@ func (w *Workflow) runPaceInterval(ctx context.Context, state *shardmap.State, h
 		}
 	}
 	samples, machineIDs := map[string]throttle.Sample{}, map[string]string{}
+	var scanningHosts []string
 	for host, report := range reports {
 		machineIDs[host] = report.GetMachineId()
-		if !report.GetIsBusy() {
-			continue
+		if report.GetIsBusy() {
+			scanningHosts = append(scanningHosts, host)
 		}
 		sample := throttle.Sample{
+			// A margin that the operator has set always applies.
+			IsIsolated: targets[host].IsIsolated && state.Map.Throttle.LatencyMargin == 0, IsIdle: !report.GetIsBusy(),
 			SentRate: report.GetSentBytesPerSecond(), InboxRate: max(report.GetInboxBytesPerSecond(), inboxRates[host]),
 			RemainingBytes: report.GetRemainingBytes(),
 		}
@@ -86,6 +90,8 @@ func (w *Workflow) runPaceInterval(ctx context.Context, state *shardmap.State, h
 		}
 		samples[host] = sample
 	}
-	// A margin that the operator has set always applies.
-	return samples, state.Map.Throttle.LatencyMargin == 0 && throttle.IsIsolated(state, machineIDs, slices.Collect(maps.Keys(samples)))
+	if scanningHosts == nil {
+		return samples, nil
+	}
+	return samples, throttle.ChooseProbeTargets(state, machineIDs, scanningHosts)
 }

@@ -56,6 +56,7 @@ type Mover struct {
 	applierStarts startSignals
 	pacer         *pacer
 	pacerMeter    throttle.Meter
+	prober        commitProber
 	builds        *buildGate
 	// diskLevel is the host's shardmap.DiskLevel during a move.
 	diskLevel atomic.Int32

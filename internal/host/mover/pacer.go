@@ -6,14 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/time/rate"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/moverpb"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/model/throttle"
-	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 const (
@@ -21,21 +19,15 @@ const (
 	burstDuration = 5 * time.Millisecond
 	// maxStepBytes and maxStepDuration limit one reservation, which is not shortened when the rate rises, and is metered only at its end.
 	maxStepBytes, maxStepDuration = 128 << 10, 50 * time.Millisecond
-	// A probe starts probeSpacingFactor times its latency after the previous one, within the bounds, since a slow commit is also a costly one.
-	probeSpacingFactor               = 4
-	minProbeSpacing, maxProbeSpacing = throttle.Interval / 10, throttle.Interval / 5
-	// probeLinger is how long after the last step the probes continue.
-	probeLinger = 3 * throttle.Interval
+	// busyLinger is how long after its last step a host counts as busy.
+	busyLinger = 3 * throttle.Interval
 	// assignmentDuration is how long a rate holds. Without the leading controller's next one, the host runs at the floor.
 	assignmentDuration = 2 * time.Second
-	// maxLatencyCount bounds the probes that are kept while no controller collects them.
-	maxLatencyCount = 100
 	// scanCostDivisor is the cost of copying a byte to three replicas over that of checksumming it.
 	scanCostDivisor = 16
 )
 
-// pacer limits the backfill and the verification of all shards of a host, at the rate that the leading controller
-// assigns. For that it times commits on a shard that is being read, which queue for the same disks and cores as the application's.
+// pacer limits the backfill and the verification of all shards of a host, at the rate that the leading controller assigns.
 type pacer struct {
 	limiter   *rate.Limiter
 	sentBytes atomic.Int64
@@ -46,14 +38,10 @@ type pacer struct {
 	// turn is held while a reservation waits, so that all later ones get the newest rate.
 	turn chan struct{}
 
-	mutex     sync.Mutex
-	isProbing bool
+	mutex sync.Mutex
 	// assignedRate is the rate that the leading controller chose at assignTime.
 	assignedRate float64
 	assignTime   time.Time
-	// commitNanoseconds has the probes of this interval, and commitStartTime the start of the running one, or zero.
-	commitNanoseconds []int64
-	commitStartTime   time.Time
 }
 
 func newPacer() *pacer {
@@ -72,7 +60,7 @@ func (p *pacer) waitForBytes(ctx context.Context, access *shardAccess, byteCount
 	}
 	for byteCount > 0 {
 		startTime := time.Now()
-		stepBytes := min(byteCount, p.prepareStep(ctx, access))
+		stepBytes := min(byteCount, p.prepareStep(access.mover.getThrottle()))
 		if err := p.limiter.WaitN(ctx, stepBytes); err != nil {
 			return err
 		}
@@ -83,16 +71,11 @@ func (p *pacer) waitForBytes(ctx context.Context, access *shardAccess, byteCount
 	return nil
 }
 
-// prepareStep applies the newest limits and rate, and makes sure that a shard is probed. It returns the size of a step.
-func (p *pacer) prepareStep(ctx context.Context, access *shardAccess) (stepBytes int) {
-	limits := access.mover.getThrottle()
+// prepareStep applies limits and the newest rate. It returns the size of a step.
+func (p *pacer) prepareStep(limits shardmap.Throttle) (stepBytes int) {
 	p.stepTime.Store(new(time.Now()))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isProbing && limits.MinRate < limits.MaxRate {
-		p.isProbing = true
-		go p.probeCommits(context.WithoutCancel(ctx), access)
-	}
 	permitted := float64(limits.MinRate)
 	if time.Since(p.assignTime) < assignmentDuration {
 		permitted = min(max(permitted, p.assignedRate), float64(limits.MaxRate))
@@ -106,51 +89,7 @@ func (p *pacer) prepareStep(ctx context.Context, access *shardAccess) (stepBytes
 	return stepBytes
 }
 
-func (p *pacer) isBusy() bool { return time.Since(*p.stepTime.Load()) < probeLinger }
-
-// probeCommits ends when the host is idle or access fails. The next step then picks its own shard.
-func (p *pacer) probeCommits(ctx context.Context, access *shardAccess) {
-	defer func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.isProbing = false
-	}()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for p.isBusy() && timeutil.Sleep(ctx, throttle.Interval) == nil {
-			continue
-		}
-		cancel()
-	}()
-	conn, err := pgx.ConnectConfig(ctx, access.config)
-	if err != nil {
-		_ = timeutil.Sleep(ctx, throttle.Interval) // The reader reports the failure of its own connections.
-		return
-	}
-	defer conn.Close(ctx)
-	for {
-		latency, err := p.measureCommit(ctx, conn)
-		if err != nil || timeutil.Sleep(ctx, min(max(probeSpacingFactor*latency, minProbeSpacing), maxProbeSpacing)-latency) != nil {
-			return
-		}
-	}
-}
-
-func (p *pacer) measureCommit(ctx context.Context, conn *pgx.Conn) (time.Duration, error) {
-	p.mutex.Lock()
-	p.commitStartTime = time.Now()
-	p.mutex.Unlock()
-	_, err := fence.EmitBarrier(ctx, conn)
-
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	latency := time.Since(p.commitStartTime)
-	if p.commitStartTime = (time.Time{}); err == nil && len(p.commitNanoseconds) < maxLatencyCount {
-		p.commitNanoseconds = append(p.commitNanoseconds, int64(latency))
-	}
-	return latency, err
-}
+func (p *pacer) isBusy() bool { return time.Since(*p.stepTime.Load()) < busyLinger }
 
 // takeReport describes the interval since the last call, and begins the next at bytesPerSecond.
 func (p *pacer) takeReport(bytesPerSecond float64) *moverpb.PaceReport {
@@ -158,24 +97,23 @@ func (p *pacer) takeReport(bytesPerSecond float64) *moverpb.PaceReport {
 	defer p.mutex.Unlock()
 	seconds := time.Since(p.assignTime).Seconds()
 	report := &moverpb.PaceReport{
-		IsBusy: p.isBusy(), CommitNanoseconds: p.commitNanoseconds, SentBytesPerSecond: float64(p.sentBytes.Swap(0)) / seconds,
+		IsBusy: p.isBusy(), SentBytesPerSecond: float64(p.sentBytes.Swap(0)) / seconds,
 		// The stored bytes tell a host with idle sources of a hot source elsewhere.
 		InboxBytesPerSecond: float64(max(p.inboxSentBytes.Swap(0), p.inboxStoredBytes.Swap(0))) / seconds,
 	}
-	if len(report.GetCommitNanoseconds()) == 0 && !p.commitStartTime.IsZero() { // A stall must not look like a lack of samples.
-		report.CommitNanoseconds = []int64{int64(time.Since(p.commitStartTime))}
-	}
-	p.assignedRate, p.assignTime, p.commitNanoseconds = bytesPerSecond, time.Now(), nil
+	p.assignedRate, p.assignTime = bytesPerSecond, time.Now()
 	return report
 }
 
 func (s *moverServer) RunPaceInterval(ctx context.Context, request *moverpb.PaceRequest) (*moverpb.PaceReport, error) {
 	m := s.mover
 	m.pacer.takeReport(request.GetBytesPerSecond())
+	m.prober.beginInterval(ctx, m, request.GetProbedShard())
 	if err := timeutil.Sleep(ctx, throttle.Interval); err != nil {
 		return nil, err
 	}
 	report := m.pacer.takeReport(request.GetBytesPerSecond())
+	report.CommitNanoseconds = m.prober.takeLatencies()
 	report.MachineId, _ = readMachineID() // Without it, the controller compares addresses.
 	for job := range m.scanJobs.Range {
 		report.RemainingBytes += job.(*scanJob).getProgress().GetRemainingCost()

@@ -11,7 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/throttle"
 )
 
-func TestIsIsolated(t *testing.T) {
+func TestChooseProbeTargets(t *testing.T) {
 	t.Parallel()
 	// Each letter is a host. The old shard's replicas are on a, b and c, and host A is on the machine of a.
 	for _, test := range []struct {
@@ -44,6 +44,32 @@ func TestIsIsolated(t *testing.T) {
 			}
 			state.Groups[shard] = group
 		}
-		require.Equal(t, test.expected, throttle.IsIsolated(state, machineIDs, strings.Split(test.scanningHosts, "")), "%+v", test)
+		host, shard := "a", "old"
+		if len(test.movedRanges) == 2 {
+			host, shard = "d", "new"
+		}
+		require.Equal(t, throttle.ProbeTarget{Shard: shard, IsIsolated: test.expected},
+			throttle.ChooseProbeTargets(state, machineIDs, strings.Split(test.scanningHosts, ""))[host], "%+v", test)
 	}
+}
+
+func TestChooseProbeTargets_ScannedPrimary(t *testing.T) {
+	t.Parallel()
+	state := &shardmap.State{Hosts: map[string]*shardmap.Host{}, Groups: map[string]*shardmap.Group{}, Map: &shardmap.Map{
+		Current: &shardmap.Layout{Shards: []string{"abc", "def", "gbc", "gdf"}},
+		Move: &shardmap.Move{
+			Target: &shardmap.Layout{Shards: []string{"xyz"}, LowerBounds: make([]keyspace.ID, 1), RangeShards: make([]int, 1)},
+			Moved:  shardmap.NewRangeSet(1),
+		},
+	}}
+	machineIDs := map[string]string{}
+	for _, shard := range []string{"abc", "def", "gbc", "gdf", "xyz"} { // Each letter is the host of a replica.
+		state.Groups[shard] = &shardmap.Group{}
+		for name := range strings.SplitSeq(shard, "") {
+			state.Hosts[name], machineIDs[name] = &shardmap.Host{Name: name, Address: name}, name
+			state.Groups[shard].Replicas = append(state.Groups[shard].Replicas, shardmap.Replica{Host: name})
+		}
+	}
+	require.Equal(t, map[string]throttle.ProbeTarget{"a": {Shard: "abc", IsIsolated: true}, "d": {Shard: "def"}, "g": {Shard: "gdf"}},
+		throttle.ChooseProbeTargets(state, machineIDs, []string{"b", "d", "f"}))
 }

@@ -101,7 +101,7 @@ func TestController_AssignRates(t *testing.T) {
 	t.Run("uses the whole margin although whole intervals are slow without the backfill", func(t *testing.T) {
 		t.Parallel()
 		const seedCount, marginRate, probeCount = 20, 80e6, 5
-		const meanLatency = 6.2 * float64(time.Millisecond) // Of the lognormal distribution below. The margin is a fifth of it.
+		const meanLatency = 6.2 * float64(time.Millisecond) // Of the lognormal distribution below. The margin is a quarter of it.
 		var meanRate float64
 		for seed := range uint64(seedCount) {
 			random, callCount, sharedNoise := rand.New(rand.NewPCG(seed, 0)), 0, 0.0
@@ -109,7 +109,7 @@ func TestController_AssignRates(t *testing.T) {
 				if callCount++; callCount%probeCount == 1 {
 					sharedNoise = 0.7*sharedNoise + 0.7*random.NormFloat64()
 				}
-				return time.Duration(4*float64(time.Millisecond)*math.Exp(0.5*sharedNoise+0.8*random.NormFloat64()) + meanLatency/5*rate/marginRate)
+				return time.Duration(4*float64(time.Millisecond)*math.Exp(0.5*sharedNoise+0.8*random.NormFloat64()) + meanLatency/4*rate/marginRate)
 			}}
 			meanRate += s.measureRates()["a"] / seedCount
 		}
@@ -146,7 +146,7 @@ func TestController_AssignRates(t *testing.T) {
 	})
 	t.Run("keeps the floor however slow commits get", func(t *testing.T) {
 		t.Parallel()
-		latency := 10 * time.Millisecond
+		latency := time.Millisecond
 		s := &simulation{maxRate: capacity, getLatency: func(float64) time.Duration {
 			latency += latency / 1600
 			return latency
