@@ -51,16 +51,19 @@ type Sample struct {
 	RemainingBytes      int64
 }
 
-// Controller raises the rates while commits are fast and lowers them while they are slow. Each
-// host's rate is in proportion to its remaining bytes, so that none finishes early at the others' expense.
+// Controller raises the rates while commits are fast and lowers them while they are slow. Each host's rate
+// is in proportion to its remaining bytes, so that none uses the margin to finish early at the others' expense.
 type Controller struct {
 	monitor *latencyMonitor
 	// inboxRates has a moving average for each host name.
 	inboxRates map[string]float64
-	// rate and its moving average achievedRate are those of the host with the most remaining bytes.
+	// rate is that of the host with the most remaining bytes. achievedRate is a moving average of the lowest rate that would
+	// have permitted what each host has sent. So the shares hold no host back while something else limits the largest one.
 	rate, achievedRate float64
-	isSlowStart        bool
-	gain               float64
+	// totalRate is a moving average of what all hosts have sent.
+	totalRate   float64
+	isSlowStart bool
+	gain        float64
 }
 
 // NewController returns a Controller that begins with quiet intervals.
@@ -124,14 +127,12 @@ func computeShares(samples map[string]Sample) map[string]float64 {
 }
 
 func (c *Controller) adjustRate(limits shardmap.Throttle, samples map[string]Sample, shares map[string]float64) {
-	var sentRate float64
-	for name, sample := range samples {
-		if shares[name] == 1 {
-			sentRate = max(sentRate, sample.SentRate)
-		}
+	var neededRate, totalRate float64
+	for name, share := range shares {
+		neededRate, totalRate = max(neededRate, samples[name].SentRate/share), totalRate+samples[name].SentRate
 	}
-	c.achievedRate = (c.achievedRate + sentRate) / 2
-	usedMargin, isKnown := c.monitor.recordBusyInterval(limits, samples, max(c.achievedRate, 1))
+	c.achievedRate, c.totalRate = (c.achievedRate+neededRate)/2, (c.totalRate+totalRate)/2
+	usedMargin, isKnown := c.monitor.recordBusyInterval(limits, samples, max(c.totalRate, 1))
 	if !isKnown {
 		return
 	}

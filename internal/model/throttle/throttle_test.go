@@ -137,6 +137,14 @@ func TestController_AssignRates(t *testing.T) {
 		require.InEpsilon(t, capacity, s.measureRates()["a"], 0.05)
 		require.Less(t, s.rates["a"], 4*capacity)
 	})
+	t.Run("holds no host back while something else limits the largest", func(t *testing.T) {
+		t.Parallel()
+		s := &simulation{
+			maxRate: capacity, remainingBytes: map[string]int64{"whale": 2e12, "small": 1e11},
+			getLatency: func(float64) time.Duration { return time.Millisecond },
+		}
+		require.InEpsilon(t, capacity, s.measureRates()["small"], 0.05)
+	})
 	t.Run("keeps the operator's bounds", func(t *testing.T) {
 		t.Parallel()
 		for _, limits := range []shardmap.Throttle{{MinRate: 0.9 * capacity, MaxRate: 0.9 * capacity}, {MaxRate: 0.1 * capacity}} {
