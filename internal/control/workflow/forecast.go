@@ -52,6 +52,11 @@ func (s *Status) addBackfill(state *shardmap.State, progress clusterProgress) {
 			s.Backfill.BytesPerSecond += usage.BytesPerSecond
 		}
 	}
+	// While one host is at the maximum rate, the feedback does not bind, and the others have their shares of that rate.
+	if counts := s.Backfill.Limits; counts[throttle.LimitMaxRate] > 0 {
+		counts[throttle.LimitMaxRate] += counts[throttle.LimitLatency]
+		delete(counts, throttle.LimitLatency)
+	}
 }
 
 // estimateRemainingSeconds returns Status.ETASeconds.
