@@ -139,6 +139,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Reads of a terminated commit](decisions/terminated-commits.md)
 - [The order of the test stages](decisions/test-stages.md)
 - [Tests that depend on speed](decisions/test-timing.md)
+- [The throttle tells the move's effect from noise by trials](decisions/throttle-trials.md)
 - [Wrappers around the time in stored code](decisions/time-wrappers.md)
 - [Moving a row whose large values are not in the log](decisions/toast-on-key-change.md)
 - [One transaction ID, and the remaining reads of a shard's time](decisions/transaction-id.md)
