@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -45,7 +47,9 @@ func (r *rolePool) dialServer() (*Connection, error) {
 		}
 		return nil, connection.markLost(err)
 	}
-	r.loginDelay.Store(int64(computeLoginDelay(connectTime-startTime, readClock()-connectTime)))
+	roundTripTime := min(connectTime-startTime, cmp.Or(time.Duration(r.roundTripTime.Load()), math.MaxInt64))
+	r.roundTripTime.Store(int64(roundTripTime))
+	r.loginDelay.Store(int64(computeLoginDelay(roundTripTime, readClock()-connectTime)))
 	r.server.countConnection(connection)
 	return connection, nil
 }

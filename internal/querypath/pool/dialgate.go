@@ -59,7 +59,7 @@ func (r *rolePool) getDialState() dialState {
 	slotCount, _ := r.admission.countSlots(0)
 	return dialState{
 		usedCount: slotCount - len(r.waiters), openCount: int(r.openCount.Load()), handshakeCount: r.handshakeCount,
-		oldestWait: now - r.waiters[0].startTime, sinceRelease: now - r.releaseTime,
+		oldestWait: now - r.waiters[0].startTime, sinceRelease: now - r.growth.releaseTime,
 		releaseTimeout:    selectReleaseTimeout(r.server.pool.options.View.GetState().Map),
 		hasPriorityWaiter: slices.ContainsFunc(r.waiters, func(waiter connectionWaiter) bool { return waiter.hasPriority }),
 		isCongested:       r.server.isCongested(), isHeartbeatOverdue: r.server.isHeartbeatOverdue(),
@@ -74,10 +74,12 @@ func (r *rolePool) openForWaiter() {
 	for len(r.waiters) > r.handshakeCount {
 		state := r.getDialState()
 		isTimedOut, isOverBudget := state.oldestWait > r.server.pool.options.WaitTimeout, r.server.isBudgetUsedUp(state.hasPriority())
+		now := readClock()
+		isAllowed := state.allowsDial() && r.slowStart.allowsDial(state, now) && !r.growth.defersDial(state, now, time.Duration(r.loginDelay.Load()))
 		switch {
 		case isTimedOut && isOverBudget:
 			r.deliverConnection(delivery{err: r.server.newBudgetError(ErrExhausted)})
-		case isTimedOut || state.allowsDial() && r.slowStart.allowsDial(state, readClock()) && !isOverBudget || r.server.ctx.Err() != nil:
+		case isTimedOut || isAllowed && !isOverBudget || r.server.ctx.Err() != nil:
 			if err := r.runHandshake(state.hasPriority()); !errors.Is(err, errOverBudget) || r.server.ctx.Err() != nil {
 				r.finishDial(err)
 				return

@@ -40,3 +40,60 @@ func (d dialDemand) countDials() int {
 	}
 	return min(d.waiterCount, d.openedCount+1)
 }
+
+// A busy pool serves a burst sooner with the connections that it has than with cold ones, whose first statements
+// cause the next burst. See journal/decisions/pool-growth.md.
+const (
+	// minBusyReleaseCount is the number of releases without a gap of maxStallDuration from which a pool is busy.
+	minBusyReleaseCount = 32
+	// coldBackendCost is about the CPU time of a backend's first statements.
+	coldBackendCost = 50 * time.Millisecond
+	// loginDelayScale makes the interval between dials the square of the login delay: 25 ms for 5 ms, and 2.5 s for 50 ms.
+	loginDelayScale = time.Millisecond
+	maxDialInterval = 10 * time.Second
+)
+
+// growthPacer delays the dials of a busy pool. Its times are values of readClock.
+type growthPacer struct {
+	// releaseTime is when a connection was last released, and dialTime when a handshake last ended.
+	releaseTime, dialTime time.Duration
+	// releaseCount is the number of releases since the last gap of maxStallDuration.
+	releaseCount int
+	// totalWait is the sum of the waits for a connection that have ended since dialTime.
+	totalWait time.Duration
+}
+
+func (g *growthPacer) recordRelease(now time.Duration) {
+	if now-g.releaseTime >= maxStallDuration {
+		g.releaseCount = 0
+	}
+	g.releaseTime = now
+	g.releaseCount++
+}
+
+func (g *growthPacer) isBusy(now time.Duration) bool {
+	return g.releaseCount >= minBusyReleaseCount && now-g.releaseTime < maxStallDuration
+}
+
+// isDialDue reports whether the interval that follows a login with loginDelay has passed.
+func (g *growthPacer) isDialDue(now, loginDelay time.Duration) bool {
+	return now-g.dialTime >= min(max(loginDelay, 0)/loginDelayScale*loginDelay, maxDialInterval)
+}
+
+// defersDial reports whether the waiters of state should get released connections instead of a new one.
+func (g *growthPacer) defersDial(state dialState, now, loginDelay time.Duration) bool {
+	// The holders of the connections can be waiting for a waiter with priority.
+	isBlocked := state.oldestWait >= maxStallDuration || state.hasPriorityWaiter && min(state.oldestWait, state.sinceRelease) >= maxReleaseInterval
+	if !g.isBusy(now) || state.usedCount <= 0 || isBlocked {
+		return false
+	}
+	return state.handshakeCount > 0 || !g.isDialDue(now, loginDelay) || g.totalWait+state.oldestWait < coldBackendCost
+}
+
+// allowsWarmDial reports whether the pool may open a connection that no request waits for. A busy pool grows by its waiters.
+func (r *rolePool) allowsWarmDial() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := readClock()
+	return !r.growth.isBusy(now) && r.growth.isDialDue(now, time.Duration(r.loginDelay.Load()))
+}

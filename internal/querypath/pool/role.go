@@ -110,5 +110,5 @@ func (r *rolePool) expectsRelease(startTime time.Duration) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return len(r.waiters) > 0 && slotCount > len(r.waiters) &&
-		readClock()-max(startTime, r.releaseTime) < r.server.pool.options.WaitTimeout
+		readClock()-max(startTime, r.growth.releaseTime) < r.server.pool.options.WaitTimeout
 }

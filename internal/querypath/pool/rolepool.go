@@ -32,6 +32,8 @@ type rolePool struct {
 	openedCount atomic.Int64
 	// loginDelay is dialDemand.loginDelay.
 	loginDelay atomic.Int64
+	// roundTripTime is the shortest TCP handshake, because a busy router measures a longer one.
+	roundTripTime atomic.Int64
 	// openCount is the number of the role's sessions on the server, also of those outside the limits.
 	openCount atomic.Int64
 	// warmCount is the number of connections that are kept for a cut.
@@ -50,8 +52,7 @@ type rolePool struct {
 	waiters []connectionWaiter
 	// dialCount is the number of calls of openForWaiter, of which handshakeCount are connecting.
 	dialCount, handshakeCount int
-	// releaseTime is the value of readClock when a connection was last released.
-	releaseTime time.Duration
+	growth                    growthPacer
 }
 
 type connectionWaiter struct {
@@ -248,7 +249,7 @@ func (r *rolePool) startDials() {
 	slotCount, _ := r.admission.countSlots(0)
 	demand := dialDemand{
 		waiterCount: len(r.waiters), usedCount: slotCount - len(r.waiters), openedCount: int(r.openedCount.Load()),
-		sinceRelease: readClock() - r.releaseTime, loginDelay: time.Duration(r.loginDelay.Load()),
+		sinceRelease: readClock() - r.growth.releaseTime, loginDelay: time.Duration(r.loginDelay.Load()),
 	}
 	for r.dialCount < demand.countDials() {
 		r.dialCount++
@@ -285,6 +286,7 @@ func (r *rolePool) finishDial(err error) {
 // deliverNew is deliver, but an idle new connection is used last, since its caches are cold. It requires mutex.
 func (r *rolePool) deliverNew(connection *Connection) {
 	r.slowStart.recordConnection(readClock())
+	defer func() { r.growth.dialTime, r.growth.totalWait = readClock(), 0 }()
 	if len(r.idle) == 0 {
 		r.deliverConnection(delivery{connection: connection})
 		return
@@ -302,6 +304,7 @@ func (r *rolePool) deliverConnection(result delivery) {
 		r.idle = append(r.idle, result.connection)
 		return
 	}
+	r.growth.totalWait += readClock() - r.waiters[0].startTime
 	r.waiters[0].delivered <- result
 	r.waiters = r.waiters[1:]
 }
@@ -329,7 +332,7 @@ func (r *rolePool) pushIdle(connection *Connection) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.releaseTime = readClock()
+	r.growth.recordRelease(readClock())
 	r.deliverConnection(delivery{connection: connection})
 }
 

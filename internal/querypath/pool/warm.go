@@ -96,7 +96,8 @@ func (z *resizer) growRolePools(shardMap *shardmap.Map, user string, shards []st
 			warmCount = 1
 		}
 		rolePool.warmCount.Store(int64(warmCount))
-		if connectionCount := rolePool.countConnections(); connectionCount < warmCount {
+		if connectionCount := rolePool.countConnections(); connectionCount < warmCount &&
+			(connectionCount < minWarmConnectionCount || rolePool.allowsWarmDial()) {
 			group.Go(func() error { rolePool.openIdleConnections(connectionCount + 1); return nil })
 		}
 	}
