@@ -26,3 +26,30 @@ func TestDialDemand_CountDials(t *testing.T) {
 		require.Equal(t, test.expectedCount, test.demand.countDials(), name)
 	}
 }
+
+func TestGrowthPacer_DefersDial(t *testing.T) {
+	t.Parallel()
+	const now, fastLogin, slowLogin = time.Minute, 5 * time.Millisecond, 50 * time.Millisecond
+	busy := growthPacer{releaseTime: now, dialTime: now - time.Second, releaseCount: minBusyReleaseCount}
+	quiet, stalled, contended := busy, busy, busy
+	quiet.releaseCount, stalled.releaseTime, contended.totalWait = 1, now-maxStallDuration, coldBackendCost
+	blockedTransaction := dialState{usedCount: 3, oldestWait: maxReleaseInterval, sinceRelease: maxReleaseInterval, hasPriorityWaiter: true}
+	for name, test := range map[string]struct {
+		pacer      growthPacer
+		state      dialState
+		loginDelay time.Duration
+		isDeferred bool
+	}{
+		"short burst":           {busy, dialState{usedCount: 3, oldestWait: time.Millisecond}, fastLogin, true},
+		"repeated waits":        {contended, dialState{usedCount: 3}, fastLogin, false},
+		"running handshake":     {contended, dialState{usedCount: 3, handshakeCount: 1}, fastLogin, true},
+		"saturated server":      {contended, dialState{usedCount: 3}, slowLogin, true},
+		"long wait":             {busy, dialState{usedCount: 3, oldestWait: maxStallDuration}, slowLogin, false},
+		"blocked transaction":   {busy, blockedTransaction, slowLogin, false},
+		"no connection in use":  {busy, dialState{}, slowLogin, false},
+		"quiet pool":            {quiet, dialState{usedCount: 3}, slowLogin, false},
+		"no release for a time": {stalled, dialState{usedCount: 3}, slowLogin, false},
+	} {
+		require.Equal(t, test.isDeferred, test.pacer.defersDial(test.state, now, test.loginDelay), name)
+	}
+}
