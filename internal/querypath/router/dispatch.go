@@ -28,6 +28,7 @@ type dispatcher struct {
 func (d *dispatcher) admitStatement(plan *sqlroute.Plan, requestStartTime time.Duration) error {
 	d.transaction.clock.startTime = cmp.Or(d.transaction.clock.startTime, requestStartTime)
 	d.transaction.RecordStatement(plan)
+	d.transaction.lockedRows.beginStatement()
 	if err := d.transaction.CheckAllowed(plan); err != nil {
 		return err
 	}

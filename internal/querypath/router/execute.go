@@ -112,6 +112,7 @@ func (x *executor) finishAttempt(e *execution) {
 			tx.PinParticipant(p, e.shardMap)
 		}
 		tx.identity.recordSource(e, p)
+		tx.lockedRows.recordAttempt(e, p)
 		p.finishTimeReport(true)
 		if target := e.findTarget(p.shard); e.takesLock && p.isPinned() && target.Ranges == nil && !p.holdsLock(target) {
 			p.lockedRanges = append(p.lockedRanges, target.Range)

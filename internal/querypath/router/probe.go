@@ -132,7 +132,7 @@ func (e *execution) proveAnswer(hasRow, isReplyComplete bool) error {
 		hasPreparedTransaction = e.participants[0].hasPreparedTransaction
 	}
 	switch shard := route.Targets[0].Shard; {
-	case route.IsProbe && hasRow && !hasPreparedTransaction:
+	case route.IsProbe && hasRow && !hasPreparedTransaction, e.probesLockedRow():
 		if probes.missedShards != nil {
 			probes.cache.storeLocation(route.LocatorHash, shard)
 		}

@@ -16,6 +16,7 @@ type transaction struct {
 	id                transactionID
 	identity          backendIdentity
 	referenceSnapshot referenceSnapshot
+	lockedRows        lockedRowHistory
 	// mirrorKeys has the transaction-level advisory locks, oldest first; see advisorymirror.go.
 	mirrorKeys []string
 	// migration is nil unless the transaction has run DDL.

@@ -257,6 +257,9 @@ type Route struct {
 	IsProbe, IsConfirmable bool
 	// LocatorHash is the argument of Request.Probes, or 0 if the statement has no locator.
 	LocatorHash uint64
+	// LocatedRow is set with LocatorHash. IsLocatedRowTarget is true if the statement selects that row, and not those that reference it.
+	LocatedRow         LocatedRow
+	IsLocatedRowTarget bool
 	// ReadsGeneratedKey is true for a SELECT on several shards of a table whose generated key the routers compare across shards.
 	ReadsGeneratedKey bool
 	// AssumedKeyTables has the root name of each table that the statement reads on several shards, and whose unique key no router enforces.

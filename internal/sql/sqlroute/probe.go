@@ -87,6 +87,7 @@ func (p *Plan) computeLocatorHash(shardMap *shardmap.Map, in inputs) uint64 {
 			}
 			hash := reference.hashLocator(key, in)
 			if hash != 0 && (colocationProof{q, listOwningLayouts(shardMap), in}).checkDriver(&q.parts[0], candidate) == nil {
+				reference.recordLocatedRow(key, in)
 				return hash
 			}
 		}
