@@ -78,6 +78,14 @@ func FormatReadAssertion(firstParameter int) string {
 		firstParameter, firstParameter+1, firstParameter+2)
 }
 
+// FormatRangeSetAssertion is FormatReadAssertion for a write on a set of ranges, with the usual case outside PL/pgSQL.
+// It omits PostmasterCheck, which follows the write.
+func FormatRangeSetAssertion(firstParameter int) string {
+	return fmt.Sprintf(`(SELECT (SELECT CASE WHEN epoch <= $%[1]d::bigint AND pg_catalog.length(readable) = pg_catalog.length($%[3]d::varbit)
+		THEN readable & $%[3]d::varbit = $%[3]d::varbit END FROM pgrekey.shard_state)
+		OR pgrekey.assert_readable($%[1]d::bigint, $%[2]d::integer, $%[3]d::varbit))`, firstParameter, firstParameter+1, firstParameter+2)
+}
+
 // FormatFollowerFilter returns the condition that a row of one table is in the
 // set of ranges in parameter rangesParameter. key is the table's key in the
 // target layout, and qualifier is as for keyspace.Key.FormatIDExpression. CASE

@@ -140,7 +140,9 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		a.addHintConditions(selected.hintColumns, firstFenceParameter+3)
 	}
 	var snapshotConditions []string
-	if selected.hasAssertion {
+	if selected.hasAssertion && p.Kind == KindWrite {
+		snapshotConditions = append(snapshotConditions, fencesql.FormatRangeSetAssertion(firstFenceParameter))
+	} else if selected.hasAssertion {
 		snapshotConditions = append(snapshotConditions, fencesql.FormatReadAssertion(firstFenceParameter))
 	}
 	if selected.reportsCommits && isGated { // A query that reads no row need not wait for a commit.
