@@ -33,7 +33,7 @@ const (
 	skippingShardWriteAssertion = "SELECT " + skipRowTrigger + ", " + shardLock
 )
 
-// LockedRangeSetting has the range of the transaction's latest assertion, which the row trigger need not lock again.
+// LockedRangeSetting has the range of the transaction's latest assertion or locking filter, which the row trigger need not lock again.
 // A rollback to a savepoint ends it together with the lock.
 const LockedRangeSetting = "pgrekey.locked_range"
 

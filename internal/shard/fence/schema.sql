@@ -130,7 +130,8 @@ BEGIN
             PERFORM pgrekey.refuse_stale_snapshot();
         END IF;
     END IF;
-    RETURN true;
+    -- The row trigger need not repeat the lock of a router's filter; see fencesql.LockedRangeSetting.
+    RETURN router_epoch IS NULL OR pg_catalog.set_config('pgrekey.locked_range', locked_range::text, true) IS NOT NULL;
 END $$;
 
 -- Precedes a write or a locking read in its transaction, with the arguments of
