@@ -48,8 +48,6 @@ const (
 	minBusyReleaseCount = 32
 	// coldBackendCost is about the CPU time of a backend's first statements.
 	coldBackendCost = 50 * time.Millisecond
-	// loginDelayScale makes the interval between dials the square of the login delay: 25 ms for 5 ms, and 2.5 s for 50 ms.
-	loginDelayScale = time.Millisecond
 	maxDialInterval = 10 * time.Second
 )
 
@@ -75,9 +73,9 @@ func (g *growthPacer) isBusy(now time.Duration) bool {
 	return g.releaseCount >= minBusyReleaseCount && now-g.releaseTime < maxStallDuration
 }
 
-// isDialDue reports whether the interval that follows a login with loginDelay has passed.
+// isDialDue reports whether the square of loginDelay has passed since the last dial: 25 ms for 5 ms, and 2.5 s for 50 ms.
 func (g *growthPacer) isDialDue(now, loginDelay time.Duration) bool {
-	return now-g.dialTime >= min(max(loginDelay, 0)/loginDelayScale*loginDelay, maxDialInterval)
+	return now-g.dialTime >= min(time.Duration(max(loginDelay.Milliseconds(), 0))*loginDelay, maxDialInterval)
 }
 
 // defersDial reports whether the waiters of state should get released connections instead of a new one.
