@@ -80,12 +80,14 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The speed of the copy](decisions/move-speed.md)
 - [A statement checks its shard's definitions](decisions/object-digests.md)
 - [An application that knows only the old key](decisions/old-key-routing.md)
+- [Writes by the old key](decisions/old-key-writes.md)
 - [The rights of an owner's code](decisions/owner-privileges.md)
 - [The package tree](decisions/package-tree.md)
 - [Applying one shard's changes in parallel](decisions/parallel-apply.md)
 - [Writers park follower rows](decisions/parking-follower-rows.md)
 - [Partial moves](decisions/partial-moves.md)
 - [The plan's estimates of disk and duration](decisions/plan-estimates.md)
+- [A busy pool grows slowly](decisions/pool-growth.md)
 - [Commits that become visible before the standbys have them](decisions/postmaster-death.md)
 - [Protocol details of 0.2.0](decisions/protocol-details.md)
 - [Each shard records the SQL of its objects](decisions/recorded-sql.md)
