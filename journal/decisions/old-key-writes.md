@@ -45,7 +45,11 @@ Backend CPU in µs for one client and one warm backend. The variants alternate e
 The update went from 3.0 to 2.3 times a direct client's; the target is 3.5. The transaction's gain is within the noise.
 The filter does not reuse an earlier lock: a cursor's snapshot can be older than a cut and its rollback.
 
+## The warm-up
+
+Before a cut, routers planned the fan-out of each statement by the old key, which a probe rarely needs, and not the probe. They now plan the tentative route, and the fan-out only of a statement without a probe. The gain was not timed.
+
 ## What stands in the way
 
 A transaction with both keys already costs 2.8 times a direct one. The rest is spread over 16 added statements, three postmaster checks, and three triggers for each inserted row.
-The warm-up before a cut plans the fan-out of a statement by the old key, and not its probe. `bench unchanged` itself was not repeated with these changes.
+`bench unchanged` itself was not repeated with these changes.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -60,4 +61,27 @@ func TestProbe_AcceptsNoRowsAfterAnUpdateOfTheReferencedRow(t *testing.T) {
 	f.executeSQL(f.otherClient, fmt.Sprintf(insertSQL, id, id, tenantIDs[0]))
 	f.executeSQL(f.client, fmt.Sprintf("BEGIN;"+lockSQL+"; UPDATE orders SET tenant_id = %d WHERE id = -%[1]d", id, tenantIDs[1]))
 	requireDeletedCount(1, id, id, "the transaction has moved the order")
+}
+
+func TestProbe_IsPlannedBeforeTheCut(t *testing.T) {
+	t.Parallel()
+	f := startOldKeyMove(t, oldKeySchemaSQL)
+	f.client = f.connectRouter(f.startRouter(f.store.view))
+	const updateSQL = "UPDATE orders SET version = version + 1 WHERE id = $1 AND customer_id = $2"
+	runUpdate := func() {
+		_, err := f.client.Exec(t.Context(), updateSQL, -1, 1)
+		assert.NoError(t, err)
+	}
+	for _, shard := range f.getMap().Move.Target.Shards {
+		require.Eventually(t, func() bool {
+			runUpdate() // The router drops the sample of a rare statement.
+			return len(f.queryTexts(f.conns[shard], "SELECT '' FROM pg_stat_activity WHERE query = 'ROLLBACK' AND state = 'idle'")) >= 3
+		}, waitTimeout, pollInterval)
+	}
+	f.runRequest(shardmap.CommandCutover, 100)
+	f.executeSQL(f.client, "BEGIN")
+	runUpdate()
+	require.Equal(t, []string{"7"}, f.queryTexts(f.client,
+		"SELECT (generic_plans + custom_plans)::text FROM pg_prepared_statements WHERE statement LIKE 'UPDATE orders%'"),
+		"the only prepared form is the one that has run, after six Binds of the warm-up")
 }

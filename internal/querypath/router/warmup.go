@@ -59,6 +59,7 @@ type statementSample struct {
 	executionCount atomic.Int64
 	plan           *sqlroute.Plan
 	request        sqlroute.Request
+	cache          *lookupCache
 	// statement lacks SQL, which depends on the route.
 	statement pool.Statement
 	// objectCheck has no SQL unless the statement needs an object assertion or a relation check.
@@ -91,7 +92,7 @@ func (o *trafficObserver) sampleStatement(e *execution) {
 	}
 	request := e.portal.buildRequest()
 	sample := &statementSample{
-		key: key, plan: st.plan, statement: o.sender.buildShardStatement(st, &sqlroute.Target{}),
+		key: key, plan: st.plan, cache: o.router.lookupCache, statement: o.sender.buildShardStatement(st, &sqlroute.Target{}),
 		request: sqlroute.Request{Formats: slices.Clone(request.Formats), TypeOIDs: slices.Clone(request.TypeOIDs)},
 	}
 	sample.request.NeedsPlanCheck, sample.request.RowAgeShards = e.needsPlanCheck(o.transaction), e.selectRowAgeShards(o.router, o.transaction)
@@ -143,24 +144,42 @@ func (sample *statementSample) computeForms(shardMap *shardmap.Map) {
 		shardmap.NewAlternatingRangeSet(rangeCount, 0), shardmap.NewAlternatingRangeSet(rangeCount, 1),
 	} {
 		staged := shardMap.WithMovedRanges(moved.Intersect(shardMap.Move.Target.GetAssignedRanges()))
-		var route sqlroute.Route
-		if request := sample.request; sample.plan.Route(staged, &request, &route) != nil || route.RowTargets != nil {
-			continue
-		}
-		for _, target := range route.Targets {
-			layoutID := shardMap.FindLayout(target.Shard).ID
-			if slices.ContainsFunc(sample.forms[layoutID], func(step pool.WarmUpStep) bool { return step.Statement.SQL == target.SQL }) {
-				continue
-			}
-			step := pool.WarmUpStep{Statement: sample.statement, Arguments: &pgwire.Arguments{}, BindCount: bindCount}
-			step.Statement.SQL = target.SQL
-			fenceValues := &fenceArguments{}
-			fenceValues.encodeValues(shardMap.Epoch, &target.Destination)
-			appendShardArguments(step.Arguments, &pgwire.Arguments{Values: sample.request.Values, Formats: sample.request.Formats},
-				fenceValues, &route)
-			sample.forms[layoutID] = append(sample.forms[layoutID], step)
+		tentative := sample.request
+		tentative.Lookups, tentative.Probes = warmUpLookup{}, &probeState{cache: sample.cache, lookups: &lookupReader{}}
+		// A probe rarely needs its ordinary route.
+		if route := sample.addForms(staged, tentative, bindCount); !route.IsProbe {
+			sample.addForms(staged, sample.request, bindCount)
 		}
 	}
+}
+
+// addForms adds the forms of the route of request under shardMap, and returns that route.
+func (sample *statementSample) addForms(shardMap *shardmap.Map, request sqlroute.Request, bindCount int) *sqlroute.Route {
+	route := &sqlroute.Route{}
+	if sample.plan.Route(shardMap, &request, route) != nil || route.RowTargets != nil {
+		return route
+	}
+	for _, target := range route.Targets {
+		layoutID := shardMap.FindLayout(target.Shard).ID
+		if slices.ContainsFunc(sample.forms[layoutID], func(step pool.WarmUpStep) bool { return step.Statement.SQL == target.SQL }) {
+			continue
+		}
+		step := pool.WarmUpStep{Statement: sample.statement, Arguments: &pgwire.Arguments{}, BindCount: bindCount}
+		step.Statement.SQL = target.SQL
+		fenceValues := &fenceArguments{}
+		fenceValues.encodeValues(shardMap.Epoch, &target.Destination)
+		appendShardArguments(step.Arguments, &pgwire.Arguments{Values: sample.request.Values, Formats: sample.request.Formats}, fenceValues, route)
+		sample.forms[layoutID] = append(sample.forms[layoutID], step)
+	}
+	return route
+}
+
+// warmUpLookup gives a sample the route of a value whose rows are in the first range.
+type warmUpLookup struct{}
+
+// FindRanges implements sqlroute.LookupResolver.
+func (warmUpLookup) FindRanges(layout *shardmap.Layout, _ []int64, _ bool) shardmap.RangeSet {
+	return shardmap.NewRangeSet(layout.CountRanges(), 0)
 }
 
 func (r *router) runWarmUp(ctx context.Context) {
