@@ -25,3 +25,7 @@ A table with a column in text format still gets one statement for each row.
 **Wrong guess.** Under load, workers exceed their `lock_timeout` while they wait to extend the table. That happened twice in a run, and cost little.
 
 **Tests.** `TestWorkflow_AppliesManyInsertsInFewStatements` and `TestLookup_ApplierRequiresTheEntryOfConsecutiveRowsOnce`.
+
+**Open.** Rows of a table with a deferrable constraint pass through its parked table on one session, at about 8,000 narrow rows per second, so the same insert exceeded 90 s on three busy cores.
+With the cluster on one core, preparing the statements of one 8 MB request also exceeded the applier's idle timeout of 1 s once, and the applier restarted.
+A limit of 16,384 changes for a request avoided that restart in one run, and left the rate unchanged. It is not built, because its effect on the drain of a spool is not measured.
