@@ -20,6 +20,11 @@ func FormatColumnTypeCheck(tableName string, hashes []string) string {
 	return "pgrekey.check_column_types(" + sqltext.QuoteLiteral(tableName) + ", " + sqltext.FormatTextArray(hashes) + ")"
 }
 
+// FormatDependency returns a true condition that makes DDL on tableName, in SQL syntax, invalidate the statement's plan.
+func FormatDependency(tableName string) string {
+	return sqltext.QuoteLiteral(tableName) + "::pg_catalog.regclass IS NOT NULL"
+}
+
 // FormatPolicyCheck returns the condition that the shard has digests, which must be those of tables that the statement names.
 // It requires READ COMMITTED.
 func FormatPolicyCheck(digests string) string {

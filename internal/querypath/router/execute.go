@@ -49,6 +49,7 @@ func (x *executor) routeExecution(e *execution) error {
 	request.Redirects, request.KeepsAssignments = e.keys.redirects, e.keepsAssignments || e.isStep
 	request.IsRowList, request.Role = e.isShardCopy(), x.transaction.Effective.CurrentUser
 	request.NeedsPlanCheck, request.RowAgeShards = e.needsPlanCheck(x.transaction), e.selectRowAgeShards(x.router, x.transaction)
+	request.CanKeepSnapshot = x.transaction.canKeepSnapshot()
 	switch st.plan.Kind {
 	case sqlroute.KindShow:
 		destination := shardmap.Destination{Shard: x.shards.selectAnyShard(e.shardMap), Range: shardmap.NoRange}

@@ -85,8 +85,8 @@ func (p *participant) queueEarlyObjectAssertion(e *execution) {
 	if e.needsObjectAssertion(p.shards.transaction) && e.assertsObjectsFirst() {
 		p.objectCheckStep = p.stepCount
 		p.queueSchemaStep(p.formatObjectAssertion(e), &pgwire.Arguments{})
-	} else if sql := e.portal.statement.plan.GetSeparatePlanCheck(); sql != "" && e.needsPlanCheck(p.shards.transaction) {
-		p.queueSchemaStep(sql, &pgwire.Arguments{})
+	} else if e.route.SeparatePlanCheck != "" && e.needsPlanCheck(p.shards.transaction) {
+		p.queueSchemaStep(e.route.SeparatePlanCheck, &pgwire.Arguments{})
 	}
 }
 

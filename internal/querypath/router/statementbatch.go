@@ -98,7 +98,7 @@ func (x *executor) routeBatch(executions []*execution, state *shardmap.State) bo
 			e.routedPlan = st.plan.WithEarlierWrite()
 		}
 		request := e.portal.buildRequest()
-		request.Role, request.NeedsPlanCheck = tx.Effective.CurrentUser, e.needsPlanCheck(tx)
+		request.Role, request.NeedsPlanCheck, request.CanKeepSnapshot = tx.Effective.CurrentUser, e.needsPlanCheck(tx), tx.canKeepSnapshot()
 		if e.routedPlan.Route(shardMap, &request, e.route) != nil || len(e.route.Targets) != 1 {
 			return false
 		}

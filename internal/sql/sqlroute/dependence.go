@@ -21,6 +21,8 @@ type schemaDependence struct {
 	policyTableNames []string
 	// hasExpression is true for a call, a cast or an operator.
 	hasExpression bool
+	// hasRangeParameter is true if isRangeParameter is true of a node.
+	hasRangeParameter bool
 	// hasImplicitColumns is true for *, a natural join, and an INSERT without a column list.
 	hasImplicitColumns bool
 	sortsByOrdinal     bool
@@ -42,6 +44,7 @@ func (a *analyzer) inspectSchemaDependence(node *pg.Node) {
 	a.inspectShardDependentCode(node)
 	a.inspectKeywordCall(node)
 	a.dependence.hasExpression = a.dependence.hasExpression || node.GetFuncCall() != nil || node.GetTypeCast() != nil || node.GetAExpr() != nil
+	a.dependence.hasRangeParameter = a.dependence.hasRangeParameter || isRangeParameter(node)
 	table := a.findWrittenTable(node)
 	if reference := node.GetRangeVar(); reference != nil {
 		table = a.schema.findRelation(reference, a.searchPath).table

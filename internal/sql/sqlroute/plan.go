@@ -179,6 +179,8 @@ type Request struct {
 	// NeedsPlanCheck makes the shard compare the definitions of the statement's tables whenever it plans the statement.
 	// It requires that Plan.NeedsObjectAssertion is false.
 	NeedsPlanCheck bool
+	// CanKeepSnapshot rules out Route.SeparatePlanCheck for a statement with tables, because an earlier snapshot can lack their DDL.
+	CanKeepSnapshot bool
 	// RowAgeShards may be nil.
 	RowAgeShards RowAgeShards
 	// IsMirrored omits the read assertion, so the rows can be outdated. No client may receive them.
@@ -243,6 +245,10 @@ type Route struct {
 	checksRowAge bool
 	// hasPlanCheck is true if the SQL has the condition of Request.NeedsPlanCheck.
 	hasPlanCheck bool
+	// omitsColumnCheck is true if SeparatePlanCheck has a part of that condition.
+	omitsColumnCheck bool
+	// SeparatePlanCheck is empty, or a statement that belongs between the Bind and the Execute of each Target.
+	SeparatePlanCheck string
 	// AssignsKey is true for an UPDATE or ON CONFLICT DO UPDATE that sets a key column.
 	AssignsKey bool
 	// KeepsKeys is true for an UPDATE with Plan.IsCodeFree that changes no shard key and no unique value.

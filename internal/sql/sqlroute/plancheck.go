@@ -1,8 +1,10 @@
 package sqlroute
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -30,14 +32,44 @@ func (p *Plan) hasPlanCheck() bool {
 	return p.query != nil && (p.query.dependence.tables != nil || p.query.dependence.hasExpression && p.schema.objects != nil)
 }
 
-// GetSeparatePlanCheck returns the statement that replaces Request.NeedsPlanCheck for a statement without tables, whose text stays unchanged.
-// It is empty for other statements, and for those that need no check.
-func (p *Plan) GetSeparatePlanCheck() string {
-	if !p.hasPlanCheck() || p.query.dependence.tables != nil {
+// isPlannedRepeatedly reports whether a shard is likely to plan the statement for each execution. A point read never is.
+func (p *Plan) isPlannedRepeatedly() bool {
+	return !p.query.isPointRead && (p.literals != nil || p.query.dependence.hasRangeParameter)
+}
+
+// isRangeParameter reports whether node is an inequality or a BETWEEN with a parameter as an operand.
+// A generic plan cannot estimate its selectivity, so PostgreSQL usually prefers custom plans.
+func isRangeParameter(node *pg.Node) bool {
+	comparison := node.GetAExpr()
+	if comparison == nil || !slices.Contains([]string{"<", "<=", ">", ">=", "BETWEEN"}, getBuiltinName(comparison.Name)) {
+		return false
+	}
+	return slices.ContainsFunc(append([]*pg.Node{comparison.Lexpr, comparison.Rexpr}, comparison.Rexpr.GetList().GetItems()...),
+		func(operand *pg.Node) bool { return cmp.Or(operand.GetTypeCast().GetArg(), operand).GetParamRef() != nil })
+}
+
+// selectSeparatePlanCheck returns Route.SeparatePlanCheck. It has the whole check of a statement without tables, whose text stays unchanged,
+// or the costly comparison of column types. It has no parameter, so only DDL makes a shard plan it again.
+func (p *Plan) selectSeparatePlanCheck(route *Route) string {
+	if !p.hasPlanCheck() || p.query.dependence.tables != nil && !route.omitsColumnCheck {
 		return ""
 	}
 	cache := p.query.objectDigests
-	cache.separateCheckOnce.Do(func() { cache.separateCheck = "SELECT WHERE " + p.schema.formatTypeCodeCheck(p.SQL) })
+	cache.separateCheckOnce.Do(func() {
+		var conditions []string
+		if p.query.dependence.tables == nil {
+			conditions = append(conditions, p.schema.formatTypeCodeCheck(p.SQL))
+		}
+		mentionedNames := listIdentifiers(p.SQL)
+		for _, name := range p.query.dependence.plainTableNames {
+			if hashes := p.schema.selectColumnHashes(name, mentionedNames); hashes != nil {
+				conditions = append(conditions, fencesql.FormatDependency(name), fencesql.FormatColumnTypeCheck(name, hashes))
+			}
+		}
+		if conditions != nil {
+			cache.separateCheck = "SELECT WHERE " + strings.Join(conditions, " AND ")
+		}
+	})
 	return cache.separateCheck
 }
 
@@ -83,7 +115,7 @@ func (s *schema) selectColumnHashes(tableName string, columnNames []string) (has
 }
 
 // addPlanCheck makes the check the first condition, because the planner skips those after a false constant.
-func (a *analyzer) addPlanCheck(statement *pg.Node, sql string) {
+func (a *analyzer) addPlanCheck(statement *pg.Node, sql string, omitsColumnCheck bool) {
 	var conditions []string
 	if _, exists := a.schema.objects[catalog.TypeCodeName]; exists {
 		conditions = append(conditions, a.schema.formatTypeCodeCheck(sql))
@@ -91,7 +123,7 @@ func (a *analyzer) addPlanCheck(statement *pg.Node, sql string) {
 	mentionedNames := listIdentifiers(sql)
 	for _, name := range a.dependence.plainTableNames {
 		conditions = append(conditions, fencesql.FormatPlainTableCheck(name))
-		if hashes := a.schema.selectColumnHashes(name, mentionedNames); hashes != nil {
+		if hashes := a.schema.selectColumnHashes(name, mentionedNames); hashes != nil && !omitsColumnCheck {
 			conditions = append(conditions, fencesql.FormatColumnTypeCheck(name, hashes))
 		}
 	}

@@ -49,7 +49,7 @@ const maxCheckedRelationCount = 64
 type objectDigests struct {
 	// byNames has a *reachedObjects for each list of names that constants and parameters have supplied.
 	byNames sync.Map
-	// separateCheck is the result of GetSeparatePlanCheck.
+	// separateCheck is the result of selectSeparatePlanCheck.
 	separateCheck     string
 	separateCheckOnce sync.Once
 }

@@ -18,7 +18,7 @@ import (
 type variant struct {
 	hasAssertion bool
 	// hasPlanCheck applies analyzer.addPlanCheck.
-	hasPlanCheck bool
+	hasPlanCheck, omitsColumnCheck bool
 	// checksRowAge is Target.ChecksRowAge.
 	checksRowAge bool
 	// hasFilter hides the rows outside the asserted set of ranges of layout filterLayoutID.
@@ -65,6 +65,7 @@ func (p *Plan) selectVariant(shardMap *shardmap.Map, destination shardmap.Destin
 		omitsAssignments: route.OmitsAssignments,
 		reportsCommits:   route.ReportsCommits,
 		hasPlanCheck:     route.hasPlanCheck,
+		omitsColumnCheck: route.omitsColumnCheck,
 		checksRowAge:     route.checksRowAge,
 	}
 	selected.omitsReferenceRows = p.query.hasReferenceFragment && destination.Shard != route.destinations[0].Shard
@@ -159,7 +160,7 @@ func (p *Plan) rewriteStatement(shardMap *shardmap.Map, selected variant, firstF
 		a.addRowAgeCheck(statement)
 	}
 	if selected.hasPlanCheck {
-		a.addPlanCheck(statement, p.SQL)
+		a.addPlanCheck(statement, p.SQL, selected.omitsColumnCheck)
 	}
 	if selected.omitsReferenceRows {
 		a.omitReferenceRows()

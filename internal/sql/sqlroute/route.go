@@ -27,6 +27,9 @@ func (p *Plan) Route(shardMap *shardmap.Map, request *Request, route *Route) err
 		}
 		err = p.query.selectReportedKeys(shardMap, route)
 	}
+	if err == nil && request.NeedsPlanCheck {
+		route.SeparatePlanCheck = p.selectSeparatePlanCheck(route)
+	}
 	if err != nil {
 		route.Targets = route.Targets[:0]
 		return err
@@ -88,6 +91,7 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 	route.OmitsAssignments = !in.request.KeepsAssignments && p.query.needsOmission(shardMap)
 	route.checksRowAge = p.checksRowAge(in.request, route) // A policy would make the result depend on other rows.
 	route.hasPlanCheck = route.checksRowAge || in.request.NeedsPlanCheck && p.query.dependence.tables != nil
+	route.omitsColumnCheck = route.hasPlanCheck && !in.request.CanKeepSnapshot && p.isPlannedRepeatedly()
 	var previous rewrittenText
 	for index, destination := range route.destinations {
 		if variant := p.selectVariant(shardMap, destination, route); index == 0 || variant != previous.variant {
