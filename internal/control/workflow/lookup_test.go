@@ -41,6 +41,11 @@ type lookupFixture struct {
 }
 
 func newLookupFixture(t *testing.T) *lookupFixture {
+	return newFixtureWithLookups(t, preflight.AssumeAll, "id")
+}
+
+// newFixtureWithLookups has lookup indexes on customer_id and columns.
+func newFixtureWithLookups(t *testing.T, assumedKey string, columns ...string) *lookupFixture {
 	f := &lookupFixture{migrationFixture: migrationFixture{fixture: newFixture(t, lookupSchemaSQL)}}
 	f.routerAddress = f.startRouter(f.store.view)
 	config := f.connectRouter(f.routerAddress).Config()
@@ -50,8 +55,8 @@ func newLookupFixture(t *testing.T) *lookupFixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = f.client.Close(context.Background()) })
 	_, err = f.workflow.StartMove(t.Context(), f.getMap().Epoch, preflight.Request{
-		ShardCount: newShardCount, KeyColumns: []string{"tenant_id"}, Lookups: lookupindex.Request{Columns: []string{"id"}},
-		AssumeUnique: []string{preflight.AssumeAll}, AssumeColocated: []string{preflight.AssumeAll},
+		ShardCount: newShardCount, KeyColumns: []string{"tenant_id"}, Lookups: lookupindex.Request{Columns: columns},
+		AssumeUnique: []string{assumedKey}, AssumeColocated: []string{preflight.AssumeAll},
 	})
 	require.NoError(t, err)
 	f.waitUntilStreaming()

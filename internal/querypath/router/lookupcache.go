@@ -2,6 +2,7 @@ package router
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -25,7 +26,7 @@ type lookupCache struct {
 	rangeSets [rangeSetSlotCount]atomic.Pointer[cachedRangeSet]
 	// singleRanges has the results with one range, as its index below the high bits of the key.
 	singleRanges lazyValue[[singleRangeSlotCount]atomic.Uint64]
-	// locations has, by sqlroute.Route.LocatorHash, the computeLocationTag of the shard that last had the rows.
+	// locations has, by sqlroute.Route.LocatorHash or SequenceClassHash, the computeLocationTag of the shard that last had the rows.
 	locations lazyValue[[locationSlotCount]atomic.Uint32]
 }
 
@@ -78,14 +79,36 @@ func (c *lookupCache) storeRanges(layout *shardmap.Layout, hash int64, ranges sh
 	}
 }
 
-func computeLocationTag(locatorHash uint64, shard string) uint32 {
-	return uint32((locatorHash ^ maphash.String(shardNameSeed, shard)) >> 32)
+// usedLocationFlag is set in the tag of a location that a request has used. A read-ahead does not evict those.
+const usedLocationFlag = 1
+
+func computeLocationTag(hash uint64, shard string) uint32 {
+	return uint32((hash^maphash.String(shardNameSeed, shard))>>32) | usedLocationFlag
 }
 
-func (c *lookupCache) hasLocation(locatorHash uint64, shard string) bool {
-	return c.locations.getValue()[locatorHash%locationSlotCount].Load() == computeLocationTag(locatorHash, shard)
+func (c *lookupCache) getLocationSlot(hash uint64) *atomic.Uint32 {
+	return &c.locations.getValue()[hash%locationSlotCount]
 }
 
-func (c *lookupCache) storeLocation(locatorHash uint64, shard string) {
-	c.locations.getValue()[locatorHash%locationSlotCount].Store(computeLocationTag(locatorHash, shard))
+// findLocation returns the index in candidates of the cached location of hash, or -1.
+func (c *lookupCache) findLocation(hash uint64, candidates []shardmap.Destination) int {
+	slot := c.getLocationSlot(hash)
+	tag := slot.Load()
+	index := slices.IndexFunc(candidates, func(candidate shardmap.Destination) bool {
+		return computeLocationTag(hash, candidate.Shard) == tag|usedLocationFlag
+	})
+	if index >= 0 && tag&usedLocationFlag == 0 {
+		slot.Store(tag | usedLocationFlag)
+	}
+	return index
+}
+
+func (c *lookupCache) storeLocation(hash uint64, shard string) {
+	c.getLocationSlot(hash).Store(computeLocationTag(hash, shard))
+}
+
+// storeUnusedLocation reports whether it has changed the cache.
+func (c *lookupCache) storeUnusedLocation(hash uint64, shard string) bool {
+	slot, tag := c.getLocationSlot(hash), computeLocationTag(hash, shard)&^usedLocationFlag
+	return slot.Load()&usedLocationFlag == 0 && slot.Swap(tag) != tag
 }

@@ -25,6 +25,8 @@ type probeState struct {
 	lookups *lookupReader
 	// missedShards has the shards whose probe has found no row.
 	missedShards []string
+	// hasCachedLocation is true if the cache has had a location for the statement's locator.
+	hasCachedLocation bool
 	// needsOrdinaryRoute rules out further tentative routes.
 	needsOrdinaryRoute bool
 	// hasPreparedTransaction is the result of visibility.FindPreparedSQL in the read batch that has answered the attempt.
@@ -38,22 +40,45 @@ func (e *execution) allowsTentativeRoute(tx *transaction) bool {
 		(e.rowLimit == 0 || tx.IsSingleStatement(e.isLast) && e.getKind() == sqlroute.KindRead)
 }
 
-// SelectProbe implements sqlroute.ProbeSelector. Without a cached location, it prefers the shard with the most ranges of the value.
+// SelectProbe implements sqlroute.ProbeSelector. If the cached location has no row, most likely no shard has one, which only the ordinary
+// route can prove. Without a cached location, it prefers that of the sequence class, and then the shard with the most ranges of the value.
 // Between cuts the first candidate is an old shard, which no lookup has selected, so it loses a tie.
-func (s *probeState) SelectProbe(locatorHash uint64, candidates []shardmap.Destination) int {
+func (s *probeState) SelectProbe(route *sqlroute.Route, candidates []shardmap.Destination) int {
+	if index := s.cache.findLocation(route.LocatorHash, candidates); index >= 0 {
+		if s.hasCachedLocation = true; slices.Contains(s.missedShards, candidates[index].Shard) {
+			return -1
+		}
+		return index
+	}
+	if s.missedShards == nil && route.SequenceClassHash != 0 && len(candidates) >= minReadAheadShardCount {
+		if index := s.cache.findLocation(route.SequenceClassHash, candidates); index >= 0 {
+			return index
+		}
+	}
 	selected, maxRangeCount := -1, 0
 	for index, candidate := range candidates {
-		switch {
-		case slices.Contains(s.missedShards, candidate.Shard):
-		case s.cache.hasLocation(locatorHash, candidate.Shard):
-			return index
-		case len(candidates) <= maxProbeCount:
+		if len(candidates) <= maxProbeCount && !slices.Contains(s.missedShards, candidate.Shard) {
 			if rangeCount := s.lookups.countFoundRanges(candidate); rangeCount >= maxRangeCount {
 				selected, maxRangeCount = index, rangeCount
 			}
 		}
 	}
 	return selected
+}
+
+// storeLocation follows an attempt that has found its row on shard.
+func (e *execution) storeLocation(shard string) {
+	probes := &e.probes
+	searchedCount := len(probes.missedShards) + len(e.route.Targets)
+	if searchedCount == 1 {
+		return
+	}
+	if probes.cache.storeLocation(e.route.LocatorHash, shard); e.route.SequenceClassHash != 0 {
+		probes.cache.storeLocation(e.route.SequenceClassHash, shard)
+	}
+	if searchedCount >= minReadAheadShardCount {
+		e.lookups.client.shards.startReadAhead(e, shard)
+	}
 }
 
 // countFoundRanges returns the number of the ranges of destination that a lookup in the target of a move has returned.
@@ -94,7 +119,9 @@ func (x *executor) reviewTentativeAnswer(e *execution, err error) error {
 	case !e.route.IsProbe && !e.route.IsConfirmable:
 		if err == nil && e.route.LocatorHash != 0 && len(e.participants) > 1 {
 			if index := slices.IndexFunc(e.participants, (*participant).hasMatchedRows); index >= 0 {
-				e.probes.cache.storeLocation(e.route.LocatorHash, e.participants[index].shard)
+				e.storeLocation(e.participants[index].shard)
+			} else if !e.probes.hasCachedLocation && len(e.probes.missedShards) >= minReadAheadShardCount {
+				e.probes.cache.storeLocation(e.route.LocatorHash, e.probes.missedShards[0]) // The next statement needs only one probe.
 			}
 		}
 		return err
@@ -133,9 +160,7 @@ func (e *execution) proveAnswer(hasRow, isReplyComplete bool) error {
 	}
 	switch shard := route.Targets[0].Shard; {
 	case route.IsProbe && hasRow && !hasPreparedTransaction, e.probesLockedRow():
-		if probes.missedShards != nil {
-			probes.cache.storeLocation(route.LocatorHash, shard)
-		}
+		e.storeLocation(shard)
 		return nil
 	case route.IsConfirmable:
 		return e.confirmTentativeLookups(isReplyComplete)

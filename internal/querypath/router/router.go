@@ -140,6 +140,7 @@ type router struct {
 	finishedCommits   finishedCommits
 	commitDigests     commitDigests
 	lookupCache       *lookupCache
+	readAheadSlots    readAheadSlots
 	lostCommits       lostCommits
 	staleMapTimer     staleMapTimer
 	lockMonitor       *lockwatch.Monitor

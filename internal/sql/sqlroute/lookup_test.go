@@ -16,7 +16,7 @@ func (f fixedLookups) FindRanges(layout *shardmap.Layout, _ []int64, _ bool) sha
 	return shardmap.NewRangeSet(layout.CountRanges(), f...)
 }
 
-func (fixedLookups) SelectProbe(uint64, []shardmap.Destination) int { return 0 }
+func (fixedLookups) SelectProbe(*sqlroute.Route, []shardmap.Destination) int { return 0 }
 
 func TestPlan_Route_KeepsTheRangesAndTheFilterAfterALookup(t *testing.T) {
 	t.Parallel()

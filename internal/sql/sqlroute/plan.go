@@ -261,11 +261,14 @@ type Route struct {
 	ReportsCommits bool
 	// IsProbe and IsConfirmable say which proofs of probe.go are possible. With either, the answer needs one.
 	IsProbe, IsConfirmable bool
-	// LocatorHash is the argument of Request.Probes, or 0 if the statement has no locator.
+	// LocatorHash identifies the values of the statement's locator, or is 0 if it has none.
 	LocatorHash uint64
 	// LocatedRow is set with LocatorHash. IsLocatedRowTarget is true if the statement selects that row, and not those that reference it.
 	LocatedRow         LocatedRow
 	IsLocatedRowTarget bool
+	// SequenceClassHash is 0, or equal for values of the locator that one shard's sequence is likely to have issued.
+	SequenceClassHash uint64
+	locatorValue      locatorValue
 	// ReadsGeneratedKey is true for a SELECT on several shards of a table whose generated key the routers compare across shards.
 	ReadsGeneratedKey bool
 	// AssumedKeyTables has the root name of each table that the statement reads on several shards, and whose unique key no router enforces.

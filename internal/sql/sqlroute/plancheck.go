@@ -45,7 +45,9 @@ func isRangeParameter(node *pg.Node) bool {
 		return false
 	}
 	return slices.ContainsFunc(append([]*pg.Node{comparison.Lexpr, comparison.Rexpr}, comparison.Rexpr.GetList().GetItems()...),
-		func(operand *pg.Node) bool { return cmp.Or(operand.GetTypeCast().GetArg(), operand).GetParamRef() != nil })
+		func(operand *pg.Node) bool {
+			return cmp.Or(operand.GetTypeCast().GetArg(), operand).GetParamRef() != nil
+		})
 }
 
 // selectSeparatePlanCheck returns Route.SeparatePlanCheck. It has the whole check of a statement without tables, whose text stays unchanged,

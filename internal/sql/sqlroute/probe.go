@@ -16,8 +16,8 @@ import (
 
 // ProbeSelector chooses the shards that a probe tries, one in each call of Plan.Route.
 type ProbeSelector interface {
-	// SelectProbe returns the index in candidates of the next shard, or -1 for the ordinary route.
-	SelectProbe(locatorHash uint64, candidates []shardmap.Destination) int
+	// SelectProbe returns the index in candidates of the next shard, or -1 for the ordinary route. route has only its hashes yet.
+	SelectProbe(route *Route, candidates []shardmap.Destination) int
 }
 
 // selectTentativeDestination reports whether it has given route one destination and Route.IsProbe or Route.IsConfirmable.
@@ -26,7 +26,7 @@ func (p *Plan) selectTentativeDestination(shardMap *shardmap.Map, in inputs, rou
 	if request.Probes == nil || request.Lookups == nil || !q.canUseLookup(shardMap, in) || p.ChangesSettings() {
 		return false
 	}
-	if route.LocatorHash = p.computeLocatorHash(shardMap, in); route.LocatorHash == 0 && p.Kind != KindRead {
+	if p.selectLocator(shardMap, in, route); route.LocatorHash == 0 && p.Kind != KindRead {
 		return false
 	}
 	request.acceptsCachedLookup = true
@@ -46,7 +46,7 @@ func (p *Plan) selectTentativeDestination(shardMap *shardmap.Map, in inputs, rou
 	if route.IsConfirmable = len(candidates) == 1 && p.Kind == KindRead; !route.IsConfirmable {
 		if route.LocatorHash == 0 {
 			return false
-		} else if index = request.Probes.SelectProbe(route.LocatorHash, candidates); index < 0 {
+		} else if index = request.Probes.SelectProbe(route, candidates); index < 0 {
 			return false
 		}
 	}
@@ -70,14 +70,14 @@ func (q *query) canUseLookup(shardMap *shardmap.Map, in inputs) bool {
 	return false
 }
 
-// computeLocatorHash returns a hash of the statement's locator and its values, or 0 unless a row in the answer proves it complete.
-func (p *Plan) computeLocatorHash(shardMap *shardmap.Map, in inputs) uint64 {
+// selectLocator describes the statement's locator in route, if a row in the answer proves it complete.
+func (p *Plan) selectLocator(shardMap *shardmap.Map, in inputs, route *Route) {
 	q := p.query
 	isPlainSelection := p.Kind != KindWrite && (q.merge == nil || !q.merge.isGrouped)
 	isPlainWrite := p.locksEveryUsedRow() && p.LogsCountedRows() && !q.assignsKey(shardMap)
 	if !isPlainSelection && !isPlainWrite || len(q.parts) != 1 || q.fanOutRefusal != nil || q.hasReferenceFragment ||
 		p.Kind != KindRead && (q.readsReferenceTable || q.effects.CanNotify()) {
-		return 0
+		return
 	}
 	for _, candidate := range q.parts[0].drivers {
 		reference := &q.references[candidate.referenceIndex]
@@ -88,11 +88,12 @@ func (p *Plan) computeLocatorHash(shardMap *shardmap.Map, in inputs) uint64 {
 			hash := reference.hashLocator(key, in)
 			if hash != 0 && (colocationProof{q, listOwningLayouts(shardMap), in}).checkDriver(&q.parts[0], candidate) == nil {
 				reference.recordLocatedRow(key, in)
-				return hash
+				route.LocatorHash, route.locatorValue = hash, reference.findLocatorValue(key, in)
+				route.SequenceClassHash = route.locatorValue.hashSequenceClass(shardMap)
+				return
 			}
 		}
 	}
-	return 0
 }
 
 // isLocatorEnforced reports whether key needs no assumption. A statement must still reach all rows that violate one, such as two duplicates.
@@ -105,20 +106,26 @@ func (r *tableReference) isLocatorEnforced(key locator, shardMap *shardmap.Map) 
 
 // hashLocator returns 0 unless each column of key has one value other than NULL. A foreign key has the hash of the key that it references.
 func (r *tableReference) hashLocator(key locator, in inputs) uint64 {
-	const multiplier = 0x100000001b3
-	var hash uint64
-	for _, character := range key.uniqueKey.Name {
-		hash = hash*multiplier + uint64(character) //nolint:gosec // Positive.
-	}
+	hash := hashKeyName(key.uniqueKey)
 	for _, column := range key.columns {
 		value, isExact := r.findConstraint(column).evaluateSingle(in)
 		if !isExact || value.isNull {
 			return 0
 		}
-		hash = hash*multiplier + value.computeHash()
+		hash = extendHash(hash, value.computeHash())
 	}
-	return max(hash, 1)
+	return hash
 }
+
+func hashKeyName(key *catalog.UniqueIndex) (hash uint64) {
+	for _, character := range key.Name {
+		hash = extendHash(hash, uint64(character)) //nolint:gosec // Positive.
+	}
+	return hash
+}
+
+// extendHash never returns 0.
+func extendHash(hash, value uint64) uint64 { return max(hash*0x100000001b3+value, 1) }
 
 // NeedsProbeRollback reports whether a probe without a proof can have had an effect, as by a trigger that skips its row.
 func (p *Plan) NeedsProbeRollback() bool {

@@ -16,7 +16,7 @@ func (singleRangeLookups) FindRanges(layout *shardmap.Layout, _ []int64, _ bool)
 	return shardmap.NewRangeSet(layout.CountRanges(), 2000)
 }
 
-func (singleRangeLookups) SelectProbe(uint64, []shardmap.Destination) int { return 0 }
+func (singleRangeLookups) SelectProbe(*sqlroute.Route, []shardmap.Destination) int { return 0 }
 
 // BenchmarkPlan_RouteAtWidth routes during a move from 64 to 256 shards with 4,096 ranges.
 func BenchmarkPlan_RouteAtWidth(b *testing.B) {
