@@ -39,7 +39,16 @@ A whale's point read needs one statement. At full size each router has 130,000 l
 
 All three hints only order the probes, whose proof is unchanged. `TestLocationHints_SaveProbes` counts the statements.
 
-MEASURED
+## Measured
+
+The same cluster, a new router for each run, alternating. The machine's load was 150 to 250, with up to 10% steal time. The figures include the idle cluster's CPU time.
+
+| Backend µs for each request | Before | After |
+|---|---|---|
+| A whale's list at 80/s, with only the separate check | 23,144, 23,302, 20,377 | 19,917, 21,082, 21,114 |
+| A whale's point read at 400/s, seconds 2 to 8 of a router, with the three hints | 2,639, 2,406, 2,330 | 1,819, 1,370, 1,231 |
+
+The lists gain about 10%, which is within the noise; `check_column_types` had 23% of their profile. The three hints were not measured separately, and this load has no new or absent rows.
 
 ## Not built
 
