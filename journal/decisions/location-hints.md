@@ -35,9 +35,10 @@ A whale's point read needs one statement. At full size each router has 130,000 l
 | A read with literals or a range parameter compares its column types in a separate statement, between its Bind and its Execute | That statement has no parameter, so only DDL makes a shard plan it again. Point reads and reads that can keep a snapshot are unchanged |
 | **Read-ahead.** After a read has searched three shards, the router lists that customer's rows among the 512 keys on each side, on the row's shard | A customer with 2% of the rows gets about 20 locations for each miss. No request waits for it, and it evicts no location that a request has used |
 | **Sequence classes.** Without a location, the first probe goes to the shard that last had a nearby value with the same residue | Each shard [issues its own residues](sequence-classes.md), so this predicts rows that were inserted after the cut, for any number of shards |
+| **Search.** From 6 candidates on, a session without connections asks all of them at once for the key, without a fence or a report, and probes the first that has it | Two round trips instead of half as many as there are shards. Beyond 20 shards it replaces the fan-out, which held a backend on every shard until the slowest had answered |
 | If the cached location has no row, the fan-out follows at once | An absent row cost every probe and the fan-out, each time |
 
-All three hints only order the probes, whose proof is unchanged. `TestLocationHints_SaveProbes` counts the statements.
+The hints only order the probes, whose proof is unchanged. `TestLocationHints_SaveProbes` and `unknown-location-probes-many-shards` count the statements.
 
 ## Measured
 
@@ -46,9 +47,12 @@ The same cluster, a new router for each run, alternating. The machine's load was
 | Backend µs for each request | Before | After |
 |---|---|---|
 | A whale's list at 80/s, with only the separate check | 23,144, 23,302, 20,377 | 19,917, 21,082, 21,114 |
-| A whale's point read at 400/s, seconds 2 to 8 of a router, with the three hints | 2,639, 2,406, 2,330 | 1,819, 1,370, 1,231 |
+| A whale's point read at 400/s, seconds 2 to 8 of a router, with all hints but the search | 2,639, 2,406, 2,330 | 1,819, 1,370, 1,231 |
+| The search alone, added to those | 1,819, 1,370, 1,231 | 1,584, 1,624, 1,232 |
+| The p99 of those runs in ms, mostly from the machine's load | 107, 72, 61 | 43, 49, 23 |
 
-The lists gain about 10%, which is within the noise; `check_column_types` had 23% of their profile. The three hints were not measured separately, and this load has no new or absent rows.
+The lists gain about 10%, which is within the noise; `check_column_types` had 23% of their profile. The other hints were not measured separately, and this load has no new or absent rows.
+The search costs as much CPU time as the probes that it replaces. It was not measured beyond 16 shards.
 
 ## Not built
 
@@ -58,10 +62,9 @@ The lists gain about 10%, which is within the noise; `check_column_types` had 23
 | The check of column types in an array literal of a domain, which runs only at parse analysis | It can precede the lock of a table in a subquery, and saves nothing for literals |
 | No lookup if the cached one has every shard | A whale usually lacks one or two, and the lookup is 3% of its list |
 | The shard omits a report that equals the router's guess | It would save about 100 of the 880 µs, but the router would learn of a partial commit only after the slowest shard's first row |
-| Parallel probes without reports beyond 20 shards | It is the next step for many shards. It still asks every shard for a row that no hint predicts |
 
 ## What stands in the way
 
 - A whale's list still costs each shard its planning, report and assertion.
-- The cache has a million locations. For a whale with more active rows than that, the older ones need `--lookup id`.
+- The cache has a million locations. For a whale with more active rows than that, each older row costs a search of all its shards, unless the move has `--lookup id`.
 - The p99 of 10 ms has not been shown, nor 2.5 times a direct client's CPU for a point read.

@@ -81,7 +81,7 @@ func (x *executor) routeExecution(e *execution) error {
 		request.Redirects = e.keys.redirects
 	}
 	if request.HasEarlierWrite = x.transaction.HasEarlierWrite; e.allowsTentativeRoute(x.transaction) {
-		request.Probes, e.probes.cache, e.probes.lookups = &e.probes, x.router.lookupCache, &e.lookups
+		request.Probes, e.probes.cache, e.probes.lookups, e.probes.plan = &e.probes, x.router.lookupCache, &e.lookups, plan
 	}
 	if err := x.lookups.routeWithLookups(e, plan, &request); err != nil {
 		return err

@@ -17,14 +17,20 @@ import (
 // On average they ask half of the shards, and each costs a third. Their round trips add up, which limits the count.
 const maxProbeCount = 20
 
+// minSearchCount is the number of candidates from which one search of all precedes the probe, to save round trips.
+const minSearchCount = 6
+
 var errUnprovedAnswer = &transientError{cause: errors.New("the shard that an earlier lookup selected can lack rows of the statement")}
 
 // probeState is the sqlroute.ProbeSelector of one execution, over all its attempts.
 type probeState struct {
 	cache   *lookupCache
 	lookups *lookupReader
+	plan    *sqlroute.Plan
 	// missedShards has the shards whose probe has found no row.
 	missedShards []string
+	// searchedCount is the number of candidates of searchLocation, or 0 before it.
+	searchedCount int
 	// hasCachedLocation is true if the cache has had a location for the statement's locator.
 	hasCachedLocation bool
 	// needsOrdinaryRoute rules out further tentative routes.
@@ -41,7 +47,8 @@ func (e *execution) allowsTentativeRoute(tx *transaction) bool {
 }
 
 // SelectProbe implements sqlroute.ProbeSelector. If the cached location has no row, most likely no shard has one, which only the ordinary
-// route can prove. Without a cached location, it prefers that of the sequence class, and then the shard with the most ranges of the value.
+// route can prove. Without a cached location, it prefers that of the sequence class, the result of a search, and
+// then the shard with the most ranges of the value.
 // Between cuts the first candidate is an old shard, which no lookup has selected, so it loses a tie.
 func (s *probeState) SelectProbe(route *sqlroute.Route, candidates []shardmap.Destination) int {
 	if index := s.cache.findLocation(route.LocatorHash, candidates); index >= 0 {
@@ -54,6 +61,14 @@ func (s *probeState) SelectProbe(route *sqlroute.Route, candidates []shardmap.De
 		if index := s.cache.findLocation(route.SequenceClassHash, candidates); index >= 0 {
 			return index
 		}
+	}
+	if shards := s.lookups.client.shards; s.searchedCount > 0 {
+		return -1
+	} else if len(candidates) >= minSearchCount && s.plan.AllowsLocationQuery(route) && shards.canSearchLocation(candidates) {
+		s.searchedCount = len(candidates)
+		index := shards.searchLocation(s.lookups.shardMap, route, candidates)
+		s.cache.storeLocation(route.LocatorHash, candidates[max(0, index)].Shard) // For an absent row, one probe replaces the next search.
+		return index
 	}
 	selected, maxRangeCount := -1, 0
 	for index, candidate := range candidates {
@@ -69,7 +84,7 @@ func (s *probeState) SelectProbe(route *sqlroute.Route, candidates []shardmap.De
 // storeLocation follows an attempt that has found its row on shard.
 func (e *execution) storeLocation(shard string) {
 	probes := &e.probes
-	searchedCount := len(probes.missedShards) + len(e.route.Targets)
+	searchedCount := probes.searchedCount + len(probes.missedShards) + len(e.route.Targets)
 	if searchedCount == 1 {
 		return
 	}

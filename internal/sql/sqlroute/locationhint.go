@@ -18,7 +18,7 @@ import (
 // See journal/decisions/location-hints.md.
 
 const (
-	// readAheadRowCount is the number of rows that a ReadAhead scans on each side of its value.
+	// readAheadRowCount is the number of rows that a read-ahead scans on each side of its value.
 	readAheadRowCount = 512
 	// classValueBits is the logarithm of the number of values with one Route.SequenceClassHash. The classes of shards change over time.
 	classValueBits = 10
@@ -55,9 +55,8 @@ func (l *locatorValue) hashSequenceClass(shardMap *shardmap.Map) uint64 {
 	return extendHash(extendHash(hashKeyName(l.uniqueKey), 0), keyspace.HashInteger(class))
 }
 
-// ReadAhead lists the rows of one shard whose unique key is near that of a row, and that have the same value of a lookup index.
-type ReadAhead struct {
-	// SQL returns the key of each row.
+// LocationQuery returns the unique keys of rows that one shard owns. It asserts nothing, so its result is only a prediction.
+type LocationQuery struct {
 	SQL string
 	// Values has its parameters, in binary format.
 	Values    [][]byte
@@ -65,18 +64,53 @@ type ReadAhead struct {
 	nameHash  uint64
 }
 
-// ComputeLocatorHash returns the Route.LocatorHash of a statement for the row with key, a binary result of r.SQL.
-func (r *ReadAhead) ComputeLocatorHash(key []byte) (uint64, error) {
-	hash, err := r.valueType.HashBinary(key)
-	return extendHash(r.nameHash, hash), err
+// ComputeLocatorHash returns the Route.LocatorHash of a statement for the row with key, a binary result of q.SQL.
+func (q *LocationQuery) ComputeLocatorHash(key []byte) (uint64, error) {
+	hash, err := q.valueType.HashBinary(key)
+	return extendHash(q.nameHash, hash), err
 }
 
-// BuildReadAhead returns the ReadAhead of the row that route has found on target, or nil if none applies. It runs no stored code.
-func (p *Plan) BuildReadAhead(shardMap *shardmap.Map, route *Route, target *Target) *ReadAhead {
-	found, layout := &route.locatorValue, shardMap.FindLayout(target.Shard)
-	if found.reference == nil || found.isForeignKey || p.Kind != KindRead || !p.IsCodeFree() || p.query.dependence.policyTableNames != nil {
-		return nil
+// AllowsLocationQuery reports whether the locator of route has an index, which the statement's role can read without running stored code.
+func (p *Plan) AllowsLocationQuery(route *Route) bool {
+	return route.locatorValue.reference != nil && !route.locatorValue.isForeignKey && !p.UsesDefinitions() &&
+		p.query.dependence.policyTableNames == nil && (p.Kind == KindWrite || p.IsCodeFree())
+}
+
+// formatComparison returns the condition that compares the unique key with the first parameter.
+func (l *locatorValue) formatComparison(operator string) string {
+	typeName := "uuid"
+	if l.value.valueType == keyspace.TypeInteger {
+		typeName = "int8"
 	}
+	return l.formatKey() + " OPERATOR(pg_catalog." + operator + ") $1::pg_catalog." + typeName
+}
+
+func (l *locatorValue) formatKey() string { return sqltext.QuoteIdentifier(l.uniqueKey.Columns[0]) }
+
+// buildQuery returns the query for the rows of source that satisfy conditions, and are no follower rows of destination.
+func (l *locatorValue) buildQuery(shardMap *shardmap.Map, destination *shardmap.Destination, source string, conditions []string) *LocationQuery {
+	query := &LocationQuery{valueType: l.value.valueType, nameHash: hashKeyName(l.uniqueKey), Values: [][]byte{slices.Clone(l.value.uuid[:])}}
+	if l.value.valueType == keyspace.TypeInteger {
+		query.Values[0] = binary.BigEndian.AppendUint64(nil, uint64(l.value.integer)) //nolint:gosec // Two's complement.
+	}
+	if destination.NeedsFilter {
+		target := shardMap.Move.Target
+		conditions = append(conditions, fencesql.FormatFollowerFilter(target.ID, target.TableKeys[l.reference.tableName], "", 2))
+		query.Values = append(query.Values, destination.Ranges.AppendVarbit(nil))
+	}
+	query.SQL = "SELECT " + l.formatKey() + " FROM " + source + " WHERE " + strings.Join(conditions, " AND ")
+	return query
+}
+
+// BuildSearch returns the query for the row of the locator on destination. It requires Plan.AllowsLocationQuery.
+func (r *Route) BuildSearch(shardMap *shardmap.Map, destination *shardmap.Destination) *LocationQuery {
+	return r.locatorValue.buildQuery(shardMap, destination, r.locatorValue.reference.tableName, []string{r.locatorValue.formatComparison("=")})
+}
+
+// BuildReadAhead returns the query for the rows on destination whose key is near that of the locator's row, and that have the same
+// value of a lookup index. It returns nil if the statement gives no index a value, and requires Plan.AllowsLocationQuery.
+func (r *Route) BuildReadAhead(shardMap *shardmap.Map, destination *shardmap.Destination) *LocationQuery {
+	found, layout := &r.locatorValue, shardMap.FindLayout(destination.Shard)
 	tableName := found.reference.tableName
 	position := slices.IndexFunc(layout.Lookups, func(index shardmap.LookupIndex) bool {
 		columns := index.TableKeys[tableName].Columns
@@ -86,31 +120,22 @@ func (p *Plan) BuildReadAhead(shardMap *shardmap.Map, route *Route, target *Targ
 	if position < 0 {
 		return nil
 	}
-	readAhead := &ReadAhead{valueType: found.value.valueType, nameHash: hashKeyName(found.uniqueKey), Values: [][]byte{slices.Clone(found.value.uuid[:])}}
-	parameter := "$1::pg_catalog.uuid"
-	if found.value.valueType == keyspace.TypeInteger {
-		parameter, readAhead.Values[0] = "$1::pg_catalog.int8", binary.BigEndian.AppendUint64(nil, uint64(found.value.integer)) //nolint:gosec // Two's complement.
-	}
-	key, columns := sqltext.QuoteIdentifier(found.uniqueKey.Columns[0]), layout.Lookups[position].TableKeys[tableName].Columns
+	columns := layout.Lookups[position].TableKeys[tableName].Columns
 	var conditions []string
 	for _, column := range columns {
-		conditions = append(conditions, fmt.Sprintf("%[1]s OPERATOR(pg_catalog.=) (SELECT %[1]s FROM %s WHERE %s OPERATOR(pg_catalog.=) %s)",
-			sqltext.QuoteIdentifier(column.Name), tableName, key, parameter))
+		conditions = append(conditions, fmt.Sprintf("%[1]s OPERATOR(pg_catalog.=) (SELECT %[1]s FROM %s WHERE %s)",
+			sqltext.QuoteIdentifier(column.Name), tableName, found.formatComparison("=")))
 	}
-	if target.NeedsFilter {
-		targetKey := shardMap.Move.Target.TableKeys[tableName]
-		conditions = append(conditions, fencesql.FormatFollowerFilter(shardMap.Move.Target.ID, targetKey, "", 2))
-		columns, readAhead.Values = slices.Concat(columns, targetKey.Columns), append(readAhead.Values, target.Ranges.AppendVarbit(nil))
+	if destination.NeedsFilter {
+		columns = slices.Concat(columns, shardMap.Move.Target.TableKeys[tableName].Columns)
 	}
-	names := []string{key}
+	names := []string{found.formatKey()}
 	for _, column := range columns {
 		names = appendDistinct(names, sqltext.QuoteIdentifier(column.Name))
 	}
 	formatScan := func(operator, direction string) string {
-		return fmt.Sprintf("(SELECT %s FROM %s WHERE %[3]s OPERATOR(pg_catalog.%s) %s ORDER BY %[3]s %[6]s LIMIT %d)",
-			strings.Join(names, ", "), tableName, key, operator, parameter, direction, readAheadRowCount)
+		return fmt.Sprintf("(SELECT %s FROM %s WHERE %s ORDER BY %s %s LIMIT %d)",
+			strings.Join(names, ", "), tableName, found.formatComparison(operator), found.formatKey(), direction, readAheadRowCount)
 	}
-	readAhead.SQL = fmt.Sprintf("SELECT %s FROM (%s UNION ALL %s) AS pgrekey_read_ahead WHERE %s",
-		key, formatScan("<", "DESC"), formatScan(">", "ASC"), strings.Join(conditions, " AND "))
-	return readAhead
+	return found.buildQuery(shardMap, destination, "("+formatScan("<", "DESC")+" UNION ALL "+formatScan(">", "ASC")+") AS neighbor", conditions)
 }
