@@ -66,6 +66,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Finding the written keys without changing the source](decisions/load-sampling.md)
 - [Loading a new shard](decisions/load-throughput.md)
 - [Hundreds of instances on one machine](decisions/local-cluster.md)
+- [Reads by the old key of a customer on many shards](decisions/location-hints.md)
 - [The holder of a lock sees all of the previous holder's transaction](decisions/lock-dependencies.md)
 - [Progress of writes on several shards](decisions/lock-order.md)
 - [Locking reads with LIMIT on several shards](decisions/locking-reads-with-limit.md)
