@@ -264,7 +264,9 @@ type PaceReport struct {
 	InboxBytesPerSecond float64 `protobuf:"fixed64,4,opt,name=inbox_bytes_per_second,json=inboxBytesPerSecond,proto3" json:"inbox_bytes_per_second,omitempty"`
 	RemainingBytes      int64   `protobuf:"varint,5,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	// That of HostCapacity.
-	MachineId     string `protobuf:"bytes,6,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	MachineId string `protobuf:"bytes,6,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// The hosts of the second standbys that its scans read.
+	ExtraHosts    []string `protobuf:"bytes,7,rep,name=extra_hosts,json=extraHosts,proto3" json:"extra_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *PaceReport) GetMachineId() string {
 		return x.MachineId
 	}
 	return ""
+}
+
+func (x *PaceReport) GetExtraHosts() []string {
+	if x != nil {
+		return x.ExtraHosts
+	}
+	return nil
 }
 
 // HostCapacity has the fields of preflight.HostCapacity.
@@ -1486,7 +1495,7 @@ const file_mover_proto_rawDesc = "" +
 	"\x12GetCapacityRequest\"Z\n" +
 	"\vPaceRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
-	"\fprobed_shard\x18\x02 \x01(\tR\vprobedShard\"\x84\x02\n" +
+	"\fprobed_shard\x18\x02 \x01(\tR\vprobedShard\"\xa5\x02\n" +
 	"\n" +
 	"PaceReport\x12\x17\n" +
 	"\ais_busy\x18\x01 \x01(\bR\x06isBusy\x12-\n" +
@@ -1495,7 +1504,9 @@ const file_mover_proto_rawDesc = "" +
 	"\x16inbox_bytes_per_second\x18\x04 \x01(\x01R\x13inboxBytesPerSecond\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x03R\x0eremainingBytes\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18\x06 \x01(\tR\tmachineId\"\xd4\x01\n" +
+	"machine_id\x18\x06 \x01(\tR\tmachineId\x12\x1f\n" +
+	"\vextra_hosts\x18\a \x03(\tR\n" +
+	"extraHosts\"\xd4\x01\n" +
 	"\fHostCapacity\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18\x01 \x01(\tR\tmachineId\x12\x17\n" +

@@ -77,7 +77,7 @@ func (w *Workflow) runPaceInterval(ctx context.Context, state *shardmap.State, h
 	for host, report := range reports {
 		machineIDs[host] = report.GetMachineId()
 		if report.GetIsBusy() {
-			scanningHosts = append(scanningHosts, host)
+			scanningHosts = slices.Concat(scanningHosts, []string{host}, report.GetExtraHosts())
 		}
 		sample := throttle.Sample{
 			// A margin that the operator has set always applies.

@@ -87,6 +87,41 @@ func TestWorkflow_ScansNoTableOfAServingPrimary(t *testing.T) {
 	})
 }
 
+func TestVerification_ReadsASecondStandbyAndRepeatsItsFailedChunk(t *testing.T) {
+	t.Parallel()
+	const rowCount, deletedIDInterval = 26000, 2000
+	f := newFixture(t, formatInvoiceSchema(10))
+	source := f.layouts[0][0]
+	// That size gives source two sessions and an extra one. Each of its chunks has a row that the new layout will lack.
+	f.executeSQL(f.conns[source], fmt.Sprintf(
+		"INSERT INTO invoices SELECT id, %d, id %% 37, id, 0, create_body(id) FROM generate_series(11, %d) AS id", f.findCustomer(0), rowCount))
+	second := f.servers[f.addStandbys(source)[1]].Connect(t)
+	f.setThrottle(shardmap.Throttle{MinRate: shardmap.UnlimitedRate})
+	f.startMove()
+	f.waitUntilStreaming()
+	f.corruptLayout(1, fmt.Sprintf("DELETE FROM invoices WHERE id %% %d = 0", deletedIDInterval))
+
+	const extraSession = " FROM pg_stat_activity WHERE application_name = '" + bulkread.SessionName + "'"
+	for _, terminatesSession := range []bool{false, true} {
+		f.waitForRowCount(second, "SELECT state"+extraSession, 0)
+		f.executeSQL(second, "SELECT pg_stat_reset()")
+		f.setThrottle(shardmap.Throttle{MaxRate: 1000})
+		f.submitRequest(shardmap.CommandVerify, 0)
+		f.waitForRowCount(second, "SELECT state"+extraSession+" AND state = 'idle' AND query LIKE '%pg_last_wal_replay_lsn%'", 1)
+		if terminatesSession {
+			f.executeSQL(second, "SELECT pg_terminate_backend(pid, 10000)"+extraSession)
+		}
+		f.setThrottle(shardmap.Throttle{MinRate: shardmap.UnlimitedRate})
+		mismatch := f.waitForRequest()
+		for id := deletedIDInterval; id <= rowCount; id += deletedIDInterval {
+			require.Contains(t, mismatch, fmt.Sprintf("row (id=%d, ", id))
+		}
+		if !terminatesSession {
+			f.waitForRowCount(second, "SELECT relname::text FROM pg_statio_user_tables WHERE relname = 'invoices' AND toast_blks_hit > 0", 1)
+		}
+	}
+}
+
 func TestWorkflow_CopyContinuesOnAnotherServer(t *testing.T) {
 	t.Parallel()
 	const rowCount = 24000

@@ -34,10 +34,12 @@ type Scanner struct {
 	*Verifier
 	// TotalBytes and ScannedBytes are sizes on disk, for progress reports.
 	TotalBytes, ScannedBytes atomic.Int64
+	// UsesSecondStandby is the argument of bulkread.Shard.NewScanPool.
+	UsesSecondStandby bool
 
 	// planner belongs to the round that has not closed its isDispatched.
-	planner      *scanPlanner
-	idleSessions chan *bulkread.Session
+	planner *scanPlanner
+	pool    atomic.Pointer[bulkread.ScanPool]
 }
 
 // scanRound is a sequence of chunks whose digests are stored together.
@@ -69,11 +71,18 @@ func (s *Scanner) ScanTables(ctx context.Context, sessions []*bulkread.Session) 
 		heapBytes += next.storage.BlockCount * blockBytes
 	}
 	s.ScannedBytes.Store(s.planner.countScannedBytes())
-	s.idleSessions = make(chan *bulkread.Session, len(sessions))
-	for _, session := range sessions {
-		s.idleSessions <- session
-	}
+	pool := s.Servers.NewScanPool(ctx, sessions, s.UsesSecondStandby)
+	defer pool.Close()
+	s.pool.Store(pool)
 	return s.runRounds(ctx, heapBytes/2)
+}
+
+// FindExtraHost is bulkread.ScanPool.FindExtraHost.
+func (s *Scanner) FindExtraHost() string {
+	if pool := s.pool.Load(); pool != nil {
+		return pool.FindExtraHost()
+	}
+	return ""
 }
 
 // runRounds gives each round the memory for digests of digestBytes. After an error, the rounds that are already read still get stored.
@@ -131,7 +140,7 @@ func (s *Scanner) runRound(ctx, readCtx context.Context, round *scanRound) error
 	return nil
 }
 
-// dispatchChunks starts the read of each chunk of round in reads. A session whose read has failed is not used again.
+// dispatchChunks starts the read of each chunk of round in reads.
 func (s *Scanner) dispatchChunks(ctx context.Context, round *scanRound, reads *errgroup.Group) error {
 	// The chunks that are being read fill the other half of maxStepBytes.
 	for deadline := time.Now().Add(roundDuration); time.Now().Before(deadline) && round.batchBytes.Load() < maxStepBytes/2; {
@@ -142,18 +151,17 @@ func (s *Scanner) dispatchChunks(ctx context.Context, round *scanRound, reads *e
 		if err := s.WaitForBytes(ctx, scanned.estimateBytes(chunk.CountBlocks())); err != nil {
 			return err
 		}
-		var session *bulkread.Session
-		select {
-		case session = <-s.idleSessions:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		lease, err := s.pool.Load().TakeLease(ctx)
+		if err != nil {
+			return err
 		}
 		reads.Go(func() error {
-			err := bulkread.SplitUntilRead(chunk, func(chunk bulkread.Chunk) error { return s.scanChunk(ctx, round, session, scanned.table, chunk) })
+			err := lease.Read(ctx, func(session *bulkread.Session) error {
+				return bulkread.SplitUntilRead(chunk, func(chunk bulkread.Chunk) error { return s.scanChunk(ctx, round, session, scanned.table, chunk) })
+			})
 			if err != nil {
 				return fmt.Errorf("scan table %s: %w", chunk.Relation, err)
 			}
-			s.idleSessions <- session
 			return nil
 		})
 	}

@@ -115,8 +115,15 @@ func (s *moverServer) RunPaceInterval(ctx context.Context, request *moverpb.Pace
 	report := m.pacer.takeReport(request.GetBytesPerSecond())
 	report.CommitNanoseconds = m.prober.takeLatencies()
 	report.MachineId, _ = readMachineID() // Without it, the controller compares addresses.
-	for job := range m.scanJobs.Range {
-		report.RemainingBytes += job.(*scanJob).getProgress().GetRemainingCost()
+	for key := range m.scanJobs.Range {
+		job := key.(*scanJob)
+		report.RemainingBytes += job.getProgress().GetRemainingCost()
+		if job.findExtraHost == nil {
+			continue
+		}
+		if host := job.findExtraHost(); host != "" {
+			report.ExtraHosts = append(report.GetExtraHosts(), host)
+		}
 	}
 	return report, nil
 }

@@ -36,6 +36,8 @@ type scanJob struct {
 	run func(context.Context, []*bulkread.Session) error
 	// getProgress sets only the byte counts.
 	getProgress func() *moverpb.ScanProgress
+	// findExtraHost is bulkread.ScanPool.FindExtraHost, or nil for a job that reads one server.
+	findExtraHost func() string
 }
 
 // scanTracker describes one kind of scan of one shard.
@@ -81,8 +83,9 @@ func (a *shardAccess) createScanJob(ctx context.Context, request *moverpb.ScanRe
 		return a.createBackfillJob(request.GetGeneration(), false)
 	}
 	verifier, err := a.createVerifier(ctx, request.GetVerificationId())
-	scanner := &verify.Scanner{Verifier: verifier}
-	return &scanJob{run: scanner.ScanTables, getProgress: func() *moverpb.ScanProgress {
+	// The throttle does not know the machines of attached standbys, and those can serve reads.
+	scanner := &verify.Scanner{Verifier: verifier, UsesSecondStandby: a.group.Attachment == nil}
+	return &scanJob{run: scanner.ScanTables, findExtraHost: scanner.FindExtraHost, getProgress: func() *moverpb.ScanProgress {
 		totalBytes, scannedBytes := scanner.TotalBytes.Load(), scanner.ScannedBytes.Load()
 		return &moverpb.ScanProgress{
 			TotalBytes: totalBytes, ScannedBytes: scannedBytes, RemainingCost: (totalBytes - scannedBytes) / scanCostDivisor,
