@@ -150,6 +150,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Two-phase commit](decisions/two-phase-commit.md)
 - [A verification before each cutover](decisions/verification-before-each-cutover.md)
 - [Verification behind the copy](decisions/verification-behind-the-copy.md)
+- [Verification on the idle cores](decisions/verification-on-idle-cores.md)
 - [WAL archiving](decisions/wal-archiving.md)
 - [Cold connections at a cut](decisions/warm-connections.md)
 - [Fewer calls, commits and cuts in a wide move](decisions/wide-moves.md)
