@@ -3,6 +3,7 @@
 # directly on every attached shard, and the same read follows at once with a time of day.
 # Expected: the time is compared, or the read fails. Actual: the pooled connection's statement still takes a date.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/adoption.bash"
 start_server 0
 start_server 1
 attach_servers 0 1 <<'SQL'
