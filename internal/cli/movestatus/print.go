@@ -72,6 +72,7 @@ func PrintStatus(output io.Writer, status *workflow.Status, options Options) err
 	addRow("progress", options.Progress)
 	addRow("copied", describeCopy(status))
 	addRow("backfill", describeBackfill(status.Backfill))
+	addRow("slow shards", describeSlowShards(status.Backfill.SlowShards))
 	addRow("scanning", describeScans(status.Sources))
 	addRow("ETA", describeETA(status))
 	addRow("assumptions", describeAssumptions(status.AssumptionCheck))
@@ -135,6 +136,14 @@ func describeBackfill(backfill workflow.BackfillStatus) string {
 		return ""
 	}
 	return fmt.Sprintf("%s/s, limited by %s", FormatByteCount(int64(backfill.BytesPerSecond)), strings.Join(limits, "\nand by "))
+}
+
+func describeSlowShards(hostsByShard map[string]string) string {
+	var descriptions []string
+	for _, shard := range slices.Sorted(maps.Keys(hostsByShard)) {
+		descriptions = append(descriptions, shard+" on "+hostsByShard[shard])
+	}
+	return strings.Join(descriptions, ", ")
 }
 
 // describeScans counts the servers that a backfill or a verification reads, by role.

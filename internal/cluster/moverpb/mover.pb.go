@@ -880,10 +880,12 @@ type ScanProgress struct {
 	// The COPY data that a backfill has read from this server.
 	ReadBytes int64 `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	// The size on disk of the tables of a verification, and of what it has scanned.
-	TotalBytes    int64 `protobuf:"varint,6,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	ScannedBytes  int64 `protobuf:"varint,7,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TotalBytes   int64 `protobuf:"varint,6,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	ScannedBytes int64 `protobuf:"varint,7,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
+	// The destination for which a backfill has spilled the most rows, or empty.
+	SlowestDestination string `protobuf:"bytes,8,opt,name=slowest_destination,json=slowestDestination,proto3" json:"slowest_destination,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ScanProgress) Reset() {
@@ -963,6 +965,13 @@ func (x *ScanProgress) GetScannedBytes() int64 {
 		return x.ScannedBytes
 	}
 	return 0
+}
+
+func (x *ScanProgress) GetSlowestDestination() string {
+	if x != nil {
+		return x.SlowestDestination
+	}
+	return ""
 }
 
 type ReaderProgress struct {
@@ -1553,7 +1562,7 @@ const file_mover_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x03R\n" +
 	"generation\x12'\n" +
-	"\x0fverification_id\x18\a \x01(\x03R\x0everificationId\"\x8d\x02\n" +
+	"\x0fverification_id\x18\a \x01(\x03R\x0everificationId\"\xbe\x02\n" +
 	"\fScanProgress\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x123\n" +
 	"\x16paced_bytes_per_second\x18\x02 \x01(\x01R\x13pacedBytesPerSecond\x12(\n" +
@@ -1563,7 +1572,8 @@ const file_mover_proto_rawDesc = "" +
 	"read_bytes\x18\x05 \x01(\x03R\treadBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x06 \x01(\x03R\n" +
 	"totalBytes\x12#\n" +
-	"\rscanned_bytes\x18\a \x01(\x03R\fscannedBytes\"\xef\x03\n" +
+	"\rscanned_bytes\x18\a \x01(\x03R\fscannedBytes\x12/\n" +
+	"\x13slowest_destination\x18\b \x01(\tR\x12slowestDestination\"\xef\x03\n" +
 	"\x0eReaderProgress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x03R\n" +

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/control/workflow"
+	"github.com/pgrekey/pgrekey/internal/model/placement"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgrestest"
 )
@@ -106,20 +107,51 @@ func TestWorkflow_ContinuesWithoutADestination(t *testing.T) {
 	})
 }
 
+func findTenantOutside(layout *shardmap.Layout, shard string) (tenantID int64) {
+	for layout.Shards[layout.FindShardIndex(computeID(tenantID).First)] == shard {
+		tenantID++
+	}
+	return tenantID
+}
+
+// The destination is blocked for longer than the backfill's stall timeout, and for more rows than its share of the memory.
+func TestWorkflow_ReadsASourceOnceDespiteAStalledDestination(t *testing.T) {
+	t.Parallel()
+	const rowCount, bodyBytes = 3000, 100_000
+	f := newFixture(t, formatInvoiceSchema(0))
+	probe, err := placement.CreateUniformLayout(2, newShardCount, []string{"tenant_id"}, f.getMap().Tables)
+	require.NoError(t, err)
+	otherTenantID := findTenantOutside(probe, probe.Shards[probe.FindShardIndex(computeID(hotTenantID).First)])
+	f.writeHotRows(fmt.Sprintf(`INSERT INTO invoices SELECT id, :customer, CASE WHEN id %% 2 = 0 THEN :tenant ELSE %d END, id, 0, repeat('x', %d)
+		FROM generate_series(1, %d) AS id`, otherTenantID, bodyBytes, rowCount))
+	f.setThrottle(shardmap.Throttle{MinRate: 1000, MaxRate: 1000})
+	f.startMove()
+	f.setPaused(true)
+	f.waitUntil("the streams are open", f.isCopying)
+	source, blocked := f.layouts[0][0], f.findHotDestination()
+	f.executeSQL(f.conns[blocked], "BEGIN; LOCK TABLE invoices IN SHARE MODE")
+	f.setThrottle(shardmap.Throttle{MinRate: 10e6, MaxRate: 10e6})
+	f.setPaused(false)
+	f.waitUntil("the status names the destination", func(status *workflow.Status) bool { return status.Backfill.SlowShards[blocked] == blocked })
+	f.executeSQL(f.conns[blocked], "COMMIT")
+	f.setThrottle(shardmap.Throttle{MinRate: 1e9, MaxRate: 1e9})
+	f.waitUntilStreaming()
+	require.InEpsilon(t, rowCount*bodyBytes, findSource(f.getStatus(), source).ReadBytes, 0.01)
+	f.requireNoRecopy()
+}
+
 // The blocked destination has more rows and changes than the memory of the backfill and of the tail.
 func TestWorkflow_ContinuesBesideABlockedDestination(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, formatInvoiceSchema(0)+
 		"CREATE TABLE history AS SELECT n AS customer_id, n AS tenant_id FROM generate_series(1, 99) n")
 	f.writeHotRows("INSERT INTO invoices SELECT -id, :customer, :tenant, -id, 0, repeat('x', 100000) FROM generate_series(1, 1200) AS id")
-	source, otherTenantID := f.layouts[0][0], int64(0)
+	source := f.layouts[0][0]
 	f.startMove()
 	f.setPaused(true)
 	f.waitUntil("the streams are open", f.isCopying)
 	target, blocked := f.getMap().Move.Target, f.findHotDestination()
-	for target.Shards[target.FindShardIndex(computeID(otherTenantID).First)] == blocked {
-		otherTenantID++
-	}
+	otherTenantID := findTenantOutside(target, blocked)
 	other := target.Shards[target.FindShardIndex(computeID(otherTenantID).First)]
 	f.executeSQL(f.conns[blocked], "BEGIN; LOCK TABLE invoices, pgrekey.inbox IN SHARE MODE")
 	f.setPaused(false)

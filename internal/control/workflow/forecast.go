@@ -16,6 +16,8 @@ type BackfillStatus struct {
 	BytesPerSecond float64 `json:"bytes_per_second"`
 	// Limits has the number of those hosts for each cause that limits a rate.
 	Limits map[throttle.Limit]int `json:"limits"`
+	// SlowShards has, by shard, the primary's host of each destination that is the furthest behind one of its sources.
+	SlowShards map[string]string `json:"slow_shards,omitempty"`
 }
 
 // HasEnded reports whether no move is running.
@@ -36,6 +38,12 @@ func (s *Status) addBackfill(state *shardmap.State, progress clusterProgress) {
 			continue
 		}
 		report := progress.shards[source.Shard].GetScan()
+		if shard := report.GetSlowestDestination(); state.Groups[shard] != nil {
+			if s.Backfill.SlowShards == nil {
+				s.Backfill.SlowShards = map[string]string{}
+			}
+			s.Backfill.SlowShards[shard] = state.Groups[shard].GetAgentHost()
+		}
 		host := cmp.Or(report.GetHost(), state.Groups[source.Shard].GetAgentHost())
 		if isCounted[host] {
 			continue

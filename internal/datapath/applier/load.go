@@ -21,7 +21,7 @@ func (a *Applier) LoadRows(ctx context.Context, request *shufflepb.LoadRowsReque
 	if err != nil {
 		return nil, err
 	}
-	return &shufflepb.LoadRowsResponse{}, a.repeatAfterPurge(ctx, func() error {
+	return &shufflepb.LoadRowsResponse{CopyingSourceCount: a.streams.countCopyingSources()}, a.repeatAfterPurge(ctx, func() error {
 		lock.generation.RLock()
 		defer lock.generation.RUnlock()
 		s, err := a.streams.findStream(request.GetStream().GetSource())

@@ -74,6 +74,18 @@ func (t *streamTable) hasStreamingSource() bool {
 	return false
 }
 
+// countCopyingSources includes the sources that have not begun a generation.
+func (t *streamTable) countCopyingSources() (sourceCount int32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, s := range t.streams {
+		if s.stage < stageDraining {
+			sourceCount++
+		}
+	}
+	return sourceCount
+}
+
 // watchRecords returns a channel that the next call of setRecord closes.
 func (t *streamTable) watchRecords() <-chan struct{} {
 	t.mutex.Lock()

@@ -21,23 +21,21 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/change"
 )
 
-// BudgetBytes bounds the rows that a process has read and its destinations have not committed.
-const BudgetBytes = 96 << 20
-
 // Pacer tells the backfill when and how fast it may read.
 type Pacer interface {
 	// WaitForBytes blocks until the backfill may send byteCount more bytes.
 	WaitForBytes(ctx context.Context, byteCount int) error
 	// WaitUntilResumed blocks while the backfill is suspended.
 	WaitUntilResumed(ctx context.Context) error
+	// IsPaused reports whether WaitUntilResumed would block.
+	IsPaused() bool
 }
 
 // Copier is one pass of a shard's backfill.
 type Copier struct {
 	Schema *change.Schema
 	Sender *shuffle.Sender
-	// Budget has BudgetBytes, and is shared by all Copiers of a process.
-	Budget *semaphore.Weighted
+	Budget *Budget
 	Pacer  Pacer
 	Logger *slog.Logger
 
@@ -53,14 +51,25 @@ type Copier struct {
 	purgeTime atomic.Pointer[time.Time]
 	// copies is nil until the tables are planned.
 	copies atomic.Pointer[[]*tableCopy]
+	// batchTime is when a worker last submitted or spilled a batch.
+	batchTime atomic.Pointer[time.Time]
+	// readDuration is the time.Duration that the workers took, or 0 while they run.
+	readDuration atomic.Int64
+	// blockedWorkerCount is the number of workers that wait for memory or in spillOrWait.
+	blockedWorkerCount atomic.Int64
+	// isWaitingForBacklogs is true while the workers wait because isSpillUseful is false.
+	isWaitingForBacklogs atomic.Bool
+	spillWarning         sync.Once
 }
 
 // CopyTables reads the blocks of tables that a destination lacks once, and sends their rows. A destination that
-// is absent or stalls is left out until it answers again, and needs another pass. CopyTables can be called once.
+// is absent for long is left out until it answers again, and needs another pass. CopyTables can be called once.
 func (c *Copier) CopyTables(ctx context.Context, sessions []*bulkread.Session, tables []*change.Table) error {
+	c.Budget.passCount.Add(1)
+	defer c.Budget.passCount.Add(-1)
+	c.batchTime.Store(new(time.Now()))
 	for peerIndex := range c.Sender.Destinations {
-		budget := semaphore.NewWeighted(c.getPairBudgetBytes())
-		c.destinations = append(c.destinations, &destination{stream: c.Sender.CreateStream(peerIndex), budget: budget})
+		c.destinations = append(c.destinations, &destination{stream: c.Sender.CreateStream(peerIndex), window: semaphore.NewWeighted(windowUnits)})
 	}
 	var copies []*tableCopy
 	schedule := newReadSchedule(len(sessions))
@@ -111,6 +120,7 @@ func (c *Copier) runCopies(ctx context.Context, cancel context.CancelCauseFunc, 
 	for _, next := range copies {
 		next.skipLaterBlocks()
 	}
+	startTime := time.Now()
 	var workers sync.WaitGroup
 	for _, session := range sessions {
 		workers.Go(func() {
@@ -125,23 +135,41 @@ func (c *Copier) runCopies(ctx context.Context, cancel context.CancelCauseFunc, 
 	finished := make(chan struct{})
 	go func() {
 		workers.Wait()
+		c.readDuration.Store(int64(time.Since(startTime)))
+		c.waitUntilSpillsAreSent()
 		close(finished)
 	}()
 	c.flushMergersUntil(finished)
 	c.deliveries.Wait()
 }
 
-// EstimateRemainingBytes returns the size on disk of what has yet to be read.
+func (c *Copier) acquireMemory(ctx context.Context, byteCount int64) error {
+	c.blockedWorkerCount.Add(1)
+	defer c.blockedWorkerCount.Add(-1)
+	return c.Budget.memory.Acquire(ctx, byteCount)
+}
+
+// EstimateRemainingBytes returns the size on disk of what has yet to be read, from the source or from spill files.
 func (c *Copier) EstimateRemainingBytes() (byteCount int64) {
-	if copies := c.copies.Load(); copies != nil {
-		for _, next := range *copies {
-			byteCount += next.planner.estimateRemainingBytes()
-		}
+	copies := c.copies.Load()
+	if copies == nil { // c.destinations is incomplete.
+		return 0
+	}
+	for _, d := range c.destinations {
+		byteCount += d.countSpilledBytes()
+	}
+	for _, next := range *copies {
+		byteCount += next.planner.estimateRemainingBytes()
 	}
 	return byteCount
 }
 
-// getPairBudgetBytes returns this source's share of destinationBudgetBytes. A larger batch is sent alone.
-func (c *Copier) getPairBudgetBytes() int64 {
-	return destinationBudgetBytes / int64(len(c.Schema.OwnLayout.Shards))
+// getWindowBytes returns this source's share of the destinationBudgetBytes of d. A larger batch is sent alone.
+// It grows as other sources finish, as far as the memory permits.
+func (c *Copier) getWindowBytes(d *destination) int64 {
+	windowBytes := destinationBudgetBytes / int64(len(c.Schema.OwnLayout.Shards))
+	if sourceCount := d.copyingSourceCount.Load(); sourceCount > 0 {
+		return max(windowBytes, min(destinationBudgetBytes/int64(sourceCount), 2*c.Budget.getDestinationShareBytes(len(c.destinations))))
+	}
+	return windowBytes
 }

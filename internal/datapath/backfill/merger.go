@@ -10,7 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
 )
 
-// A call in flight costs about 20 kB on each side, which BudgetBytes does not count. So small requests share a call,
+// A call in flight costs about 20 kB on each side, which the Budget does not count. So small requests share a call,
 // and the number of calls follows the bytes and the time of a pass, and not its tables.
 const (
 	// minCallBytes is the size from which a request has its own call. Merged ones are sent at twice that size.
@@ -25,8 +25,9 @@ const (
 type delivery struct {
 	request *shufflepb.LoadRowsRequest
 	// pooledRows is nil or from pool.Get.
-	pooledRows  []byte
-	budgetBytes int64
+	pooledRows []byte
+	// budgetBytes is from Budget.memory, and spillBudgetBytes from Budget.spillMemory.
+	budgetBytes, spillBudgetBytes int64
 }
 
 // requestMerger collects the small requests of one destination. It is safe for concurrent use.
@@ -53,6 +54,7 @@ func (m *requestMerger) addDelivery(next delivery) (due delivery, isDue bool) {
 		first.MergedRequests = append(first.MergedRequests, next.request)
 	}
 	m.merged.budgetBytes += next.budgetBytes
+	m.merged.spillBudgetBytes += next.spillBudgetBytes
 	if m.byteCount += byteCount; m.byteCount < 2*minCallBytes {
 		return delivery{}, false
 	}
@@ -75,6 +77,13 @@ func (m *requestMerger) isEmpty() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.merged.request == nil
+}
+
+// submitDelivery takes over next, and sends it to d now or together with later ones.
+func (c *Copier) submitDelivery(d *destination, next delivery) {
+	if due, isDue := d.merger.addDelivery(next); isDue {
+		c.startDelivery(d, due)
+	}
 }
 
 // flushMergersUntil starts the waiting requests of all destinations at each mergeInterval, and once more after finished is closed.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle/shufflepb"
@@ -65,7 +66,7 @@ func (c *tableCopy) addDestination(peerIndex int, state *shufflepb.StreamState) 
 func (c *tableCopy) skipLaterBlocks() {
 	for peerIndex := range c.copier.destinations {
 		for _, blocks := range c.planner.listLaterBlocks(peerIndex) {
-			c.loadRows(peerIndex, blocks, rowBatch{}, 0)
+			c.copier.submitDelivery(c.copier.destinations[peerIndex], delivery{request: c.createRequest(blocks, rowBatch{})})
 		}
 	}
 }
@@ -94,8 +95,8 @@ func (c *tableCopy) copyChunks(ctx context.Context, session *bulkread.Session) e
 
 // copyChunk reads the chunk of splitter and starts its deliveries.
 func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, splitter *rowSplitter) error {
-	budget, chunkBytes := c.copier.Budget, c.planner.targetBytes
-	if err := budget.Acquire(ctx, chunkBytes); err != nil {
+	budget, chunkBytes := c.copier.Budget.memory, c.planner.targetBytes
+	if err := c.copier.acquireMemory(ctx, chunkBytes); err != nil {
 		return err
 	}
 	selectList := formatSelectList(c.table, c.copier.generationState.Load().GetStartTransactionId())
@@ -113,8 +114,8 @@ func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, sp
 	}
 	if splitter.byteCount > 2*chunkBytes { // Waiting with a part of the budget could deadlock.
 		budget.Release(chunkBytes)
-		chunkBytes = min(splitter.byteCount, BudgetBytes)
-		if err := budget.Acquire(ctx, chunkBytes); err != nil {
+		chunkBytes = min(splitter.byteCount, c.copier.Budget.memoryBytes)
+		if err := c.copier.acquireMemory(ctx, chunkBytes); err != nil {
 			return err
 		}
 	}
@@ -124,32 +125,38 @@ func (c *tableCopy) copyChunk(ctx context.Context, session *bulkread.Session, sp
 // deliverBatches starts the deliveries of a chunk at the permitted rate. It takes
 // over the chunk's chunkBytes of the budget, of which each delivery returns its share.
 func (c *tableCopy) deliverBatches(ctx context.Context, splitter *rowSplitter, chunkBytes int64) error {
-	budget, unusedBytes := c.copier.Budget, chunkBytes
+	budget, unusedBytes := c.copier.Budget.memory, chunkBytes
 	defer func() { budget.Release(unusedBytes) }()
 	c.schedule.deliveryMutex.Lock()
 	defer c.schedule.deliveryMutex.Unlock()
+	for peerIndex, d := range c.copier.destinations {
+		d.recentBytes = recentBytesDecay*d.recentBytes + float64(splitter.batches[peerIndex].byteCount)
+	}
 	for peerIndex, batch := range splitter.batches {
 		if !splitter.isNeeded[peerIndex] {
 			continue
 		}
-		if err := c.copier.Pacer.WaitForBytes(ctx, batch.byteCount); err != nil {
+		d, request := c.copier.destinations[peerIndex], c.createRequest(getInterval(splitter.blocks), batch)
+		isSpilled, err := c.copier.spillOrWait(ctx, d, request)
+		if err != nil {
 			return err
 		}
-		share := min(unusedBytes, requestOverheadBytes+int64(batch.byteCount)*chunkBytes/max(splitter.byteCount, chunkBytes))
-		unusedBytes -= share
-		c.loadRows(peerIndex, getInterval(splitter.blocks), batch, share)
+		if !isSpilled {
+			if err := c.copier.Pacer.WaitForBytes(ctx, batch.byteCount); err != nil {
+				return err
+			}
+			share := min(unusedBytes, requestOverheadBytes+int64(batch.byteCount)*chunkBytes/max(splitter.byteCount, chunkBytes))
+			unusedBytes -= share
+			c.copier.submitDelivery(d, delivery{request: request, pooledRows: batch.rows, budgetBytes: share})
+		}
+		c.copier.batchTime.Store(new(time.Now()))
 	}
 	return nil
 }
 
-// loadRows takes over the buffer of batch, and budgetBytes of the budget.
-func (c *tableCopy) loadRows(peerIndex int, blocks *shufflepb.BlockInterval, batch rowBatch, budgetBytes int64) {
-	request := &shufflepb.LoadRowsRequest{
+func (c *tableCopy) createRequest(blocks *shufflepb.BlockInterval, batch rowBatch) *shufflepb.LoadRowsRequest {
+	return &shufflepb.LoadRowsRequest{
 		TableIndex: int32(c.table.Index), FileNode: c.fileNode, //nolint:gosec // A table index is small.
 		Blocks: blocks, Rows: batch.rows, RecentRows: batch.recentRows,
-	}
-	d := c.copier.destinations[peerIndex]
-	if next, isDue := d.merger.addDelivery(delivery{request: request, pooledRows: batch.rows, budgetBytes: budgetBytes}); isDue {
-		c.copier.startDelivery(d, next)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/pgrekey/pgrekey/internal/base/memory"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/host/mover"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -13,8 +14,12 @@ import (
 
 // startMover runs the readers and appliers of the host's primaries.
 func (a *agent) startMover(ctx context.Context, group *errgroup.Group, server *grpc.Server) {
+	var memoryBytes int64
+	if !a.node.IsSingleMachine {
+		memoryBytes = memory.ReadMachineBytes()
+	}
 	hostMover := mover.New(mover.Options{
-		Host: a.node.Name, DataDirectory: a.node.GetDirectory(), RaisesWalsenderPriority: !a.node.IsSingleMachine,
+		Host: a.node.Name, DataDirectory: a.node.GetDirectory(), MemoryBytes: memoryBytes, RaisesWalsenderPriority: !a.node.IsSingleMachine,
 		Store: a.store, Shuffle: &shuffle.Client{View: a.view, Dialer: a.dialer}, Connector: a.connector, Logger: a.logger,
 	}, server)
 	a.monitoring.AddCollector(hostMover.CollectMetrics)

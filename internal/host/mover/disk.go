@@ -57,6 +57,7 @@ func (m *Mover) reportDiskLevel(ctx context.Context, state *shardmap.State) erro
 		return err
 	}
 	previous, reserveBytes := state.Map.Move.DiskLevels[m.Host], state.Map.Throttle.GetDiskReserveBytes(diskBytes)
+	m.scanBudget.SetSpareDiskBytes(freeBytes - reserveBytes)
 	level := chooseDiskLevel(previous, freeBytes, reserveBytes)
 	if level != shardmap.DiskNormal && !m.hasReplicaOfMove(state) {
 		level = shardmap.DiskNormal

@@ -36,8 +36,10 @@ type Store interface {
 type Options struct {
 	// Host is the shardmap.Host.Name of the agent.
 	Host string
-	// DataDirectory has the host's instances.
+	// DataDirectory has the host's instances, and the spill files of its backfills.
 	DataDirectory string
+	// MemoryBytes is the memory of the host's machine, or 0 if other hosts share it.
+	MemoryBytes int64
 	// RaisesWalsenderPriority is true if the host has a machine of its own.
 	RaisesWalsenderPriority bool
 	Store                   Store
@@ -50,7 +52,8 @@ type Options struct {
 type Mover struct {
 	Options
 	// scanBudget bounds the memory of the backfills, and digestBudget that of the verifications, which can wait for them.
-	scanBudget, digestBudget *semaphore.Weighted
+	scanBudget   *backfill.Budget
+	digestBudget *semaphore.Weighted
 	// scanJobs has each running *scanJob as a key.
 	scanJobs      sync.Map
 	applierStarts startSignals
@@ -74,7 +77,7 @@ type Mover struct {
 func New(options Options, server grpc.ServiceRegistrar) *Mover {
 	m := &Mover{
 		Options: options, pacer: newPacer(), builds: newBuildGate(), shards: map[string]*shardWorkers{},
-		scanBudget: semaphore.NewWeighted(backfill.BudgetBytes), digestBudget: semaphore.NewWeighted(verify.BudgetBytes),
+		scanBudget: backfill.NewBudget(options.MemoryBytes, options.DataDirectory), digestBudget: semaphore.NewWeighted(verify.BudgetBytes),
 	}
 	shufflepb.RegisterShuffleServer(server, &shuffleServer{mover: m})
 	moverpb.RegisterMoverServer(server, &moverServer{mover: m})

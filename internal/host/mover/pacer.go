@@ -138,17 +138,21 @@ func (p *backfillPacer) WaitForBytes(ctx context.Context, byteCount int) error {
 	return p.access.mover.pacer.waitForBytes(ctx, p.access, byteCount)
 }
 
-// WaitUntilResumed never holds a reverse copy, because a rollback waits for it. The verification of an abort waits for a forward one.
 func (p *backfillPacer) WaitUntilResumed(ctx context.Context) error {
-	_, err := p.access.mover.Shuffle.View.WaitUntil(ctx, func(state *shardmap.State) bool {
-		move := state.Map.Move
-		if !p.isForward || move == nil {
-			return true
-		}
-		isAborting := move.Request != nil && !move.Request.IsDone && move.Request.Command == shardmap.CommandAbort
-		return (!move.IsPaused || isAborting) && move.GetDiskLevel() == shardmap.DiskNormal
-	})
+	_, err := p.access.mover.Shuffle.View.WaitUntil(ctx, p.isResumed)
 	return err
+}
+
+func (p *backfillPacer) IsPaused() bool { return !p.isResumed(p.access.mover.Shuffle.View.GetState()) }
+
+// isResumed never holds a reverse copy, because a rollback waits for it. The verification of an abort waits for a forward one.
+func (p *backfillPacer) isResumed(state *shardmap.State) bool {
+	move := state.Map.Move
+	if !p.isForward || move == nil {
+		return true
+	}
+	isAborting := move.Request != nil && !move.Request.IsDone && move.Request.Command == shardmap.CommandAbort
+	return (!move.IsPaused || isAborting) && move.GetDiskLevel() == shardmap.DiskNormal
 }
 
 // waitForScan is verify.Verifier.WaitForBytes.

@@ -52,7 +52,7 @@ func (w *shardWorkers) getScanProgress() *moverpb.ScanProgress {
 	copied, verified := w.backfillScan.progress.Load(), w.verificationScan.progress.Load()
 	return &moverpb.ScanProgress{
 		Host: copied.GetHost(), PacedBytesPerSecond: copied.GetPacedBytesPerSecond(), PacerWaitShare: copied.GetPacerWaitShare(),
-		TotalBytes: verified.GetTotalBytes(), ScannedBytes: verified.GetScannedBytes(),
+		TotalBytes: verified.GetTotalBytes(), ScannedBytes: verified.GetScannedBytes(), SlowestDestination: copied.GetSlowestDestination(),
 	}
 }
 
@@ -73,7 +73,9 @@ func (a *shardAccess) createBackfillJob(generation int64, isKeyless bool) (*scan
 			return copier.CopyTables(ctx, sessions, tables)
 		},
 		getProgress: func() *moverpb.ScanProgress {
-			return &moverpb.ScanProgress{ReadBytes: copier.ReadBytes.Load(), RemainingCost: copier.EstimateRemainingBytes()}
+			return &moverpb.ScanProgress{
+				ReadBytes: copier.ReadBytes.Load(), RemainingCost: copier.EstimateRemainingBytes(), SlowestDestination: copier.FindSlowestDestination(),
+			}
 		},
 	}, nil
 }

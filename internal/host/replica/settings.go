@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
+	"github.com/pgrekey/pgrekey/internal/base/memory"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/model/sizing"
 	"github.com/pgrekey/pgrekey/internal/pg/physical"
@@ -128,10 +128,7 @@ func (c *configurator) computeLimits(group *shardmap.Group) postgres.Limits {
 }
 
 func (m *Manager) measureMachine() sizing.Machine {
-	var information syscall.Sysinfo_t
-	_ = syscall.Sysinfo(&information) // It fails only for an invalid pointer.
-	//nolint:gosec // Below 2^63 bytes.
-	machine := sizing.Machine{MemoryBytes: int64(information.Totalram) * int64(information.Unit)}
+	machine := sizing.Machine{MemoryBytes: memory.ReadMachineBytes()}
 	_, machine.DiskBytes, _ = fileutil.MeasureFileSystem(m.Node.GetDirectory()) // divideRetention logs the error.
 	for _, group := range m.View.GetState().Groups {
 		for _, candidate := range group.Replicas {

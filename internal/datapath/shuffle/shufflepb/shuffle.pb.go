@@ -654,9 +654,11 @@ func (x *LoadRowsRequest) GetMergedRequests() []*LoadRowsRequest {
 }
 
 type LoadRowsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of sources that have not finished their copy, and so share the destination's memory.
+	CopyingSourceCount int32 `protobuf:"varint,1,opt,name=copying_source_count,json=copyingSourceCount,proto3" json:"copying_source_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LoadRowsResponse) Reset() {
@@ -687,6 +689,13 @@ func (x *LoadRowsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LoadRowsResponse.ProtoReflect.Descriptor instead.
 func (*LoadRowsResponse) Descriptor() ([]byte, []int) {
 	return file_shuffle_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LoadRowsResponse) GetCopyingSourceCount() int32 {
+	if x != nil {
+		return x.CopyingSourceCount
+	}
+	return 0
 }
 
 type ApplyChangesRequest struct {
@@ -1419,8 +1428,9 @@ const file_shuffle_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vrecent_rows\x18\x06 \x03(\fR\n" +
 	"recentRows\x12L\n" +
-	"\x0fmerged_requests\x18\a \x03(\v2#.pgrekey.shuffle.v1.LoadRowsRequestR\x0emergedRequests\"\x12\n" +
-	"\x10LoadRowsResponse\"\xe1\x01\n" +
+	"\x0fmerged_requests\x18\a \x03(\v2#.pgrekey.shuffle.v1.LoadRowsRequestR\x0emergedRequests\"D\n" +
+	"\x10LoadRowsResponse\x120\n" +
+	"\x14copying_source_count\x18\x01 \x01(\x05R\x12copyingSourceCount\"\xe1\x01\n" +
 	"\x13ApplyChangesRequest\x122\n" +
 	"\x06stream\x18\x01 \x01(\v2\x1a.pgrekey.shuffle.v1.StreamR\x06stream\x120\n" +
 	"\x04from\x18\x02 \x01(\v2\x1c.pgrekey.shuffle.v1.PositionR\x04from\x12-\n" +
