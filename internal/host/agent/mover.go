@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/pgrekey/pgrekey/internal/base/memory"
 	"github.com/pgrekey/pgrekey/internal/datapath/shuffle"
 	"github.com/pgrekey/pgrekey/internal/host/mover"
+	"github.com/pgrekey/pgrekey/internal/host/replica"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -16,7 +16,7 @@ import (
 func (a *agent) startMover(ctx context.Context, group *errgroup.Group, server *grpc.Server) {
 	var memoryBytes int64
 	if !a.node.IsSingleMachine {
-		memoryBytes = memory.ReadMachineBytes()
+		memoryBytes = replica.ReadMachineMemoryBytes()
 	}
 	hostMover := mover.New(mover.Options{
 		Host: a.node.Name, DataDirectory: a.node.GetDirectory(), MemoryBytes: memoryBytes, RaisesWalsenderPriority: !a.node.IsSingleMachine,

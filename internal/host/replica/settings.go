@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
-	"github.com/pgrekey/pgrekey/internal/base/memory"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/model/sizing"
 	"github.com/pgrekey/pgrekey/internal/pg/physical"
@@ -128,7 +127,7 @@ func (c *configurator) computeLimits(group *shardmap.Group) postgres.Limits {
 }
 
 func (m *Manager) measureMachine() sizing.Machine {
-	machine := sizing.Machine{MemoryBytes: memory.ReadMachineBytes()}
+	machine := sizing.Machine{MemoryBytes: ReadMachineMemoryBytes()}
 	_, machine.DiskBytes, _ = fileutil.MeasureFileSystem(m.Node.GetDirectory()) // divideRetention logs the error.
 	for _, group := range m.View.GetState().Groups {
 		for _, candidate := range group.Replicas {

@@ -1,9 +1,9 @@
-package memory
+package replica
 
 import "syscall"
 
-// ReadMachineBytes returns the size of the machine's main memory.
-func ReadMachineBytes() int64 {
+// ReadMachineMemoryBytes returns the size of the machine's main memory.
+func ReadMachineMemoryBytes() int64 {
 	var information syscall.Sysinfo_t
 	_ = syscall.Sysinfo(&information) // It fails only for an invalid pointer.
 
