@@ -26,7 +26,7 @@ A verification starts no earlier than 2 s after a failover.
 
 ## Runs
 
-The longest wait for each of four crashes during `verify` and `retire`, in ms. One run each, on 10 cores that other work shared unevenly, so only the direction is established.
+The longest wait for each of four crashes during `verify` and `retire`, in ms. One run each, on 10 cores that other work shared unevenly, so they establish nothing.
 These runs used a prototype whose limit grew linearly.
 
 | | Insert | Reference write | Probes over their limit |
@@ -37,6 +37,17 @@ These runs used a prototype whose limit grew linearly.
 | Both; 3 connections and 4 more per second | 469, 591, 561, 598 | 594, 564, 688, 689 | 0 |
 
 The limit alone, in two pairs of runs on 5 saturated cores each, changed the probes over their limit from 35 to 40 and from 28 to 6.
+
+**A shorter wait is not established.** Later runs used the final code on a machine with a load average of 140 to 200, where the cluster got 3 to 5 cores. In two alternating pairs it was worse:
+25 and 11 probes over their limit, against 15 and 3. A build that changed its behavior between the crashes of one cluster showed no difference beyond the noise. These are the medians and ranges of ten crashes each, in ms:
+
+| | Insert | Key update | Reference write |
+|---|---|---|---|
+| Before | 1122 (88 to 1709) | 1240 (459 to 2333) | 1819 (552 to 3600) |
+| Only the later verification | 1024 (160 to 2133) | 1048 (531 to 2548) | 2118 (1018 to 5036) |
+| Both | 1180 (222 to 2278) | 1158 (576 to 2386) | 1609 (1103 to 3516) |
+
+The ordinary load alone nearly saturates so few cores. The comparison on reserved cores is still open.
 
 **Wrong guesses.** The DDL of `retire` and the burst limit take no part: the crash precedes the phase `retiring`. The 13.7 s until the cluster was healthy are the duration of `retire`, not of the replica's recovery.
 `pg_stat_statements` showed no dominant statement in the ordinary load.
