@@ -51,6 +51,18 @@ Cells are the mean rate as a part of the capacity and the p99 over its limit: th
 
 When an effect on one of 16 noisy hosts begins, the rate halves after 3.1 s (at worst 4.4 s), against 24 s or never.
 
+## Real processes: no gain was shown
+
+3 to 3 shards on four cores that other jobs also used (load average 130 to 220 on 32 cores), so no host was isolated. The sources' walsenders were stopped for lognormal times, whose scale changed up to threefold every 4 s.
+Cells are the seconds of the phase `copying`, with the write p99 in ms before the move and in that phase. The runs alternated.
+
+| Move | Before | After |
+|---|---|---|
+| 0.8 GB, defaults; the move saturates the cores | 16.8 (103, 121), 31.4 (92, 101), 28.1 (88, 257) | 18.4 (72, 123), 41.1 (103, 139), 33.4 (103, 172) |
+| 0.15 GB, between 0.3 and 4 MB/s for each host, whose rows would take 13 s | 48.1 (99, 97), 38.6 (101, 137) | 44.7 (92, 114), 46.9 (103, 153), 55.3 (121, 108) |
+
+The new loop was 10 to 30% slower in each pair of the first row. In the second row both loops stayed far below the maximum rate. The cause was not examined, and the probes were not logged.
+
 ## What failed
 
 | Variant, on the seeds for tuning | Harmless, 16 and 64 noisy hosts | Why not |
@@ -68,3 +80,4 @@ The test "keeps the floor however slow commits get" now starts from 1 ms instead
 - On noisy hosts that are not isolated, an added delay could be five times the margin before the p99 rises by a quarter (0.22 against 0.66). A delay that multiplies the latency could not, and the mean cannot tell the two apart.
 - A slowly draining queue on a single one of many hosts is not noticed, as before.
 - A host with several primaries probes one of them.
+- The real moves above, which the simulation does not explain. Neither a quiet machine nor separate machines have run the new loop.
