@@ -9,7 +9,7 @@ The stream advanced throughout, and no worker restarted. The probe's timeout of 
 and the lookup trigger then ran three queries for it, although all rows had the same entry.
 
 **Fix.** A worker stores 100 or more inserts into one table with one `COPY`. If that fails, the coordinating session repeats its rows as statements, as after any failure of a worker.
-The lookup trigger omits its call if the applier's previous row in the transaction had the same entry.
+A second change, in the table below, was reverted: the lookup trigger omitted its call if the applier's previous row had the same entry. A move that an earlier release had started kept the former trigger in its deferred DDL, so an upgraded shard differed from a new one.
 
 | One core, shared machine | The last `cutover` | CPU time of the cluster |
 |---|---|---|
@@ -24,7 +24,7 @@ A table with a column in text format still gets one statement for each row.
 
 **Wrong guess.** Under load, workers exceed their `lock_timeout` while they wait to extend the table. That happened twice in a run, and cost little.
 
-**Tests.** `TestWorkflow_AppliesManyInsertsInFewStatements` and `TestLookup_ApplierRequiresTheEntryOfConsecutiveRowsOnce`.
+**Test.** `TestWorkflow_AppliesManyInsertsInFewStatements`.
 
 **Open.** Rows of a table with a deferrable constraint pass through its parked table on one session, at about 8,000 narrow rows per second, so the same insert exceeded 90 s on three busy cores.
 With the cluster on one core, preparing the statements of one 8 MB request also exceeded the applier's idle timeout of 1 s once, and the applier restarted.

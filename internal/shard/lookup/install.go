@@ -88,20 +88,6 @@ func (i tableIndex) formatEntry(layout *shardmap.Layout, tableName, qualifier st
 		fencesql.FormatRangeExpression(layout.GetEntryLayout(), layout.TableKeys[tableName].FormatIDExpression(qualifier)), !i.IsUnique)
 }
 
-// formatRequirement returns the statements that require the entry of the row NEW. An applier omits that call, which costs more than its
-// insert, if the previous row of its transaction had the same entry. No client's setting is trusted, and a rollback restores the setting.
-func (i tableIndex) formatRequirement(layout *shardmap.Layout, tableName string) string {
-	entry := i.formatEntry(layout, tableName, "NEW.")
-	call := fmt.Sprintf("is_indexed := pgrekey.require_lookup_entry(%s);", entry)
-	if i.IsUnique {
-		return call
-	}
-	return fmt.Sprintf(`IF SESSION_USER OPERATOR(pg_catalog.<>) '%[1]s' THEN %[2]s
-		ELSIF pg_catalog.current_setting('%[3]s', true) IS DISTINCT FROM pg_catalog.concat_ws(' ', %[4]s) THEN %[2]s
-			is_indexed := pg_catalog.set_config('%[3]s', pg_catalog.concat_ws(' ', %[4]s), true) IS NOT NULL;
-		END IF;`, postgres.RestrictedRole, call, fmt.Sprint("pgrekey.previous_entry_", i.position), entry)
-}
-
 func formatFunctionName(tableName string) string {
 	return "pgrekey.index_row_" + sqltext.DigestName(tableName) + "()"
 }
@@ -114,7 +100,8 @@ func formatTriggerFunction(layout *shardmap.Layout, tableName string, indexes []
 		for _, column := range slices.Concat(index.TableKeys[tableName].Columns, layout.TableKeys[tableName].Columns) {
 			condition += fmt.Sprintf(" OR NEW.%s IS DISTINCT FROM OLD.%[1]s", sqltext.QuoteIdentifier(column.Name))
 		}
-		fmt.Fprintf(&checks, "IF %s THEN %s END IF;\n", condition, index.formatRequirement(layout, tableName))
+		fmt.Fprintf(&checks, "IF %s THEN is_indexed := pgrekey.require_lookup_entry(%s); END IF;\n",
+			condition, index.formatEntry(layout, tableName, "NEW."))
 	}
 	return fmt.Sprintf("CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s", formatFunctionName(tableName),
 		sqltext.QuoteLiteral("DECLARE is_indexed boolean;\nBEGIN\n"+checks.String()+"RETURN NULL;\nEND"))
