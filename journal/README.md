@@ -130,6 +130,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Six documented differences from one server](decisions/single-server-differences.md)
 - [Versions, extensions and libraries of new shards](decisions/software-of-new-shards.md)
 - [Keeping a stream's slot through a failover](decisions/spare-slots.md)
+- [Spilling the rows of a slow destination](decisions/spilled-backfill.md)
 - [Merging the rows of several shards](decisions/sql-merge.md)
 - [Analyzing and rewriting statements](decisions/sql-rewriting.md)
 - [One set of OIDs for clients](decisions/stable-oids.md)
