@@ -9,16 +9,6 @@
       verdict: "expected row count and sum 2999|29990"
     - script: verification/collation-change-during-move-revives-row-in-rollback
       verdict: "expected row count and sum 2999|29990"
-- title: "Generated keys of a batch insert"
-  failures:
-    - script: sequences/batch-insert-generates-keys-out-of-order
-      verdict: "expected count of lines that belong to another invoice 0"
-- title: "An identity column in the shard key"
-  failures:
-    - script: sequences/failover-reissues-stored-identity-key
-      verdict: "expected an unused customer_id"
-    - script: sequences/identity-key-repeats-values-of-attached-sequence
-      verdict: "expected success of INSERT INTO customers (name) VALUES ('new') RETURNING custom"
 - title: "Sequences of a restored shard"
   failures:
     - script: restores/restored-shard-repeats-values-of-standalone-sequence

@@ -156,6 +156,8 @@ type Relation struct {
 	PolicyConditions map[string]string `json:"policy_conditions"`
 	// Defaults has, by column, the SQL of each default, which is empty for an identity column.
 	Defaults map[string]string `json:"defaults"`
+	// IdentitySequences has, by column, the qualified name of each identity column's sequence.
+	IdentitySequences map[string]string `json:"identity_sequences,omitempty"`
 	// TimeDefaults has, by column, the SQL of each default that reads the transaction's or the statement's time.
 	TimeDefaults map[string]string `json:"time_defaults"`
 	// TimeCheckSQL has the expressions of the check constraints that read the time, including those of its columns' domains.

@@ -48,7 +48,7 @@ func (r *copyRunner) appendKeyDefaults(e *execution, defaults *sqlroute.CopyDefa
 		}
 		bound := &portal{statement: query, arguments: *buildTextArguments(strconv.Itoa(len(rows)))}
 		bound.arguments.ResultFormats = []int16{format}
-		result, err := r.executor.evaluateQuery(bound)
+		result, err := r.executor.evaluateQuery(bound, nil)
 		if err != nil {
 			return arguments, err
 		}

@@ -44,10 +44,10 @@ func (x *executor) divideStatement(e *execution, refusal error) error {
 }
 
 func (v *evaluator) runStatement() error {
-	result, err := v.runQuery()
+	write, err := v.evaluateWrite()
 	isInvalidText := strings.HasPrefix(pgwire.GetCode(err), "42") && pgwire.GetCode(err) != codeInsufficientPrivilege
 	if err == nil {
-		err = v.runWrite(result)
+		err = v.runWrite(write)
 		isInvalidText = v.NeedsDescription && pgwire.GetCode(err) == codeDatatypeMismatch
 	}
 	converted := convertError(err, pgwire.SeverityError)
@@ -61,20 +61,33 @@ func (v *evaluator) runStatement() error {
 	return converted
 }
 
-func (v *evaluator) runQuery() (sqlroute.EvaluationResult, error) {
-	query, err := v.bindStatement(sqlroute.EvaluatedWrite{SQL: v.QuerySQL})
+// evaluateWrite runs queries until their result suffices.
+func (v *evaluator) evaluateWrite() (write sqlroute.EvaluatedWrite, err error) {
+	for write.Next = v.Evaluation; err == nil && write.Next != nil; {
+		evaluation := write.Next
+		var result sqlroute.EvaluationResult
+		if result, err = v.runQuery(evaluation); err == nil {
+			write, err = evaluation.FormatWrite(result)
+		}
+	}
+	return write, err
+}
+
+func (v *evaluator) runQuery(evaluation *sqlroute.Evaluation) (sqlroute.EvaluationResult, error) {
+	query, err := v.bindStatement(sqlroute.EvaluatedWrite{SQL: evaluation.QuerySQL})
 	if err != nil {
 		return sqlroute.EvaluationResult{}, err
 	}
 	query.arguments.ResultFormats = []int16{v.Format}
-	query.statement.isSingleUse = v.NeedsDescription && v.execution.portal.statement.isSingleUse
-	return v.evaluateQuery(query)
+	query.statement.isSingleUse = v.NeedsDescription && v.execution.portal.statement.isSingleUse || evaluation != v.Evaluation
+	return v.evaluateQuery(query, evaluation.Shards)
 }
 
-// evaluateQuery runs query as a step, and passes on its notices.
-func (x *executor) evaluateQuery(query *portal) (result sqlroute.EvaluationResult, err error) {
+// evaluateQuery runs query as a step, and passes on its notices. drawShards may be nil.
+func (x *executor) evaluateQuery(query *portal, drawShards *sqlroute.DrawShards) (result sqlroute.EvaluationResult, err error) {
 	reply, err := x.runStep(&execution{
 		portal: query, needsDescription: true, usesSequence: query.statement.plan.ReadsSequence(), isEvaluationQuery: true,
+		stepOptions: stepOptions{drawShards: drawShards},
 	})
 	if errors.Is(err, errResultTooLarge) {
 		return result, sqlroute.ErrEvaluationLimit
@@ -118,12 +131,8 @@ func (v *evaluator) bindStatement(derived sqlroute.EvaluatedWrite) (*portal, err
 	return bound, nil
 }
 
-func (v *evaluator) runWrite(result sqlroute.EvaluationResult) error {
+func (v *evaluator) runWrite(write sqlroute.EvaluatedWrite) error {
 	e, client := v.execution, v.execution.portal.statement
-	write, err := v.FormatWrite(result)
-	if err != nil {
-		return err
-	}
 	var reservation memory.Reservation
 	defer reservation.Release()
 	if err := v.client.memory.reserveBytes(v.shards.request.ctx, &reservation, textCopyCount*len(write.SQL)); err != nil {
@@ -140,5 +149,7 @@ func (v *evaluator) runWrite(result sqlroute.EvaluationResult) error {
 			return err
 		}
 	}
+	defer func(options stepOptions) { e.stepOptions = options }(e.stepOptions)
+	e.prologueSQL, e.hasSortedRows = write.PrologueSQL, e.hasSortedRows || write.HasSortedRows
 	return v.runReplacement(e, final, bound.statement, bound.arguments)
 }

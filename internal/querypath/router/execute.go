@@ -50,6 +50,7 @@ func (x *executor) routeExecution(e *execution) error {
 	request.IsRowList, request.Role = e.isShardCopy(), x.transaction.Effective.CurrentUser
 	request.NeedsPlanCheck, request.RowAgeShards = e.needsPlanCheck(x.transaction), e.selectRowAgeShards(x.router, x.transaction)
 	request.CanKeepSnapshot = x.transaction.canKeepSnapshot()
+	request.DrawShards, request.HasSortedRows = e.drawShards, e.hasSortedRows
 	switch st.plan.Kind {
 	case sqlroute.KindShow:
 		destination := shardmap.Destination{Shard: x.shards.selectAnyShard(e.shardMap), Range: shardmap.NoRange}

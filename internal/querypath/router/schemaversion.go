@@ -71,7 +71,7 @@ func (x *executor) reviewSchema(e *execution, err error) error {
 	}
 	plan := e.portal.statement.plan
 	version := min(e.portal.statement.definitionsVersion, e.shardMap.SchemaVersion)
-	if !sqlroute.IsUnlistedKey(err) {
+	if !sqlroute.IsUnlistedKey(err) && !sqlroute.NeedsDrawnValues(err) {
 		if !sqlroute.AllowsGather(err) || e.isStep || e.isGatherStep || e.isStreamed || !plan.UsesDefinitions() && !plan.HasImplicitColumns() {
 			return err
 		}

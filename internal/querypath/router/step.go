@@ -27,6 +27,9 @@ type stepOptions struct {
 	isPrefetch bool
 	// prologueSQL runs before the statement on each shard, unless it is empty.
 	prologueSQL string
+	// drawShards and hasSortedRows are those of the sqlroute.Request.
+	drawShards    *sqlroute.DrawShards
+	hasSortedRows bool
 	// rowMove is nil unless the step is a part of a row move that needs authorization.
 	rowMove *rowMoveStep
 	// repeatsNotifications is true if the triggers of the step have already notified on another shard.

@@ -41,6 +41,9 @@ SELECT json_build_object(
                     pg_get_expr(CASE WHEN attgenerated = ''
                         THEN coalesce(adbin, (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid)) END, 0) AS sql
                 WHERE attrelid = relation.oid AND (attidentity <> '' OR (atthasdef OR atttypid >= 16384) AND sql IS NOT NULL)),
+            'identity_sequences', (
+                SELECT json_object_agg(attname, pg_get_serial_sequence(coalesce(pg_partition_root(attrelid), attrelid)::text, attname))
+                FROM pg_attribute WHERE attrelid = relation.oid AND attidentity <> ''),
             'time_defaults', (
                 SELECT json_object_agg(attname, sql) FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
                     -- Deparsing without a relation takes no lock.

@@ -212,6 +212,42 @@ BEGIN
     RETURN new_value;
 END $$;
 
+-- Makes target continue above drawn_value, which another shard has issued, unless that is outside the shard's own interval or in its
+-- last sixteenth. Without may_lock it omits a long distance, because the lock would make later calls of nextval transactional.
+CREATE OR REPLACE FUNCTION pgrekey.skip_drawn_values(target regclass, drawn_value bigint, may_lock boolean) RETURNS boolean
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    passed_value bigint;
+    replication_role text := current_setting('session_replication_role');
+BEGIN
+    -- As in skip_supplied_values, the position itself must reach the value.
+    SELECT drawn_value::numeric + CASE WHEN may_lock THEN seqincrement - 1 ELSE -1 END INTO passed_value
+    FROM pg_sequence JOIN pg_class ON oid = seqrelid, pgrekey.read_sequence(seqrelid), least(seqmax, (
+        SELECT end_value - 1 FROM pgrekey.sequence_interval WHERE sequence_oid = seqrelid AND NOT EXISTS (
+            SELECT FROM pgrekey.altered_sequence WHERE relation = seqrelid AND stage <> 'inherited'))) AS end_value
+    WHERE seqrelid = target AND relnamespace <> 'pgrekey'::regnamespace AND seqincrement > 0
+        AND drawn_value BETWEEN last_value::numeric + is_called::integer AND end_value - div(end_value::numeric - last_value, 16) - seqincrement;
+    IF passed_value IS NULL THEN
+        RETURN true;
+    ELSIF NOT EXISTS (SELECT FROM pg_roles WHERE pg_has_role(session_user, pg_roles.oid, 'MEMBER') AND (
+        has_sequence_privilege(pg_roles.oid, target, 'USAGE, UPDATE') OR EXISTS (
+            SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = target AND deptype = 'i' AND (
+                has_any_column_privilege(pg_roles.oid, refobjid, 'INSERT') OR EXISTS (
+                    SELECT FROM pg_partition_tree(refobjid) WHERE has_any_column_privilege(pg_roles.oid, relid, 'INSERT')))))) THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', target);
+    ELSIF NOT pgrekey.consume_sequence(target, passed_value, CASE WHEN may_lock THEN 5000000 ELSE 100000 END, false) AND may_lock THEN
+        PERFORM set_config('session_replication_role', 'replica', true); -- No event trigger may fire.
+        PERFORM pgrekey.restart_sequence(target, passed_value);
+        PERFORM set_config('session_replication_role', replication_role, true);
+    END IF;
+    DISCARD SEQUENCES; -- currval must not return a skipped value.
+    RETURN true;
+END $$;
+
+-- The form of skip_drawn_values that a query may call. The next value of target is then the first one from lowest_value on.
+CREATE OR REPLACE FUNCTION pgrekey.approach_value(target regclass, lowest_value bigint) RETURNS boolean LANGUAGE sql
+RETURN pgrekey.skip_drawn_values(target, lowest_value, false);
+
 -- Gives target its declared definition and its original remainder. It continues from its original
 -- value if returns_to_original, and else from its position or from lowest, whichever is higher.
 CREATE OR REPLACE FUNCTION pgrekey.restore_sequence(target regclass, lowest numeric, returns_to_original boolean)

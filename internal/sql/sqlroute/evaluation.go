@@ -12,16 +12,18 @@ import (
 // A write whose shards depend on values that only PostgreSQL can compute runs in two steps. A query evaluates one part of it,
 // exactly once. The write then runs with the result in place of that part, and can need another evaluation. The parts are,
 // in this order: a locking subquery (lockingquery.go), the source query of an INSERT, the expressions in its VALUES
-// (insertsource.go), and the defaults of its key columns (keydefault.go). See journal/decisions/evaluated-writes.md.
+// (insertsource.go), the defaults of its key columns (keydefault.go), and its other sequence values (valueorder.go).
+// See journal/decisions/evaluated-writes.md.
 
 // The functions of schema pgrekey that those queries call.
 const (
 	formatConstantName   = "format_constant"
 	formatKeyName        = "format_key"
 	generateIdentityName = "generate_identity_values"
+	approachValueName    = "approach_value"
 )
 
-var evaluationFunctionNames = []string{formatConstantName, formatKeyName, generateIdentityName}
+var evaluationFunctionNames = []string{formatConstantName, formatKeyName, generateIdentityName, approachValueName}
 
 // ErrEvaluationLimit is the refusal of a write whose evaluated rows are too large.
 var ErrEvaluationLimit = &Error{
@@ -35,6 +37,8 @@ var ErrEvaluationLimit = &Error{
 type Evaluation struct {
 	// QuerySQL has the parameters of the write.
 	QuerySQL string
+	// Shards is the query's Request.DrawShards.
+	Shards *DrawShards
 	// Format is the format code of the query's result, and of EvaluatedWrite.Values.
 	Format int16
 	// NeedsDescription is true if a shard must first describe the write, for its errors and the types of its parameters.
@@ -58,6 +62,12 @@ type EvaluatedWrite struct {
 	Values [][]byte
 	// TypeOIDs is nil if SQL implies the types of Values.
 	TypeOIDs []uint32
+	// PrologueSQL precedes the write on each of its shards, unless it is empty.
+	PrologueSQL string
+	// HasSortedRows is the Request.HasSortedRows of the write, and of those that replace it.
+	HasSortedRows bool
+	// Next is not nil if the result was insufficient. It then replaces the Evaluation, and the other fields are empty.
+	Next *Evaluation
 }
 
 // NewEvaluation divides a write for whose refusal AllowsGather is true. It returns nil if the statement has no part to evaluate.

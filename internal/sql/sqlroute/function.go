@@ -237,7 +237,7 @@ func (a *analyzer) inspectCall(call *pg.FuncCall) {
 		a.callsGatherFunction = true
 	case isLockTest(call):
 	case count == 2 && getString(call.Funcname[0]) == "pgrekey" && slices.Contains(evaluationFunctionNames, name):
-		a.isEvaluationQuery = true
+		a.isEvaluationQuery, a.callsNextval = true, a.callsNextval || name == generateIdentityName || name == approachValueName
 	case count > 1 && getString(call.Funcname[count-2]) == "pgrekey":
 		a.recordRefusal(errReservedFunction)
 	case function != nil:

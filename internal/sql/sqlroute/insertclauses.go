@@ -23,6 +23,8 @@ type insertClauses struct {
 	// sourceSQL is empty for DEFAULT VALUES and for a plain VALUES list, which has valuesRowCount rows.
 	sourceSQL      string
 	valuesRowCount int
+	// hasSortedSource is true if sourceSQL has ORDER BY at any level.
+	hasSortedSource bool
 	// untypedConstants has, by index, the columns of sourceSQL that take their type from the target column.
 	untypedConstants map[int]string
 	// volatileDefaults names the columns whose default differs for each row.
@@ -91,6 +93,10 @@ func (c *insertClauses) addSource(a *analyzer, insert *pg.InsertStmt, hasLiteral
 		}
 	}
 	c.sourceSQL, c.untypedConstants = a.formatTree(insert.SelectStmt), map[int]string{}
+	walkNodes(func(node *pg.Node) bool {
+		c.hasSortedSource = c.hasSortedSource || node.GetSortBy() != nil
+		return !c.hasSortedSource
+	}, append([]*pg.Node{insert.SelectStmt}, insert.WithClause.GetCtes()...)...)
 	hasGroupingSets := slices.ContainsFunc(source.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil })
 	for index, target := range source.TargetList {
 		value, label := getItemValue(target), cmp.Or(target.GetResTarget().GetName(), "?column?")

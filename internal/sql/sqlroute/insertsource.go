@@ -61,8 +61,10 @@ func (p *Plan) evaluateInsert(shardMap *shardmap.Map, request *Request) (*Evalua
 		return nil, nil
 	case e.expressions != nil:
 		return e.evaluateExpressions(), nil
-	default:
+	case len(e.listDefaultedKeys()) > 0:
 		return e.evaluateDefaults(len(request.Values))
+	default:
+		return e.evaluateDraws(shardMap, request)
 	}
 }
 
@@ -92,7 +94,7 @@ func (e *insertEvaluator) formatSourceRows(result EvaluationResult) EvaluatedWri
 		}
 		rows = append(rows, row)
 	}
-	return EvaluatedWrite{SQL: e.plan.formatInsert(e.insertClauses, formatValuesList(rows), nil, nil)}
+	return EvaluatedWrite{SQL: e.plan.formatInsert(e.insertClauses, formatValuesList(rows), nil, nil), HasSortedRows: e.hasSortedSource}
 }
 
 func formatValuesList(rows [][]string) string {

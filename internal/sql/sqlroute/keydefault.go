@@ -17,7 +17,7 @@ import (
 // one of a generated key is searched for on every shard, because a concurrent client can supply it before it is stored.
 
 var errEvaluatedSequenceState = newRefusal("Read the column of NEW instead.",
-	"the router cannot compute the value of key columns from a sequence, because a trigger or default calls currval or lastval")
+	"the router cannot compute the value of key columns, or ordered values, from a sequence, because a trigger or default calls currval or lastval")
 
 // listDefaultedKeys returns the key columns for which a row uses the default.
 func (e *insertEvaluator) listDefaultedKeys() []*catalog.Column {
@@ -32,25 +32,30 @@ func (e *insertEvaluator) listDefaultedKeys() []*catalog.Column {
 func (e *insertEvaluator) formatDefaultsQuery(column *catalog.Column, countSQL string, isText bool) string {
 	value, source := e.plan.schema.findDefinition(e.table).Defaults[column.Name], "pg_catalog.generate_series(1, "+countSQL+")"
 	if value == "" {
-		value, source = "pgrekey_value", fmt.Sprintf("pgrekey.%s(%s, %s, %s)",
-			generateIdentityName, sqltext.QuoteLiteral(e.table.FormatName()), sqltext.QuoteLiteral(column.Name), countSQL)
+		value, source = "pgrekey_value", e.formatIdentitySource(column, countSQL)
 	}
 	if value = formatKeyCast(value, column); isText {
 		value = "pgrekey." + formatKeyName + "(" + value + ")"
 	}
-	return "SELECT " + value + " FROM " + source + " AS pgrekey_value"
+	return "SELECT " + value + " FROM " + source
 }
 
-// evaluateDefaults returns nil if no row uses the default of a key column. The statement has valueCount parameters.
+// formatIdentitySource returns the rest of a query after FROM, for countSQL values of an identity column.
+// It names the sequence, so that the query is routed and checked like a call of nextval.
+func (e *insertEvaluator) formatIdentitySource(column *catalog.Column, countSQL string) string {
+	return fmt.Sprintf("pgrekey.%s(%s, %s, %s) AS pgrekey_value WHERE %s IS NOT NULL", generateIdentityName,
+		sqltext.QuoteLiteral(e.table.FormatName()), sqltext.QuoteLiteral(column.Name), countSQL,
+		sqltext.QuoteLiteral(e.plan.schema.findDefinition(e.table).IdentitySequences[column.Name]))
+}
+
+// evaluateDefaults requires that a row uses the default of a key column. The statement has valueCount parameters.
 func (e *insertEvaluator) evaluateDefaults(valueCount int) (*Evaluation, *Error) {
 	columns := e.listDefaultedKeys()
-	if err := e.checkDefaults(columns); err != nil || len(columns) == 0 {
+	if err := e.checkDefaults(columns); err != nil {
 		return nil, err
 	}
 	omitted := e.listOmittedColumns(columns)
-	for index := range e.rows {
-		e.rows[index] = append(e.rows[index], slices.Repeat([]string{"DEFAULT"}, len(omitted))...)
-	}
+	e.appendDefaultKeywords(len(omitted))
 	var queries []string
 	var values []*string
 	for _, column := range columns {
@@ -58,20 +63,32 @@ func (e *insertEvaluator) evaluateDefaults(valueCount int) (*Evaluation, *Error)
 		queries = append(queries, e.formatDefaultsQuery(column, strconv.Itoa(len(columnValues)), true))
 		values = append(values, columnValues...)
 	}
-	formatWrite := func(result EvaluationResult) (write EvaluatedWrite) {
-		// The plan of a statement is cached if it has only parameters, or only constants, for the values that vary.
-		if valueCount > 0 && valueCount+len(values) < MaxParameterCount {
-			write.Values = result.Values
-		}
-		for index, value := range values {
-			if *value = formatUntypedConstant(result.Values[index]); write.Values != nil {
-				*value = "$" + strconv.Itoa(valueCount+index+1)
-			}
-		}
-		write.SQL = e.plan.formatInsert(e.insertClauses, formatValuesList(e.rows), omitted, columns)
-		return write
+	formatWrite := func(result EvaluationResult) EvaluatedWrite {
+		return e.formatDefaultsWrite(values, result.Values, valueCount, omitted, columns)
 	}
 	return &Evaluation{QuerySQL: strings.Join(queries, " UNION ALL "), NeedsDescription: e.canHideError(), formatWrite: formatWrite}, nil
+}
+
+func (e *insertEvaluator) appendDefaultKeywords(count int) {
+	for index := range e.rows {
+		e.rows[index] = append(e.rows[index], slices.Repeat([]string{"DEFAULT"}, count)...)
+	}
+}
+
+// formatDefaultsWrite replaces values, which point into e.rows, with texts. The columns are those of Plan.formatInsert.
+func (e *insertEvaluator) formatDefaultsWrite(values []*string, texts [][]byte, valueCount int, addedColumns, generatedColumns []*catalog.Column,
+) (write EvaluatedWrite) {
+	// The plan of a statement is cached if it has only parameters, or only constants, for the values that vary.
+	if valueCount > 0 && valueCount+len(values) < MaxParameterCount {
+		write.Values = texts
+	}
+	for index, value := range values {
+		if *value = formatUntypedConstant(texts[index]); write.Values != nil {
+			*value = "$" + strconv.Itoa(valueCount+index+1)
+		}
+	}
+	write.SQL = e.plan.formatInsert(e.insertClauses, formatValuesList(e.rows), addedColumns, generatedColumns)
+	return write
 }
 
 // listDefaultKeywords returns each DEFAULT of column in e.rows, whose last values are those of omitted.

@@ -172,6 +172,10 @@ type Request struct {
 	// PreferredShard is where a KindAnyShard runs if that shard is serving, such
 	// as a shard that the transaction already uses. It may be empty.
 	PreferredShard string
+	// DrawShards replaces the one shard of a KindAnyShard statement, unless it is nil.
+	DrawShards *DrawShards
+	// HasSortedRows is true if the VALUES of an INSERT are the rows of a query with ORDER BY.
+	HasSortedRows bool
 	// Role is current_user. It may be empty.
 	Role string
 	// KeepsAssignments rules out Route.OmitsAssignments.

@@ -18,7 +18,9 @@ func (p *Plan) Route(shardMap *shardmap.Map, request *Request, route *Route) err
 	}
 	err := p.computeRoute(shardMap, inputs{request, p.literals, route, &p.schema.fanOuts}, route)
 	if err == nil && route.RowTargets != nil {
-		err = p.query.addRowIndexes(shardMap, route)
+		if err = errUnorderedValues; !p.needsValueOrder(shardMap, request, route) {
+			err = p.query.addRowIndexes(shardMap, route)
+		}
 	}
 	if err == nil {
 		route.AssignsKey = p.query.assignsKey(shardMap)
@@ -58,6 +60,8 @@ func (p *Plan) computeRoute(shardMap *shardmap.Map, in inputs, route *Route) *Er
 		return nil
 	case p.bulk != nil:
 		return p.routeBulkInsert(shardMap, in, route)
+	case p.Kind == KindAnyShard && in.request.DrawShards != nil:
+		route.destinations = in.request.DrawShards.appendDestinations(route.destinations, shardMap)
 	case p.Kind == KindAnyShard:
 		preferredShard := cmp.Or(p.findSequenceShard(shardMap, in.request), in.request.PreferredShard)
 		route.destinations = append(route.destinations, selectAnyShard(shardMap, preferredShard, p.needsOwner()))

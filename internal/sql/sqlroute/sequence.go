@@ -51,7 +51,11 @@ func (p *Plan) findSequenceShard(shardMap *shardmap.Map, request *Request) strin
 	if !p.query.callsNextval || len(shardMap.SequenceShards) == 0 {
 		return ""
 	}
-	isNamed := p.collectSequenceNames(request)
+	return findSequenceShard(shardMap, p.collectSequenceNames(request))
+}
+
+// findSequenceShard is the method for the sequences whose unqualified names are in isNamed.
+func findSequenceShard(shardMap *shardmap.Map, isNamed map[string]bool) string {
 	for _, name := range slices.Sorted(maps.Keys(shardMap.SequenceShards)) {
 		parts, _ := catalog.ParseQualifiedName(name) // The map has quoted both parts.
 		// A plan adds a sequence that has been made disjoint since.
@@ -64,8 +68,12 @@ func (p *Plan) findSequenceShard(shardMap *shardmap.Map, request *Request) strin
 
 // collectSequenceNames returns the set of unqualified names that the statement can pass to nextval.
 func (p *Plan) collectSequenceNames(request *Request) map[string]bool {
+	return collectQuotedNames(slices.Concat([][]byte{[]byte(p.SQL)}, request.Values, p.query.dependence.sequenceTexts)...)
+}
+
+func collectQuotedNames(texts ...[]byte) map[string]bool {
 	isNamed := map[string]bool{}
-	for _, text := range slices.Concat([][]byte{[]byte(p.SQL)}, request.Values, p.query.dependence.sequenceTexts) {
+	for _, text := range texts {
 		for _, match := range sequenceNamePattern.FindAllSubmatch(text, -1) {
 			isNamed[string(match[1])+strings.ToLower(string(match[2]))] = true
 		}

@@ -1,0 +1,32 @@
+# Ascending sequence values in an INSERT on several shards
+
+## Problem
+
+Each shard drew the values of its own rows, so they did not ascend in the order of the rows, and [SQLAlchemy swapped keys](../bugs/batch-insert-generates-keys-out-of-order.md).
+Values must also keep ascending for rows with the same keys, and should not grow much faster than the rows.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Refuse the statement | It is ordinary use |
+| One `INSERT` for each run of rows on one shard | A round trip for each row, and statement triggers fire several times |
+| Each row draws from its own shard's class, in a window of values | A concurrent insert takes the window |
+| Draw all values on one shard | That shard can be behind the rows' shards. Each row also uses a whole stride, so `integer` ends after 8 million rows on 256 shards |
+| **Draw a part on each shard, and supply the lowest values above every shard's first one** | Chosen. If too few remain, a second round advances the shards to one position, and a third draws all values on each |
+
+The write first advances its shards past the values. They count as supplied, for the reason in [evaluated-writes.md](evaluated-writes.md), so an index without the shard key needs the search of every shard.
+
+## Which statements
+
+Only an `INSERT` with `RETURNING` or `ORDER BY` pays. For any other, and for `COPY`, the order would make each load need every shard, and would add the refusals of an evaluation: rules, `currval`, and a role without `INSERT` on the column.
+The first version refused those cases with `RETURNING` too. The differential test then failed on tables with a soft-delete rule, so only a statement with `ORDER BY` is refused.
+The others keep the documented order of rows with the same keys only. A default that computes with `nextval`, such as a formatted number, is not ordered either.
+
+Omitting the search would need a mark on the drawing shard that outlives its statement, for which every supplier of a key would wait. That was not built.
+
+## Cost
+
+`BenchmarkRun_SortedInsert`: one client, 2 shards without standbys. Single-row inserts, and those whose rows have one shard, run the same statements as before.
