@@ -9,13 +9,6 @@
       verdict: "expected row count and sum 2999|29990"
     - script: verification/collation-change-during-move-revives-row-in-rollback
       verdict: "expected row count and sum 2999|29990"
-- title: "Sequences of a restored shard"
-  failures:
-    - script: restores/restored-shard-repeats-values-of-standalone-sequence
-      verdict: "expected the count of repeated numbers 0"
-    - script: restores/restored-shard-serves-with-outdated-residue-class
-      verdict: "expected the count of duplicate primary keys 0"
-      is_intermittent: true
 - title: "A large `COPY` whose default reads a reference table"
   failures:
     - script: copy-statement/copy-batches-read-two-states-of-reference-table

@@ -18,8 +18,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
-	"github.com/pgrekey/pgrekey/internal/shard/sequence"
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 	"github.com/pgrekey/pgrekey/internal/shard/twophase"
 )
@@ -31,8 +31,9 @@ const (
 
 var errUnchanged = errors.New("the group is unchanged")
 
-// GroupStore changes a group by compare-and-set.
+// GroupStore changes a group by compare-and-set, and has the watermarks of the sequences.
 type GroupStore interface {
+	eventlog.Store
 	UpdateGroup(ctx context.Context, name string, update func(*shardmap.Group) error) (*shardmap.Group, error)
 }
 
@@ -41,6 +42,9 @@ type Repairer struct {
 	Store     GroupStore
 	Primaries *shardconn.Primaries
 	Logger    *slog.Logger
+
+	// lossBounds has a value of that type for each shard whose sequences a repair has begun to advance.
+	lossBounds sync.Map
 }
 
 // repair is one attempt for several closed shards.
@@ -120,8 +124,13 @@ func (r *Repairer) repairShards(ctx context.Context, state *shardmap.State, shar
 		return nil, err
 	}
 	followers := slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return !isFollower(shardMap, shard) })
-	if err := attempt.checkSchemaVersions(ctx, followers, followers); err != nil || len(attempt.restoredOwners) == 0 {
+	if err := attempt.checkSchemaVersions(ctx, followers, followers); err != nil {
 		return nil, err
+	}
+	if len(attempt.restoredOwners) == 0 {
+		return nil, attempt.skipLostValues(ctx, slices.DeleteFunc(followers, func(shard string) bool {
+			return !shardMap.Move.IsFencedByRange() || !attempt.hasKnownLoss(shard)
+		}))
 	}
 	// No transaction with a closed shard can begin to commit, so the tags of its pairs are final afterwards.
 	err := r.Primaries.RunOnShards(ctx, attempt.owners, func(ctx context.Context, conn *pgx.Conn, _ string) error {
@@ -140,8 +149,10 @@ func (r *Repairer) repairShards(ctx context.Context, state *shardmap.State, shar
 	if err := attempt.copyReferenceTables(ctx, partialCommits); err != nil {
 		return nil, err
 	}
-	sequences := &sequence.Cluster{Map: shardMap, RunOnPrimaries: r.Primaries.RunOnShards, MaxLockTimeout: sequence.RequiredLockTimeout}
-	if err := sequences.SkipStoredValues(ctx, attempt.owners); err != nil {
+	if err := attempt.skipLostValues(ctx, attempt.restoredOwners); err != nil {
+		return nil, err
+	}
+	if err := attempt.openSequences().SkipStoredValues(ctx, attempt.owners); err != nil {
 		return nil, err
 	}
 	return partialCommits, nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
+	"github.com/pgrekey/pgrekey/internal/control/restore"
 	"github.com/pgrekey/pgrekey/internal/model/cutover"
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -142,6 +143,7 @@ func (w *Workflow) balanceSequences(ctx context.Context) {
 	d := &driver{Workflow: w}
 	defer d.connections.CloseConnections(ctx)
 	var balancer sequence.Balancer
+	var recorder sequence.WatermarkRecorder
 	var failure balanceFailure
 	for interval := balanceInterval; timeutil.Sleep(ctx, interval) == nil; {
 		state := w.Shuffle.View.GetState()
@@ -150,7 +152,11 @@ func (w *Workflow) balanceSequences(ctx context.Context) {
 			continue
 		}
 		cluster, startTime := d.openSequences(state.Map), time.Now()
-		cluster.MaxLockTimeout = sequence.BackgroundLockTimeout
+		cluster.MaxLockTimeout, cluster.Recorder = sequence.BackgroundLockTimeout, &recorder
+		if hasUnrepairedLoss(state) {
+			d.storeWatermarks(ctx, cluster, true)
+			continue
+		}
 		attemptCtx, cancel := context.WithTimeout(ctx, balanceTimeout)
 		recordError := d.recordSequences(attemptCtx, cluster)
 		names, err := balancer.BalanceSequences(attemptCtx, cluster)
@@ -163,6 +169,27 @@ func (w *Workflow) balanceSequences(ctx context.Context) {
 		}
 		cancel()
 		interval = min(max(balanceInterval, balanceIdleFactor*time.Since(startTime)), maxBalanceInterval)
+		d.storeWatermarks(ctx, cluster, err != nil)
+	}
+}
+
+// hasUnrepairedLoss reports whether a class can seem free although an owner has issued its values after the backup that it was restored from.
+func hasUnrepairedLoss(state *shardmap.State) bool {
+	return slices.ContainsFunc(state.Map.AppendDestinations(nil, keyspace.FullInterval, keyspace.FullInterval), func(owner shardmap.Destination) bool {
+		return state.Groups[owner.Shard] != nil && state.Groups[owner.Shard].IsClosedAfterLoss()
+	})
+}
+
+// storeWatermarks stores the positions that cluster has read. If needsReading is true, it first reads each shard that answers.
+func (d *driver) storeWatermarks(ctx context.Context, cluster *sequence.Cluster, needsReading bool) {
+	if needsReading {
+		readCtx, cancel := context.WithTimeout(ctx, balanceInterval)
+		defer cancel()
+		fanout.RunOnAll(cluster.Map.ListShards(), func(shard string) { _ = cluster.ObservePositions(readCtx, []string{shard}) })
+	}
+	err := cluster.Recorder.StoreChanges(func(observed sequence.Watermarks) error { return restore.RaiseWatermarks(ctx, d.Store, observed) })
+	if err != nil && ctx.Err() == nil {
+		d.Logger.Warn("cannot store the positions of the sequences", "error", err)
 	}
 }
 

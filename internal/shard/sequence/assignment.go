@@ -3,6 +3,7 @@ package sequence
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
@@ -62,12 +63,25 @@ func planAssignments(sequence *shardmap.Sequence, states []*State, depths []int)
 		}
 		planned := assignment{stage: state.Stage, lowestValue: math.MinInt64}
 		planned.stride, planned.remainder = next.computeProgression(sequence)
-		if areDisjoint && (state.Stage != StageInterleaved || !classes[shardIndex].contains(next)) {
+		// A shard that has lost its class leaves its interval at once, because a part of the interval's remaining values can be too few.
+		leavesInterval := state.Stage == StageInherited && slices.ContainsFunc(states, isInterleaved) &&
+			!overlapsOtherClass(classes, shardIndex, next)
+		if leavesInterval || areDisjoint && (state.Stage != StageInterleaved || !classes[shardIndex].contains(next)) {
 			planned.stage, planned.lowestValue, planned.options = StageInterleaved, nextValue, formatMaxValue(sequence, state)
 		}
 		assignments[shardIndex] = planned
 	}
 	return assignments
+}
+
+// overlapsOtherClass reports whether next shares values with the element of classes of a shard other than that at shardIndex.
+func overlapsOtherClass(classes map[int]class, shardIndex int, next class) bool {
+	for otherIndex, other := range classes {
+		if otherIndex != shardIndex && (other.contains(next) || next.contains(other)) {
+			return true
+		}
+	}
+	return false
 }
 
 // formatMaxValue returns the option that removes the end of a shard's own interval, if state has one.

@@ -40,6 +40,8 @@ type Cluster struct {
 	RunOnPrimaries func(ctx context.Context, shards []string, run ShardFunc) error
 	// MaxLockTimeout is the longest wait for the transactions that use a sequence.
 	MaxLockTimeout time.Duration
+	// Recorder may be nil.
+	Recorder *WatermarkRecorder
 }
 
 // positionsQuery is the part of ReadStates that needs no table of the application.
@@ -83,8 +85,10 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (shardPositions, error) 
 // readAllPositions returns the positions of each of shards.
 func (c *Cluster) readAllPositions(ctx context.Context, shards []string) ([]shardPositions, error) {
 	all := make([]shardPositions, len(shards))
-	return all, c.RunOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) (err error) {
-		all[slices.Index(shards, shard)], err = readPositions(ctx, conn)
+	return all, c.RunOnPrimaries(ctx, shards, func(ctx context.Context, conn *pgx.Conn, shard string) error {
+		positions, err := readPositions(ctx, conn)
+		all[slices.Index(shards, shard)] = positions
+		c.Recorder.observePositions(shard, positions)
 		return err
 	})
 }

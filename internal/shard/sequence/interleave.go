@@ -55,10 +55,14 @@ func (c *Cluster) IncludeNewShards(ctx context.Context) error {
 
 // assignClasses runs rounds until one has no change. After an error the shards are still disjoint.
 func (c *Cluster) assignClasses(ctx context.Context, choose depthChooser) error {
+	return c.assignClassesOf(ctx, c.Map.ListShards(), choose)
+}
+
+// assignClassesOf is assignClasses for shards. Unless those are all, choose may only shrink their classes.
+func (c *Cluster) assignClassesOf(ctx context.Context, shards []string, choose depthChooser) error {
 	if len(c.Map.Sequences) == 0 {
 		return nil
 	}
-	shards := c.Map.ListShards()
 	for range maxRoundCount {
 		roundNumber, err := c.beginRound(ctx, shards)
 		if err != nil {
