@@ -148,6 +148,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One transaction ID, and the remaining reads of a shard's time](decisions/transaction-id.md)
 - [One `now()` for a transaction on several shards](decisions/transaction-time.md)
 - [Two-phase commit](decisions/two-phase-commit.md)
+- [Ascending sequence values in an INSERT on several shards](decisions/value-order.md)
 - [A verification before each cutover](decisions/verification-before-each-cutover.md)
 - [Verification behind the copy](decisions/verification-behind-the-copy.md)
 - [Verification on the idle cores](decisions/verification-on-idle-cores.md)
@@ -211,6 +212,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Attached shards numbered their columns differently](bugs/attached-shards-number-columns-differently.md)
 - [The servers of an attached target could not be changed during its move](bugs/attached-target-cannot-be-updated.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
+- [A batch insert generated its keys out of order](bugs/batch-insert-generates-keys-out-of-order.md)
 - [A bulk insert delayed a cutover by over 90 s on a busy machine](bugs/bulk-insert-delays-cutover.md)
 - [A cached statement kept the constants of its first execution](bugs/cached-statement-kept-its-constants.md)
 - [A cancellation undid the previous statement on one shard](bugs/cancel-undoes-previous-statement.md)
@@ -293,6 +295,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Gathered XML depended on xmloption](bugs/gathered-xml-depends-on-xmloption.md)
 - [Statements behind a prepared row move closed a connection at each retry](bugs/held-statements-close-their-connections.md)
 - [A hung test used the whole time limit, and left no stacks](bugs/hung-test-used-whole-time-limit.md)
+- [An identity column in the shard key repeated values](bugs/identity-key-repeats-values.md)
 - [A recreated definition got another operator](bugs/implicit-operators-resolve-differently.md)
 - [A repeated `init` used a host that was removed from the file](bugs/init-keeps-removed-host.md)
 - [`cluster up` deleted a cluster whose first start was interrupted](bugs/interrupted-first-start-deletes-cluster.md)
@@ -389,6 +392,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A restored map of an earlier release was not upgraded](bugs/restored-map-of-earlier-release-was-not-upgraded.md)
 - [A restored replica won an election and replaced the intact ones](bugs/restored-replica-wins-election.md)
 - [A restored shard lacked the lookup entries of other shards' rows](bugs/restored-shard-lacks-lookup-entries.md)
+- [A restored shard repeated sequence values](bugs/restored-shard-repeats-sequence-values.md)
 - [A restored source of a partial move served the moved rows again](bugs/restored-source-kept-moved-rows.md)
 - [`retire` accepted an archiver that had hung for under 10 minutes](bugs/retire-accepted-a-recently-hung-archiver.md)
 - [`retire` accepted a suspended archiver after a base backup](bugs/retire-accepted-suspended-archiver-after-base-backup.md)
