@@ -59,7 +59,6 @@ type statementSample struct {
 	executionCount atomic.Int64
 	plan           *sqlroute.Plan
 	request        sqlroute.Request
-	cache          *lookupCache
 	// statement lacks SQL, which depends on the route.
 	statement pool.Statement
 	// objectCheck has no SQL unless the statement needs an object assertion or a relation check.
@@ -92,7 +91,7 @@ func (o *trafficObserver) sampleStatement(e *execution) {
 	}
 	request := e.portal.buildRequest()
 	sample := &statementSample{
-		key: key, plan: st.plan, cache: o.router.lookupCache, statement: o.sender.buildShardStatement(st, &sqlroute.Target{}),
+		key: key, plan: st.plan, statement: o.sender.buildShardStatement(st, &sqlroute.Target{}),
 		request: sqlroute.Request{Formats: slices.Clone(request.Formats), TypeOIDs: slices.Clone(request.TypeOIDs)},
 	}
 	sample.request.NeedsPlanCheck, sample.request.RowAgeShards = e.needsPlanCheck(o.transaction), e.selectRowAgeShards(o.router, o.transaction)
@@ -145,7 +144,7 @@ func (sample *statementSample) computeForms(shardMap *shardmap.Map) {
 	} {
 		staged := shardMap.WithMovedRanges(moved.Intersect(shardMap.Move.Target.GetAssignedRanges()))
 		tentative := sample.request
-		tentative.Lookups, tentative.Probes = warmUpLookup{}, &probeState{cache: sample.cache, lookups: &lookupReader{}}
+		tentative.Lookups, tentative.Probes = warmUpLookup{}, warmUpLookup{}
 		// A probe rarely needs its ordinary route.
 		if route := sample.addForms(staged, tentative, bindCount); !route.IsProbe {
 			sample.addForms(staged, sample.request, bindCount)
@@ -180,6 +179,11 @@ type warmUpLookup struct{}
 // FindRanges implements sqlroute.LookupResolver.
 func (warmUpLookup) FindRanges(layout *shardmap.Layout, _ []int64, _ bool) shardmap.RangeSet {
 	return shardmap.NewRangeSet(layout.CountRanges(), 0)
+}
+
+// SelectProbe implements sqlroute.ProbeSelector. Between cuts, the last candidate is the new shard.
+func (warmUpLookup) SelectProbe(_ *sqlroute.Route, candidates []shardmap.Destination) int {
+	return len(candidates) - 1
 }
 
 func (r *router) runWarmUp(ctx context.Context) {
