@@ -21,8 +21,13 @@ The write first advances its shards past the values. They count as supplied, for
 
 ## Which statements
 
-Only an `INSERT` with `RETURNING` or `ORDER BY` pays. For any other, and for `COPY`, the order would make each load need every shard, and would add the refusals of an evaluation: rules, `currval`, and a role without `INSERT` on the column.
-The first version refused those cases with `RETURNING` too. The differential test then failed on tables with a soft-delete rule, so only a statement with `ORDER BY` is refused.
+Only an `INSERT` with `ORDER BY` pays. For any other, and for `COPY`, the order would make each load need every shard, and would add the refusals of an evaluation: rules, `currval`, and a role without `INSERT` on the column.
+
+The first version also ordered every batch with `RETURNING`. An independent tester (a model) found two regressions of such plain batches, so that was removed:
+
+- Where attached shards have overlapping sequences, a value that one shard had drawn was stored on another, which issued it too: 60 of 800 statements failed, or 110 rows repeated a key. The sorted form is now refused there.
+- Advancing a sequence with a `CACHE`, or by over 5 million calls, runs `ALTER SEQUENCE` in the client's transaction, so two of them deadlocked. The sorted form still can; that is a known issue.
+
 The others keep the documented order of rows with the same keys only. A default that computes with `nextval`, such as a formatted number, is not ordered either.
 
 Omitting the search would need a mark on the drawing shard that outlives its statement, for which every supplier of a key would wait. That was not built.

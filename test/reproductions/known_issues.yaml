@@ -9,6 +9,10 @@
       verdict: "expected row count and sum 2999|29990"
     - script: verification/collation-change-during-move-revives-row-in-rollback
       verdict: "expected row count and sum 2999|29990"
+- title: "Generated keys of an unsorted batch"
+  failures:
+    - script: sequences/unsorted-batch-generates-keys-out-of-order
+      verdict: "expected row indexes"
 - title: "A large `COPY` whose default reads a reference table"
   failures:
     - script: copy-statement/copy-batches-read-two-states-of-reference-table
@@ -106,6 +110,10 @@
     - script: memory/large-statements-deadlock-memory-and-pool
       verdict: "expected 150 commits"
       is_intermittent: true
+- title: "Sorted batches that advance a sequence"
+  failures:
+    - script: sequences/sorted-batches-deadlock-on-sequence
+      verdict: "expected a commit"
 - title: "A cut under steady transactions"
   failures:
     - script: cuts/short-transactions-starve-rollback

@@ -141,10 +141,11 @@ func (c *tableCopy) deliverBatches(ctx context.Context, splitter *rowSplitter, c
 		if err != nil {
 			return err
 		}
+		// Spilled rows load the host twice, so they are paced here and when they are sent.
+		if err := c.copier.Pacer.WaitForBytes(ctx, batch.byteCount); err != nil {
+			return err
+		}
 		if !isSpilled {
-			if err := c.copier.Pacer.WaitForBytes(ctx, batch.byteCount); err != nil {
-				return err
-			}
 			share := min(unusedBytes, requestOverheadBytes+int64(batch.byteCount)*chunkBytes/max(splitter.byteCount, chunkBytes))
 			unusedBytes -= share
 			c.copier.submitDelivery(d, delivery{request: request, pooledRows: batch.rows, budgetBytes: share})

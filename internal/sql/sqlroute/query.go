@@ -47,8 +47,8 @@ type query struct {
 	fanOutRefusal *Error
 	// canSplit is true for an INSERT that avoids fanOutRefusal by giving each shard its own rows.
 	canSplit bool
-	// canDrawValues and hasReturning are false unless canSplit is true.
-	canDrawValues, hasReturning bool
+	// canDrawValues is false unless canSplit is true.
+	canDrawValues bool
 	// skippableColumns is the result of listSkippableColumns if canSplit is true, and hintedSkippableColumns that with a hint.
 	skippableColumns, hintedSkippableColumns []string
 	// upsertedTables has the sharded target of each ON CONFLICT DO UPDATE.
@@ -163,7 +163,7 @@ func (p *Plan) analyzeQuery(statement *pg.Node, searchPath SearchPath) *Error {
 		p.query.canSplit, p.query.insert = a.canSplitInsert(statement), new(atomic.Pointer[insertClauses])
 	}
 	if p.query.canSplit {
-		p.query.canDrawValues, p.query.hasReturning = a.canDrawValues(statement.GetInsertStmt()), len(statement.GetInsertStmt().ReturningList) > 0
+		p.query.canDrawValues = a.canDrawValues(statement.GetInsertStmt())
 		p.query.skippableColumns = a.listSkippableColumns(statement.GetInsertStmt(), false)
 		p.query.hintedSkippableColumns = a.listSkippableColumns(statement.GetInsertStmt(), true)
 	}

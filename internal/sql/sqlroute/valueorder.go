@@ -17,7 +17,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
-// The sequence values of an INSERT with RETURNING or a sorted source ascend in the order of its rows, which SQLAlchemy relies on.
+// The sequence values of an INSERT with a sorted source ascend in the order of its rows, which SQLAlchemy relies on.
 // If the rows belong to several shards, a query draws values on each of them. The INSERT supplies the lowest of those that exceed every
 // shard's earlier values, and advances each shard past them. So values also ascend for rows with the same keys.
 // See journal/decisions/value-order.md.
@@ -28,6 +28,11 @@ var errUnorderedValues = &Error{
 	Hint:    "Insert the rows of each shard key separately.",
 }
 
+var errOverlappingValues = &Error{
+	Code: codeNotSupported, Hint: errUnorderedValues.Hint,
+	Message: "the router cannot draw the sequence values of this INSERT in the order of its rows, because several shards issue the same values",
+}
+
 // NeedsDrawnValues reports whether err, of Plan.Route, leads to an Evaluation that is right only under the planner's defaults.
 func NeedsDrawnValues(err error) bool { return errors.Is(err, errUnorderedValues) }
 
@@ -36,14 +41,13 @@ var nextvalCallPattern = regexp.MustCompile(`(?i)^\s*(?:pg_catalog\.)?nextval\s*
 
 // DrawShards has the shards on which the query of an Evaluation draws sequence values.
 type DrawShards struct {
-	epoch int64
-	// destinations is nil for all owners.
+	epoch        int64
 	destinations []shardmap.Destination
 }
 
 // appendDestinations selects all owners under another map, where any of them can have the rows.
 func (s *DrawShards) appendDestinations(destinations []shardmap.Destination, shardMap *shardmap.Map) []shardmap.Destination {
-	if s.destinations == nil || s.epoch != shardMap.Epoch {
+	if s.epoch != shardMap.Epoch {
 		return shardMap.AppendDestinations(destinations, keyspace.FullInterval, keyspace.FullInterval)
 	}
 	return append(destinations, s.destinations...)
@@ -82,16 +86,11 @@ func (a *analyzer) canDrawValues(insert *pg.InsertStmt) bool {
 
 // needsValueOrder reports whether the shards of route, which splits an INSERT, must not draw the sequence values of their own rows.
 func (p *Plan) needsValueOrder(shardMap *shardmap.Map, request *Request, route *Route) bool {
-	if !p.query.canDrawValues || len(route.Targets) < 2 || !p.query.hasReturning && !request.HasSortedRows {
+	if !request.HasSortedRows || !p.query.canDrawValues || len(route.Targets) < 2 {
 		return false
 	}
 	e, _ := p.newInsertEvaluator(shardMap) // NewEvaluation returns the error.
-	if e == nil || !e.scanRows(request) {
-		return request.HasSortedRows
-	}
-	// Only a statement that asks for an order fails for it.
-	canFail := p.query.effects.ReadsSequenceState || p.schema.findDefinition(e.table).HasColumnPrivileges
-	return (request.HasSortedRows || !canFail) && e.collectDraws().sequences != nil
+	return e == nil || !e.scanRows(request) || e.collectDraws().sequences != nil
 }
 
 // drawnSequence has the values that one sequence gives an INSERT.
@@ -173,9 +172,9 @@ func (e *insertEvaluator) evaluateDraws(shardMap *shardmap.Map, request *Request
 		return nil, errEvaluatedSequenceState
 	}
 	draw.parameterCount, draw.shards = len(request.Values), &DrawShards{epoch: shardMap.Epoch}
-	// If a sequence overlaps between attached shards, any owner can have the highest position, and only that one's values are unused.
+	// If a sequence overlaps between attached shards, each can issue a value that another has drawn.
 	if findSequenceShard(shardMap, collectQuotedNames([]byte(draw.formatQuery(1)))) != "" {
-		return draw.createRound(1), nil
+		return nil, errOverlappingValues
 	}
 	for _, target := range route.Targets {
 		draw.shards.destinations = append(draw.shards.destinations, target.Destination)
