@@ -336,6 +336,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An open transaction that has reused a key stops the streams to its shard](bugs/open-key-reuse-stops-the-streams-to-its-shard.md)
 - [An operator read a reference table without the fence](bugs/operator-reads-without-fence.md)
 - [Operators and casts read the rows of one shard](bugs/operators-and-casts-read-one-shard.md)
+- [Ordered sequence values broke plain batch inserts](bugs/ordered-values-break-plain-batches.md)
 - [Another router missed a new trigger that supplies a generated key](bugs/other-router-misses-new-key-trigger.md)
 - [nextval returned used values of an overlapping sequence](bugs/overlapping-sequence-returns-used-values.md)
 - [The overrides showed in `search_path`, and its readers were refused](bugs/overrides-show-in-search-path.md)
@@ -420,6 +421,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An update without the row trigger stored a time that stops the stream](bugs/skipped-row-trigger-admitted-invalid-time.md)
 - [A failover after a healed partition exceeded 3 s](bugs/slow-failover-after-healed-partition.md)
 - [A spare slot stayed unusable on an idle PostgreSQL 15 shard](bugs/spare-slot-stayed-inconsistent-on-idle-shard.md)
+- [Spilled rows bypassed the throttle](bugs/spill-ignores-max-rate.md)
 - [A backlog that drained from the spool had no predicted end](bugs/spool-hides-shrinking-backlog.md)
 - [An old state made agents delete the serving shards](bugs/stale-controller-deletes-serving-shards.md)
 - [A stale controller made the hosts forget a shard's first primary](bugs/stale-controller-spoils-inventories.md)
@@ -467,6 +469,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An upsert by a generated key was refused between cuts](bugs/upsert-updates-follower-row.md)
 - [The verification accepted the rows that the applier had missed](bugs/verification-shared-the-appliers-lookup.md)
 - [A schema file's view bypassed forced row-level security](bugs/view-bypassed-forced-row-security.md)
+- [The warm-up before a cut panicked](bugs/warm-up-panics-in-probe-selection.md)
 - [A standby's wildcard stopped commits after a switchover](bugs/wildcard-on-attached-standby.md)
 - [A write waited for a balancer that had slowed down](bugs/write-waited-for-slow-sequence-balancer.md)
 - [Writers of one supplied key starve one another (open)](bugs/writers-of-one-supplied-key-starve.md)
