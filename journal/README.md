@@ -411,6 +411,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Loading a dump fired `ENABLE ALWAYS` triggers](bugs/schema-file-fires-always-triggers.md)
 - [Loading a dump removed carriage returns from values](bugs/schema-file-loses-carriage-returns.md)
 - [A router planned with an earlier schema than the shards had](bugs/schema-was-not-fenced.md)
+- [One client's searches filled the pool of a shard with a locked table](bugs/searches-fill-pool-of-locked-shard.md)
 - [A second comment made an INSERT look like a COMMIT](bugs/second-comment-disables-follower-parking.md)
 - [A second restore of a single replica omitted archived commits](bugs/second-restore-omits-archived-commits.md)
 - [A session-level advisory lock ended before its holder's commit](bugs/session-advisory-lock-ended-before-commit.md)

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,12 +27,27 @@ const (
 	maxReadAheadCount         = 4
 	// maxSearchWait limits the delay of a statement by a search, after which its ordinary route handles the shards that have not answered.
 	maxSearchWait = time.Second
+	// maxSearchesPerShard limits the connections of a blocked shard that are held by searches for which no client waits any longer.
+	maxSearchesPerShard = 4
 	// locationQueryTimeout closes the connection.
 	locationQueryTimeout = 5 * time.Second
 )
 
 // readAheadSlots limits the read-aheads of a router.
 type readAheadSlots struct{ usedCount atomic.Int32 }
+
+// searchCounts has the number of a router's running searches, as an *atomic.Int32 by shard.
+type searchCounts struct{ byShard sync.Map }
+
+// runWithinLimit calls search unless shard already has maxSearchesPerShard.
+func (s *searchCounts) runWithinLimit(shard string, search func()) {
+	value, _ := s.byShard.LoadOrStore(shard, new(atomic.Int32))
+	count, _ := value.(*atomic.Int32)
+	defer count.Add(-1)
+	if count.Add(1) <= maxSearchesPerShard {
+		search()
+	}
+}
 
 func (c *shardConnector) buildLocationRequest(shard string) pool.Request {
 	return pool.Request{Shard: shard, User: c.user, SettingsSQL: c.transaction.Initial.SettingsSQL, Tenant: batchTenant}
@@ -47,7 +63,7 @@ func (c *shardConnector) searchLocation(shardMap *shardmap.Map, route *sqlroute.
 		r, request, query := c.router, c.buildLocationRequest(candidates[index].Shard), route.BuildSearch(shardMap, &candidates[index])
 		go func() {
 			result := -1
-			r.runLocationQuery(ctx, request, query, func(uint64) { result = index })
+			r.searchCounts.runWithinLimit(request.Shard, func() { r.runLocationQuery(ctx, request, query, func(uint64) { result = index }) })
 			results <- result
 		}()
 	}

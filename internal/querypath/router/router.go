@@ -141,6 +141,7 @@ type router struct {
 	commitDigests     commitDigests
 	lookupCache       *lookupCache
 	readAheadSlots    readAheadSlots
+	searchCounts      searchCounts
 	lostCommits       lostCommits
 	staleMapTimer     staleMapTimer
 	lockMonitor       *lockwatch.Monitor
