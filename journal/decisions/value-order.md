@@ -23,10 +23,11 @@ The write first advances its shards past the values. They count as supplied, for
 
 Only an `INSERT` with `ORDER BY` pays. For any other, and for `COPY`, the order would make each load need every shard, and would add the refusals of an evaluation: rules, `currval`, and a role without `INSERT` on the column.
 
-The first version also ordered every batch with `RETURNING`. An independent tester (a model) found two regressions of such plain batches, so that was removed:
+The first version also ordered every batch with `RETURNING`. An independent tester (a model) found three regressions of such plain batches, so that was removed:
 
 - Where attached shards have overlapping sequences, a value that one shard had drawn was stored on another, which issued it too: 60 of 800 statements failed, or 110 rows repeated a key. The sorted form is now refused there.
 - Advancing a sequence with a `CACHE`, or by over 5 million calls, runs `ALTER SEQUENCE` in the client's transaction, so two of them deadlocked. The sorted form still can; that is a known issue.
+- The search for the supplied keys waits for every running insert, so a batch got `40001` beside an upsert that waited for its own transaction. The sorted form still does. It is kept, because it returned wrong keys before.
 
 The others keep the documented order of rows with the same keys only. A default that computes with `nextval`, such as a formatted number, is not ordered either.
 

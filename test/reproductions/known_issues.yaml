@@ -110,6 +110,10 @@
     - script: memory/large-statements-deadlock-memory-and-pool
       verdict: "expected 150 commits"
       is_intermittent: true
+- title: "A sorted batch beside a running insert"
+  failures:
+    - script: sequences/running-insert-blocks-sorted-batch
+      verdict: "expected success of the batch"
 - title: "Sorted batches that advance a sequence"
   failures:
     - script: sequences/sorted-batches-deadlock-on-sequence
