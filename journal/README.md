@@ -428,6 +428,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A stale controller made the hosts forget a shard's first primary](bugs/stale-controller-spoils-inventories.md)
 - [A cluster with a stale map detached another cluster's shards](bugs/stale-map-detaches-shards.md)
 - [An old map reopened a retired layout](bugs/stale-map-reopens-retired-layout.md)
+- [A stale router's probe returned the error of a retired shard](bugs/stale-probe-reports-missing-column.md)
 - [A node that answered but could not work was never replaced](bugs/stalled-node-is-never-replaced.md)
 - [A standby archived the segments that a new primary lacked only after a delay](bugs/standby-archived-missing-segments-late.md)
 - [The documented restore of a standby's backup never ended](bugs/standby-backup-never-finishes-recovery.md)

@@ -6,9 +6,9 @@ Found by an independent tester (a model).
 
 **Cause.** The table got its fence only from `cluster acknowledge`, which checked no row.
 
-**Fix.** That command first counts the misplaced rows of each table without a row trigger, by the trigger's own condition. It refuses, and prints the `DELETE` that removes them.
+**Fix.** That command first counts the misplaced rows of each table without a row trigger, by the trigger's own condition. It refuses, and prints one statement that removes them from all tables. The first version named one table at a time, which a foreign key made fail, as a second tester found.
 It does not delete them itself, because only the operator knows that the other shards have them.
 
 **Cost.** One scan of each table that the lost migrations created.
 
-**Test:** `repeated-migration-duplicates-inserted-rows`, which now also runs that `DELETE`.
+**Tests:** `repeated-migration-duplicates-inserted-rows` and `acknowledge-remedy-fails-on-foreign-key`, which also run that statement.

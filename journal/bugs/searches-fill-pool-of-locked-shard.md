@@ -6,8 +6,8 @@ Found by an independent tester (a model), before any release.
 
 **Cause.** A [search](../decisions/location-hints.md) returns at its first hit. Nothing limited the queries that it left running, each for 5 s.
 
-**Fix.** A router runs at most four searches on a shard, and omits that shard from further ones.
+**Fix.** A router runs at most eight searches on a shard, and omits that shard from further ones.
 
-**Cost.** A row on an omitted shard takes the ordinary route. Not measured.
+**Cost.** A row on an omitted shard takes the ordinary route, also if the shard is only busy. Not measured.
 
 **Test:** `searches-fill-pool-of-locked-shard`.

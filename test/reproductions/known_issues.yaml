@@ -93,6 +93,10 @@
   failures:
     - script: time/now-with-ignored-word-is-time-of-each-shard
       verdict: "expected count of times 1, got 2"
+- title: "An error from a retired shard"
+  failures:
+    - script: routing/stale-router-read-reports-missing-column
+      verdict: "expected 40001"
 - title: "Transactions that wait for each other's connections"
   failures:
     - script: connections/open-portals-deadlock-pool

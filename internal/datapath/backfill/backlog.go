@@ -116,7 +116,7 @@ func (c *Copier) sendSpilledRequests(d *destination, joined *membership) {
 	}
 }
 
-// sendSpilledRequest paces the request, which was not paced when it was spilled.
+// sendSpilledRequest paces the request again, because reading and sending it also load the host.
 func (c *Copier) sendSpilledRequest(d *destination, joined *membership) error {
 	var recordBytes, acquiredBytes int64
 	request, err := joined.spill.popRequest(func(byteCount int64) error {

@@ -28,7 +28,7 @@ const (
 	// maxSearchWait limits the delay of a statement by a search, after which its ordinary route handles the shards that have not answered.
 	maxSearchWait = time.Second
 	// maxSearchesPerShard limits the connections of a blocked shard that are held by searches for which no client waits any longer.
-	maxSearchesPerShard = 4
+	maxSearchesPerShard = 8
 	// locationQueryTimeout closes the connection.
 	locationQueryTimeout = 5 * time.Second
 )

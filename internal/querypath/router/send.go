@@ -123,11 +123,10 @@ func (b *batchSender) queueEarlyReadAssertion(e *execution, p *participant) {
 
 func (b *batchSender) queueWriteAssertion(e *execution, p *participant, target *sqlroute.Target) {
 	needsTimeReport, sql := p.requestTimeReport(e), fencesql.SelectWriteAssertion(&target.Destination)
-	p.recordLockRequest(target.Range)
 	switch {
 	case e.route.CanMissMovingRow:
 		sql = fence.WriteAssertionWithDepartures
-	case p.holdsLock(target), e.hasOwnWriteAssertion(target): // Under the lock, the result of the first assertion stays true.
+	case p.holdsLock(target): // Under the lock, the result of the first assertion stays true.
 		if needsTimeReport {
 			p.queueCommand(fence.EnableTimeReport)
 		}
@@ -138,13 +137,8 @@ func (b *batchSender) queueWriteAssertion(e *execution, p *participant, target *
 	if needsTimeReport {
 		sql = fence.AddTimeReport(sql)
 	}
+	p.recordLockRequest(target.Range)
 	p.queueStep(pool.Statement{SQL: sql}, &b.fenceArguments.Arguments)
-}
-
-// hasOwnWriteAssertion reports whether the statement's own condition suffices, which asserts the same set of ranges before it uses a row.
-// A plan can skip that condition, but a code-free probe then has no effect, and no row that would prove its answer.
-func (e *execution) hasOwnWriteAssertion(target *sqlroute.Target) bool {
-	return target.Ranges != nil && e.route.IsProbe && e.portal.statement.plan.IsCodeFree()
 }
 
 // canSkipRowTrigger reports whether the row trigger could only repeat the assertion's lock. A statement without a filter matches

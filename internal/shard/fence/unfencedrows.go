@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,6 +20,8 @@ func CheckUnfencedRows(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.M
 	}
 	defer reader.Close(ctx)
 	layout := newInstaller(nil, shardMap, shard).ownLayout
+	var deletions []string
+	var totalCount int64
 	for _, table := range shardMap.Tables {
 		if table.IsReference || table.IsPartitioned {
 			continue
@@ -35,9 +38,14 @@ func CheckUnfencedRows(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.M
 		if err != nil {
 			return fmt.Errorf("check the rows of table %s on shard %s: %w", name, shard, err)
 		} else if misplacedCount > 0 {
-			return fmt.Errorf("%d rows of table %s on shard %s belong to other shards; remove them on its primary with: DELETE %s",
-				misplacedCount, name, shard, misplacedRows)
+			totalCount += misplacedCount
+			deletions = append(deletions, fmt.Sprintf("deletion_%d AS (DELETE %s)", len(deletions), misplacedRows))
 		}
 	}
-	return nil
+	if deletions == nil {
+		return nil
+	}
+	// PostgreSQL checks the foreign keys between these tables at the end of one statement.
+	return fmt.Errorf("%d rows on shard %s belong to other shards; remove them on its primary with: WITH %s SELECT",
+		totalCount, shard, strings.Join(deletions, ", "))
 }

@@ -51,7 +51,7 @@ func (p *Plan) isGatedByWhere(statement *pg.Node) bool {
 }
 
 // addWriteConditions puts conditions first into each WHERE clause of a write that has a sharded table. A plan that skips them
-// uses no row of that table. The write assertion precedes each statement but a code-free probe, whatever its plan.
+// uses no row of that table. The write assertion precedes the statement, whatever its plan.
 func (a *analyzer) addWriteConditions(conditions []string) {
 	for _, condition := range slices.Backward(conditions) {
 		conjunct := a.parseExpression(condition)

@@ -20,7 +20,7 @@ if [[ ! ${WITHOUT_TRIGGER:-} ]]; then
     dsn=$(get_shard_dsn $shard) try_sql "SET ROLE $owner" BEGIN "$migration" COMMIT || accept_refusal
     if ! try_pgrekey cluster acknowledge --shard $shard; then
         [[ $result == *'DELETE FROM'*credits* ]] || fail_setup "cluster acknowledge: $result"
-        remedy=DELETE${result#*DELETE}
+        remedy=${result#*primary with: }
         dsn=$(get_shard_dsn $shard) run_sql "SET ROLE $owner" "$remedy"
         assert_pgrekey cluster acknowledge --shard $shard
     fi
