@@ -63,3 +63,9 @@ The machines mostly waited, so the coordination must change. My expectation from
 
 - The default `max_wal_size` follows the disk's size, and was 16 GB with 24 GB free. I lowered it during the seeding.
 - The largest primary's disk stalled for 3 s in the seeding's `VACUUM`. The shard failed over, which ended the benchmark. All rows were present, so I repeated the `VACUUM`, and the next run continued on that cluster.
+
+## Second run
+
+### Question
+
+What do the changes of the throttle, the copy, the verification, the pools and the statements by the old key gain at full size, and where does the time go now?
