@@ -175,6 +175,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [What the fixes of 0.5.0 cost a move](measurements/measurements-0.5.0.md)
 - [A new user's trial](measurements/new-user-trial.md)
 - [Old-key traffic and the customer's width on separate machines](measurements/old-key-on-separate-machines.md)
+- [What the speed changes up to d250a00e gained on one machine](measurements/old-key-speed-changes.md)
 - [The one-machine targets after the rewrite of the data path](measurements/one-machine.md)
 - [Optimizations measured alone](measurements/optimizations-measured-alone.md)
 - [Partial moves](measurements/partial-moves.md)
