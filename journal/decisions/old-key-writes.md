@@ -42,7 +42,7 @@ Backend CPU in µs for one client and one warm backend. The variants alternate e
 | The statement's assertion reads `shard_state` itself, and omits the postmaster check that follows every write | 499, 480, 569 | 1,986, 1,548, 1,720 |
 | The filter's lock spares the trigger's | **467, 435, 457** | 1,964, 1,676, 1,835 |
 
-The update went from 3.0 to 2.3 times a direct client's; the target is 3.5. The transaction's gain is within the noise.
+The update went from 3.0 to 2.3 times a direct client's; the target is 3.5. [With 32 clients on an idle machine](../measurements/old-key-speed-changes.md), it is 4.3 between cuts, as before these changes. The transaction's gain is within the noise.
 The first of the three changes was then [reverted](../bugs/stale-probe-reports-missing-column.md), which by its row adds about 40 µs.
 The filter does not reuse an earlier lock: a cursor's snapshot can be older than a cut and its rollback.
 
