@@ -1,4 +1,9 @@
 # The scripts that are expected to fail, under the titles of docs/known-issues.md. See test/README.md#reproductions.
+- title: "An advisory lock after the last write"
+  failures:
+    - script: advisory-locks/late-lock-has-no-mirror
+      verdict: "expected bookings of seat 7"
+      is_intermittent: true
 - title: "A drill beside an unlisted standby"
   failures:
     - script: drills/drill-takes-over-beside-standby-with-only-spare-name
