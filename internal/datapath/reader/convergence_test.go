@@ -5,7 +5,35 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgrekey/pgrekey/internal/base/walpos"
+	"github.com/pgrekey/pgrekey/internal/model/change"
 )
+
+func TestMeter_KeepsTheWriteRateWhileDecodingIsBlocked(t *testing.T) {
+	t.Parallel()
+	const intervalBytes, intervalCount = 1000, int(2 * rateWindow / sampleInterval)
+	s := newOpenScenario()
+	var logEnd walpos.LSN
+	writeLog := func(isDecoded bool, changeCount int64) {
+		logEnd += intervalBytes
+		if isDecoded {
+			s.decodedCount += changeCount
+			s.advanceDecoded(change.Position{LSN: logEnd})
+		}
+		s.advanceClock(sampleInterval, logEnd)
+	}
+	for range intervalCount {
+		writeLog(true, 25)
+	}
+	writeLog(true, 0)
+	expectedRate := s.meter.measureConvergence(s.now, 0).WriteRate
+	require.Positive(t, expectedRate)
+	for range intervalCount {
+		writeLog(false, 0)
+		require.InEpsilon(t, expectedRate, s.meter.measureConvergence(s.now, 0).WriteRate, 0.001)
+	}
+}
 
 func TestMeter_PredictDelivery(t *testing.T) {
 	t.Parallel()

@@ -67,8 +67,8 @@ func (m *meter) recordRates(now time.Time) {
 	for len(m.rateSamples) > 2 && now.Sub(m.rateSamples[1].time) >= rateWindow {
 		m.rateSamples = m.rateSamples[1:]
 	}
-	// While decoding is blocked, the last density remains.
-	if first := m.rateSamples[0]; sample.decoded > first.decoded {
+	// While decoding is blocked, the density of the last whole window remains. The window's last decoded bytes can have no change.
+	if first, count := m.rateSamples[0], len(m.rateSamples); count > 1 && sample.decoded > m.rateSamples[count-2].decoded {
 		m.changesPerLogByte = float64(sample.decodedCount-first.decodedCount) / float64(sample.decoded-first.decoded)
 	}
 }
