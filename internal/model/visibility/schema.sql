@@ -210,6 +210,7 @@ BEGIN
 END $$;
 
 -- Moves the visible rows of commit_tag into the summary. One statement, so that its bounds are those of the snapshot of the DELETE.
+-- A snapshot does not list the caller's transaction, whose tags follow.
 CREATE OR REPLACE FUNCTION pgrekey.summarize_commits() RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = off SET enable_bitmapscan = off SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
@@ -220,8 +221,11 @@ BEGIN
     WITH later AS (DELETE FROM pgrekey.commit_tag WHERE transaction_id >= summary.next_id RETURNING peer, tag, epoch),
         concurrent AS (DELETE FROM pgrekey.commit_tag WHERE transaction_id = ANY (summary.open_ids) RETURNING peer, tag, epoch)
     INSERT INTO pgrekey.commit_summary
-    SELECT summary.generation + 1, pg_snapshot_xmax(pg_current_snapshot()), ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())),
-        array_agg(peer ORDER BY peer), array_agg(prefix_tag ORDER BY peer), array_agg(epoch ORDER BY peer), max(epoch)
+    SELECT summary.generation + 1, pg_snapshot_xmax(pg_current_snapshot()),
+        ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())
+              UNION ALL SELECT pg_current_xact_id() WHERE pg_current_xact_id() < pg_snapshot_xmax(pg_current_snapshot())),
+        coalesce(array_agg(peer ORDER BY peer), '{}'), coalesce(array_agg(prefix_tag ORDER BY peer), '{}'),
+        coalesce(array_agg(epoch ORDER BY peer), '{}'), coalesce(max(epoch), 0)
     FROM (SELECT peer, bit_xor(bit_xor(tag)) OVER (ORDER BY peer) AS prefix_tag, max(epoch) AS epoch
           FROM (TABLE later UNION ALL TABLE concurrent
                 UNION ALL SELECT peer, prefix_tag # previous_tag, epoch
@@ -230,11 +234,17 @@ BEGIN
           GROUP BY peer) AS merged;
 END $$;
 
--- Runs on every participant before any of them prepares. seed is random. A summary follows about every 16 tags.
+-- Runs on every participant before any of them prepares. seed is random. A summary precedes about every 16th tag,
+-- so the repair of a restored peer can always name the last transaction.
 CREATE OR REPLACE FUNCTION pgrekey.record_commit(own_shard integer, shards integer[], seed bigint, epoch bigint,
                                                  is_relocation boolean DEFAULT false) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
+    IF seed % 16 < cardinality(shards) - 1 AND current_setting('transaction_isolation') = 'read committed' THEN
+        IF pg_try_advisory_xact_lock(1380339280, -1) THEN
+            PERFORM pgrekey.summarize_commits();
+        END IF;
+    END IF;
     INSERT INTO pgrekey.commit_tag
     SELECT pg_current_xact_id(), peer, hashtextextended(least(own_shard, peer) || ' ' || greatest(own_shard, peer), seed),
         record_commit.epoch
@@ -242,11 +252,6 @@ BEGIN
     IF is_relocation THEN
         PERFORM pgrekey.wait_for_prepared(5000);
         INSERT INTO pgrekey.commit_tag VALUES (pg_current_xact_id(), -1, seed, 0);
-    END IF;
-    IF seed % 16 < cardinality(shards) - 1 AND current_setting('transaction_isolation') = 'read committed' THEN
-        IF pg_try_advisory_xact_lock(1380339280, -1) THEN
-            PERFORM pgrekey.summarize_commits();
-        END IF;
     END IF;
     PERFORM pgrekey.wait_for_holds();
     IF current_setting('pgrekey.reference_role', true) <> '' THEN

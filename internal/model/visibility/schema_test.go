@@ -61,6 +61,30 @@ func TestSchemaSQL_ReportsExactlyTheCommittedTags(t *testing.T) {
 	})
 }
 
+// A repair can name only the transactions whose tags are not summarized. The seed 0 always summarizes.
+func TestSchemaSQL_KeepsTheTagOfTheSummarizingTransaction(t *testing.T) {
+	t.Parallel()
+	server, conn := startShard(t)
+	otherConn := server.Connect(t)
+	var checksum int64
+	for index, precedesSnapshotBound := range []bool{false, true, false, true} {
+		executeSQL(t, conn, "BEGIN")
+		var transactionID uint32
+		var tag int64
+		seed := 16 * index
+		require.NoError(t, conn.QueryRow(t.Context(), "SELECT xid(pg_current_xact_id()), hashtextextended('0 1', $1)", seed).Scan(&transactionID, &tag))
+		if precedesSnapshotBound {
+			executeSQL(t, otherConn, "SELECT pg_current_xact_id()")
+		}
+		executeSQL(t, conn, "SELECT pgrekey.record_commit(0, '{0,1}', %d, 0); COMMIT", seed)
+		rows, _ := conn.Query(t.Context(), visibility.PairTagsSQL, []string{"{[1,2)}"})
+		tags, err := pgx.CollectExactlyOneRow(rows, pgx.RowToStructByPos[visibility.PairTags])
+		require.NoError(t, err)
+		checksum ^= tag
+		require.Equal(t, visibility.PairTags{Checksum: checksum, RecentTags: []int64{tag}, TransactionIDs: []uint32{transactionID}}, tags)
+	}
+}
+
 // BenchmarkSchemaSQL measures the functions inside the server, each call in its own transaction.
 func BenchmarkSchemaSQL(b *testing.B) {
 	server, conn := startShard(b)
