@@ -216,6 +216,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The servers of an attached target could not be changed during its move](bugs/attached-target-cannot-be-updated.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
 - [A batch insert generated its keys out of order](bugs/batch-insert-generates-keys-out-of-order.md)
+- [The status showed no writes on a source whose stream was blocked](bugs/blocked-stream-reported-no-writes.md)
 - [A bulk insert delayed a cutover by over 90 s on a busy machine](bugs/bulk-insert-delays-cutover.md)
 - [A cached statement kept the constants of its first execution](bugs/cached-statement-kept-its-constants.md)
 - [A cancellation undid the previous statement on one shard](bugs/cancel-undoes-previous-statement.md)
@@ -441,6 +442,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The stream read a whole tenant for each updated row](bugs/stream-finds-rows-by-secondary-index.md)
 - [A shard had no primary after a power loss during a transaction with many savepoints](bugs/subtransactions-block-restart.md)
 - [A new role got a renamed role's connections if `pg_roles` was revoked](bugs/successor-role-was-unnoticed-without-pg-roles.md)
+- [One repair in 16 did not name the last partial transaction](bugs/summary-hid-last-partial-transaction.md)
 - [A new owner generated a key that a client had supplied](bugs/supplied-key-is-generated-after-cut.md)
 - [A switchover and back left a gap in the WAL archive](bugs/switchback-leaves-archive-gap.md)
 - [`cutover --tenant` refused a tenant whose rows were new](bugs/tenant-cutover-misses-new-rows.md)
