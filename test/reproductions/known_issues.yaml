@@ -1,8 +1,8 @@
 # The scripts that are expected to fail, under the titles of docs/known-issues.md. See test/README.md#reproductions.
-- title: "An advisory lock after the last write"
+- title: "A read after the release of an advisory lock"
   failures:
-    - script: advisory-locks/late-lock-has-no-mirror
-      verdict: "expected bookings of seat 7"
+    - script: advisory-locks/released-lock-does-not-wait-for-earlier-commit
+      verdict: "expected count of bookings 1"
       is_intermittent: true
 - title: "An attached address that reaches a server outside the map"
   failures:

@@ -54,8 +54,6 @@ type advisoryLocks struct {
 	savepointIDs []savepointID
 	// proofTime precedes the last reply on lockHolder; see advisoryproof.go.
 	proofTime time.Time
-	// heldKeys has the last result of mirrorKeysSQL.
-	heldKeys map[string]bool
 	// holderSettingsSQL has the settings with which lockHolder was acquired, or is nil once it has had others, which a rollback can undo.
 	holderSettingsSQL *string
 }
@@ -101,7 +99,7 @@ func (a *advisoryLocks) callOnLockShard(e *execution) error {
 	}
 	reply := slices.Clone(a.client.output[outputStart:]) // It must not precede an error that ends the session.
 	a.client.output = a.client.output[:outputStart]
-	if stateErr := a.releaseUnusedLockHolder(e.portal.statement.plan.AdvisoryScope, hadLocks); stateErr != nil {
+	if stateErr := a.releaseUnusedLockHolder(hadLocks); stateErr != nil {
 		return stateErr
 	}
 	a.client.output = append(a.client.output, reply...)
@@ -173,8 +171,8 @@ func (a *advisoryLocks) attemptAdvisoryCall(e *execution) error {
 	return err
 }
 
-// releaseUnusedLockHolder returns the connection of the advisory locks to the pool if it holds none after a call of scope.
-func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope, hadLocks bool) error {
+// releaseUnusedLockHolder returns the connection of the advisory locks to the pool if it holds none after a call.
+func (a *advisoryLocks) releaseUnusedLockHolder(hadLocks bool) error {
 	sql := advisoryGrantSQL
 	if a.lockHolder.connection.GetStatus() != pool.StatusIdle { // The transaction can be long, and must not keep the fence's table locked.
 		id := a.lockHolder.allocateSavepointID()
@@ -196,7 +194,7 @@ func (a *advisoryLocks) releaseUnusedLockHolder(scope sqlroute.AdvisoryScope, ha
 			return a.abandonLockShard(shardMap, hadLocks, err)
 		}
 	}
-	a.recordHeldLocks(values[2], scope == sqlroute.ScopeTransaction)
+	a.recordHeldLocks(values[2])
 	return nil
 }
 
@@ -238,7 +236,7 @@ func (a *advisoryLocks) releaseLocks(sql string) {
 	if err != nil {
 		return
 	}
-	if a.recordHeldLocks(values[2], false); values[0] == "f" {
+	if a.recordHeldLocks(values[2]); values[0] == "f" {
 		a.releaseHolder()
 	}
 }
@@ -261,5 +259,5 @@ func (a *advisoryLocks) dropAdvisoryLocks() {
 
 func (a *advisoryLocks) releaseHolder() {
 	a.lockHolder.releaseConnection()
-	a.lockHolder, a.shards.advisoryLockShard, a.heldKeys, a.shards.sessionMirrorKeys = nil, "", nil, nil
+	a.lockHolder, a.shards.advisoryLockShard, a.shards.mirrorKeys = nil, "", nil
 }

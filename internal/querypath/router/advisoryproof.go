@@ -2,10 +2,10 @@ package router
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/querypath/pool"
 )
 
 // A server releases the locks of a session whose link has failed, and a new primary has none, without a message to the router.
@@ -16,7 +16,7 @@ import (
 // maxAdvisoryProofAge is the time for which a proof serves the statements of a holder. No commit relies on it.
 const maxAdvisoryProofAge = shardmap.ReadLeaseDuration
 
-// checkAdvisoryLocks precedes each statement of a session that holds a lock. A migration commits without proveLocksForCommit.
+// checkAdvisoryLocks precedes each statement of a session that holds a lock. A concurrent index build commits without proveLocksForCommit.
 func (a *advisoryLocks) checkAdvisoryLocks() error {
 	return a.proveAdvisoryLocks(a.transaction.migration != nil || time.Since(a.proofTime) > maxAdvisoryProofAge)
 }
@@ -26,12 +26,16 @@ func (a *advisoryLocks) proveLocksForCommit() error {
 	if a.lockHolder == nil {
 		return nil
 	}
-	keys := a.shards.sessionMirrorKeys
-	if len(a.transaction.Pinned) > 1 { // A participant can have joined without a statement, or before the lock.
-		keys = slices.Concat(keys, a.transaction.mirrorKeys)
-	}
-	if err := a.transaction.lockMirrors(keys); err != nil {
+	if err := a.transaction.lockMirrors(a.shards.mirrorKeys); err != nil {
 		return err
+	}
+	return a.proveAdvisoryLocks(true)
+}
+
+// proveLocksForReads precedes the commit of a transaction that has written nothing. A single read under a session-level lock needs no proof.
+func (a *advisoryLocks) proveLocksForReads() error {
+	if a.lockHolder == nil || !a.transaction.HasQueried || !a.transaction.IsExplicit && a.lockHolder.connection.GetStatus() == pool.StatusIdle {
+		return nil
 	}
 	return a.proveAdvisoryLocks(true)
 }

@@ -21,11 +21,15 @@ func TestRun_HolderOfSilentlyLostAdvisoryLockCannotCommit(t *testing.T) {
 	executeSQL(t, transactionHolder, "BEGIN; SELECT pg_advisory_xact_lock(2)")
 	executeSQL(t, transactionHolder, insertSQL, 2, customerID, 1)
 
-	// The link fails for as long as the server ends both sessions, so the router gets no message.
+	reader := c.openConnection()
+	executeSQL(t, reader, "BEGIN; SELECT pg_advisory_xact_lock(3)")
+
+	// The link fails for as long as the server ends the sessions, so the router gets no message.
 	isMuted.Store(true)
 	executeSQL(t, c.admins[lockShard], "SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE locktype = 'advisory' AND classid = 0")
 	isMuted.Store(false)
 	write, commit := executeAsync(t, sessionHolder, insertSQL, 1, customerID, 1), executeAsync(t, transactionHolder, "COMMIT")
+	requireCode(t, "57P01", tryExecute(t, reader, "COMMIT"))
 	requireCode(t, "57P01", <-write)
 	requireCode(t, "57P01", <-commit)
 	require.Zero(t, c.countOnAllShards("SELECT count(*) FROM public.items"))

@@ -28,9 +28,9 @@ type shardConnector struct {
 	isRetrying bool
 	// advisoryLockShard is the shard of advisoryLocks.lockHolder, or empty.
 	advisoryLockShard string
-	// sessionMirrorKeys has the session-level advisory locks, oldest first; see advisorymirror.go.
-	sessionMirrorKeys []string
-	referenceCheck    referenceCheck
+	// mirrorKeys has a key for each of the session's advisory locks; see advisorymirror.go.
+	mirrorKeys     []string
+	referenceCheck referenceCheck
 	// onResultTypeChange is called when a shard reports that the result type of the running statement has changed.
 	onResultTypeChange func()
 }

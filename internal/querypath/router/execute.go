@@ -140,7 +140,7 @@ func (x *executor) finishRouting(e *execution) error {
 	if e.getKind() == sqlroute.KindWrite {
 		x.portals.recordWrite(e.portal.statement.plan)
 	}
-	holdsAdvisoryLock := len(x.shards.sessionMirrorKeys)+len(x.transaction.mirrorKeys) > 0
+	holdsAdvisoryLock := len(x.shards.mirrorKeys) > 0
 	if holdsAdvisoryLock && e.getKind().NeedsWriteAssertion() && len(e.route.Targets) == 1 {
 		e.deferCommit() // proveLocksForCommit must precede the commit.
 	}

@@ -157,7 +157,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	e.participants = e.participantArray[:0]
 	var err error
 	switch {
-	case e.canJoinBatch(x.transaction) && len(x.shards.sessionMirrorKeys) == 0:
+	case e.canJoinBatch(x.transaction) && len(x.shards.mirrorKeys) == 0:
 		err = x.runPointRead(e)
 	case len(e.route.Targets) == 1:
 		err = x.runOnSingleShard(e)
@@ -200,7 +200,6 @@ func (b *batchSender) queueBatch(e *execution, p *participant, target *sqlroute.
 	b.queueRangeSetLock(e, p, target)
 	p.recordSerializableRead(e, target)
 	p.watchOtherConnections(e, b.router.readClock())
-	b.transaction.queueLockMirrors(p)
 	b.transaction.queueIdleTimeout(e, p)
 	b.transaction.queueIsolation(p, e.portal.statement.plan)
 	b.transaction.clock.queueTime(e, p)

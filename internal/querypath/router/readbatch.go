@@ -82,7 +82,7 @@ func newReadBatch(queue *readQueue, shards *shardConnector, delay time.Duration,
 // canJoinBatch reports whether the attempt is a point read that needs nothing from its connection but the reply.
 func (e *execution) canJoinBatch(tx *transaction) bool {
 	st := e.portal.statement
-	if tx.Effective.NeedsOwnConnection(st.plan.GetEffects()) || e.timeSource != txn.TimeUnused || len(tx.mirrorKeys) > 0 {
+	if tx.Effective.NeedsOwnConnection(st.plan.GetEffects()) || e.timeSource != txn.TimeUnused {
 		return false
 	}
 	return e.mode == txn.ModeAutocommit && e.rowLimit == 0 && e.copy == nil && !e.wasHeld && len(e.route.Targets) == 1 &&

@@ -54,7 +54,7 @@ func (s *session) canBatchStatements() bool {
 	tx := s.transaction
 	return tx.IsEmpty() && !tx.canKeepSnapshot() && len(tx.Effective.Hint) == 0 && !s.client.discardsRows &&
 		tx.Effective.StatementTimeout == 0 && tx.Effective.LockTimeout == 0 && tx.Effective.TransactionTimeout == 0 &&
-		len(s.portals.byName) == 0 && s.advisoryLocks.lockHolder == nil && len(s.shards.sessionMirrorKeys) == 0
+		len(s.portals.byName) == 0 && s.advisoryLocks.lockHolder == nil
 }
 
 // decodeBufferedPipeline returns the executions that precede a buffered Sync, and the size of their messages. It returns nil

@@ -17,8 +17,6 @@ type transaction struct {
 	identity          backendIdentity
 	referenceSnapshot referenceSnapshot
 	lockedRows        lockedRowHistory
-	// mirrorKeys has the transaction-level advisory locks, oldest first; see advisorymirror.go.
-	mirrorKeys []string
 	// migration is nil unless the transaction has run DDL.
 	migration *sessionMigration
 	// hasVisibleConflict is true if a statement has reported fence.CodeVisibleConflict.

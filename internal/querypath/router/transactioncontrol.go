@@ -59,6 +59,11 @@ func (tc *transactionControl) commitTransaction() error {
 	if err := tc.shards.listener.prepareCommit(); err != nil {
 		return err
 	}
+	if tc.transaction.Pinned == nil || tc.transaction.HasCommonSnapshot {
+		if err := tc.advisoryLocks.proveLocksForReads(); err != nil {
+			return err
+		}
+	}
 	if tc.transaction.Pinned != nil {
 		if err := tc.coordinator.resolveDeferredConflicts(); err != nil {
 			return err
