@@ -311,6 +311,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A keyword of a newer grammar hid a function call](bugs/keyword-hides-function-call.md)
 - [A lagging standby blocked the verification of reference tables](bugs/lagging-standby-blocks-reference-verification.md)
 - [Large values in one heap block stopped the copy](bugs/large-block-stopped-the-copy.md)
+- [An advisory lock after the last write had no mirror](bugs/late-advisory-lock-had-no-mirror.md)
 - [An advisory lock after the last write does not protect the commit](bugs/late-lock-has-no-mirror.md)
 - [A later login read an outdated shard](bugs/later-login-reads-outdated-shard.md)
 - [A locking read with LIMIT saw a part of a transaction](bugs/locking-read-combines-snapshots.md)
