@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgrekey/pgrekey/internal/model/visibility"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
@@ -20,18 +21,21 @@ const (
 			AND state_change > clock_timestamp() - interval '1 s'`
 	// publishedQuery returns the backends of slow transactions.
 	publishedQuery = keysQuery + " AND objid <> 0"
-	// StreamingQuery returns the process ID of each backend whose long reply a router's client is still reading.
+	// StreamingQuery returns the process ID of each backend of a long transaction whose client still sends or reads.
 	StreamingQuery = "SELECT pid FROM (" + keysQuery + " AND objid = 0) AS streaming"
 	// isUnpublishedSQL excludes the administrator's sessions, which have their own timeouts.
 	isUnpublishedSQL = "usename <> session_user AND pid NOT IN (SELECT pid FROM (" + publishedQuery + ") AS published)"
 	// IsAbandonedSQL is a condition on pg_stat_activity: the backend has waited a second for its router, which has not published it.
 	IsAbandonedSQL = "wait_event_type = 'Client' AND state_change < now() - interval '1 s' AND " + isUnpublishedSQL
 	// edgesQuery follows only the waits of published backends, because each call of pg_blocking_pids locks the whole lock table.
+	// A statement that pauses for its turn waits for its own work on another shard, and for no transaction.
 	edgesQuery = `WITH RECURSIVE published AS (` + publishedQuery + `), edges (waiter, blocker) AS (
 			SELECT pid, unnest(pg_blocking_pids(pid)) FROM published JOIN pg_stat_activity USING (pid) WHERE wait_event_type = 'Lock'
 			UNION SELECT blocker, next FROM (SELECT DISTINCT blocker FROM edges) AS blockers, unnest(pg_blocking_pids(blocker)) AS next)
 		SELECT waiter, coalesce(waiting.label, 0), blocker, coalesce(blocking.label, 0) FROM edges
-		LEFT JOIN published AS waiting ON waiting.pid = waiter LEFT JOIN published AS blocking ON blocking.pid = blocker`
+		LEFT JOIN published AS waiting ON waiting.pid = waiter LEFT JOIN published AS blocking ON blocking.pid = blocker
+		WHERE waiter NOT IN (SELECT pid FROM pg_locks
+			WHERE NOT granted AND locktype = 'advisory' AND (classid, objsubid) = (` + visibility.TurnLockClass + `, 2))`
 	// terminateHolderSQL ends the unpublished session that has the reference lock and has waited a second for its router,
 	// and first the unpublished ones that would get the lock next. It spares a commit; see postgres.CommitGuard.
 	terminateHolderSQL = `WITH abandoned AS MATERIALIZED (
