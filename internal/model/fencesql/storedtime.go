@@ -68,6 +68,16 @@ func ReplaceTimeWrappers(sql string, replaceRead func(readSQL string) string) st
 	})
 }
 
+// NormalizeParsedWrappers gives a wrapper of FormatTimeWrapper with isParsed the same text before and after PostgreSQL has deparsed it.
+func NormalizeParsedWrappers(sql string) string {
+	return timeWrapperPattern.ReplaceAllStringFunc(sql, func(wrapper string) string {
+		if !strings.HasPrefix(wrapper, "COALESCE") {
+			return wrapper
+		}
+		return "COALESCE(" + RemoveTimeWrappers(wrapper) + ")"
+	})
+}
+
 // RemoveTimeWrappers restores the original reads in sql.
 func RemoveTimeWrappers(sql string) string {
 	return ReplaceTimeWrappers(sql, func(readSQL string) string { return readSQL })

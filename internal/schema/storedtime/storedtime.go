@@ -64,7 +64,7 @@ func FormatInstallation(tables []catalog.Table, definitions *catalog.Definitions
 
 func formatReplacements(template string, readers []catalog.TimeReader, rewriteSQL func(catalog.TimeReader) string) (statements []string) {
 	for _, reader := range readers {
-		if sql := rewriteSQL(reader); sql != reader.SQL {
+		if sql := rewriteSQL(reader); fencesql.NormalizeParsedWrappers(sql) != fencesql.NormalizeParsedWrappers(reader.SQL) {
 			ddl := sqltext.QuoteLiteral(postgres.FormatOwnerDDL(reader.Owner, reader.Schema, sql))
 			statements = append(statements, "DO "+sqltext.QuoteLiteral(fmt.Sprintf(template, ddl)))
 		}
