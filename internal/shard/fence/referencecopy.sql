@@ -164,21 +164,26 @@ END $$;
 -- Returns the statements that store changes, with the parameters old_rows and new_row. Consecutive deletes of one table
 -- are one statement, so that a foreign key between its rows is checked after all of them.
 -- An update sets only the leader's columns if assigned_columns has them, so that it fires the same triggers for UPDATE OF.
+-- Otherwise narrow_statement, unless it is null, can replace it if omittable_columns are unchanged in changed_relation. Those are
+-- the unique columns without a trigger for UPDATE OF, whose assignment waits for the transactions that refer to the row.
 CREATE OR REPLACE FUNCTION pgrekey.list_reference_statements(changes json, assigned_columns jsonb)
-RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean)
+RETURNS TABLE (root regclass, operation text, statement text, old_rows text[], new_text text, row_count bigint, is_partition_move boolean,
+               changed_relation regclass, omittable_columns name[], narrow_statement text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     change record;
-    -- root and the next six variables describe this relation.
+    -- root, omittable_columns and the next seven variables describe this relation.
     described_relation regclass;
     set_list jsonb;
     stored_columns text;
     settable_columns text;
+    remaining_columns text;
     selection text;
     is_unique boolean;
     index_condition_query text;
     index_condition text;
     row_selection text;
+    template text;
 BEGIN
     FOR change IN SELECT *, lead(relation) OVER next AS next_relation, lead(old_row) OVER next AS next_old_row, lead(new_row) OVER next AS next_new_row
                   FROM ROWS FROM (json_to_recordset(changes) AS (relation regclass, key_columns text[], old_row text, new_row text))
@@ -190,10 +195,14 @@ BEGIN
             FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = root;
             SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum), coalesce( -- copy_reference_row sets the other columns.
                 string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE attidentity <> 'a' AND set_list ? attname),
-                string_agg(quote_ident(attname), ',' ORDER BY attnum)
-                    FILTER (WHERE attidentity <> 'a' AND has_column_privilege(root, attname, 'UPDATE')))
-            INTO stored_columns, settable_columns
-            FROM pg_attribute WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
+                string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE is_settable)),
+                array_agg(attname) FILTER (WHERE is_settable AND is_omittable),
+                string_agg(quote_ident(attname), ',' ORDER BY attnum) FILTER (WHERE is_settable AND NOT is_omittable)
+            INTO stored_columns, settable_columns, omittable_columns, remaining_columns
+            FROM pg_attribute, LATERAL (SELECT attidentity <> 'a' AND has_column_privilege(root, attname, 'UPDATE') AS is_settable,
+                set_list IS NULL AND EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique AND attnum = ANY (indkey))
+                    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = attrelid AND attnum = ANY (tgattr)) AS is_omittable) AS usage
+            WHERE attrelid = change.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
             SELECT * INTO selection, is_unique FROM pgrekey.format_reference_selection(change.relation, change.key_columns);
             index_condition_query := CASE WHEN NOT is_unique THEN pgrekey.format_index_condition_query(change.relation) END;
         END IF;
@@ -216,12 +225,16 @@ BEGIN
             row_selection := format('(tableoid, ctid) OPERATOR(pg_catalog.=) (SELECT tableoid, ctid FROM %s WHERE %s AND %s LIMIT 1)',
                                     root, index_condition, selection);
         END IF;
-        statement := format(CASE operation
+        template := CASE operation
             WHEN 'INSERT' THEN 'INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %3$s FROM (SELECT ($2::%2$s).*) AS parsed'
             WHEN 'DELETE' THEN 'DELETE FROM %1$s AS pgrekey_stored USING (SELECT pg_catalog.unnest($1)::%2$s AS pgrekey_old) AS earlier WHERE %5$s'
             ELSE 'UPDATE %1$s AS pgrekey_stored SET (%4$s) = (SELECT %4$s FROM (SELECT ($2::%2$s).*) AS parsed)
                   FROM (SELECT $1[1]::%2$s AS pgrekey_old) AS earlier WHERE %5$s'
-            END, root, change.relation, stored_columns, settable_columns, row_selection);
+            END;
+        statement := format(template, root, change.relation, stored_columns, settable_columns, row_selection);
+        narrow_statement := CASE WHEN operation = 'UPDATE' AND omittable_columns IS NOT NULL AND remaining_columns IS NOT NULL
+            THEN format(template, root, change.relation, stored_columns, remaining_columns, row_selection) END;
+        changed_relation := change.relation;
         new_text := change.new_row;
         operation := operation || change.relation::oid;
         row_count := cardinality(old_rows);
@@ -271,6 +284,11 @@ BEGIN
         IF step.is_partition_move THEN
             changed_count := pgrekey.delete_moved_reference_rows(step.root, step.statement, step.old_rows);
         ELSE
+            IF step.narrow_statement IS NOT NULL THEN
+                IF NOT pgrekey.has_changed_column(step.changed_relation, step.omittable_columns, step.old_rows, ARRAY[step.new_text]) THEN
+                    step.statement := step.narrow_statement;
+                END IF;
+            END IF;
             EXECUTE step.statement USING step.old_rows, step.new_text;
             GET DIAGNOSTICS changed_count = ROW_COUNT;
         END IF;
