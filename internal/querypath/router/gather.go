@@ -183,11 +183,18 @@ func (g *gatherer) runRead() ([]pgwire.Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A lone read needs no transaction, unless it shares the time with the final statement.
+	// A lone read needs no transaction, unless the final statement must share the time of one of its shards.
 	step := &execution{portal: &portal{statement: st, arguments: arguments}, isGatherStep: true}
 	effects := plan.GetEffects()
 	step.isGatherRead = true
-	step.isLast = e.isLast && plan.Kind == sqlroute.KindRead && effects.SetTimeSQL == "" && effects.TransactionTimeRead == ""
+	step.isLast = e.isLast && plan.Kind == sqlroute.KindRead && effects.TransactionTimeRead == ""
+	if step.isLast && effects.SetTimeSQL != "" {
+		if step.isLast = !effects.CanNeedShardTime() && g.transaction.IsSingleStatement(true); step.isLast {
+			if err := g.transaction.clock.readValue(g.router); err != nil {
+				return nil, err
+			}
+		}
+	}
 	reply, err := g.runStep(step)
 	e.shardMap = step.shardMap
 	return reply, err
