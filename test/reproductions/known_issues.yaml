@@ -249,27 +249,16 @@
       verdict: "expected both transactions to commit"
     - script: key-updates/computed-assignment-of-unique-column-deadlocks
       verdict: "expected both transactions to commit"
-    - script: reference-tables/reference-update-waits-for-child-inserts
-      verdict: "expected the new rate 2"
 - title: "A migration beside other transactions"
   failures:
-    - script: migrations/every-migration-locks-table-with-transaction-id
-      verdict: "expected the total of an invoice that is inserted during the migration 10"
     - script: migrations/migration-starves-beside-multi-shard-transactions
       verdict: "expected the column count after migration"
       is_intermittent: true
-- title: "A transaction that is idle on one shard"
+- title: "A long statement beside an idle shard"
   failures:
-    - script: move-lifecycle/move-terminates-busy-transaction
-      verdict: "expected the busy transaction to commit"
-- title: "A long write on three or more shards"
-  failures:
-    - script: transactions/large-update-fails-after-brief-lock-wait
-      verdict: "expected the UPDATE to succeed"
-- title: "`now()` in a gathered read above `READ COMMITTED`"
-  failures:
-    - script: gathered-statements/repeatable-read-statement-with-now-is-refused
-      verdict: "expected the ranks 1|1 2|2"
+    - script: move-lifecycle/move-terminates-transaction-in-long-statement
+      verdict: "expected the transaction to commit"
+      is_intermittent: true
 - title: "A restart of a local cluster"
   failures:
     - script: cluster-lifecycle/local-restart-ends-client-sessions

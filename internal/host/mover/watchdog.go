@@ -113,7 +113,7 @@ func (d *watchdog) terminateIdleBlockers(ctx context.Context) error {
 			AND state_change NOT BETWEEN clock_timestamp() - $1::interval AND clock_timestamp() + $1::interval
 			AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM activity
 			            WHERE wait_event_type = 'Lock' AND usename IN (current_user, $2) AND application_name LIKE 'pgrekey%')
-			AND (state <> 'active' OR pid NOT IN (`+lockprobe.StreamingQuery+`)))
+			AND pid NOT IN (`+lockprobe.StreamingQuery+`))
 		SELECT pid FROM blocker WHERE pg_terminate_backend(pid)`,
 		maxBlockerIdleDuration, postgres.RestrictedRole, copyingPIDs)
 	pids, err := pgx.CollectRows(rows, pgx.RowTo[int32])

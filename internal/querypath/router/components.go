@@ -32,7 +32,7 @@ func (s *session) buildComponents(r *router) {
 	s.preparer = &statementPreparer{view: r.View, transaction: s.transaction, shards: s.shards, migrator: s.migrator, cursors: s.cursors}
 	lookups := &lookupClient{transaction: s.transaction, shards: s.shards}
 	sender := &batchSender{router: r, request: s.request, transaction: s.transaction, shards: s.shards}
-	s.relay = &replyRelay{client: s.client, request: s.request}
+	s.relay = &replyRelay{client: s.client, request: s.request, transaction: s.transaction, stream: streamWatch{router: r, request: s.request}}
 	s.dump = schemaDump{shards: s.shards, relay: s.relay}
 	observer := &trafficObserver{router: r, transaction: s.transaction, shards: s.shards, sender: sender}
 	timeSelector := &timeSelector{router: r, transaction: s.transaction, preparer: s.preparer}

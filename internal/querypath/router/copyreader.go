@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/memory"
 	"github.com/pgrekey/pgrekey/internal/base/recovery"
@@ -44,6 +45,7 @@ func (r *copyRunner) startCopyReader(operation *copyOperation) (_ <-chan copyBat
 	batches, stopped, done := make(chan copyBatch), make(chan struct{}), make(chan struct{})
 	r.client.copyReadDone = done
 	input := &copyInput{ctx: r.request.ctx, reader: r.client.reader, stopped: stopped, memory: &r.client.memory}
+	input.stream, input.transactionStartTime = &r.relay.stream, r.relay.transaction.clock.startTime
 	rows := copyformat.NewReader(input, operation.Options, operation.ColumnCount)
 	r.client.reader.Admitter = input
 	go func() {
@@ -112,6 +114,9 @@ type copyInput struct {
 	data    []byte
 	err     error
 
+	stream               *streamWatch
+	transactionStartTime time.Duration
+
 	ctx                        context.Context
 	memory                     *sessionMemory
 	messageMemory, batchMemory memory.Reservation
@@ -148,6 +153,7 @@ func (c *copyInput) readMessage() ([]byte, error) {
 	}
 	switch message.GetType() {
 	case pgwire.TypeCopyData:
+		c.stream.recordProgress(c.transactionStartTime, c.stream.router.readClock())
 		return message.GetBody(), nil
 	case pgwire.TypeCopyDone:
 		return nil, io.EOF

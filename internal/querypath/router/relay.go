@@ -14,9 +14,10 @@ import (
 
 // replyRelay passes the replies of shards to the client.
 type replyRelay struct {
-	client  *clientConn
-	request *requestControl
-	stream  streamWatch
+	client      *clientConn
+	request     *requestControl
+	transaction *transaction
+	stream      streamWatch
 }
 
 // relayReply copies the reply of one shard to the output.
@@ -70,7 +71,7 @@ func (r *replyRelay) limitOutput(e *execution, hasRow bool) error {
 		return err
 	}
 	e.isStreamed, e.outputStart = true, 0
-	r.stream.recordProgress(e)
+	r.stream.recordProgress(r.transaction.clock.startTime, r.stream.router.readClock())
 	return r.client.flushOutput()
 }
 

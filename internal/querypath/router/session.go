@@ -89,6 +89,7 @@ func (s *session) serveClient() error {
 		}
 		if endsRequest {
 			s.request.startTime = s.router.readClock()
+			s.relay.stream.recordProgress(s.transaction.clock.startTime, s.request.startTime)
 		}
 		if isIdle {
 			s.request.forgetCancellation()

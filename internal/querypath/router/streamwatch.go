@@ -8,44 +8,37 @@ import (
 	"github.com/pgrekey/pgrekey/internal/querypath/lockwatch"
 )
 
-// streamPublicationDelay is the duration of a request from which its streamed reply is published.
+// streamPublicationDelay is the duration of a transaction from which its client's progress is published.
 const streamPublicationDelay = postgres.MaxBlockerIdleDuration / 2
 
-// streamWatch publishes the backends of a reply that the client keeps reading. A shard cannot tell those from a silent client's.
+// streamWatch publishes the backends of a session whose client keeps sending or reading. A shard cannot tell those from a silent client's.
 type streamWatch struct {
-	progress atomic.Pointer[streamProgress]
+	router  *router
+	request *requestControl
+	// progressTime is a reading of the router's clock.
+	progressTime atomic.Int64
 }
 
-type streamProgress struct {
-	time     time.Time
-	backends []lockwatch.Backend
-}
-
-// recordProgress precedes each write of a part of the reply of e, so the client has accepted the previous part.
-func (w *streamWatch) recordProgress(e *execution) {
-	if len(e.participants) == 0 {
-		return
+// recordProgress follows a message of the client, or its acceptance of a part of a reply. Its transaction began at startTime.
+// It is safe for concurrent use.
+func (w *streamWatch) recordProgress(startTime, now time.Duration) {
+	if startTime != 0 && now-startTime >= streamPublicationDelay {
+		w.progressTime.Store(int64(now))
+		w.router.lockMonitor.AddTransaction(w)
 	}
-	shards := e.participants[0].shards
-	if shards.router.readClock()-shards.request.startTime < streamPublicationDelay {
-		return
-	}
-	progress := &streamProgress{time: time.Now()}
-	for _, p := range e.participants {
-		if p.connection != nil {
-			progress.backends = append(progress.backends, lockwatch.Backend{Shard: p.shard, ProcessID: p.connection.GetProcessID(), IsStreaming: true})
-		}
-	}
-	w.progress.Store(progress)
-	shards.router.lockMonitor.AddTransaction(w)
 }
 
 // ListSlowBackends implements lockwatch.Transaction.
-func (w *streamWatch) ListSlowBackends(now time.Time) (backends []lockwatch.Backend, isActive bool) {
-	if progress := w.progress.Load(); now.Sub(progress.time) < postgres.MaxBlockerIdleDuration {
-		return progress.backends, true
+func (w *streamWatch) ListSlowBackends(time.Time) (backends []lockwatch.Backend, isActive bool) {
+	if w.router.readClock()-time.Duration(w.progressTime.Load()) >= postgres.MaxBlockerIdleDuration {
+		return nil, false
 	}
-	return nil, false
+	w.request.mutex.Lock()
+	defer w.request.mutex.Unlock()
+	for _, p := range w.request.participants {
+		backends = append(backends, lockwatch.Backend{Shard: p.shard, ProcessID: p.connection.GetProcessID(), IsStreaming: true})
+	}
+	return backends, true
 }
 
 // BreakDeadlock implements lockwatch.Transaction. No backend has MayDeadlock.
