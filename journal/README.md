@@ -294,6 +294,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Another tool's sequence blocked the upgrade for good](bugs/foreign-sequence-blocks-upgrade.md)
 - [A function that read a setting returned used sequence values](bugs/function-with-setting-returned-used-sequence-value.md)
 - [A gathered statement raised the error of a subquery that no row reached](bugs/gather-raised-error-of-unreached-subquery.md)
+- [A gathered read with `now()` was refused above `READ COMMITTED`](bugs/gathered-read-with-time-was-refused.md)
 - [A gathered write combined two snapshots](bugs/gathered-write-combines-snapshots.md)
 - [A gathered write evaluated a volatile view twice](bugs/gathered-write-evaluates-view-twice.md)
 - [Gathered XML depended on xmloption](bugs/gathered-xml-depends-on-xmloption.md)
@@ -326,11 +327,13 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A lost slot of a protected range blocked `abort` for good](bugs/lost-slot-of-protected-range-blocks-abort.md)
 - [Controllers and managed targets that were lost together stranded the sources](bugs/lost-targets-stranded-the-sources.md)
 - [A migration failed with 42P01 at its start](bugs/migration-outlives-its-record.md)
+- [Every migration locked the tables with a wrapped default](bugs/migration-reinstalled-wrapper.md)
 - [A migration reused a prepared statement from before its own DDL](bugs/migration-reused-statement-of-earlier-schema.md)
 - [Migrations checked only the final catalogs](bugs/migrations-check-only-final-catalogs.md)
 - [Frequent migrations starved the start of a move](bugs/migrations-starved-start-of-move.md)
 - [Revoked privileges blocked a copy or an abort](bugs/missing-privileges-blocked-a-move.md)
 - [A move terminated a `COPY` that was transferring data](bugs/move-terminated-active-copy.md)
+- [A move terminated a transaction whose client was busy](bugs/move-terminated-busy-transaction.md)
 - [New shards lacked row-level security during the copy](bugs/new-shards-lacked-row-security.md)
 - [A shard stayed without a primary if its host failed during another replica's rewind](bugs/no-election-during-rewind.md)
 - [A server that was no replica of a shard acknowledged or answered for it](bugs/nonmember-acknowledges-commits.md)
@@ -383,6 +386,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A reference table's `BEFORE` trigger read the leader's final row on the copies](bugs/reference-trigger-reads-final-row-on-copies.md)
 - [A reference table's trigger took another path on the copies](bugs/reference-trigger-takes-other-path-on-copies.md)
 - [A reference table's trigger with a depth guard wrote twice on the copies](bugs/reference-trigger-with-depth-guard-fires-twice.md)
+- [An update of a reference row waited for the inserts of its children](bugs/reference-update-assigned-unique-columns.md)
 - [A `BEFORE` trigger's validation failed falsely on the copies](bugs/reference-validation-reads-its-own-write.md)
 - [The repair copied the reference tables from the shard that had lost the most](bugs/repair-copies-reference-rows-from-oldest-shard.md)
 - [The repair never ended after a reference table was renumbered](bugs/repair-fails-on-renumbered-reference-rows.md)
@@ -455,6 +459,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Timers belonged to connections, not to requests](bugs/timers-belonged-to-connections.md)
 - [A trigger hid the warning of a cancelled commit](bugs/trigger-hides-warning-of-cancelled-commit.md)
 - [A trigger reads a soft-deleted follower row](bugs/trigger-reads-updated-follower-row.md)
+- [A long write on three shards failed after one brief lock wait](bugs/turn-counted-as-lock-wait.md)
 - [Two clusters moved databases of one server](bugs/two-moves-share-a-server.md)
 - [Two sessions held one advisory lock after a failed link](bugs/two-sessions-held-one-advisory-lock.md)
 - [An unchecked configuration disabled failovers](bugs/unchecked-instance-configuration.md)
