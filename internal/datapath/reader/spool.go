@@ -36,8 +36,7 @@ func createStateTables(ctx context.Context, conn *pgx.Conn) error {
 
 // deleteSpool returns the disk space of all segments. The slot that they belong to must have been dropped.
 func deleteSpool(ctx context.Context, conn *pgx.Conn) error {
-	// TRUNCATE would wait for a pg_dump, so it runs only if there is something to delete.
-	_, err := conn.Exec(ctx, "DO 'BEGIN IF EXISTS (SELECT FROM pgrekey.spool) THEN TRUNCATE pgrekey.spool; END IF; END'")
+	_, err := conn.Exec(ctx, postgres.FormatEmptyTable("pgrekey.spool"))
 	return err
 }
 

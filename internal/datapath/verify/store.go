@@ -78,17 +78,10 @@ func (s *Store) DeleteEnded(ctx context.Context, lastID int64) error {
 	})
 }
 
-// deleteBatchesStatement truncates only a large table. That changes the catalog, so the next cut describes the whole shard again.
-// The lock waits for the transactions that still add digests to the ended verification.
-const deleteBatchesStatement = `DO $$ BEGIN
-	LOCK TABLE pgrekey.digest_batch IN ACCESS EXCLUSIVE MODE;
-	IF pg_total_relation_size('pgrekey.digest_batch') > 4 << 20 THEN TRUNCATE pgrekey.digest_batch; ELSE DELETE FROM pgrekey.digest_batch; END IF;
-END $$`
-
 func deleteVerification(ctx context.Context, tx pgx.Tx, lastID int64) error {
 	tag, err := tx.Exec(ctx, "DELETE FROM pgrekey.verification WHERE id <= $1", lastID)
 	if tag.RowsAffected() > 0 {
-		_, err = tx.Exec(ctx, deleteBatchesStatement)
+		_, err = tx.Exec(ctx, postgres.FormatEmptyTable("pgrekey.digest_batch"))
 	}
 	return err
 }
