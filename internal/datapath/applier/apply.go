@@ -251,6 +251,9 @@ func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetC
 		}
 	}
 	writer := &rowWriter{schema: t.Schema, session: t.session, isParking: t.isParking, missing: missing, parked: t.parked}
+	if err := writer.findRowHints(ctx, removals); err != nil {
+		return nil, err
+	}
 	for _, net := range removals {
 		writer.queueRemoval(ctx, net)
 	}

@@ -19,6 +19,8 @@ const (
 	operationDelete
 	// operationPark moves the row from its table to the parked table.
 	operationPark
+	// operationHash returns the hash of a keyless row, and reads no table.
+	operationHash
 )
 
 // rowStatement identifies the text of a statement on one row.
@@ -31,6 +33,8 @@ type rowStatement struct {
 	assigned string
 	// indexTerms is the argument of change.Table.FormatIndexedCondition.
 	indexTerms string
+	// hasHint is true if the last parameter is the probable ctid of the keyless row to delete or to park.
+	hasHint bool
 }
 
 // bindRowStatement returns the statement that performs operation with values, and its parameters.
@@ -71,12 +75,21 @@ func (s rowStatement) formatOperation() string {
 	case operationInsert:
 		return table.FormatInsert(relation)
 	case operationDelete:
-		return fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", relation, table.FormatIndexedCondition(relation, s.indexTerms))
+		return fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", relation, s.formatCondition(relation))
 	case operationPark:
-		return formatParkStatement(table, table.FormatIndexedCondition(table.QuotedName, s.indexTerms))
+		return formatParkStatement(table, s.formatCondition(table.QuotedName))
+	case operationHash:
+		return table.FormatHashQuery()
 	default:
 		return s.formatUpdate(relation)
 	}
+}
+
+func (s rowStatement) formatCondition(relation string) string {
+	if s.hasHint {
+		return s.table.FormatHintedCondition(s.indexTerms)
+	}
+	return s.table.FormatIndexedCondition(relation, s.indexTerms)
 }
 
 func (s rowStatement) formatUpdate(relation string) string {

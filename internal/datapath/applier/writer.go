@@ -20,6 +20,9 @@ type rowWriter struct {
 	// isParking moves each changed row to the parked table first, where no unique index can refuse it.
 	isParking bool
 
+	// rowHints has the text of the probable ctids of the rows that a change removes from a keyless table.
+	rowHints map[*change.NetChange][][]byte
+
 	queued      []rowOperation
 	queuedBytes int
 	// missing has the changes that lack a value and have no row to take it from.
@@ -91,10 +94,14 @@ func (w *rowWriter) queueOperation(ctx context.Context, next rowOperation) {
 		return
 	}
 	statement, values := bindRowStatement(w.schema.Tables[next.net.TableIndex], next.operation, next.isParked, next.net.Values)
-	if statement.table.IsKeyless() && next.operation != operationInsert {
+	if statement.table.IsKeyless() && next.operation != operationInsert && next.operation != operationHash {
 		if statement.indexTerms, w.err = w.session.chooseIndexTerms(ctx, statement.table, next.net.Values); w.err != nil {
 			return
 		}
+	}
+	removesLiveRow := next.operation == operationPark || next.operation == operationDelete && !next.isParked
+	if hints := w.rowHints[next.net]; removesLiveRow && len(hints) > 0 {
+		statement.hasHint, values, w.rowHints[next.net] = true, append(values, change.Value{Data: hints[0], IsText: true}), hints[1:]
 	}
 	next.statement, next.parameters = statement, values
 	if next.statementName, w.err = w.session.prepareRowStatement(ctx, statement); w.err != nil {

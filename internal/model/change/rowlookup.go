@@ -68,12 +68,7 @@ func (t *Table) FormatIdentityCondition(relation string) string {
 // FormatIndexedCondition is FormatIdentityCondition with further terms for the indexes of a keyless table.
 // indexTerms is empty, or has one byte for each of Columns.
 func (t *Table) FormatIndexedCondition(relation, indexTerms string) string {
-	parameters := make([]string, len(t.Identity))
-	for identityIndex, columnIndex := range t.Identity {
-		// The row can violate a constraint of the column's domain.
-		parameters[identityIndex] = fmt.Sprint("$", identityIndex+1, "::", t.Columns[columnIndex].GetBaseTypeName())
-	}
-	condition, order := t.formatLookup("", parameters, indexTerms)
+	condition, order := t.formatLookup("", t.listIdentityParameters(), indexTerms)
 	switch query := fmt.Sprintf("SELECT ctid FROM ONLY %s WHERE %s%s", relation, condition, order); {
 	case t.IsKeyless():
 		return "ctid = (" + query + " LIMIT 1)"
@@ -81,6 +76,15 @@ func (t *Table) FormatIndexedCondition(relation, indexTerms string) string {
 		return "ctid = ANY (ARRAY(" + query + "))"
 	}
 	return condition
+}
+
+func (t *Table) listIdentityParameters() []string {
+	parameters := make([]string, len(t.Identity))
+	for identityIndex, columnIndex := range t.Identity {
+		// The row can violate a constraint of the column's domain.
+		parameters[identityIndex] = fmt.Sprint("$", identityIndex+1, "::", t.Columns[columnIndex].GetBaseTypeName())
+	}
+	return parameters
 }
 
 // FormatExistenceCondition returns the SQL condition that the table has a row with the identity of the row called alias.
