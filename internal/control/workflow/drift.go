@@ -58,7 +58,8 @@ func (d *driver) readCatalogVersions(ctx context.Context, shardMap *shardmap.Map
 }
 
 // checkRecords returns an error that wraps a *drift.Error if the definitions of a shard
-// have changed. It skips the shards whose element of versions was verified, and in a rollback the old ones and those that were not read.
+// have changed. It skips the shards that a partial move does not affect, those whose element
+// of versions was verified, and in a rollback the old ones and those that were not read.
 func (d *driver) checkRecords(ctx context.Context, shardMap *shardmap.Map, versions []int32) error {
 	if shardMap.Migration != nil { // It passed this check when it began, and its own DDL is not recorded yet.
 		return nil
@@ -67,7 +68,7 @@ func (d *driver) checkRecords(ctx context.Context, shardMap *shardmap.Map, versi
 	defer cancel()
 	var changedShards []string
 	for index, shard := range shardMap.ListShards() {
-		if isRollingBack(shardMap.Move) && (shardMap.Current.HasShard(shard) || versions[index] == 0) {
+		if shardMap.Move.IsUnaffected(shard) || isRollingBack(shardMap.Move) && (shardMap.Current.HasShard(shard) || versions[index] == 0) {
 			continue
 		}
 		if verified := shardMap.Move.VerifiedCatalogVersions; index >= len(verified) || verified[index] != versions[index] {
