@@ -141,16 +141,6 @@
       verdict: "expected rollback to move ranges back"
     - script: cuts/queued-writers-starve-single-cut
       verdict: "expected reshard cutover to finish"
-- title: "A large `DELETE` in a table without a primary key"
-  failures:
-    - script: cuts/keyless-delete-of-large-tenant-blocks-rollback
-      verdict: "expected reshard rollback to finish"
-- title: "A `pg_dump` of an attached shard"
-  failures:
-    - script: cuts/backup-blocks-rollback
-      verdict: "expected reshard rollback to finish"
-    - script: verification/backup-blocks-verification
-      verdict: "expected reshard cutover to finish"
 - title: "An absent new shard"
   failures:
     - script: cuts/rollback-after-complete-cutover-needs-every-new-shard
@@ -229,10 +219,6 @@
     - script: transactions/read-only-snapshot-starves-behind-queued-writers
       verdict: "expected row count 20000"
       is_intermittent: true
-- title: "An absent shard that a partial move does not affect"
-  failures:
-    - script: move-lifecycle/unaffected-shard-blocks-partial-cutover
-      verdict: "expected reshard cutover to finish"
 - title: "Many concurrent inserts of one supplied key"
   failures:
     - script: sequences/writers-of-one-supplied-key-starve
