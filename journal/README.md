@@ -214,6 +214,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An attached shard lost the lookup entries of other shards' rows](bugs/attached-shard-lost-lookup-entries.md)
 - [Attached shards numbered their columns differently](bugs/attached-shards-number-columns-differently.md)
 - [The servers of an attached target could not be changed during its move](bugs/attached-target-cannot-be-updated.md)
+- [A `pg_dump` of an attached shard stopped verifications and rollbacks](bugs/backup-blocks-verification.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
 - [A batch insert generated its keys out of order](bugs/batch-insert-generates-keys-out-of-order.md)
 - [The status showed no writes on a source whose stream was blocked](bugs/blocked-stream-reported-no-writes.md)
@@ -309,6 +310,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A jsonpath value stopped a stream](bugs/jsonpath-value-stops-stream.md)
 - [Writers that reused keys starved the applier](bugs/key-reuse-starves-applier.md)
 - [A key update across partitions failed between cuts](bugs/key-update-across-partitions.md)
+- [One large `DELETE` in a table without a primary key blocked the rollback](bugs/keyless-delete-blocks-rollback.md)
 - [A keyword of a newer grammar hid a function call](bugs/keyword-hides-function-call.md)
 - [A lagging standby blocked the verification of reference tables](bugs/lagging-standby-blocks-reference-verification.md)
 - [Large values in one heap block stopped the copy](bugs/large-block-stopped-the-copy.md)
@@ -462,6 +464,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A long write on three shards failed after one brief lock wait](bugs/turn-counted-as-lock-wait.md)
 - [Two clusters moved databases of one server](bugs/two-moves-share-a-server.md)
 - [Two sessions held one advisory lock after a failed link](bugs/two-sessions-held-one-advisory-lock.md)
+- [The cutover of a partial move waited for a shard that it does not affect](bugs/unaffected-shard-blocks-partial-cutover.md)
 - [An unchecked configuration disabled failovers](bugs/unchecked-instance-configuration.md)
 - [A power loss just after a failover left a shard without a primary](bugs/unfinished-first-segment-blocks-election.md)
 - [An unused branch of a trigger stalls or fails writes between cuts](bugs/unused-trigger-branch-stalls-writes.md)
