@@ -1,12 +1,20 @@
-# A server outside the map is served at an attached shard's address
+# An attached shard's address reached a server outside the map
 
-Found by an independent tester (a model). **Open.** It is a remainder of [an earlier bug](attached-address-reaches-other-shard.md).
+Found by an independent tester (a model), in the fix of [the swapped addresses](attached-address-reaches-other-shard.md).
 
-**How it shows.** After `retire`, the retired server and the new one exchange addresses. The router returns the old total, and acknowledges an insert that is gone once the addresses are corrected (4 of 4 runs if pgrekey restarts too).
-The same happens with another cluster's `shard1_000` that accepts the credentials (5 of 5).
+**How it showed.** A retired server, or another cluster's shard of the same name, got the address of a serving shard. Routers returned its rows, and stored acknowledged writes there.
 
-**Cause, by reading.** `Map.CheckShardName` accepts a name outside the map, `mapcopy.WriteCopy` then renames the server, and `continuesShard` takes its other system identifier for a `pg_upgrade`. Nothing compares an identity of the cluster.
+**Cause.** A connection refused only the name of another shard of the map. The next copy of the map then renamed the server, and the leader took its other system identifier for a `pg_upgrade`.
+No cluster had an identity, and the health probe, the spare slots and the schema copy checked nothing on attached servers.
 
-**Untried fix.** Accept a name outside the map only for a target that is being provisioned, and store the cluster's identity beside the name.
+**Fix.** The map has a random `ClusterID`. The transaction that creates the fence stores it with the shard's name in `pgrekey.shard_identity`, and every connection for a shard requires both.
+The leader records no new primary without them. A database without that table is accepted only with the recorded system identifier, and only if it has an earlier format or needs no fence: a new shard before its preparation, or a retired or detached one.
+The upgrade derives the ID from the first attached shard's system identifier and addresses, so that a deposed leader's attempt stores the same one.
 
-**Tests:** `retired-server-at-address-of-new-shard-serves-old-rows` and `shard-of-other-cluster-at-same-address-is-served`, both expected failures.
+**Rejected.** Accepting a name outside the map only for a new shard: it leaves the other cluster. The system identifier in the copy of the map: servers from one image share it.
+
+**What remains.** A copy of the shard's own database has its identity. The leader treats it as a restore.
+
+**Cost.** Two queries for each new connection to an attached server, as before. Nothing for a point read or a write.
+
+**Tests:** `retired-server-at-address-of-new-shard-serves-old-rows` and `shard-of-other-cluster-at-same-address-is-served`, which pass by an error, and `TestMap_CheckShardIdentity`.

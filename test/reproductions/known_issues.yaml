@@ -4,14 +4,6 @@
     - script: advisory-locks/released-lock-does-not-wait-for-earlier-commit
       verdict: "expected count of bookings 1"
       is_intermittent: true
-- title: "An attached address that reaches a server outside the map"
-  failures:
-    - script: attach/retired-server-at-address-of-new-shard-serves-old-rows
-      verdict: "expected total 200"
-      is_intermittent: true
-    - script: attach/shard-of-other-cluster-at-same-address-is-served
-      verdict: "expected total 200"
-      is_intermittent: true
 - title: "A drill beside an unlisted standby"
   failures:
     - script: drills/drill-takes-over-beside-standby-with-only-spare-name

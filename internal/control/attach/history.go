@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -141,13 +139,9 @@ func (h *walHistory) lacksWAL(group *shardmap.Group, result *probe) bool {
 	return result.RecoveredWALBytes < requiredBytes || result.HasRecoveredWholeSegments && result.LastReceivedTimeline == 0
 }
 
-// continuesShard reports whether result, the probe on conn, is a primary of group on its timeline or after a pg_upgrade.
-func (m *Monitor) continuesShard(ctx context.Context, conn *pgx.Conn, group *shardmap.Group, result *probe) bool {
-	if result.Timeline == 0 || result.SystemID == group.Attachment.SystemID {
-		return result.Timeline == group.Attachment.Timeline
-	}
-	var shard string
-	return conn.QueryRow(ctx, "SELECT pgrekey.get_shard_name()").Scan(&shard) == nil && shard == group.Name
+// continuesShard reports whether p, a probe of a server with the shard's identity, is its primary on the same timeline or after a pg_upgrade.
+func (p *probe) continuesShard(attachment *shardmap.Attachment) bool {
+	return p.Timeline != 0 && (p.SystemID != attachment.SystemID || p.Timeline == attachment.Timeline)
 }
 
 // recordRestart lets the routers use result, which is the recorded primary of seen at address after a start without a promotion.

@@ -17,6 +17,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cluster/eventlog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
 // None of these durations affects safety: the read lease fences a deposed primary, and the term a replaced agent.
@@ -50,6 +51,8 @@ type Monitor struct {
 	history    walHistory
 	// warnedTerms has, by address, the last term in which mustRecord has logged that it waits for other standbys.
 	warnedTerms sync.Map
+	// refusedIncarnations has, by server, the last incarnation for which probeServer has logged a failed check of the identity.
+	refusedIncarnations sync.Map
 	// lastProbes has the last probe, by address.
 	lastProbes sync.Map
 	// probeTimes has the probeTimes of each address.
@@ -138,9 +141,20 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 	startTime, earlierPosition := time.Now(), m.history.getPosition(s.shard)
 	result, err := readProbe(readCtx, conn)
 	m.recordProbeTime(s.address, startTime, err)
-	seen := m.View.GetState().Groups[s.shard]
+	state := m.View.GetState()
+	seen := state.Groups[s.shard]
 	if err != nil || seen == nil {
 		return err
+	}
+	// A standby is exempt, because it need not have replayed the identity.
+	if result.Timeline != 0 && result.Incarnation != seen.Attachment.Incarnation {
+		if err := shardconn.CheckIdentity(readCtx, conn.PgConn(), state.Map, seen); err != nil {
+			if logged, _ := m.refusedIncarnations.Swap(s, result.Incarnation); logged != result.Incarnation {
+				m.Logger.Warn("cannot confirm the identity of an attached server", "shard", s.shard, "address", s.address, "error", err)
+			}
+			_ = timeutil.Sleep(ctx, serverProbeInterval) // The caller checks ctx.
+			return err
+		}
 	}
 	if result.Incarnation == seen.Attachment.Incarnation && earlierPosition.isAheadOf(&result) {
 		return m.recordRewind(ctx, seen)
@@ -168,8 +182,7 @@ func (m *Monitor) probeServer(ctx context.Context, conn *pgx.Conn, s server, for
 			}
 		}
 		return m.recordPrimary(ctx, seen, s, &result)
-	case s.address == attachment.Addresses[seen.PrimaryIndex] && result.Incarnation != attachment.Incarnation &&
-		m.continuesShard(ctx, conn, seen, &result):
+	case s.address == attachment.Addresses[seen.PrimaryIndex] && result.Incarnation != attachment.Incarnation && result.continuesShard(attachment):
 		return m.recordRestart(ctx, seen, s.address, &result)
 	}
 	return m.storeForkedTimeline(ctx, seen, s.address, *forkedTimeline)

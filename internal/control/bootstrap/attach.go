@@ -3,6 +3,7 @@ package bootstrap
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -155,8 +156,11 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 	for _, problem := range reconciled.Errors {
 		warnings = append(warnings, "a move will be refused: "+problem.Error())
 	}
+	// The connections of a.state check no identity, because the shards do not have it yet, and a standby gets it later.
+	identified := *shardMap
+	identified.ClusterID = rand.Text()
 	err = a.runOnPrimaries(ctx, a.groups, func(conn *pgx.Conn, shardIndex int) error {
-		if err := fence.InstallSchema(ctx, conn, shardMap, a.groups[shardIndex].Name); err != nil {
+		if err := fence.InstallSchema(ctx, conn, &identified, a.groups[shardIndex].Name); err != nil {
 			return err
 		}
 		// A direct client can have committed a row of another shard since the first check, which had to precede the fence.
@@ -179,6 +183,7 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 	if err != nil {
 		return nil, fmt.Errorf("%w; run the command again", err)
 	}
+	shardMap.ClusterID = identified.ClusterID
 	return warnings, a.storeState(ctx)
 }
 

@@ -3,6 +3,7 @@ package bootstrap
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -80,7 +81,7 @@ func (s *Session) InitializeCluster(ctx context.Context, request *Request) error
 	if err := s.copyPasswordVerifiers(ctx, layout.Shards); err != nil {
 		return err
 	}
-	shardMap := &shardmap.Map{FormatVersion: shardmap.FormatVersion, Epoch: 1, Database: Database, LastLayoutID: layout.ID}
+	shardMap := &shardmap.Map{FormatVersion: shardmap.FormatVersion, ClusterID: rand.Text(), Epoch: 1, Database: Database, LastLayoutID: layout.ID}
 	var sequenceScripts []string
 	err = s.runOnShards(ctx, layout.Shards[:1], func(ctx context.Context, conn *pgx.Conn, _ string, _ int) (err error) {
 		if sequenceScripts, err = completeMap(ctx, conn, shardMap, request); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/cluster/health"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
+	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
 // answerQuery returns the fields of answer. A logical WAL sender has a database.
@@ -60,7 +61,7 @@ func (p *serverProber) selectServers(ctx context.Context, state *shardmap.State,
 			key := server{address, group.Term}
 			conn := p.conns[key]
 			if conn == nil {
-				conn = &postgres.LazyConn{Config: p.connector.WithLogin(group.GetLogin()).WithShardName(group.Name).BuildConfig(address, state.Map.Database)}
+				conn = &postgres.LazyConn{Config: shardconn.BuildGroupConnector(p.connector, state.Map, group).BuildConfig(address, state.Map.Database)}
 				conn.Config.RuntimeParams["application_name"] = "pgrekey_probe"
 			}
 			selected[key] = conn

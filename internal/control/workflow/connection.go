@@ -39,7 +39,7 @@ func (d *driver) findPrimary(shard string) (connector *postgres.Connector, addre
 	if err != nil {
 		return nil, "", err
 	}
-	return d.Connector.WithLogin(group.GetLogin()).WithShardName(shard), state.FormatPrimaryAddress(group), nil
+	return shardconn.BuildGroupConnector(d.Connector, state.Map, group), state.FormatPrimaryAddress(group), nil
 }
 
 // runOnPrimaries is runOnPrimary for several shards in parallel.

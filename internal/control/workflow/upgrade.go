@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -34,7 +35,11 @@ func (d *driver) upgradeFormats(ctx context.Context) {
 
 func (d *driver) attemptUpgrade(ctx context.Context) error {
 	// The earlier release cannot read the map after this write, so none of its migrations or steps can begin.
-	shardMap, err := d.updateOutdatedMap(ctx, func(*shardmap.Map) error { return nil })
+	shardMap, err := d.updateOutdatedMap(ctx, func(newest *shardmap.Map) error {
+		state := shardmap.State{Map: newest, Groups: d.Shuffle.View.GetState().Groups}
+		newest.ClusterID = cmp.Or(newest.ClusterID, state.DeriveClusterID())
+		return nil
+	})
 	if err != nil {
 		return err
 	} else if shardMap.Migration != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 	"github.com/pgrekey/pgrekey/internal/shard/spareslot"
 )
 
@@ -88,7 +89,7 @@ func (m *Mover) requestSlotAdvance(shard string, position walpos.LSN) {
 
 func (m *Mover) runKeeper(ctx context.Context, state *shardmap.State, key keeperKey) {
 	group := state.Groups[key.shard]
-	connector := m.Connector.WithLogin(group.GetLogin()).WithShardName(group.Name)
+	connector := shardconn.BuildGroupConnector(m.Connector, state.Map, group)
 	keeper := spareslot.Keeper{
 		Primary:    connector.BuildConfig(state.FormatPrimaryAddress(group), state.Map.Database),
 		Server:     connector.BuildConfig(key.address, state.Map.Database),

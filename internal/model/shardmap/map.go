@@ -24,6 +24,8 @@ var ErrUnconfirmed = errors.New("the controllers' map can be out of date after -
 type Map struct {
 	// FormatVersion is raised when every shard has been upgraded. See package upgrade.
 	FormatVersion int `json:"format_version"`
+	// ClusterID is in the stored identity of every shard. It is empty in the formats before version 6.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// Epoch increases by one with every change of the map, except the one that sets IsUnconfirmed.
 	Epoch int64 `json:"epoch"`
 	// CommandEpoch is the epoch at which the last operator command was recorded.

@@ -24,11 +24,8 @@ func CheckClusterName(clusterName, shard string) error {
 	return nil
 }
 
-// WithShardName returns a connector that refuses the managed instances of every other shard. It must follow WithLogin.
+// WithShardName returns a connector that refuses the managed instances of every other shard.
 func (c *Connector) WithShardName(shard string) *Connector {
-	if c.IsAttached() {
-		return c
-	}
 	return c.WithValidation(func(ctx context.Context, conn *pgconn.PgConn) error {
 		results, err := conn.Exec(ctx, ShowClusterNameSQL).ReadAll()
 		if err != nil {

@@ -3,7 +3,7 @@
 DECLARE
     -- Functions read these as their caller, who can have row_security = off. So they must not have row-level security.
     public_relations CONSTANT name[] := '{shard_state, range_state, commit_tag, commit_summary, reference_writer, reference_copy_layout,
-        row_departure, row_return, has_row_returns, digest_override, declared_sequence, sequences, pg_sequences}';
+        shard_identity, row_departure, row_return, has_row_returns, digest_override, declared_sequence, sequences, pg_sequences}';
     -- The SECURITY DEFINER functions, other than those of triggers, that PUBLIC cannot execute.
     private_functions CONSTANT name[] := '{emit_marker, summarize_commits, record_commit}';
     own_schema CONSTANT oid := to_regnamespace('pgrekey');

@@ -25,8 +25,12 @@ func (c *Connection) checkShardName() error {
 }
 
 func (c *Connection) checkAttachedShardName() error {
-	server := c.owner.server
-	err := server.pool.options.View.GetState().Map.CheckShardName(server.shard, func(sql string) (string, error) {
+	state := c.owner.server.pool.options.View.GetState()
+	group := state.Groups[c.owner.server.shard]
+	if group == nil || group.Attachment == nil {
+		return fmt.Errorf("%w: shard %s is no longer attached", ErrUnavailable, c.owner.server.shard)
+	}
+	err := state.Map.CheckShardIdentity(group, func(sql string) (string, error) {
 		values, err := c.queryWithTimeout(sql)
 		if err != nil {
 			return "", err

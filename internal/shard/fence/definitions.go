@@ -111,24 +111,30 @@ func ReadFormatVersion(ctx context.Context, conn *pgx.Conn) (version int, err er
 	return version, err
 }
 
-// defineSchema runs the definitions in one transaction, unless the shard has them at FormatVersion.
-func defineSchema(ctx context.Context, conn *pgx.Conn) error {
-	err := postgres.RunLiveDDL(ctx, conn, func(tx pgx.Tx) error {
-		version, err := ReadFormatVersion(ctx, conn)
-		if err != nil || version == FormatVersion {
+// defineSchema runs the definitions in one transaction, unless the shard has them at FormatVersion, and stores the shard's identity.
+func (i *installer) defineSchema(ctx context.Context) error {
+	err := postgres.RunLiveDDL(ctx, i.conn, func(tx pgx.Tx) error {
+		switch version, err := ReadFormatVersion(ctx, i.conn); {
+		case err != nil:
 			return err
-		} else if version > FormatVersion {
+		case version > FormatVersion:
 			return newFormatError(version)
+		case version < FormatVersion:
+			_, err = tx.Exec(ctx, strings.Join(definitions, ";\n")+fmt.Sprintf(`; UPDATE pgrekey.shard_state SET format_version = %d;
+				INSERT INTO pgrekey.shard_state (format_version, epoch) SELECT %[1]d, 0 WHERE NOT EXISTS (SELECT FROM pgrekey.shard_state)`,
+				FormatVersion))
+			if err != nil {
+				return err
+			}
 		}
-		_, err = tx.Exec(ctx, strings.Join(definitions, ";\n")+fmt.Sprintf(`; UPDATE pgrekey.shard_state SET format_version = %d;
-			INSERT INTO pgrekey.shard_state (format_version, epoch) SELECT %[1]d, 0 WHERE NOT EXISTS (SELECT FROM pgrekey.shard_state)`,
-			FormatVersion))
+		_, err := tx.Exec(ctx, "UPDATE pgrekey.shard_identity SET (cluster_id, shard) = ($1, $2) WHERE (cluster_id, shard) <> ($1, $2)",
+			i.shardMap.ClusterID, i.shard)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return postgres.PrepareRestrictedRole(ctx, conn)
+	return postgres.PrepareRestrictedRole(ctx, i.conn)
 }
 
 // UpgradeSchema replaces the functions and triggers that an earlier release installed on shard, and keeps the modes of its ranges.
@@ -140,7 +146,7 @@ func UpgradeSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, 
 	} else if !hasRanges {
 		i.assertedLayout, i.rangeLayout = nil, nil
 	}
-	if err := defineSchema(ctx, conn); err != nil {
+	if err := i.defineSchema(ctx); err != nil {
 		return err
 	}
 	raiseEpochs := fmt.Sprintf("%s; UPDATE pgrekey.range_state SET epoch = %d", FormatMinEpoch(shardMap.Epoch), shardMap.Epoch)

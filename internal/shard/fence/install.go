@@ -59,7 +59,7 @@ func InstallSchema(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, 
 // installObjects changes one table per transaction, so that it never holds one table's
 // lock while it waits for another's. The ranges exist whenever a trigger refers to them.
 func (i *installer) installObjects(ctx context.Context) error {
-	if err := defineSchema(ctx, i.conn); err != nil {
+	if err := i.defineSchema(ctx); err != nil {
 		return err
 	}
 	if i.assertedLayout != nil {

@@ -61,8 +61,14 @@ CREATE TABLE IF NOT EXISTS pgrekey.map_copy (
 );
 INSERT INTO pgrekey.map_copy DEFAULT VALUES ON CONFLICT DO NOTHING;
 
-CREATE OR REPLACE FUNCTION pgrekey.get_shard_name() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-AS 'SELECT shard FROM pgrekey.map_copy';
+-- One row, which each new connection to an attached server reads. See shardmap.Map.CheckShardIdentity.
+CREATE TABLE IF NOT EXISTS pgrekey.shard_identity (
+    is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
+    cluster_id text NOT NULL DEFAULT '',
+    shard text NOT NULL DEFAULT ''
+);
+INSERT INTO pgrekey.shard_identity DEFAULT VALUES ON CONFLICT DO NOTHING;
+GRANT SELECT ON pgrekey.shard_identity TO PUBLIC;
 
 -- Returns true, or raises unless the shard serves reads of the one range, of the
 -- set of ranges or, if both are null, of all its ranges, and became their owner

@@ -3,6 +3,7 @@ package shardconn
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -21,18 +22,23 @@ func ConnectToPrimary(ctx context.Context, connector *postgres.Connector, state 
 	return BuildGroupConnector(connector, state.Map, group).Connect(ctx, state.FormatPrimaryAddress(group), state.Map.Database)
 }
 
-// BuildGroupConnector returns the connector for the servers of group. It refuses a server that has another shard of shardMap.
+// BuildGroupConnector returns the connector for the servers of group. It refuses every server of another shard or cluster.
 func BuildGroupConnector(connector *postgres.Connector, shardMap *shardmap.Map, group *shardmap.Group) *postgres.Connector {
 	if connector = connector.WithLogin(group.GetLogin()); group.Attachment == nil {
 		return connector.WithShardName(group.Name)
 	}
-	return connector.WithValidation(func(ctx context.Context, conn *pgconn.PgConn) error {
-		return shardMap.CheckShardName(group.Name, func(sql string) (string, error) {
-			results, err := conn.Exec(ctx, sql).ReadAll()
-			if err != nil {
-				return "", err
-			}
-			return string(results[0].Rows[0][0]), nil
-		})
+	return connector.WithValidation(func(ctx context.Context, conn *pgconn.PgConn) error { return CheckIdentity(ctx, conn, shardMap, group) })
+}
+
+// CheckIdentity is shardmap.Map.CheckShardIdentity for the server of conn.
+func CheckIdentity(ctx context.Context, conn *pgconn.PgConn, shardMap *shardmap.Map, group *shardmap.Group) error {
+	return shardMap.CheckShardIdentity(group, func(sql string) (string, error) {
+		results, err := conn.Exec(ctx, sql).ReadAll()
+		if err != nil {
+			return "", err
+		} else if len(results[0].Rows) != 1 {
+			return "", fmt.Errorf("%q returns %d rows instead of 1", sql, len(results[0].Rows))
+		}
+		return string(results[0].Rows[0][0]), nil
 	})
 }
