@@ -208,7 +208,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [`attach` accepted a list that omits the last shard of a range function](bugs/attach-accepts-omitted-range-shard.md)
 - [`attach` refused a promoted server without standbys](bugs/attach-refuses-promoted-server-without-standbys.md)
 - [An attached shard's address reached another shard](bugs/attached-address-reaches-other-shard.md)
-- [A server outside the map is served at an attached shard's address](bugs/attached-address-reaches-server-outside-map.md)
+- [An attached shard's address reached a server outside the map](bugs/attached-address-reaches-server-outside-map.md)
 - [Failovers of attached shards were followed by the timeline ID alone](bugs/attached-failover-by-timeline-id.md)
 - [A partition without defaults had no generated key](bugs/attached-partition-lacks-generated-key.md)
 - [An attached shard lost the lookup entries of other shards' rows](bugs/attached-shard-lost-lookup-entries.md)
