@@ -27,6 +27,9 @@ func (h *lockedRowHistory) recordAttempt(e *execution, p *participant) {
 
 // probesLockedRow reports whether the attempt is a probe for the key of the previous statement's lockedRow, in the transaction that has the lock.
 func (e *execution) probesLockedRow() bool {
-	return e.route.IsProbe && len(e.participants) == 1 &&
-		e.participants[0].shards.transaction.lockedRows.previous == lockedRow{e.route.LocatedRow, e.participants[0]}
+	return e.route.IsProbe && len(e.participants) == 1 && e.participants[0].hasLockedLocatedRow(e)
+}
+
+func (p *participant) hasLockedLocatedRow(e *execution) bool {
+	return p.shards.transaction.lockedRows.previous == lockedRow{e.route.LocatedRow, p}
 }

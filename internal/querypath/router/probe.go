@@ -107,9 +107,15 @@ func (r *lookupReader) countFoundRanges(destination shardmap.Destination) int {
 }
 
 // needsPreparedCheck reports whether a probe can find a row whose key a transaction has already committed on another shard.
-// A write waits for that transaction.
-func (e *execution) needsPreparedCheck() bool {
-	return e.route.IsProbe && e.getKind() != sqlroute.KindWrite
+// A write waits for that transaction, but it evaluates its expressions and constraints first, so its error needs the check too.
+func (e *execution) needsPreparedCheck() bool { return e.route.IsProbe }
+
+// hasPreparedTransaction returns the result of the check of needsPreparedCheck.
+func (e *execution) hasPreparedTransaction() bool {
+	if len(e.participants) > 0 {
+		return e.participants[0].hasPreparedTransaction
+	}
+	return e.probes.hasPreparedTransaction
 }
 
 // queuePreparedCheck precedes the statement's snapshot.
@@ -145,7 +151,14 @@ func (x *executor) reviewTentativeAnswer(e *execution, err error) error {
 	case err == nil:
 		_, tag := cutCommandTag(x.client.output[e.outputStart:])
 		return e.proveAnswer(tag == nil || parseRowCount(tag) > 0, true) // A suspended portal has no tag.
-	case e.route.IsConfirmable && !e.route.IsProbe && !isTransient(err) && e.findFailedParticipant(err) != nil:
+	case isTransient(err), e.findFailedParticipant(err) == nil:
+	case e.route.IsProbe:
+		// The error can come from a version of the row that another shard has already replaced.
+		if e.hasPreparedTransaction() && !e.probesLockedRow() {
+			e.probes.needsOrdinaryRoute = true
+			return errUnprovedAnswer
+		}
+	default:
 		// An error can depend on the absence of rows, as that of a division by their count.
 		if isTransient(e.proveAnswer(false, true)) {
 			return errUnprovedAnswer
@@ -169,12 +182,8 @@ func (e *execution) admitStreaming(hasRow bool) (bool, error) {
 // proveAnswer returns nil if the tentative route of the attempt is complete. hasRow is true if the shard has returned or written a row.
 func (e *execution) proveAnswer(hasRow, isReplyComplete bool) error {
 	route, probes := e.route, &e.probes
-	hasPreparedTransaction := probes.hasPreparedTransaction
-	if len(e.participants) > 0 {
-		hasPreparedTransaction = e.participants[0].hasPreparedTransaction
-	}
 	switch shard := route.Targets[0].Shard; {
-	case route.IsProbe && hasRow && !hasPreparedTransaction, e.probesLockedRow():
+	case route.IsProbe && hasRow && (e.getKind() == sqlroute.KindWrite || !e.hasPreparedTransaction()), e.probesLockedRow():
 		e.storeLocation(shard)
 		return nil
 	case route.IsConfirmable:

@@ -85,7 +85,7 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 		// A snapshot that was refused stays stale, so a retry after a refusal is exact only at READ COMMITTED.
 		canBeRefused := isMultiShardLock || e.isGatherRead || e.route.AssignsKey || e.route.CanMissMovingRow || !p.holdsLock(target) ||
 			e.takesLock && b.router.rowReturnHistory.hasRecentReturn() || canRepeatLockWait(e, p) || b.canRefuseSchema(e) ||
-			e.mustUndoTentativeAttempt() || b.shards.referenceCheck.canUndoWrite
+			e.mustUndoTentativeAttempt() || e.route.IsProbe && !p.hasLockedLocatedRow(e) || b.shards.referenceCheck.canUndoWrite
 		if canBeRefused && !tx.KeepsSnapshot() && e.getKind() != sqlroute.KindShow || e.canConflict() {
 			p.retrySavepointID, p.hasRetrySavepoint = p.queueNewSavepoint(), true
 			p.savepointCount++
