@@ -252,7 +252,17 @@ func (a *analyzer) inspectCall(call *pg.FuncCall) {
 		a.recordRefusal(checkBuiltinFunction(name))
 	}
 	a.callsNextval = a.callsNextval || name == nextvalName
-	a.usesCatalog = a.usesCatalog || name == "format_type" || strings.HasPrefix(name, "pg_") || strings.HasPrefix(name, "to_reg")
+	a.usesCatalog = a.usesCatalog || canHandleOIDs(name)
+}
+
+// oidFreeFunctionNames have no OID among their parameters and results.
+var oidFreeFunctionNames = strings.Fields(`pg_notify pg_size_pretty pg_size_bytes pg_column_size pg_sleep pg_sleep_for pg_sleep_until
+	pg_backend_pid pg_current_xact_id pg_current_xact_id_if_assigned`)
+
+// canHandleOIDs reports whether a number in a statement that calls the function can be an OID, which the router then translates.
+func canHandleOIDs(functionName string) bool {
+	return functionName == "format_type" || strings.HasPrefix(functionName, "to_reg") ||
+		strings.HasPrefix(functionName, "pg_") && !slices.Contains(oidFreeFunctionNames, functionName)
 }
 
 func (a *analyzer) addHiddenSQL(hidden *hiddenSQL, description string) {
