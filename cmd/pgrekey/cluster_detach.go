@@ -32,7 +32,7 @@ func newClusterDetachCommand() *cobra.Command {
 				commandLine += " --all"
 			}
 			return session.RunAudited(ctx, commandLine, func() error {
-				shards, err := session.DetachServers(ctx, *includesAll, confirmOutage)
+				shards, err := session.DetachServers(ctx, *includesAll, confirmOutage, func(text string) { command.PrintErrln("Warning:", text) })
 				if err == nil {
 					_, err = fmt.Fprintf(command.OutOrStdout(), "Detached %d shards: %s\n", len(shards), strings.Join(shards, " "))
 				}

@@ -26,7 +26,9 @@ import (
 // Only the routers can locate a row in a layout that a move created, and Attach cannot adopt it again.
 // If the current layout is such a layout, its shards therefore stay attached unless includesAll is true.
 // Nothing is changed if serving shards would be detached, and confirmOutage returns an error for them.
-func (s *Session) DetachServers(ctx context.Context, includesAll bool, confirmOutage func(shards []string) error) ([]string, error) {
+// warn gets what the operator must still remove.
+func (s *Session) DetachServers(ctx context.Context, includesAll bool, confirmOutage func(shards []string) error, warn func(text string),
+) ([]string, error) {
 	state, err := s.store.LoadState(ctx)
 	if err != nil || state.Map == nil {
 		return nil, cmp.Or(err, errors.New("the cluster is not initialized"))
@@ -74,6 +76,7 @@ func (s *Session) DetachServers(ctx context.Context, includesAll bool, confirmOu
 	for index, name := range names {
 		groups[index] = state.Groups[name]
 	}
+	s.dropSpareSlots(ctx, shardMap, groups, warn)
 	err = s.View.RunInTerms(ctx, groups, func(ctx context.Context) error { return s.detachShards(ctx, state, shardMap, names) })
 	if err != nil {
 		return nil, fmt.Errorf("%w; run the command again, after `pgrekey reshard cleanup` if a retired shard is gone", err)
