@@ -249,6 +249,14 @@
   failures:
     - script: privileges/password-change-breaks-open-sessions
       verdict: "expected the session to continue,"
+- title: "A reused key during the purge of a partial move"
+  failures:
+    - script: follower-rows/reused-key-finds-unpurged-children
+      verdict: "expected the deletion of invoice 1"
+- title: "An interrupted restore of a local cluster"
+  failures:
+    - script: restores/interrupted-restore-refuses-repetition
+      verdict: "expected cluster restore to finish"
 - title: "A timestamp that a cast has rounded past the last year"
   failures:
     - script: column-values/cast-stores-invalid-time-in-plain-column
