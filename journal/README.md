@@ -258,6 +258,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A derived statement inferred another type for a parameter](bugs/derived-statement-inferred-other-parameter-type.md)
 - [Result descriptions and portals were not tracked](bugs/descriptions-and-portals-were-not-tracked.md)
 - [`detach` kept the increment of a renamed sequence with intervals](bugs/detach-keeps-increment-of-renamed-sequence.md)
+- [`cluster detach` left a slot on a standby that was down](bugs/detach-left-spare-slot.md)
 - [`detach` rewound a sequence that direct DDL had renamed](bugs/detach-rewinds-a-renamed-sequence.md)
 - [`detach` rewound a sequence that never had a scheme](bugs/detach-rewinds-a-sequence-without-a-scheme.md)
 - [The digest took `INCLUDE` columns for key columns](bugs/digest-took-include-columns-for-key-columns.md)
@@ -305,6 +306,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A recreated definition got another operator](bugs/implicit-operators-resolve-differently.md)
 - [A repeated `init` used a host that was removed from the file](bugs/init-keeps-removed-host.md)
 - [`cluster up` deleted a cluster whose first start was interrupted](bugs/interrupted-first-start-deletes-cluster.md)
+- [An interrupted restore of a local cluster cannot be repeated](bugs/interrupted-restore-is-not-repeatable.md)
 - [A join locked one copy of a reference row](bugs/join-locked-one-reference-copy.md)
 - [A join missed rows while a deferred foreign key was violated](bugs/join-missed-rows-under-deferred-foreign-key.md)
 - [A jsonpath value stopped a stream](bugs/jsonpath-value-stops-stream.md)
@@ -359,12 +361,15 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An update across partitions fired triggers that the router ignored](bugs/partition-move-fires-other-triggers.md)
 - [A key update across partitions conflicts with a follower row](bugs/partition-update-conflicts-with-follower-row.md)
 - [An update across partitions duplicated a generated key](bugs/partition-update-duplicates-key.md)
+- [A number in a notification's payload was translated as an OID](bugs/payload-translated-as-oid.md)
 - [pg_upgrade changed the identity of an attached shard](bugs/pg-upgrade-changes-shard-identity.md)
 - [The plan accepted states that the new shards would lack](bugs/plan-accepts-states-that-new-shards-lack.md)
 - [A plan refused a check within its owner's rights](bugs/plan-refused-check-within-owners-rights.md)
 - [The planner could skip the read assertion](bugs/planner-skips-read-assertion.md)
 - [Pooled connections cached authorization](bugs/pooled-connections-cached-authorization.md)
 - [A pooled statement kept the former type of a column](bugs/prepared-statement-kept-former-column-type.md)
+- [A probe returned an error that an outdated version of a moved row caused](bugs/probe-returned-error-of-moved-row.md)
+- [During a purge, a reused key finds the moved tenant's children](bugs/purge-leaves-children-of-reused-key.md)
 - [A column called "order" stalls writes between cuts](bugs/quoted-keyword-ends-trigger-condition.md)
 - [A read by the old key pinned a connection that it had released](bugs/read-by-old-key-pinned-released-connection.md)
 - [A read shows the wrong modes of its transaction](bugs/read-shows-wrong-transaction-modes.md)
