@@ -16,7 +16,7 @@ A row that only its address finds fails the verification, which names `REINDEX`.
 - The former 32-bit tuple ID: it is ambiguous above 64 GB, and did not tell a table from its parked rows.
 - A divergence for each delete that finds no row: the copy may lack the row of such a delete, so ordinary rollbacks could wait for a verification.
 
-**Still open.** A rollback runs no verification, so it can serve a missed change if the recorded version hides the damage, or if the collation changes during the move. Proving the order would take a scan of each such index.
+**A rollback** runs no verification, which [needed another fix](rollback-served-rows-behind-damaged-index.md).
 
 **Cost.** None for statements. A digest has 2 more bytes, so a row takes 88 bytes instead of 84. The second read of a changed row fetches one more tuple, and repeats the lookup if that tuple is still there.
 

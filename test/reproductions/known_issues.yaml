@@ -8,12 +8,6 @@
   failures:
     - script: drills/drill-takes-over-beside-standby-with-only-spare-name
       verdict: "expected the rows 1 2"
-- title: "A rollback onto a damaged index"
-  failures:
-    - script: verification/misordered-index-revives-row-in-rollback
-      verdict: "expected row count and sum 2999|29990"
-    - script: verification/collation-change-during-move-revives-row-in-rollback
-      verdict: "expected row count and sum 2999|29990"
 - title: "Generated keys of an unsorted batch"
   failures:
     - script: sequences/unsorted-batch-generates-keys-out-of-order

@@ -2,12 +2,14 @@ package workflow
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgrekey/pgrekey/internal/datapath/applier"
+	"github.com/pgrekey/pgrekey/internal/model/catalog"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 )
 
@@ -40,6 +42,21 @@ func (d *driver) collectDivergence(ctx context.Context, shardMap *shardmap.Map, 
 	return ranges, d.runProbes(ctx, shards, verificationProbeTimeout, func(ctx context.Context, conn *pgx.Conn, _ string) error {
 		return applier.DeleteDivergentRanges(ctx, conn, ranges)
 	})
+}
+
+// checkNoNewDivergence aborts a drained rollback if a change since collectDivergence has found no row on an old shard.
+func (d *driver) checkNoNewDivergence(ctx context.Context, shardMap *shardmap.Map) error {
+	move := shardMap.Move
+	canMissRows := func(table catalog.Table) bool { return !table.IsReference && table.HasVariableLengthKey() }
+	if !move.Cut.IsRollback || move.Request.SkipVerification || !slices.ContainsFunc(shardMap.Tables, canMissRows) {
+		return nil
+	}
+	_, followers := shardMap.ListOwnersAndFollowers(move.Cut.Ranges, true)
+	ranges, err := d.readDivergentRanges(ctx, followers)
+	if err == nil && slices.ContainsFunc(ranges, func(rangeIndex int) bool { return slices.Contains(move.Cut.Ranges, rangeIndex) }) {
+		return errors.New("a change has matched no row of an old shard, so its range needs a verification")
+	}
+	return err
 }
 
 // drainEvictions clears Move.MayHaveEvictions once every stream has passed a barrier. Only a cutover

@@ -103,5 +103,8 @@ func (d *driver) PrepareFollowers(ctx context.Context, shardMap *shardmap.Map) e
 	if err := d.checkNoParkedRows(ctx, shardMap); err != nil {
 		return err
 	}
+	if err := d.checkNoNewDivergence(ctx, shardMap); err != nil {
+		return err
+	}
 	return d.prepareLookups(ctx, shardMap, shardMap.Move.Cut.Ranges, shardMap.Move.Cut.IsRollback)
 }

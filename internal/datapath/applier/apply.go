@@ -263,5 +263,5 @@ func (t *applyTransaction) writeRows(ctx context.Context, changes []*change.NetC
 	if err := writer.flushWrites(ctx); err != nil {
 		return nil, err
 	}
-	return writer.missing, t.recordDivergence(ctx, writer.divergentRanges, "deletes matched no row of a table without a primary key")
+	return writer.missing, t.recordDivergence(ctx, writer.divergentRanges, absentRowReason)
 }

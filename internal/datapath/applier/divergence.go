@@ -4,12 +4,21 @@ import (
 	"context"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgrekey/pgrekey/internal/model/change"
 )
 
-// Two kinds of change show that a follower's rows differ from its owner's: a change to a range that the destination owns,
-// and a delete that matches no row of a keyless table. The applier records their ranges and continues, because a stopped
-// stream would prevent a rollback. The workflow moves the record to the map before each cut and each verification.
-// A change to a table with a key can match no row for several ordinary reasons, so it shows nothing.
+// Three kinds of change show that a follower's rows can differ from its owner's: a change to a range that the destination owns,
+// a delete that matches no row of a keyless table, and those of canIndexHideRow. The applier records their ranges and continues, because
+// a stopped stream would prevent a rollback. The workflow moves the record to the map before each cut and each verification.
+
+const absentRowReason = "changes matched no row, so their ranges need a verification"
+
+// canIndexHideRow reports whether the row that net has not found can exist behind a damaged index, and be served without a verification.
+// An old shard has no copy that could lack the row. A repeated delete also finds none, which only costs that verification.
+func canIndexHideRow(schema *change.Schema, net *change.NetChange) bool {
+	return net.HadRow && schema.IsForward() && schema.Tables[net.TableIndex].HasVariableLengthKey()
+}
 
 func (t *applyTransaction) recordDivergence(ctx context.Context, ranges []int, reason string) error {
 	if len(ranges) == 0 {

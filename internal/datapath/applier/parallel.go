@@ -61,6 +61,7 @@ func (t *applyTransaction) runWorkers(ctx context.Context, workers []*session, c
 ) (failed, missing []*change.NetChange, err error) {
 	var group errgroup.Group
 	var resultMutex sync.Mutex
+	var divergentRanges []int
 	for workerIndex, worker := range workers {
 		part := changes[len(changes)*workerIndex/len(workers) : len(changes)*(workerIndex+1)/len(workers)]
 		group.Go(func() error {
@@ -71,6 +72,7 @@ func (t *applyTransaction) runWorkers(ctx context.Context, workers []*session, c
 			switch {
 			case err == nil:
 				failed, missing = append(failed, unapplied...), append(missing, writer.missing...)
+				divergentRanges = append(divergentRanges, writer.divergentRanges...)
 				t.parked.addTuples(writer.parked)
 			case worker.conn.IsClosed():
 				return err
@@ -80,8 +82,10 @@ func (t *applyTransaction) runWorkers(ctx context.Context, workers []*session, c
 			return nil
 		})
 	}
-	err = group.Wait()
-	return failed, missing, err
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	return failed, missing, t.recordDivergence(ctx, divergentRanges, absentRowReason)
 }
 
 // removeRows runs the deletes of a worker.

@@ -27,7 +27,7 @@ type rowWriter struct {
 	queuedBytes int
 	// missing has the changes that lack a value and have no row to take it from.
 	missing []*change.NetChange
-	// divergentRanges has the range of each delete that found no row of a keyless table.
+	// divergentRanges has the range of each change whose absent row shows a difference. See divergence.go.
 	divergentRanges []int
 	// parked receives the rows that are written to parked tables.
 	parked tupleSet
@@ -163,6 +163,9 @@ func (w *rowWriter) recordParkedRows(tableIndex int, rows [][][]byte) {
 // The statement on the live table has waited for that writer.
 func (w *rowWriter) handleAbsentRow(ctx context.Context, finished rowOperation) {
 	table, isUpdate := w.schema.Tables[finished.net.TableIndex], finished.operation == operationUpdate
+	if finished.isParked && (isUpdate || finished.operation == operationDelete) && canIndexHideRow(w.schema, finished.net) {
+		w.divergentRanges = append(w.divergentRanges, finished.net.Range)
+	}
 	switch {
 	case !finished.isParked && (isUpdate || finished.operation == operationDelete):
 		finished.isParked = true

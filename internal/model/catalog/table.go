@@ -139,3 +139,8 @@ func (t *Table) ListStoredColumns() []Column {
 func (t *Table) HasForeignKeyTo(referenced *Table) bool {
 	return slices.ContainsFunc(t.ForeignKeys, func(key ForeignKey) bool { return key.ReferencedTable == referenced.FormatName() })
 }
+
+// HasVariableLengthKey reports whether the order of PrimaryKey can depend on a collation, whose change makes its index miss rows.
+func (t *Table) HasVariableLengthKey() bool {
+	return slices.ContainsFunc(t.PrimaryKey, func(name string) bool { return t.FindColumn(name).IsToastable })
+}

@@ -9,6 +9,8 @@ type NetChange struct {
 	Source string
 	// IsReplacement is true if a KindInsert follows another change, so that an older row may exist.
 	IsReplacement bool
+	// HadRow is true if the first change is an update or a delete, so that the source had the row before it.
+	HadRow bool
 	// AddedCount replaces Kind for a keyless table: the number of identical rows that were inserted, less those deleted.
 	AddedCount int
 	// RemovedCount is, for a keyless table, the number of earlier rows that the changes delete, even if they insert identical ones later.
@@ -41,7 +43,7 @@ func (c *Coalescer) AddChange(source string, next Change) {
 	index, exists := c.indexes[string(c.identity)]
 	if !exists {
 		c.indexes[string(c.identity)] = len(c.NetChanges)
-		c.NetChanges = append(c.NetChanges, NetChange{Change: next, Source: source})
+		c.NetChanges = append(c.NetChanges, NetChange{Change: next, Source: source, HadRow: next.Kind != KindInsert})
 		index = len(c.NetChanges) - 1
 	}
 	net := &c.NetChanges[index]

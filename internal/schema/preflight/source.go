@@ -168,6 +168,9 @@ func (s *source) inspectShard(ctx context.Context, connector *postgres.Connector
 	if s.tableSizes, err = readTableSizes(ctx, s.conn); err != nil {
 		return err
 	}
+	if err := s.checkKeyLookups(ctx); err != nil {
+		return err
+	}
 	digests, err := drift.RefreshSchemaDigests(ctx, s.conn, nil, drift.SchemaDigests{})
 	s.setDigests(digests)
 	return err
