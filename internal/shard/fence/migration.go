@@ -73,7 +73,8 @@ func FormatTriggers(shardMap *shardmap.Map, shard string, table *catalog.Table) 
 // DropUnusedFunctions is the statement of a script that drops the trigger functions of renamed and dropped tables.
 const DropUnusedFunctions = `DO $$ DECLARE unused regprocedure; BEGIN
 	FOR unused IN SELECT oid FROM pg_proc WHERE pronamespace = 'pgrekey'::regnamespace AND proname ~ '^((check|index)_row|log_text)_'
-		AND oid NOT IN (SELECT tgfoid FROM pg_trigger) LOOP EXECUTE format('DROP FUNCTION %s', unused); END LOOP; END $$`
+		AND prorettype = 'trigger'::regtype AND oid NOT IN (SELECT tgfoid FROM pg_trigger)
+	LOOP EXECUTE format('DROP FUNCTION %s', unused); END LOOP; END $$`
 
 // ReadSchemaVersion returns the ID of the last migration that committed on the shard, or 0.
 func ReadSchemaVersion(ctx context.Context, conn *pgx.Conn) (version int64, err error) {
