@@ -9,12 +9,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/config"
+	"github.com/pgrekey/pgrekey/internal/model/maprestore"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 )
 
@@ -38,6 +41,11 @@ type Recovery struct {
 	RestoreCommand string
 	JobCount       int
 	Progress       io.Writer
+
+	// layoutSearch sets lastLayoutID and layoutErr to the results of findLastArchivedLayout.
+	layoutSearch sync.Once
+	lastLayoutID int
+	layoutErr    error
 }
 
 // RecoverHosts recovers the shards that belong to hosts. It deletes nothing but the remains of its own interrupted call.
@@ -112,8 +120,10 @@ func (r *Recovery) recoverShard(ctx context.Context, point ShardPoint) error {
 		return fmt.Errorf("the recovery to %s has failed: %w; check --restore-command and the archive. %s ends with:\n%s",
 			r.Point.Name, err, logPath, postgres.ReadLogTail(logPath))
 	}
+	r.layoutSearch.Do(func() { r.lastLayoutID, r.layoutErr = r.findLastArchivedLayout(ctx, instance) })
 	//nolint:gosec // The OS user of PostgreSQL must be able to enter it.
-	err := errors.Join(os.MkdirAll(filepath.Dir(finalDirectory), 0o755),
+	err := errors.Join(r.layoutErr, os.MkdirAll(filepath.Dir(finalDirectory), 0o755),
+		os.WriteFile(filepath.Join(instance.Directory, maprestore.LastLayoutFileName), []byte(strconv.Itoa(r.lastLayoutID)), 0o600),
 		os.WriteFile(filepath.Join(instance.Directory, pointFileName), []byte(r.Point.Name), 0o600), fileutil.SyncFileSystem(instance.Directory))
 	if err != nil {
 		return err

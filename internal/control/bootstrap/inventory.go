@@ -93,13 +93,16 @@ func (s *Session) waitForInventories(ctx context.Context) (inventories map[strin
 
 // restoreManagedGroups stores the missing groups of the agents' instances, which then get their primaries.
 // It needs every agent, since an absent one can have the only record of an election. With isOptional it needs none if there is no group.
-func (s *Session) restoreManagedGroups(ctx context.Context, isOptional bool) error {
-	inventories, absentHosts := s.waitForInventories(ctx)
+func (r *restoration) restoreManagedGroups(ctx context.Context, isOptional bool) error {
+	inventories, absentHosts := r.waitForInventories(ctx)
+	for _, inventory := range inventories {
+		r.lastLayoutID = max(r.lastLayoutID, inventory.LastLayoutID)
+	}
 	settings := maprestore.FindSettings(inventories)
 	if len(absentHosts) > 0 && (settings != nil || !isOptional) {
 		return fmt.Errorf("no agent answers on %s; start it, with an empty data directory if its disk is lost", strings.Join(absentHosts, ", "))
 	}
-	groups, state := maprestore.RestoreManagedGroups(inventories), s.View.GetState()
+	groups, state := maprestore.RestoreManagedGroups(inventories), r.View.GetState()
 	known := &shardmap.State{Hosts: state.Hosts, Groups: map[string]*shardmap.Group{}}
 	for _, group := range groups {
 		known.Groups[group.Name] = group
@@ -111,10 +114,10 @@ func (s *Session) restoreManagedGroups(ctx context.Context, isOptional bool) err
 	}
 	groups = append(groups, backupGroups...)
 	if settings != nil && state.Settings == nil {
-		return s.store.BeginRestore(ctx, *settings, groups)
+		return r.store.BeginRestore(ctx, *settings, groups)
 	}
 	for _, group := range slices.DeleteFunc(groups, func(group *shardmap.Group) bool { return state.Groups[group.Name] != nil }) {
-		if err := s.store.PutGroup(ctx, group); err != nil {
+		if err := r.store.PutGroup(ctx, group); err != nil {
 			return err
 		}
 	}

@@ -38,6 +38,8 @@ type restoration struct {
 	warnings     []string
 	// lostTargets has the shards for which abortMoveToLostTargets has ended the move.
 	lostTargets []string
+	// lastLayoutID is the highest maprestore.Inventory.LastLayoutID.
+	lastLayoutID int
 }
 
 func refuseRestore(reason, remedy string) error {
@@ -111,7 +113,7 @@ func (r *restoration) attemptRestore(ctx context.Context) error {
 	if err != nil {
 		return refuseRestore(err.Error(), "recover all shards to the same time")
 	}
-	restored.Roles = r.listRoles(newest, stored)
+	restored.Roles, restored.LastLayoutID = r.listRoles(newest, stored), max(restored.LastLayoutID, r.lastLayoutID)
 	r.warnings = newest.DescribeOmissions(&shardmap.State{Map: restored, Groups: state.Groups})
 	if len(r.lostTargets) > 0 {
 		r.warnings = append(r.warnings, "the move is aborted, because its shards "+strings.Join(r.lostTargets, ", ")+" are lost; they owned no range")

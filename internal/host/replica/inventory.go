@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 
 	"github.com/pgrekey/pgrekey/internal/base/fileutil"
@@ -136,6 +137,12 @@ func (i *inventory) cloneContent() maprestore.Inventory {
 func (i *inventory) buildReport() maprestore.Inventory {
 	report := i.cloneContent()
 	report.Backups = i.inspectBackups()
+	entries, _ := os.ReadDir(filepath.Join(i.directory, ShardsDirectoryName)) // A missing directory has no instance.
+	for _, entry := range entries {
+		content, _ := os.ReadFile(filepath.Join(i.getInstancePath(entry.Name()), maprestore.LastLayoutFileName)) // Most have no such file.
+		layoutID, _ := strconv.Atoi(string(content))
+		report.LastLayoutID = max(report.LastLayoutID, layoutID)
+	}
 	for shard, instance := range report.Instances {
 		instance.Timeline = physical.Directory(filepath.Join(i.getInstancePath(shard), postgres.DataDirectoryName)).FindLastTimeline()
 		report.Instances[shard] = instance

@@ -201,31 +201,14 @@ func (a *walArchive) writeOrphanCopy(name string, content []byte) error {
 
 // runArchiveCommand does what PostgreSQL's archiver does for the segment called name, at path relative to the data directory.
 func (a *walArchive) runArchiveCommand(ctx context.Context, name, path string) error {
-	errorOutput, err := a.runScript(ctx, strings.NewReplacer("%%", "%", "%f", name, "%p", path).Replace(a.getCommand()))
+	errorOutput, err := a.instance.RunScript(ctx, a.shard, strings.NewReplacer("%%", "%", "%f", name, "%p", path).Replace(a.getCommand()))
 	if exitError, isExitError := errors.AsType[*exec.ExitError](err); isExitError && exitError.ExitCode() == 1 && len(errorOutput) == 0 {
-		errorOutput, err = a.runScript(ctx, formatDuplicateScript(a.getCommand()), path, name)
+		errorOutput, err = a.instance.RunScript(ctx, a.shard, formatDuplicateScript(a.getCommand()), path, name)
 	}
 	if err != nil {
 		return fmt.Errorf("archive_command for %s: %w: %s", name, err, bytes.TrimSpace(errorOutput))
 	}
 	return nil
-}
-
-// runScript runs a shell script in the data directory, as its owner.
-func (a *walArchive) runScript(ctx context.Context, script string, arguments ...string) (errorOutput []byte, err error) {
-	command, err := a.instance.CreateCommand(ctx, "postgres")
-	if err != nil {
-		return nil, err
-	}
-	// The script changes the directory itself, because command.Directory can name an inherited descriptor.
-	command.Path, command.Args = "/bin/sh", []string{"sh"}
-	command.Env = append(command.Env, "PGREKEY_SHARD="+a.shard)
-	var buffer bytes.Buffer
-	command.Stderr, command.WaitDelay = &buffer, time.Second
-	err = command.RunWithArguments(append([]string{
-		"-c", `cd -P "$1" || exit 2; shift; ` + script, "sh", filepath.Join(command.Directory, postgres.DataDirectoryName),
-	}, arguments...)...)
-	return buffer.Bytes(), err
 }
 
 // isIntactSegment reports whether content has the size of a segment, and begins at the position that name states.

@@ -15,7 +15,12 @@ type Inventory struct {
 	Instances map[string]Instance `json:"instances"`
 	// Backups is by shard name. It is read for each report, and is not stored.
 	Backups map[string]Backup `json:"backups,omitempty"`
+	// LastLayoutID is the highest number in an instance's LastLayoutFileName, or 0. It is also read for each report.
+	LastLayoutID int `json:"last_layout_id,omitempty"`
 }
+
+// LastLayoutFileName is beside a data directory that was recovered to a restore point, and has the highest layout ID in the WAL archive.
+const LastLayoutFileName = "last_layout_id"
 
 // Instance has the last version of a managed group that an agent has seen.
 type Instance struct {
