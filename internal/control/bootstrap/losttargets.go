@@ -2,6 +2,7 @@ package bootstrap
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -12,12 +13,20 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
-// abortMoveToLostTargets returns newest with its move in shardmap.PhaseAborting, if state lacks only managed targets, no agent is absent,
+// abortMoveToLostTargets returns newest with its move in shardmap.PhaseAborting, if state lacks only targets, no agent is absent,
 // and the old shards own every range. Those then have every acknowledged write. Otherwise it returns newest, also with an error.
+// The operator must list attached targets, unless the old shards are recovered backups from a phase in which a restore point omits the targets.
 func (r *restoration) abortMoveToLostTargets(ctx context.Context, state *shardmap.State, newest *maprestore.Copy) (*maprestore.Copy, error) {
 	r.lostTargets = nil
 	move, missing := newest.Map.Move, newest.ListMissingShards(state.Groups)
-	isRequired := func(shard string) bool { return !move.Target.HasShard(shard) || newest.Groups[shard].SystemID != "" }
+	isIntact := func(shard string) bool {
+		group := state.Groups[shard]
+		return group == nil || !group.IsRestored || !group.NeedsRepair
+	}
+	isRequired := func(shard string) bool {
+		return !move.Target.HasShard(shard) || newest.Groups[shard].SystemID != "" &&
+			(move.Phase == shardmap.PhaseStreaming || slices.ContainsFunc(newest.Map.Current.Shards, isIntact))
+	}
 	if move == nil || move.IsRetiring() || len(missing) == 0 || slices.ContainsFunc(missing, isRequired) ||
 		len(r.fetchInventories(ctx)) < len(state.Hosts) {
 		return newest, nil
@@ -36,6 +45,8 @@ func (r *restoration) abortMoveToLostTargets(ctx context.Context, state *shardma
 		return newest, err
 	}
 	aborted := *newest
+	aborted.Groups = maps.Clone(newest.Groups)
+	maps.DeleteFunc(aborted.Groups, func(shard string, _ maprestore.GroupCopy) bool { return slices.Contains(missing, shard) })
 	aborted.Map = newest.Map.WithMovedRanges(shardmap.NewRangeSet(move.Target.CountRanges()))
 	move = aborted.Map.Move
 	move.Phase, move.PhaseEpoch = shardmap.PhaseAborting, newest.GetRestoredEpoch()
