@@ -229,16 +229,19 @@ func (a *pointAttempt) confirmRecoverable(ctx context.Context, conn *pgx.Conn, s
 	}
 }
 
-// checkBase fails unless the end of the base backup is in the history of written, which is not so after a restore to an earlier point.
+// checkBase fails unless the end of the base backup is in the history of written, which is not so after a restore to an earlier point,
+// and follows the last gap in the archive.
 func (a *pointAttempt) checkBase(ctx context.Context, conn *pgx.Conn, written ShardPoint) error {
 	if a.Repository == "" {
 		return nil
-	} else if a.state.Groups[written.Shard].HasArchiveGap {
-		return errors.New("its WAL archive has a gap")
 	}
 	timeline, endLSN, err := a.Repository.readBaseEnd(a.point.BaseName, written.Shard)
 	if err != nil {
 		return fmt.Errorf("base backup %s lacks it: %w", a.point.BaseName, err)
+	}
+	// An earlier release has recorded no MinBaseTimeline with its gap.
+	if group := a.state.Groups[written.Shard]; timeline < group.MinBaseTimeline || group.HasArchiveGap && group.MinBaseTimeline == 0 {
+		return fmt.Errorf("its WAL archive has a gap after base backup %s, unless a former primary has filled it", a.point.BaseName)
 	}
 	var history string
 	if err := conn.QueryRow(ctx, "SELECT coalesce(pg_read_file($1, 0, 1 << 26, true), '')",

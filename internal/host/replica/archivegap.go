@@ -32,5 +32,5 @@ func (r *replica) clearArchiveGap(ctx context.Context, group *shardmap.Group) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	return r.self.updateGroup(ctx, failover.RecordArchiveGap(group.Term, false))
+	return r.self.updateGroup(ctx, failover.ClearArchiveGap(group.Term))
 }

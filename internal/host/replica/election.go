@@ -69,9 +69,8 @@ func (v *voter) prepareVote(ctx context.Context, group *shardmap.Group) (shardma
 // becomePrimary promotes the winner and publishes it. If it no longer has the WAL that it voted with, the election restarts.
 func (v *voter) becomePrimary(ctx context.Context, group *shardmap.Group) error {
 	if v.supervisor.server.promotedTerm != group.Term {
-		// A switchover's former primary archives those segments itself.
-		if (v.archive.lacksPendingSegment() || v.archive.isCopying) && (group.Switchover == nil || group.Switchover.Failure != "") {
-			if err := v.self.updateGroup(ctx, failover.RecordArchiveGap(group.Term, true)); err != nil {
+		if v.archive.lacksPendingSegment() || v.archive.isCopying {
+			if err := v.self.updateGroup(ctx, failover.RecordMissingWAL(group.Term)); err != nil {
 				return err
 			}
 		}

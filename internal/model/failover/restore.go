@@ -119,7 +119,16 @@ func RecordOldDisk(term int64) Step { return newStep(term, (*shardmap.Group).Mar
 // RecordUnprovenDisk closes a shard whose only replica is about to start with another disk than the recorded one.
 func RecordUnprovenDisk(term int64) Step { return newStep(term, (*shardmap.Group).MarkUnproven) }
 
-// RecordArchiveGap sets Group.HasArchiveGap.
-func RecordArchiveGap(term int64, hasGap bool) Step {
-	return newStep(term, func(group *shardmap.Group) { group.HasArchiveGap = hasGap })
+// RecordMissingWAL precedes the promotion of a replica that lacks unarchived WAL.
+// A switchover's former primary archives that WAL itself, at an unknown time, so only a failover sets Group.HasArchiveGap.
+func RecordMissingWAL(term int64) Step {
+	return newStep(term, func(group *shardmap.Group) {
+		group.MinBaseTimeline = group.LastTimeline
+		group.HasArchiveGap = group.HasArchiveGap || group.Switchover == nil || group.Switchover.Failure != ""
+	})
+}
+
+// ClearArchiveGap clears Group.HasArchiveGap.
+func ClearArchiveGap(term int64) Step {
+	return newStep(term, func(group *shardmap.Group) { group.HasArchiveGap = false })
 }

@@ -66,6 +66,8 @@ type Group struct {
 	Restore
 	// HasArchiveGap is true from a failover to a replica that lacked unarchived WAL until the next base backup.
 	HasArchiveGap bool `json:"has_archive_gap,omitempty"`
+	// MinBaseTimeline is the last timeline that began on a replica that lacked unarchived WAL. No restore point uses an earlier base backup.
+	MinBaseTimeline uint32 `json:"min_base_timeline,omitempty"`
 	// MaxConnectionCount is the default max_connections of all replicas, whatever their machines. It is 0 in a group of release 0.1.
 	MaxConnectionCount int64 `json:"max_connection_count,omitempty"`
 	// Libraries has those that every replica preloads besides the ones in its host's settings.
