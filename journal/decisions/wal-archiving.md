@@ -53,7 +53,7 @@ A command that exited with status 1 and no message in an outage left a gap (`sil
 |---|---|
 | Require success for a duplicate | The manual's own command would stop the archiver after each failover |
 | Recognize `test ! -f` and check that path | Misses scripts and remote archives, which the manual permitted |
-| **Store the same content under a new name, then repeat the file** | Chosen. It costs one `.probe` file for each duplicate. An outage that ends before the probe and starts again right after it is still missed |
+| **Store the same content under a new name, then repeat the file** | Chosen. It costs one `.probe` file for each duplicate. An outage can end before the probe and start again right after it, so agents [repeat the file for an hour](../bugs/intermittent-archive-outage-lost-segment.md) |
 
 A setting from `ALTER SYSTEM` is reset if the configuration has a command. Resetting it otherwise would end a working backup, so the agent then adopts the command.
 `archive_library` is refused in the configuration, because no agent can call it for an orphaned segment. One from `ALTER SYSTEM` without a configured command gets only the standbys' retention.

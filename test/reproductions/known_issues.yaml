@@ -42,10 +42,6 @@
   failures:
     - script: restores/restore-revives-row-without-its-reference-row
       verdict: "expected the invoices without a currency: 0"
-- title: "An archive outage"
-  failures:
-    - script: archiving/intermittent-archive-outage-leaves-unreported-gap
-      verdict: "expected segment"
 - title: "A partition that is attached directly"
   failures:
     - script: direct-ddl/directly-attached-partition-lacks-lookup-entries
@@ -62,20 +58,6 @@
       verdict: "expected a backfill rate above 0"
     - script: move-lifecycle/resolve-reports-deletion-of-kept-row
       verdict: "expected after a reported deletion the row count 1"
-- title: "A restore point that cannot be recovered"
-  failures:
-    - script: restores/restore-point-spans-archive-gap
-      verdict: "expected cluster restore to finish"
-    - script: restores/restore-point-precedes-archiving-by-former-primary
-      verdict: "expected cluster restore to finish"
-    - script: restores/restore-point-during-copy-to-attached-target-is-unrecoverable
-      verdict: "expected cluster restore to finish"
-- title: "A move after a restore of the cluster"
-  failures:
-    - script: restores/move-after-restore-cannot-archive
-      verdict: "expected cluster backup to finish"
-    - script: restores/restore-point-after-repeated-move-is-unrecoverable
-      verdict: "expected cluster restore to finish"
 - title: "A rolled-back `setval`"
   failures:
     - script: sequences/rollback-undoes-setval

@@ -29,9 +29,11 @@ import (
 const (
 	// orphanDirectoryName is beside the data directory, so that the segments outlast a rewind and a base backup.
 	orphanDirectoryName = "orphaned_wal"
-	// orphanCopyDirectoryName has the copy that archive_command reads.
+	// orphanCopyDirectoryName has the copy that archive_command reads, and those that it has refused as duplicates.
 	orphanCopyDirectoryName = "orphaned_wal_copy"
 	orphanRetryInterval     = 2 * time.Second
+	// A refused copy is offered again for duplicateRetention, at intervals of its age divided by duplicateRetryDivisor.
+	duplicateRetention, duplicateRetryDivisor = time.Hour, 8
 	// orphanRewriteTimeout is the time without a write after which a damaged segment is given up.
 	orphanRewriteTimeout = time.Minute
 	// The offsets of xlp_pageaddr and xlp_seg_size in the first page of a segment, and the end of the latter.
@@ -132,6 +134,7 @@ func (a *walArchive) linkUnqueuedSegments(ctx context.Context, primary *pgx.Conn
 
 // archiveOrphans archives and deletes the orphaned segments until ctx ends.
 func (a *walArchive) archiveOrphans(ctx context.Context, logger *slog.Logger) {
+	retryTimes := map[string]time.Time{}
 	for hasLoggedError := false; timeutil.Sleep(ctx, orphanRetryInterval) == nil; {
 		entries, _ := os.ReadDir(a.getOrphanPath()) // Most replicas have no such directory.
 		var err error
@@ -140,6 +143,7 @@ func (a *walArchive) archiveOrphans(ctx context.Context, logger *slog.Logger) {
 				break
 			}
 		}
+		err = errors.Join(err, a.retryDuplicates(ctx, retryTimes))
 		if err != nil && !hasLoggedError && ctx.Err() == nil {
 			logger.Warn("cannot archive the WAL of an earlier primary; retrying", "directory", a.getOrphanPath(), "error", err)
 		}
@@ -166,14 +170,55 @@ func (a *walArchive) archiveOrphan(ctx context.Context, name string, logger *slo
 		logger.Warn("an unarchived WAL segment was overwritten, so the archive can lack it; take a new base backup", "segment", name)
 		return os.Remove(a.getOrphanPath(name))
 	}
-	defer os.RemoveAll(filepath.Join(a.instance.Directory, orphanCopyDirectoryName))
 	if err := a.writeOrphanCopy(name, content); err != nil {
-		return err
+		return errors.Join(err, a.removeOrphanCopy(name))
 	}
-	if err := a.runArchiveCommand(ctx, name, filepath.Join("..", orphanCopyDirectoryName, name)); err != nil {
+	isRefused, err := a.runArchiveCommand(ctx, name)
+	if isRefused {
+		err = a.confirmDuplicate(ctx, name)
+	}
+	if err != nil || !isRefused {
+		err = errors.Join(err, a.removeOrphanCopy(name))
+	}
+	if err != nil {
 		return err
 	}
 	return os.Remove(a.getOrphanPath(name))
+}
+
+// retryDuplicates offers each refused copy again, because an intermittent outage can pass formatDuplicateScript.
+// retryTimes has the time of the next attempt, by segment name.
+func (a *walArchive) retryDuplicates(ctx context.Context, retryTimes map[string]time.Time) (err error) {
+	entries, _ := os.ReadDir(filepath.Join(a.instance.Directory, orphanCopyDirectoryName)) // Most replicas have no such directory.
+	for _, entry := range entries {
+		name := entry.Name()
+		information, statErr := entry.Info()
+		// The copy of a present orphan can be incomplete.
+		if statErr != nil || !segmentNamePattern.MatchString(name) || time.Now().Before(retryTimes[name]) || fileutil.IsPresent(a.getOrphanPath(name)) {
+			continue
+		}
+		age := time.Since(information.ModTime())
+		retryTimes[name] = time.Now().Add(age / duplicateRetryDivisor)
+		isStored := false
+		if a.getCommand() != "" {
+			isRefused, commandErr := a.runArchiveCommand(ctx, name)
+			isStored = commandErr == nil && !isRefused
+		}
+		if isStored || age > duplicateRetention {
+			delete(retryTimes, name)
+			err = errors.Join(err, a.removeOrphanCopy(name))
+		}
+	}
+	return err
+}
+
+func (a *walArchive) removeOrphanCopy(name string) error {
+	root, err := os.OpenRoot(a.instance.Directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return root.RemoveAll(filepath.Join(orphanCopyDirectoryName, name))
 }
 
 // writeOrphanCopy uses a root, which keeps a symbolic link of the OS user from redirecting the write.
@@ -192,23 +237,37 @@ func (a *walArchive) writeOrphanCopy(name string, content []byte) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(postgres.SetFileOwner(file), file.Close()); err != nil {
+		if err := errors.Join(postgres.SetFileOwner(file), file.Sync(), file.Close()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// runArchiveCommand does what PostgreSQL's archiver does for the segment called name, at path relative to the data directory.
-func (a *walArchive) runArchiveCommand(ctx context.Context, name, path string) error {
-	errorOutput, err := a.instance.RunScript(ctx, a.shard, strings.NewReplacer("%%", "%", "%f", name, "%p", path).Replace(a.getCommand()))
+// runArchiveCommand does what PostgreSQL's archiver does for the copy of the segment called name. isRefused means status 1 without a message.
+func (a *walArchive) runArchiveCommand(ctx context.Context, name string) (isRefused bool, err error) {
+	script := strings.NewReplacer("%%", "%", "%f", name, "%p", formatCopyPath(name)).Replace(a.getCommand())
+	errorOutput, err := a.instance.RunScript(ctx, a.shard, script)
 	if exitError, isExitError := errors.AsType[*exec.ExitError](err); isExitError && exitError.ExitCode() == 1 && len(errorOutput) == 0 {
-		errorOutput, err = a.instance.RunScript(ctx, a.shard, formatDuplicateScript(a.getCommand()), path, name)
+		return true, nil
 	}
-	if err != nil {
-		return fmt.Errorf("archive_command for %s: %w: %s", name, err, bytes.TrimSpace(errorOutput))
+	return false, wrapCommandError(name, err, errorOutput)
+}
+
+// confirmDuplicate runs formatDuplicateScript for the copy of the segment called name.
+func (a *walArchive) confirmDuplicate(ctx context.Context, name string) error {
+	errorOutput, err := a.instance.RunScript(ctx, a.shard, formatDuplicateScript(a.getCommand()), formatCopyPath(name), name)
+	return wrapCommandError(name, err, errorOutput)
+}
+
+// formatCopyPath returns a path relative to the data directory.
+func formatCopyPath(name string) string { return filepath.Join("..", orphanCopyDirectoryName, name) }
+
+func wrapCommandError(name string, err error, errorOutput []byte) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("archive_command for %s: %w: %s", name, err, bytes.TrimSpace(errorOutput))
 }
 
 // isIntactSegment reports whether content has the size of a segment, and begins at the position that name states.
