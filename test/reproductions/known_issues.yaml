@@ -54,10 +54,6 @@
   failures:
     - script: failover/rebuilding-standby-is-reported-healthy
       verdict: "expected a degraded shard and a notice during the base backup on host2"
-    - script: move-lifecycle/absent-destination-hides-backfill-rate
-      verdict: "expected a backfill rate above 0"
-    - script: move-lifecycle/resolve-reports-deletion-of-kept-row
-      verdict: "expected after a reported deletion the row count 1"
 - title: "A rolled-back `setval`"
   failures:
     - script: sequences/rollback-undoes-setval

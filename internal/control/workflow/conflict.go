@@ -120,7 +120,7 @@ func (w *Workflow) ResolveConflict(ctx context.Context, rowID string) (*conflict
 		return conflict.DeleteRow(ctx, conn, *row)
 	}))
 	// Class 23 is an integrity violation, and class P0 an exception that a trigger raised.
-	if code := postgres.GetSQLState(err); strings.HasPrefix(code, "23") || strings.HasPrefix(code, "P0") {
+	if code := postgres.GetSQLState(err); strings.HasPrefix(code, "23") || strings.HasPrefix(code, "P0") || errors.Is(err, conflict.ErrNotDeleted) {
 		return nil, newRefusalError("shard %s refused to delete the row: %w; change or delete one of the rows through the router", row.Owner, err)
 	}
 	return row, err

@@ -34,7 +34,9 @@ func (s *Status) HasSourceInState(states ...string) bool {
 func (s *Status) addBackfill(state *shardmap.State, progress clusterProgress) {
 	isCounted, limits := map[string]bool{}, state.Map.Throttle.WithDefaults()
 	for _, source := range s.Sources {
-		if source.State != StateCopying {
+		// A source is starting while any destination has not answered, and copies to the others meanwhile.
+		isScanning := source.State == StateStarting && source.ScannedRole != "" && state.Map.GetVerification() == nil
+		if source.State != StateCopying && !isScanning {
 			continue
 		}
 		report := progress.shards[source.Shard].GetScan()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -100,6 +101,9 @@ func newRow(shardMap *shardmap.Map, table *change.Table, scanned scannedRow) Row
 	}
 }
 
+// ErrNotDeleted is the error of a DeleteRow that has matched no row. It rolls back what a trigger has done instead.
+var ErrNotDeleted = errors.New("a trigger, a rule or a policy has kept it, or it is already gone")
+
 // DeleteRow deletes a row from List on conn, which is connected to its owner. It is an
 // ordinary write: the fence checks it, triggers and foreign keys fire, and the streams carry it.
 func DeleteRow(ctx context.Context, conn *pgx.Conn, row Row) error {
@@ -116,7 +120,11 @@ func DeleteRow(ctx context.Context, conn *pgx.Conn, row Row) error {
 			return err
 		}
 		statement := fmt.Sprintf("DELETE FROM ONLY %s WHERE %s", row.table.QuotedName, row.table.FormatIdentityCondition(row.table.QuotedName))
-		return conn.PgConn().ExecParams(ctx, statement, parameters, nil, nil, nil).Read().Err
+		result := conn.PgConn().ExecParams(ctx, statement, parameters, nil, nil, nil).Read()
+		if result.Err == nil && result.CommandTag.RowsAffected() == 0 {
+			return ErrNotDeleted
+		}
+		return result.Err
 	})
 }
 
