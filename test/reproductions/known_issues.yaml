@@ -24,10 +24,6 @@
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row
       verdict: "expected amounts 10 30"
-- title: "An altered function of an extension"
-  failures:
-    - script: schema-copy/altered-extension-function-stops-copy
-      verdict: "expected reshard start to finish or to be refused"
 - title: "A move to a later PostgreSQL version"
   failures:
     - script: column-values/stemmer-of-later-version-blocks-cutover

@@ -5,6 +5,8 @@ import (
 	_ "embed" // Required by go:embed.
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -33,9 +35,35 @@ func (s *Schema) addOmittedState(ctx context.Context, conn *pgx.Conn) (err error
 	if err := s.addDroppedColumns(ctx, conn); err != nil {
 		return err
 	}
+	if err := s.addImmutableFunctions(ctx, conn); err != nil {
+		return err
+	}
 	var versions map[string]string
 	err = conn.QueryRow(ctx, "SELECT json_object_agg(extname, extversion) FROM pg_extension").Scan(&versions)
 	s.setExtensionVersions(versions)
+	return err
+}
+
+// immutableFunctionsQuery returns the extension and the signature of each immutable member that an index or a table's definition calls.
+const immutableFunctionsQuery = `SELECT extname::text, pg_proc.oid::regprocedure::text
+	FROM pg_extension JOIN pg_depend AS member ON (refclassid, refobjid, deptype) = (pg_extension.tableoid, pg_extension.oid, 'e')
+	JOIN pg_proc ON (pg_proc.tableoid, pg_proc.oid) = (classid, objid)
+	WHERE provolatile = 'i' AND prokind = 'f' AND EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid) = (member.classid, member.objid)
+		AND classid = ANY ('{pg_class,pg_attrdef,pg_constraint}'::regclass[])) ORDER BY 2`
+
+// addImmutableFunctions repeats ALTER FUNCTION ... IMMUTABLE on a target whose extension has declared such a function otherwise.
+func (s *Schema) addImmutableFunctions(ctx context.Context, conn *pgx.Conn) error {
+	functions, err := introspect.QueryCatalog(ctx, conn, immutableFunctionsQuery, pgx.RowToStructByPos[struct{ Extension, Signature string }])
+	for _, function := range functions {
+		index := slices.IndexFunc(s.preData, func(entry Entry) bool {
+			return entry.Type == "EXTENSION" && strings.HasPrefix(entry.Header, "-- Name: "+function.Extension+"; ")
+		})
+		if index >= 0 {
+			s.preData[index].Lines = append(s.preData[index].Lines, "DO "+sqltext.QuoteLiteral(fmt.Sprintf(
+				"BEGIN IF (SELECT provolatile <> 'i' FROM pg_proc WHERE oid = to_regprocedure(%s)) THEN ALTER FUNCTION %s IMMUTABLE; END IF; END",
+				sqltext.QuoteLiteral(function.Signature), function.Signature))+";")
+		}
+	}
 	return err
 }
 
