@@ -24,16 +24,6 @@
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row
       verdict: "expected amounts 10 30"
-- title: "A move to a later PostgreSQL version"
-  failures:
-    - script: column-values/stemmer-of-later-version-blocks-cutover
-      verdict: "expected reshard cutover to finish"
-    - script: column-values/stemmer-of-later-version-blocks-retire
-      verdict: "expected reshard retire to finish"
-    - script: column-values/infinite-interval-changes-in-rollback
-      verdict: "expected term infinity"
-    - script: column-values/ltree-label-of-later-version-blocks-abort
-      verdict: "expected reshard abort to finish"
 - title: "A repair of reference rows"
   failures:
     - script: restores/restore-revives-row-without-its-reference-row

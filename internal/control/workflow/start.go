@@ -164,7 +164,8 @@ func (w *Workflow) StartMove(ctx context.Context, seenEpoch int64, request prefl
 			Target: plan.Target, AttachedGroups: plan.AttachedGroups, ReplicaLimits: plan.ReplicaLimits,
 			Moved: shardmap.NewRangeSet(rangeCount), EverMoved: shardmap.NewRangeSet(rangeCount),
 			SchemaSum: plan.SchemaSum, EstimatedBytes: plan.EstimatedBytes, Prediction: plan.Summarize(),
-			SingleCutReasons: plan.SingleCutReasons, PhaseStartTimes: map[shardmap.Phase]time.Time{},
+			SingleCutReasons: plan.SingleCutReasons, EarlierMajorVersion: plan.EarlierMajorVersion,
+			PhaseStartTimes: map[shardmap.Phase]time.Time{},
 		}
 		setPhase(shardMap, shardmap.PhaseProvisioning)
 		return nil

@@ -54,6 +54,8 @@ type Move struct {
 	TransferEpoch int64 `json:"transfer_epoch,omitempty"`
 	// Cut is set from the start of a cut until its decision is applied on every shard.
 	Cut *Cut `json:"cut,omitempty"`
+	// EarlierMajorVersion is the PostgreSQL version of the old shards if the new ones have a later one, and otherwise 0.
+	EarlierMajorVersion int `json:"earlier_major_version,omitempty"`
 	// SingleCutReasons names each part of the schema that must not meet follower rows, with its remedy. See NeedsSingleCut.
 	SingleCutReasons []string `json:"single_cut_reasons,omitempty"`
 	// IsPaused stops the backfill and the forward cuts.

@@ -62,6 +62,8 @@ type Plan struct {
 	CheckedCode []string `json:"checked_code,omitzero"`
 	// SingleCutReasons is as in shardmap.Move.
 	SingleCutReasons []string `json:"single_cut_reasons,omitempty"`
+	// EarlierMajorVersion is as in shardmap.Move.
+	EarlierMajorVersion int `json:"-"`
 	// EstimatedBytes and EstimatedRows are the binary COPY data of the sharded tables.
 	EstimatedBytes int64 `json:"estimated_bytes"`
 	EstimatedRows  int64 `json:"estimated_rows"`

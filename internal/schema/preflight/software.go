@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,6 +34,11 @@ func DeriveRequiredSoftware(sources map[string]pgsoftware.Software, omittedLibra
 // CheckAttachedSoftware returns a *refusal.Error if one of targets, which are by shard, lacks a library of required.
 func (p *Plan) CheckAttachedSoftware(required pgsoftware.Software, targets map[string]pgsoftware.Software) error {
 	var findings report
+	newestVersion := 0
+	for _, target := range targets {
+		newestVersion = max(newestVersion, target.MajorVersion)
+	}
+	findings.checkMajorVersion(p, required.MajorVersion, cmp.Or(newestVersion, required.MajorVersion))
 	findings.checkLibraries(required, targets, "shared_preload_libraries of those servers, and restart them")
 	p.warnOfMissingStatistics(required, listNames(targets, func(target pgsoftware.Software) bool {
 		return !slices.Contains(target.Libraries, pgsoftware.StatisticsLibrary)
@@ -51,6 +57,7 @@ func (p *Plan) CheckHostSoftware(required pgsoftware.Software, hosts map[string]
 		findings.addProblem(fmt.Sprintf("the new shards need PostgreSQL %d, as on the current shards or on their other hosts, "+
 			"but there is an older major version on %s", newestVersion, names), "choose hosts of that version with --hosts")
 	}
+	findings.checkMajorVersion(p, required.MajorVersion, newestVersion)
 	for _, extension := range required.Extensions {
 		isMissing := func(host pgsoftware.Software) bool {
 			return host.Extensions != nil && !slices.Contains(host.Extensions, extension)

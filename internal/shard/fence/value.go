@@ -3,6 +3,7 @@ package fence
 import (
 	_ "embed" // Required by go:embed.
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,13 +18,15 @@ var valueSQL string
 // textTriggerName sorts after the name of every other BEFORE trigger of its table, which the plan checks.
 const textTriggerName = `"~pgrekey_log_text_values"`
 
-// formatTextTrigger returns the statements that replace the trigger which writes each change.TextMessage of table during a move.
+// formatTextTrigger returns the statements that replace the trigger which writes each change.TextMessage of table during a move,
+// and refuses the values that the other layout could not store.
 func (i *installer) formatTextTrigger(table *catalog.Table) string {
 	name := table.FormatName()
 	function := "pgrekey.log_text_values_" + sqltext.DigestName(name) + "()"
 	identity := table.ListIdentityColumns(i.listKeys(name)...)
 	var inputChecks, oldTexts, newTexts []string
 	for columnIndex, column := range table.ListStoredColumns() {
+		inputChecks = append(inputChecks, i.formatVersionChecks(&column)...)
 		if !column.UsesTextFormat {
 			continue
 		}
@@ -33,21 +36,25 @@ func (i *installer) formatTextTrigger(table *catalog.Table) string {
 			oldTexts = append(oldTexts, formatColumnText(&column, columnIndex, "OLD."))
 		}
 	}
-	if i.rangeLayout == nil || newTexts == nil {
+	if i.rangeLayout == nil || inputChecks == nil {
 		return "DROP FUNCTION IF EXISTS " + function + " CASCADE"
+	}
+	statements := inputChecks
+	if newTexts != nil {
+		statements = append(statements, fmt.Sprintf(`message_lsn := pg_logical_emit_message(true, '%s',
+        json_build_object('relation', TG_RELID::bigint, 'old', json_build_array(%s), 'new', json_build_array(%s))::text);`,
+			change.TextMessagePrefix, strings.Join(oldTexts, ", "), strings.Join(newTexts, ", ")))
 	}
 	body := fmt.Sprintf(`
 DECLARE
     message_lsn pg_lsn;
 BEGIN
     %s
-    message_lsn := pg_logical_emit_message(true, '%s',
-        json_build_object('relation', TG_RELID::bigint, 'old', json_build_array(%s), 'new', json_build_array(%s))::text);
     IF TG_OP = 'DELETE' THEN
         RETURN OLD;
     END IF;
     RETURN NEW;
-END`, strings.Join(inputChecks, "\n    "), change.TextMessagePrefix, strings.Join(oldTexts, ", "), strings.Join(newTexts, ", "))
+END`, strings.Join(statements, "\n    "))
 	return fmt.Sprintf(`CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
 		SET TimeZone = 'UTC' SET lc_monetary = 'C' SET xmloption = content SET array_nulls = on SET client_min_messages = error AS %s;
 		CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %[1]s`,
@@ -81,4 +88,31 @@ func formatInputCheck(column *catalog.Column) string {
         END;
     END IF;`, column.FormatExactValue("NEW."+name), column.FormatExactValue("OLD."+name),
 		column.GetBaseTypeName(), sqltext.QuoteLiteral(column.Name))
+}
+
+// laterValues has the values that a major version has added to a type. textPattern is a POSIX expression for their text.
+var laterValues = []struct {
+	majorVersion int
+	typePattern  *regexp.Regexp
+	textPattern  string
+}{
+	{16, regexp.MustCompile(`\.(ltree|lquery|ltxtquery)(\[\])?$`), `-|[[:alnum:]_]{255}[[:alnum:]_]`},
+	{17, regexp.MustCompile(`^(pg_catalog\.)?interval\b[^.]*$`), `infinity`},
+}
+
+// formatVersionChecks returns the PL/pgSQL with which a new shard refuses the values of column that the old shards' version lacks.
+func (i *installer) formatVersionChecks(column *catalog.Column) (checks []string) {
+	move := i.shardMap.Move
+	if move == nil || move.EarlierMajorVersion == 0 || !move.Target.HasShard(i.shard) {
+		return nil
+	}
+	for _, later := range laterValues {
+		if move.EarlierMajorVersion < later.majorVersion && later.typePattern.MatchString(column.GetBaseTypeName()) {
+			checks = append(checks, fmt.Sprintf(`IF pg_catalog.format('%%s', NEW.%s) ~ '%s' THEN
+        PERFORM pgrekey.raise_refusal('0A000', pg_catalog.format(
+            'a move cannot copy the new value of column "%%s" of table %%s, which PostgreSQL %d on the old shards lacks', %s, TG_RELID::regclass));
+    END IF;`, sqltext.QuoteIdentifier(column.Name), later.textPattern, move.EarlierMajorVersion, sqltext.QuoteLiteral(column.Name)))
+		}
+	}
+	return checks
 }
