@@ -195,11 +195,13 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An abort revived a saved duplicate, and never finished with many](bugs/abort-revived-or-never-saved-duplicates.md)
 - [`abort` took rows that were waiting to be unparked for duplicates](bugs/abort-sets-aside-waiting-rows.md)
 - [`abort` waited for a paused recopy](bugs/abort-waits-for-paused-recopy.md)
+- [An absent new shard hid the rate of the copy](bugs/absent-destination-hid-backfill-rate.md)
 - [An added column had the time of each shard](bugs/added-column-has-time-of-each-shard.md)
 - [A migration left a generated key with duplicates](bugs/added-key-gets-generated-duplicates.md)
 - [An advisory lock's key was computed under earlier settings](bugs/advisory-lock-used-earlier-settings.md)
 - [An agent believed another shard after a change of addresses](bugs/agent-believed-another-shard-after-address-change.md)
 - [An agent never exited after SIGTERM during a cut](bugs/agent-never-exits-during-cut.md)
+- [An altered function of an extension stopped the copy](bugs/altered-extension-function-stopped-copy.md)
 - [Ordinary roles could read and write the tables of schema `pgrekey`](bugs/ambient-privileges-on-own-tables.md)
 - [Any role on a shard could store commit tags and lookup receipts](bugs/any-role-records-commit-tags.md)
 - [The applier kept a prepared statement for each row](bugs/applier-kept-unbounded-statements.md)
@@ -305,6 +307,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An identity column in the shard key repeated values](bugs/identity-key-repeats-values.md)
 - [A recreated definition got another operator](bugs/implicit-operators-resolve-differently.md)
 - [A repeated `init` used a host that was removed from the file](bugs/init-keeps-removed-host.md)
+- [An intermittent outage of the archive lost a segment](bugs/intermittent-archive-outage-lost-segment.md)
 - [`cluster up` deleted a cluster whose first start was interrupted](bugs/interrupted-first-start-deletes-cluster.md)
 - [An interrupted restore of a local cluster cannot be repeated](bugs/interrupted-restore-is-not-repeatable.md)
 - [A join locked one copy of a reference row](bugs/join-locked-one-reference-copy.md)
@@ -319,6 +322,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An advisory lock after the last write had no mirror](bugs/late-advisory-lock-had-no-mirror.md)
 - [An advisory lock after the last write does not protect the commit](bugs/late-lock-has-no-mirror.md)
 - [A later login read an outdated shard](bugs/later-login-reads-outdated-shard.md)
+- [A later PostgreSQL version stored values that the old shards lack](bugs/later-version-stored-values-that-old-shards-lack.md)
 - [A locking read with LIMIT saw a part of a transaction](bugs/locking-read-combines-snapshots.md)
 - [A locking read with LIMIT misses a row whose key changes and changes back](bugs/locking-read-misses-returned-row.md)
 - [The log's size missed an exposed commit](bugs/log-missed-exposed-commit.md)
@@ -330,6 +334,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A shard that was lost during an index build blocked `abort` and `retire`](bugs/lost-shard-in-index-build-blocks-the-end.md)
 - [A lost slot of a protected range blocked `abort` for good](bugs/lost-slot-of-protected-range-blocks-abort.md)
 - [Controllers and managed targets that were lost together stranded the sources](bugs/lost-targets-stranded-the-sources.md)
+- [A migration dropped a function of the fence](bugs/migration-dropped-row-age-function.md)
 - [A migration failed with 42P01 at its start](bugs/migration-outlives-its-record.md)
 - [Every migration locked the tables with a wrapped default](bugs/migration-reinstalled-wrapper.md)
 - [A migration reused a prepared statement from before its own DDL](bugs/migration-reused-statement-of-earlier-schema.md)
@@ -404,9 +409,13 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A repeated read sends two row descriptions](bugs/repeated-read-sends-two-descriptions.md)
 - [`replace-host` deleted the only copies of unarchived WAL](bugs/replace-host-deletes-unarchived-wal.md)
 - [A replaced standby blocked every later failover](bugs/replaced-standby-blocks-later-failover.md)
+- [`conflicts resolve` reported the deletion of a row that a trigger had kept](bugs/resolve-reported-deletion-of-kept-row.md)
 - [In-doubt transactions blocked writes after their coordinator's failover](bugs/resolver-waits-after-failover.md)
 - [A shard stayed closed after a restore from an archive that lacked the end of a move](bugs/restore-loses-end-of-move.md)
+- [A restore point spanned a gap in the archive](bugs/restore-point-spanned-archive-gap.md)
+- [A restore required the attached targets that its point omits](bugs/restore-required-omitted-attached-targets.md)
 - [A shard that was restored from an archive without its last timeline got no primary](bugs/restored-backup-below-watermark.md)
+- [A restored cluster reused the WAL file names of an abandoned move](bugs/restored-cluster-reused-layout-id.md)
 - [A restored map of an earlier release was not upgraded](bugs/restored-map-of-earlier-release-was-not-upgraded.md)
 - [A restored replica won an election and replaced the intact ones](bugs/restored-replica-wins-election.md)
 - [A restored shard lacked the lookup entries of other shards' rows](bugs/restored-shard-lacks-lookup-entries.md)
@@ -418,6 +427,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [`retire` missed an archiver that counted no failure](bugs/retire-missed-an-archiver-without-counted-failures.md)
 - [A retired shard granted advisory locks](bugs/retired-shard-granted-advisory-lock.md)
 - [Rewrites changed a statement's meaning](bugs/rewrites-change-meaning.md)
+- [A rollback served the rows that a damaged index had hidden from the stream](bugs/rollback-served-rows-behind-damaged-index.md)
 - [The verification before a rollback needed every shard](bugs/rollback-verification-needed-every-shard.md)
 - [A router applies one attached shard's time zone to another](bugs/router-applies-time-zone-of-other-shard.md)
 - [Routers missed generated keys and columns of direct DDL](bugs/routers-miss-direct-ddl.md)
