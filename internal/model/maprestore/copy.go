@@ -41,6 +41,8 @@ type GroupCopy struct {
 	Timeline   uint32   `json:"timeline,omitempty"`
 	Addresses  []string `json:"addresses,omitempty"`
 	IsRestored bool     `json:"is_restored,omitempty"`
+	// Incarnation is shardmap.Attachment.Incarnation.
+	Incarnation string `json:"incarnation,omitempty"`
 	// NeedsRepair is also true while the group has partial commits, which another repair finds again.
 	NeedsRepair bool `json:"needs_repair,omitempty"`
 }
@@ -68,6 +70,7 @@ func NewCopy(state *shardmap.State, shardMap *shardmap.Map) *Copy {
 		}
 		if attachment := group.Attachment; attachment != nil {
 			copied.SystemID, copied.Timeline, copied.Addresses = attachment.SystemID, attachment.Timeline, attachment.Addresses
+			copied.Incarnation = attachment.Incarnation
 		}
 		created.Groups[group.Name] = copied
 	}
@@ -86,7 +89,7 @@ func (c *Copy) GetVersion() int64 {
 func (c *Copy) IsEquivalent(other *Copy) bool {
 	hasSameServers := func(a, b GroupCopy) bool {
 		return a.SystemID == b.SystemID && a.Timeline == b.Timeline && slices.Equal(a.Addresses, b.Addresses) &&
-			a.IsRestored == b.IsRestored && a.NeedsRepair == b.NeedsRepair
+			a.Incarnation == b.Incarnation && a.IsRestored == b.IsRestored && a.NeedsRepair == b.NeedsRepair
 	}
 	return other != nil && maps.EqualFunc(c.Groups, other.Groups, hasSameServers) &&
 		reflect.DeepEqual(omitVolatileFields(*c.Map), omitVolatileFields(*other.Map))

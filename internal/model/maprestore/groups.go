@@ -108,7 +108,12 @@ func (c *Copy) RestoreAttachedGroup(shard string, inspected shardmap.Group) (*sh
 	inspected.IsRestored, inspected.NeedsRepair = stored.IsRestored, stored.NeedsRepair
 	if stored.Timeline != 0 && attachment.Timeline > stored.Timeline && attachment.CanLoseCommits(attachment.WasStandby) {
 		inspected.MarkRestored()
+	} else if stored.Timeline != 0 && stored.Incarnation == "" {
+		inspected.MarkUnproven()
 	}
+	// The leader then treats any other start of the primary as a restart that it has to check.
+	inspected.Attachment = new(*attachment)
+	inspected.Attachment.Incarnation = stored.Incarnation
 	inspected.LayoutID, _ = shardmap.ParseLayoutID(shard)
 	return &inspected, nil
 }
