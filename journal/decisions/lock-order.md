@@ -49,6 +49,4 @@ A client's statements choose the order of a transaction's shards, so connections
 | Detect the cycle and abort one transaction | An error for clients that share nothing. Not built. |
 | **Only the holders of a few tokens may keep connections of the reserves** | A holder can reach every shard, so it finishes. 300 clients then reached 715 transactions/s. |
 
-A holder can wait for a row whose owner waits for a token. So its first statement on a reserve connection is a probe too, after which the token goes to the next transaction.
-If every holder already keeps a reserve connection and waits for such a row, the lock timeout ends the wait. With bounded pools, a long enough chain of row locks always needs that.
-A budget that routers share must share the tokens too.
+The tokens did not prevent every cycle, and [one rule for holders](connection-holders.md) has replaced them.

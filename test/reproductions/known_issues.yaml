@@ -60,23 +60,6 @@
   failures:
     - script: routing/stale-router-read-reports-missing-column
       verdict: "expected 40001"
-- title: "Transactions that wait for each other's connections"
-  failures:
-    - script: connections/open-portals-deadlock-pool
-      verdict: "expected every worker to commit"
-      is_intermittent: true
-    - script: connections/four-long-transactions-deadlock-pools
-      verdict: "expected every short transaction to commit"
-      is_intermittent: true
-    - script: connections/advisory-locks-and-writes-deadlock-pools
-      verdict: "expected every transaction to commit"
-      is_intermittent: true
-    - script: connections/reference-writes-deadlock-pools
-      verdict: "expected every transaction to commit"
-      is_intermittent: true
-    - script: memory/large-statements-deadlock-memory-and-pool
-      verdict: "expected 150 commits"
-      is_intermittent: true
 - title: "A sorted batch beside a running insert"
   failures:
     - script: sequences/running-insert-blocks-sorted-batch

@@ -13,7 +13,9 @@ const growthBytes = 64 << 10
 
 // Account sums the reservations of one holder. It is safe for concurrent use.
 type Account struct {
-	Budget                      *Budget
+	Budget *Budget
+	// HasPriority is nil, or reports whether the account's owner has something else that holders of memory can wait for.
+	HasPriority                 func() bool
 	allowedBytes, acquiredBytes atomic.Int64
 }
 
@@ -39,7 +41,7 @@ func (a *Account) Reserve(ctx context.Context, reservation *Reservation, byteCou
 		return nil
 	}
 	missingBytes = max(missingBytes, growthBytes)
-	if err := a.Budget.Acquire(ctx, missingBytes, a.GetAcquiredBytes()); err != nil {
+	if err := a.Budget.acquireBytes(ctx, missingBytes, a.GetAcquiredBytes(), a.HasPriority != nil && a.HasPriority()); err != nil {
 		return err
 	}
 	a.acquiredBytes.Add(int64(missingBytes))

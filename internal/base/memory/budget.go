@@ -36,16 +36,36 @@ type Budget struct {
 	waiterCount                            int
 	// released is closed and replaced when memory becomes free for a waiter.
 	released chan struct{}
+	// priorityWaiterCounts has the number of waiters with priority, by the limit that applies to them.
+	priorityWaiterCounts map[int]int
+	// hasPriorityWaiter is closed while priorityWaiterCounts is not empty.
+	hasPriorityWaiter chan struct{}
 }
 
 // NewBudget returns a budget of capacity bytes, for which a request waits at most waitTimeout.
 func NewBudget(capacity int, waitTimeout time.Duration) *Budget {
-	return &Budget{capacity: capacity, waitTimeout: waitTimeout, released: make(chan struct{})}
+	return &Budget{
+		capacity: capacity, waitTimeout: waitTimeout, released: make(chan struct{}),
+		priorityWaiterCounts: map[int]int{}, hasPriorityWaiter: make(chan struct{}),
+	}
+}
+
+// WatchPriorityWaiters returns a channel that is closed once an account with Account.HasPriority waits.
+// A holder of memory that waits for anything else must then be served, since it can be waiting for that account.
+func (b *Budget) WatchPriorityWaiters() <-chan struct{} {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.hasPriorityWaiter
 }
 
 // Acquire waits for byteCount more bytes for a caller that already has heldBytes.
 // An error wraps ErrExhausted or ErrTooLarge, or is the cause of ctx.
 func (b *Budget) Acquire(ctx context.Context, byteCount, heldBytes int) error {
+	return b.acquireBytes(ctx, byteCount, heldBytes, false)
+}
+
+// acquireBytes is Acquire. A caller without priority or memory does not overtake a waiter with priority and the same limit.
+func (b *Budget) acquireBytes(ctx context.Context, byteCount, heldBytes int, hasPriority bool) error {
 	limit, totalBytes := b.capacity, heldBytes+byteCount
 	if totalBytes > b.capacity/smallHolderDivisor {
 		limit -= b.capacity / reserveDivisor
@@ -55,11 +75,18 @@ func (b *Budget) Acquire(ctx context.Context, byteCount, heldBytes int) error {
 	if totalBytes > limit || heldBytes > 0 && totalBytes > limit-b.retainedBytes {
 		return fmt.Errorf("%w: it needs %d bytes, and can get %d", ErrTooLarge, totalBytes, limit-b.retainedBytes)
 	}
-	if b.usedBytes+byteCount > limit {
+	mustWait := func() bool {
+		return b.usedBytes+byteCount > limit || !hasPriority && heldBytes == 0 && b.priorityWaiterCounts[limit] > 0
+	}
+	if mustWait() {
 		if b.retainedBytes+b.blockedBytes+totalBytes > limit && heldBytes > 0 {
 			return b.newExhaustedError(byteCount)
 		}
-		if err := b.waitForFreeBytes(ctx, limit, byteCount, heldBytes); err != nil {
+		if hasPriority {
+			b.addPriorityWaiter(limit)
+			defer b.removePriorityWaiter(limit)
+		}
+		if err := b.waitForFreeBytes(ctx, mustWait, byteCount, heldBytes); err != nil {
 			return err
 		}
 	}
@@ -67,13 +94,32 @@ func (b *Budget) Acquire(ctx context.Context, byteCount, heldBytes int) error {
 	return nil
 }
 
+// addPriorityWaiter requires mutex.
+func (b *Budget) addPriorityWaiter(limit int) {
+	if len(b.priorityWaiterCounts) == 0 {
+		close(b.hasPriorityWaiter)
+	}
+	b.priorityWaiterCounts[limit]++
+}
+
+// removePriorityWaiter requires mutex.
+func (b *Budget) removePriorityWaiter(limit int) {
+	if b.priorityWaiterCounts[limit]--; b.priorityWaiterCounts[limit] > 0 {
+		return
+	}
+	if delete(b.priorityWaiterCounts, limit); len(b.priorityWaiterCounts) == 0 {
+		b.hasPriorityWaiter = make(chan struct{})
+	}
+	b.wakeWaiters()
+}
+
 // waitForFreeBytes requires mutex, and releases it while it waits.
-func (b *Budget) waitForFreeBytes(ctx context.Context, limit, byteCount, heldBytes int) error {
+func (b *Budget) waitForFreeBytes(ctx context.Context, mustWait func() bool, byteCount, heldBytes int) error {
 	b.blockedBytes, b.waiterCount = b.blockedBytes+heldBytes, b.waiterCount+1
 	defer func() { b.blockedBytes, b.waiterCount = b.blockedBytes-heldBytes, b.waiterCount-1 }()
 	ctx, cancel := context.WithTimeoutCause(ctx, b.waitTimeout, b.newExhaustedError(byteCount))
 	defer cancel()
-	for b.usedBytes+byteCount > limit {
+	for mustWait() {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -102,6 +148,10 @@ func (b *Budget) Release(byteCount int) {
 
 func (b *Budget) releaseBytes(byteCount int) {
 	b.usedBytes -= byteCount
+	b.wakeWaiters()
+}
+
+func (b *Budget) wakeWaiters() {
 	if b.waiterCount > 0 {
 		close(b.released)
 		b.released = make(chan struct{})

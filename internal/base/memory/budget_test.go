@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgrekey/pgrekey/internal/base/memory"
@@ -37,4 +38,39 @@ func TestBudget_Acquire(t *testing.T) {
 		require.NoError(t, budget.Retain(960))
 		require.ErrorIs(t, budget.Retain(1), memory.ErrExhausted)
 	})
+}
+
+func TestBudget_ServesAccountsWithPriorityFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const unitBytes = 1 << 20
+		budget := memory.NewBudget(8*unitBytes, time.Minute)
+		require.NoError(t, budget.Acquire(t.Context(), 7*unitBytes, 0))
+		hasPriorityWaiter := budget.WatchPriorityWaiters()
+		results := make(chan bool)
+		for _, hasPriority := range []bool{false, true} {
+			require.False(t, isClosed(hasPriorityWaiter))
+			go func() {
+				account := memory.Account{Budget: budget, HasPriority: func() bool { return hasPriority }}
+				assert.NoError(t, account.Reserve(t.Context(), &memory.Reservation{}, 2*unitBytes))
+				results <- hasPriority
+			}()
+			synctest.Wait()
+		}
+		require.True(t, isClosed(hasPriorityWaiter))
+
+		budget.Release(2 * unitBytes)
+		require.True(t, <-results)
+		require.False(t, isClosed(budget.WatchPriorityWaiters()))
+		budget.Release(2 * unitBytes)
+		require.False(t, <-results)
+	})
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
 }

@@ -120,7 +120,7 @@ func (f *feed) waitOnShard(ctx context.Context, shard string, names []string) er
 func (f *feed) runOnShard(ctx context.Context, shard, sql string) error {
 	ctx, cancel := context.WithTimeout(ctx, partConnectTimeout)
 	defer cancel()
-	connection, err := f.hub.service.Pool.Acquire(ctx, pool.Request{Shard: shard, User: f.hub.user, IsAuxiliary: true})
+	connection, err := f.hub.service.Pool.Acquire(ctx, pool.Request{Shard: shard, User: f.hub.user, IsHolder: true})
 	if err != nil {
 		return err
 	}

@@ -24,22 +24,26 @@ const (
 	minTenantSlotCount = 2
 )
 
+// countReserveSlots returns the number of slots that only requests without slot.mayHoldLocks may use.
+func countReserveSlots(limit int) int { return max(1, limit/8) }
+
 // slot is the right to hold one connection. Its fields are those of Request.
 type slot struct {
-	tenant                                                                         uint64
-	mayHoldLocks, isInTransaction, isDedicated, isShared, isSingleton, isAuxiliary bool
-	// reserveClaim is nil unless the slot is in the reserve of reserve.go. It then has no mayHoldLocks.
-	reserveClaim *ReserveClaim
+	tenant                                                     uint64
+	mayHoldLocks, isHolder, isDedicated, isShared, isSingleton bool
+	// stepCount is 0 unless isHolder.
+	stepCount int
 }
 
-// hasPriority reports whether other requests wait for the holder.
-func (s slot) hasPriority() bool { return s.isShared || s.isInTransaction }
-
-func newSlot(request Request) slot {
-	return slot{
-		tenant: request.Tenant, mayHoldLocks: request.MayHoldLocks, isInTransaction: request.IsInTransaction, isDedicated: request.IsDedicated,
-		isShared: request.IsShared, isSingleton: request.IsSingleton, isAuxiliary: request.IsAuxiliary,
+func newSlot(request *Request) slot {
+	requested := slot{
+		tenant: request.Tenant, mayHoldLocks: request.MayHoldLocks,
+		isDedicated: request.IsDedicated, isShared: request.IsShared, isSingleton: request.IsSingleton,
 	}
+	if (request.IsHolder || request.IsInTransaction) && !request.IsSingleton {
+		requested.isHolder, requested.tenant, requested.stepCount = true, 0, request.StepCount
+	}
+	return requested
 }
 
 // slotWaiter is one queued request.
@@ -53,8 +57,10 @@ type slotWaiter struct {
 type waitQueue struct {
 	slot    slot
 	waiters []slotWaiter
-	// turn orders the queues. It is renewed after each grant, and always 0 if slot.hasPriority.
+	// turn orders the queues. It is renewed after each grant, and always 0 if slot.isShared.
 	turn int64
+	// grantTime is the value of readClock at the last grant.
+	grantTime time.Duration
 }
 
 // admission keeps the invariant that no queued request is admissible.
@@ -65,7 +71,7 @@ type admission struct {
 	// burst.go and budget.go set these, which are at most maxLimit.
 	burstLimit, budgetLimit int
 	// limit is the lower of them. The counts can exceed a limit that has just been lowered.
-	limit, lockingLimit     int
+	limit                   int
 	meanUsedCount           float64
 	usedCount, lockingCount int
 	tenantCounts            map[uint64]int
@@ -73,18 +79,28 @@ type admission struct {
 	// lockingTurns and otherTurns have the queues by slot.mayHoldLocks, in ascending order of turn.
 	lockingTurns, otherTurns []*waitQueue
 	lastTurn                 int64
+	// grantTimes has the value of readClock at the last grant to a queued request or a holder, by slot.mayHoldLocks.
+	grantTimes map[bool]time.Duration
+	// The holders are in these instead of queues.
+	lockingHolders, otherHolders holderQueue
 }
 
 func newAdmission(maxLimit int) *admission {
-	a := &admission{maxLimit: maxLimit, budgetLimit: maxLimit, tenantCounts: map[uint64]int{}, queues: map[slot]*waitQueue{}}
+	a := &admission{
+		maxLimit: maxLimit, budgetLimit: maxLimit, tenantCounts: map[uint64]int{}, queues: map[slot]*waitQueue{}, grantTimes: map[bool]time.Duration{},
+	}
 	a.resetBurstLimit()
 	return a
 }
 
 // requestSlot returns nil if it took the slot. Otherwise the caller must wait for the channel to close, or call cancelRequest.
-func (a *admission) requestSlot(requested slot) chan struct{} {
+// heldDuration is that of Request.
+func (a *admission) requestSlot(requested slot, heldDuration time.Duration) chan struct{} {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if requested.isHolder {
+		return a.requestHolderSlot(requested, heldDuration)
+	}
 	if a.isAdmissible(requested) {
 		a.addUsage(requested, 1)
 		return nil
@@ -108,6 +124,10 @@ func (a *admission) cancelRequest(requested slot, granted chan struct{}) {
 		a.addUsage(requested, -1)
 		a.grantSlots()
 	default:
+		if requested.isHolder {
+			a.removeHolderWaiter(requested.mayHoldLocks, granted)
+			return
+		}
 		queue := a.queues[requested]
 		if queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter slotWaiter) bool {
 			return waiter.granted == granted
@@ -130,6 +150,17 @@ func (a *admission) countSlots(tenant uint64) (usedCount, tenantCount int) {
 	return a.usedCount, a.tenantCounts[tenant]
 }
 
+// getGrantTime returns the value of readClock at which the queue of requested last advanced, or 0.
+// Other tenants' grants do not count for a tenant that can be waiting for its own statements.
+func (a *admission) getGrantTime(requested slot) time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if queue := a.queues[requested]; queue != nil && !a.isWithinMinimum(requested.tenant) {
+		return queue.grantTime
+	}
+	return a.grantTimes[requested.mayHoldLocks]
+}
+
 // hasWaiterSince reports whether a request has waited since startTime, a value of readClock.
 func (a *admission) hasWaiterSince(startTime time.Duration) bool {
 	a.mutex.Lock()
@@ -139,39 +170,50 @@ func (a *admission) hasWaiterSince(startTime time.Duration) bool {
 			return true
 		}
 	}
-	return false
+	return a.hasHolderSince(startTime)
 }
 
 // The remaining methods require mutex.
 
+func (a *admission) hasHolderSince(startTime time.Duration) bool {
+	isEarlier := func(waiter holderWaiter) bool { return waiter.startTime <= startTime }
+	return slices.ContainsFunc(a.lockingHolders.waiters, isEarlier) || slices.ContainsFunc(a.otherHolders.waiters, isEarlier)
+}
+
 func (a *admission) setLimit(burstLimit int) {
 	a.burstLimit, a.limit = burstLimit, min(burstLimit, a.budgetLimit)
-	a.lockingLimit = a.limit - countReserveSlots(a.limit)
 	a.grantSlots()
 }
 
-func (a *admission) countFreeSlots(mayHoldLocks bool) int {
+// countFreeSlots is negative if limit is exceeded. The excess of the slots with mayHoldLocks takes nothing from the reserve.
+func (a *admission) countFreeSlots(mayHoldLocks bool, limit int) int {
+	freeLockingCount := limit - countReserveSlots(limit) - a.lockingCount
+	freeCount := limit - a.usedCount - min(0, freeLockingCount)
 	if mayHoldLocks {
-		return min(a.limit-a.usedCount, a.lockingLimit-a.lockingCount)
+		return min(freeCount, freeLockingCount)
 	}
-	return a.limit - a.usedCount
+	return freeCount
 }
 
+func (a *admission) isWithinMinimum(tenant uint64) bool {
+	return tenant == 0 || a.tenantCounts[tenant] < minTenantSlotCount
+}
+
+// isAdmissible is for a request that is no holder's.
 func (a *admission) isAdmissible(requested slot) bool {
-	freeCount := a.countFreeSlots(requested.mayHoldLocks)
-	if requested.reserveClaim != nil { // The reserve of a lowered limit can have fewer slots than there are tokens.
-		freeCount = a.maxLimit - a.usedCount
-	}
-	if freeCount <= 0 || requested.tenant == 0 {
+	freeCount := a.countFreeSlots(requested.mayHoldLocks, a.limit)
+	if a.isWithinMinimum(requested.tenant) {
 		return freeCount > 0
 	}
-	heldCount := a.tenantCounts[requested.tenant]
-	return heldCount < max(minTenantSlotCount, slotsPerFreeSlot*(freeCount-1))
+	return a.tenantCounts[requested.tenant] < slotsPerFreeSlot*(freeCount-1)
 }
 
 func (a *admission) addUsage(used slot, count int) {
 	if a.usedCount += count; used.mayHoldLocks {
 		a.lockingCount += count
+	}
+	if used.isHolder {
+		a.getHolderQueue(used.mayHoldLocks).addUsage(used.stepCount, count)
 	}
 	if a.tenantCounts[used.tenant] += count; a.tenantCounts[used.tenant] == 0 {
 		delete(a.tenantCounts, used.tenant)
@@ -179,6 +221,8 @@ func (a *admission) addUsage(used slot, count int) {
 }
 
 func (a *admission) grantSlots() {
+	a.grantHolderSlots(true)
+	a.grantHolderSlots(false)
 	for len(a.queues) > 0 {
 		queue := a.findAdmissibleQueue(true)
 		if other := a.findAdmissibleQueue(false); queue == nil || other != nil && other.turn < queue.turn {
@@ -187,18 +231,24 @@ func (a *admission) grantSlots() {
 		if queue == nil {
 			return
 		}
-		a.addUsage(queue.slot, 1)
-		close(queue.waiters[0].granted)
-		a.removeQueue(queue)
-		if queue.waiters = queue.waiters[1:]; len(queue.waiters) > 0 {
-			a.insertQueue(queue)
-		}
+		a.grantFirstWaiter(queue)
+	}
+}
+
+func (a *admission) grantFirstWaiter(queue *waitQueue) {
+	a.addUsage(queue.slot, 1)
+	close(queue.waiters[0].granted)
+	queue.grantTime = readClock()
+	a.grantTimes[queue.slot.mayHoldLocks] = queue.grantTime
+	a.removeQueue(queue)
+	if queue.waiters = queue.waiters[1:]; len(queue.waiters) > 0 {
+		a.insertQueue(queue)
 	}
 }
 
 // findAdmissibleQueue skips only tenants that hold a slot, so its time is bounded by limit.
 func (a *admission) findAdmissibleQueue(mayHoldLocks bool) *waitQueue {
-	if a.countFreeSlots(mayHoldLocks) <= 0 {
+	if a.countFreeSlots(mayHoldLocks, a.limit) <= 0 {
 		return nil
 	}
 	for _, queue := range *a.getTurns(mayHoldLocks) {
@@ -219,7 +269,7 @@ func (a *admission) getTurns(mayHoldLocks bool) *[]*waitQueue {
 func (a *admission) insertQueue(queue *waitQueue) {
 	turns := a.getTurns(queue.slot.mayHoldLocks)
 	a.queues[queue.slot] = queue
-	if queue.slot.hasPriority() {
+	if queue.slot.isShared {
 		index, _ := slices.BinarySearchFunc(*turns, 1, func(other *waitQueue, turn int64) int { return cmp.Compare(other.turn, turn) })
 		*turns = slices.Insert(*turns, index, queue)
 		return

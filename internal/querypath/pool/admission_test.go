@@ -20,9 +20,9 @@ func isGranted(granted chan struct{}) bool {
 func TestAdmission_ServesTenantsRoundRobin(t *testing.T) {
 	t.Parallel()
 	a, heavy, light := newAdmission(2), slot{tenant: 1}, slot{tenant: 2}
-	require.Nil(t, a.requestSlot(slot{}))
-	require.Nil(t, a.requestSlot(heavy))
-	second, third, lightRequest := a.requestSlot(heavy), a.requestSlot(heavy), a.requestSlot(light)
+	require.Nil(t, a.requestSlot(slot{}, 0))
+	require.Nil(t, a.requestSlot(heavy, 0))
+	second, third, lightRequest := a.requestSlot(heavy, 0), a.requestSlot(heavy, 0), a.requestSlot(light, 0)
 	a.releaseSlot(heavy)
 	require.True(t, isGranted(second))
 	a.releaseSlot(heavy)
@@ -34,11 +34,11 @@ func TestAdmission_ServesSharedRequestsFirstWithinTheirLimit(t *testing.T) {
 	t.Parallel()
 	a, shared := newAdmission(minTenantSlotCount+1), slot{tenant: 1, isShared: true}
 	for range a.limit {
-		require.Nil(t, a.requestSlot(slot{}))
+		require.Nil(t, a.requestSlot(slot{}, 0))
 	}
-	earlier := a.requestSlot(slot{tenant: 2})
+	earlier := a.requestSlot(slot{tenant: 2}, 0)
 	for index := range a.limit {
-		later := a.requestSlot(shared)
+		later := a.requestSlot(shared, 0)
 		a.releaseSlot(slot{})
 		require.Equal(t, index < minTenantSlotCount, isGranted(later))
 		require.Equal(t, index == minTenantSlotCount, isGranted(earlier))
@@ -58,7 +58,7 @@ func TestAdmission_Invariants(t *testing.T) {
 		for range 200 {
 			if index := rapid.IntRange(-30, len(requests)-1).Draw(t, "index"); index < 0 {
 				requested := slot{tenant: rapid.Uint64Range(0, 3).Draw(t, "tenant"), mayHoldLocks: rapid.Bool().Draw(t, "mayHoldLocks")}
-				requests = append(requests, request{requested, a.requestSlot(requested)})
+				requests = append(requests, request{requested, a.requestSlot(requested, 0)})
 			} else {
 				if ended := requests[index]; ended.granted == nil {
 					a.releaseSlot(ended.slot)
@@ -78,7 +78,7 @@ func TestAdmission_Invariants(t *testing.T) {
 			}
 			require.Equal(t, grantedCount, a.usedCount)
 			require.LessOrEqual(t, a.usedCount, a.limit)
-			require.LessOrEqual(t, a.lockingCount, a.lockingLimit)
+			require.LessOrEqual(t, a.lockingCount, a.limit-countReserveSlots(a.limit))
 		}
 	})
 }

@@ -36,7 +36,7 @@ const (
 	// congestedIdleTimeout replaces Options.IdleTimeout on a congested primary, except for the last connection of a role pool.
 	congestedIdleTimeout = 2 * time.Second
 
-	// minBudgetLimit leaves a role pool one slot for a transaction, and one for the reserve of reserve.go.
+	// minBudgetLimit leaves a role pool one slot for a transaction, and one for a read.
 	minBudgetLimit = 2
 	// priorityDivisor selects the part of the reserved connections that a dial with priority may use.
 	priorityDivisor = 4

@@ -43,11 +43,11 @@ func TestAdmission_BudgetLimitKeepsTheReserve(t *testing.T) {
 	a := newAdmission(48)
 	a.setBudgetLimit(minBudgetLimit)
 	a.updateLimit(false, 0)
-	require.Nil(t, a.requestSlot(slot{mayHoldLocks: true}))
-	granted := a.requestSlot(slot{mayHoldLocks: true})
+	require.Nil(t, a.requestSlot(slot{mayHoldLocks: true}, 0))
+	granted := a.requestSlot(slot{mayHoldLocks: true}, 0)
 	require.NotNil(t, granted)
-	require.Nil(t, a.requestSlot(slot{}), "a read")
-	require.Nil(t, a.requestSlot(slot{reserveClaim: &ReserveClaim{}}), "the holder of a token")
+	require.Nil(t, a.requestSlot(slot{}, 0), "a read")
+	require.Nil(t, a.requestSlot(slot{mayHoldLocks: true, isHolder: true}, 0), "a holder")
 
 	a.setBudgetLimit(48)
 	<-granted

@@ -75,10 +75,12 @@ func (a *admission) updateLimit(isLimited bool, now time.Duration) {
 		a.setLimit(a.maxLimit)
 		return
 	}
+	if a.hasHolderSince(now - maxLockingBurstWait) { // Others wait for its locks with a timeout.
+		a.resetBurstLimit()
+		return
+	}
 	for _, queue := range a.queues {
-		// A transaction asks for a further shard without mayHoldLocks, while others wait for its locks with a timeout.
-		isLocking := queue.slot.mayHoldLocks || queue.slot.isInTransaction
-		if wait := now - queue.waiters[0].startTime; wait > maxBurstWait || isLocking && wait > maxLockingBurstWait {
+		if wait := now - queue.waiters[0].startTime; wait > maxBurstWait || queue.slot.mayHoldLocks && wait > maxLockingBurstWait {
 			a.resetBurstLimit()
 			return
 		}

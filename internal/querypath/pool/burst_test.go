@@ -2,6 +2,7 @@ package pool
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +44,11 @@ func (f *burstFixture) runPhase(phase shardmap.Phase, duration time.Duration) in
 // requestSlots returns the number of slots in use after requestCount more requests.
 func (f *burstFixture) requestSlots(requested slot, requestCount int) int {
 	for range requestCount {
-		if f.requestSlot(requested) != nil {
+		switch {
+		case f.requestSlot(requested, 0) == nil:
+		case requested.isHolder:
+			f.otherHolders.waiters[len(f.otherHolders.waiters)-1].startTime = f.now
+		default:
 			waiters := f.queues[requested].waiters
 			waiters[len(waiters)-1].startTime = f.now
 		}
@@ -64,13 +69,17 @@ func TestBurstLimiter_FollowsTheMeanUsageDuringDDL(t *testing.T) {
 
 func TestBurstLimiter_RestoresTheFullLimit(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, checkFullLimitIsRestored) // No overdraft timer expires.
+}
+
+func checkFullLimitIsRestored(t *testing.T) {
 	for name, test := range map[string]struct {
 		requested       slot
 		phase           shardmap.Phase
 		limitedDuration time.Duration
 	}{
 		"a write waits":       {slot{mayHoldLocks: true}, shardmap.PhaseCopying, 500 * time.Millisecond},
-		"a transaction waits": {newSlot(Request{IsInTransaction: true}), shardmap.PhaseCopying, 500 * time.Millisecond},
+		"a transaction waits": {newSlot(&Request{IsInTransaction: true}), shardmap.PhaseCopying, 500 * time.Millisecond},
 		"a read waits":        {slot{}, shardmap.PhaseCopying, 3 * time.Second},
 		"the move has ended":  {slot{}, shardmap.PhaseAborted, 1500 * time.Millisecond},
 	} {

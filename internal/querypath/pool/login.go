@@ -165,7 +165,9 @@ func (r *rolePool) acquireForLogin(ctx context.Context, request Request) (*Conne
 func (p *Pool) checkIdentity(ctx context.Context, request Request) error {
 	login := request.Login
 	if identity := login.identity; identity != nil && p.options.View.GetState().Map.FindLayout(identity.shard) != nil {
-		connection, err := p.Acquire(ctx, Request{Shard: identity.shard, User: request.User, IsInTransaction: request.IsInTransaction})
+		connection, err := p.Acquire(ctx, Request{
+			Shard: identity.shard, User: request.User, IsInTransaction: request.IsInTransaction, IsHolder: request.IsHolder,
+		})
 		if err != nil {
 			return err
 		}

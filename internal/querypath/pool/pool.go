@@ -34,7 +34,7 @@ type Options struct {
 	BuildTLSConfig func(address string) *tls.Config
 	// MaxConnectionCount is the limit for each shard and role. It is at least 2.
 	MaxConnectionCount int
-	// WaitTimeout limits the wait for a free connection and for a heartbeat.
+	// WaitTimeout limits the wait for a heartbeat, and that for a connection while no queued request gets one.
 	WaitTimeout time.Duration
 	// IdleTimeout is the time after which an unused connection is closed.
 	IdleTimeout time.Duration
@@ -56,15 +56,21 @@ type Request struct {
 	// CustomSettings may be nil. Acquire does not retain it.
 	CustomSettings *CustomSettings
 	// MayHoldLocks is true if the holder can wait for a row lock or for its client.
-	// Such holders never get the last connections, so that a transaction that they
-	// wait for can always read another shard and finish.
+	// Such requests never get the last connections, which stay free for reads.
 	MayHoldLocks bool
-	// ReserveClaim is nil, or lets a request with MayHoldLocks, whose session already has locks, use the reserve of reserve.go.
-	ReserveClaim *ReserveClaim
+	// IsHolder is true if others can be waiting for a connection, a lock or memory that the caller keeps meanwhile; see holder.go.
+	// It may be false for a statement that takes its only connections in ascending order of shard name.
+	IsHolder bool
+	// BecameHolder is nil, or is closed when IsHolder becomes true.
+	BecameHolder <-chan struct{}
+	// HeldDuration is the time since a holder requested the first of its connections, and StepCount how often it has used one since.
+	HeldDuration time.Duration
+	StepCount    int
 	// Tenant groups the requests that share a limit, which admission.go describes.
-	// Zero is exempt: use it for short internal queries, and for a holder of locks that others may wait for.
+	// Zero is exempt, and is for short internal queries. So is a request with IsHolder.
 	Tenant uint64
 	// IsInTransaction is true if the holder has an open transaction or an advisory lock on another connection. A switchover lets it finish.
+	// It implies IsHolder.
 	IsInTransaction bool
 	// IsDedicated is true if the holder can keep the connection for its whole session.
 	// Such connections have a second limit of MaxConnectionCount, so that they delay only each other.
@@ -73,21 +79,15 @@ type Request struct {
 	IsShared bool
 	// IsSingleton is true for the connection of which the caller holds one for each shard and role. It waits for no other request.
 	IsSingleton bool
-	// IsAuxiliary is true for a short query that a running statement waits for. Such connections
-	// have a limit of their own, a quarter of MaxConnectionCount, so that they never wait for the slot of a statement.
-	IsAuxiliary bool
 }
 
 // Key identifies the connections of one role to one shard.
 type Key struct{ shard, user string }
 
-// Pool is safe for concurrent use. A caller that needs several connections at
-// once must acquire them in ascending order of shard name, or pass a ReserveClaim.
+// Pool is safe for concurrent use.
 type Pool struct {
 	ctx     context.Context
 	options Options
-	// reserveTokens has one element for each ReserveClaim that holds a token.
-	reserveTokens chan struct{}
 
 	mutex      sync.RWMutex
 	keys       map[string]*userKeys
@@ -105,7 +105,6 @@ func New(ctx context.Context, options Options) *Pool {
 	p := &Pool{
 		ctx: ctx, options: options, loginTimes: map[string]*atomic.Int64{}, slowStarts: map[Key]slowStart{},
 		keys: map[string]*userKeys{}, servers: map[string]*server{}, rolePools: map[Key]*rolePool{}, holds: map[string]switchoverHold{},
-		reserveTokens: make(chan struct{}, countReserveTokens(options.MaxConnectionCount)),
 	}
 	go p.watchState(p.closeDeposedServers)
 	go p.watchState((&resizer{pool: p, meanUsedCounts: map[string]float64{}}).resizeRolePools)

@@ -15,6 +15,8 @@ import (
 const (
 	// livenessCheckIdleDuration is the idle time from which a connection is checked before use.
 	livenessCheckIdleDuration = 10 * time.Millisecond
+	// maxWaitFactor times Options.WaitTimeout limits the wait in a queue that advances.
+	maxWaitFactor = 6
 	// resetSettingsSQL restores the settings of a new connection. RESET ALL omits the first two.
 	resetSettingsSQL = "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; "
 )
@@ -25,8 +27,8 @@ type rolePool struct {
 	user       string
 	definition roleDefinition
 	admission  *admission
-	// These admit the requests with Request.IsDedicated, Request.IsSingleton and Request.IsAuxiliary.
-	dedicatedAdmission, singletonAdmission, auxiliaryAdmission *admission
+	// These admit the requests with Request.IsDedicated and Request.IsSingleton.
+	dedicatedAdmission, singletonAdmission *admission
 
 	isOpening   atomic.Bool
 	openedCount atomic.Int64
@@ -72,7 +74,6 @@ func newRolePool(server *server, user string) *rolePool {
 	limit := server.pool.options.MaxConnectionCount
 	return &rolePool{
 		server: server, user: user, admission: newAdmission(limit), dedicatedAdmission: newAdmission(limit), singletonAdmission: newAdmission(1),
-		auxiliaryAdmission: newAdmission(max(1, limit/4)),
 	}
 }
 
@@ -82,19 +83,16 @@ func (r *rolePool) selectAdmission(requested slot) *admission {
 		return r.dedicatedAdmission
 	case requested.isSingleton:
 		return r.singletonAdmission
-	case requested.isAuxiliary:
-		return r.auxiliaryAdmission
 	}
 	return r.admission
 }
 
 func (r *rolePool) releaseSlot(released slot) {
 	r.selectAdmission(released).releaseSlot(released)
-	released.reserveClaim.removeSlot(r.server.pool.reserveTokens)
 }
 
 func (r *rolePool) acquireConnection(ctx context.Context, request Request) (*Connection, error) {
-	taken, err := r.takeSlot(ctx, newSlot(request), request.ReserveClaim)
+	taken, err := r.takeSlot(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
@@ -111,42 +109,38 @@ func (r *rolePool) acquireConnection(ctx context.Context, request Request) (*Con
 	return connection, nil
 }
 
-// takeSlot returns requested or, if claim is not nil and gets a token first, a slot of the reserve.
-func (r *rolePool) takeSlot(ctx context.Context, requested slot, claim *ReserveClaim) (taken slot, err error) {
-	granted := r.selectAdmission(requested).requestSlot(requested)
+// takeSlot sets request.IsHolder if request.BecameHolder is closed while it waits.
+func (r *rolePool) takeSlot(ctx context.Context, request *Request) (taken slot, err error) {
+	requested := newSlot(request)
+	admission := r.selectAdmission(requested)
+	granted := admission.requestSlot(requested, request.HeldDuration)
 	if granted == nil {
 		return requested, nil
 	}
-	takeReserveSlot := func() (slot, error) {
-		r.admission.cancelRequest(requested, granted)
-		return r.takeSlot(ctx, slot{isInTransaction: true, reserveClaim: claim}, nil)
-	}
-	var tokens chan<- struct{}
-	if claim != nil {
-		if tokens = r.server.pool.reserveTokens; claim.addSlot(false) {
-			return takeReserveSlot()
+	waitTimeout, startTime := r.server.pool.options.WaitTimeout, readClock()
+	for err == nil {
+		deadline := min(max(startTime, admission.getGrantTime(requested))+waitTimeout, startTime+maxWaitFactor*waitTimeout)
+		if readClock() >= deadline {
+			usedCount, tenantCount := admission.countSlots(requested.tenant)
+			err = fmt.Errorf("%w: no connection of role %q to shard %s was available for %s: %d of %d are in use, %d of them by the statement's tenant",
+				ErrExhausted, r.user, r.server.shard, (deadline - startTime).Round(time.Millisecond), usedCount, admission.getBudgetLimit(), tenantCount)
+			break
+		}
+		select {
+		case <-granted:
+			return requested, nil
+		case <-request.BecameHolder:
+			admission.cancelRequest(requested, granted)
+			request.IsHolder, request.BecameHolder, request.HeldDuration = true, nil, request.HeldDuration+readClock()-startTime
+			return r.takeSlot(ctx, request)
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-r.server.ctx.Done():
+			err = fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(r.server.ctx))
+		case <-time.After(deadline - readClock()):
 		}
 	}
-	waitTimeout := r.server.pool.options.WaitTimeout
-	select {
-	case <-granted:
-		return requested, nil
-	case tokens <- struct{}{}:
-		claim.addSlot(true)
-		return takeReserveSlot()
-	case <-ctx.Done():
-		err = context.Cause(ctx)
-	case <-r.server.ctx.Done():
-		err = fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(r.server.ctx))
-	case <-time.After(waitTimeout):
-		usedCount, tenantCount := r.selectAdmission(requested).countSlots(requested.tenant)
-		err = fmt.Errorf("%w: no connection of role %q to shard %s was available for %s: %d of %d are in use, "+
-			"%d of them by the statement's tenant",
-			ErrExhausted, r.user, r.server.shard, waitTimeout, usedCount,
-			r.selectAdmission(requested).getBudgetLimit(), tenantCount)
-	}
-	r.selectAdmission(requested).cancelRequest(requested, granted)
-	requested.reserveClaim.removeSlot(r.server.pool.reserveTokens)
+	admission.cancelRequest(requested, granted)
 	return slot{}, err
 }
 
@@ -224,7 +218,7 @@ func (r *rolePool) takeConnection(ctx context.Context, request *Request) (*Conne
 		return r.popIdle(request), nil
 	}
 	waiter := connectionWaiter{
-		delivered: make(chan delivery, 1), startTime: readClock(), hasPriority: request.IsInTransaction || request.IsAuxiliary,
+		delivered: make(chan delivery, 1), startTime: readClock(), hasPriority: request.IsInTransaction || request.IsHolder,
 	}
 	r.waiters = append(r.waiters, waiter)
 	r.startDials()
@@ -296,6 +290,7 @@ func (r *rolePool) deliverNew(connection *Connection) {
 }
 
 // deliverConnection passes result to the first waiter, or makes its connection idle. It requires mutex.
+// A waiter with priority is first, because it will release other connections.
 func (r *rolePool) deliverConnection(result delivery) {
 	if result.err == nil {
 		result.connection.releaseTime = readClock()
@@ -304,9 +299,13 @@ func (r *rolePool) deliverConnection(result delivery) {
 		r.idle = append(r.idle, result.connection)
 		return
 	}
-	r.growth.totalWait += readClock() - r.waiters[0].startTime
-	r.waiters[0].delivered <- result
-	r.waiters = r.waiters[1:]
+	index := 0
+	if result.err == nil {
+		index = max(0, slices.IndexFunc(r.waiters, func(waiter connectionWaiter) bool { return waiter.hasPriority }))
+	}
+	r.growth.totalWait += readClock() - r.waiters[index].startTime
+	r.waiters[index].delivered <- result
+	r.waiters = slices.Delete(r.waiters, index, index+1)
 }
 
 // popIdle returns the most recently used connection among those that fit request best. It requires mutex.

@@ -248,6 +248,6 @@ func (c *Connection) sendAndDiscardReplies() error {
 }
 
 func (r *rolePool) takeWarmUpSlot() (isTaken bool) {
-	_, err := r.takeSlot(r.server.ctx, slot{}, nil)
+	_, err := r.takeSlot(r.server.ctx, &Request{})
 	return err == nil
 }

@@ -146,7 +146,7 @@ func (k *assumedKeyCheck) sendQuery(reader *participant, sql string, values [][]
 	}
 	// A switchover waits for the reader's connection, so it must admit this one.
 	connection, err := shards.acquireConnection(pool.Request{
-		Shard: reader.shard, SettingsSQL: shards.transaction.Initial.SettingsSQL, IsInTransaction: true, IsAuxiliary: true,
+		Shard: reader.shard, SettingsSQL: shards.transaction.Initial.SettingsSQL, IsInTransaction: true,
 	})
 	if err != nil {
 		return nil, err

@@ -294,7 +294,7 @@ func (tx *transaction) canCatchDeferredHandlerTimeout() bool {
 // repeatFinish returns nil once shard has durably committed its part, whether by this call or by an agent.
 func (c *commitCoordinator) repeatFinish(commit *twophase.Transaction, shard string) error {
 	connection, err := c.router.pool.Acquire(c.request.routerCtx, pool.Request{
-		Shard: shard, User: c.shards.user,
+		Shard: shard, User: c.shards.user, IsHolder: true,
 		SettingsSQL: c.transaction.Initial.SettingsSQL + disableSessionTimeoutSQL + disableTransactionTimeoutSQL,
 	})
 	if err != nil {

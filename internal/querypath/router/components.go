@@ -16,6 +16,7 @@ func newSession(ctx context.Context, r *router, conn net.Conn) *session {
 		cursors:     cursorSet{},
 	}
 	s.client.conn, s.client.memory.account.Budget = &s.client.socket, r.plans.budget
+	s.client.memory.account.HasPriority = s.request.hasParticipants
 	s.request.ctx, s.request.cancelCtx = context.WithCancelCause(ctx)
 	s.shards = &shardConnector{
 		router: r, request: s.request, transaction: s.transaction, memory: &s.client.memory,

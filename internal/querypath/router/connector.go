@@ -1,8 +1,10 @@
 package router
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/querypath/pool"
@@ -21,7 +23,10 @@ type shardConnector struct {
 	user           string
 	login          pool.Login
 	customSettings customSettings
-	reserveClaim   pool.ReserveClaim
+	// holdStartTime is the requestControl.startTime of the request that took the first of the present connections.
+	holdStartTime time.Duration
+	// stepCount is pool.Request.StepCount.
+	stepCount int
 	// preferredShard answers the statements that any shard can answer, or is empty.
 	preferredShard string
 	// isRetrying is true while runWithRetry repeats an attempt.
@@ -38,6 +43,7 @@ type shardConnector struct {
 // getParticipant returns the pinned participant if it is on shard, or else acquires one for st in mode.
 func (c *shardConnector) getParticipant(shard string, st *statement, mode txn.Mode, mayHoldLocks bool) (*participant, error) {
 	tx := c.transaction
+	c.stepCount++
 	if pinned := tx.FindPinned(shard); pinned != nil {
 		return pinned, c.customSettings.checkPinned(pinned, st.plan)
 	}
@@ -45,13 +51,8 @@ func (c *shardConnector) getParticipant(shard string, st *statement, mode txn.Mo
 	if mode == txn.ModeJoin {
 		settings = c.transaction.Initial
 	}
-	request := pool.Request{Shard: shard, SettingsSQL: settings.SettingsSQL, MayHoldLocks: mayHoldLocks}
+	request := pool.Request{Shard: shard, SettingsSQL: settings.SettingsSQL, MayHoldLocks: mayHoldLocks, Tenant: st.tenant}
 	request.CustomSettings = c.customSettings.buildRequest(st.plan, mode == txn.ModeJoin)
-	if tx.Pinned == nil {
-		request.Tenant = st.tenant
-	} else if mayHoldLocks { // The session must be able to finish while others wait for its locks and connections.
-		request.ReserveClaim = &c.reserveClaim
-	}
 	connection, err := c.acquireConnection(request)
 	if err != nil {
 		return nil, err
@@ -85,16 +86,16 @@ func (c *shardConnector) acquireTarget(e *execution, shard string) (*participant
 		delete(e.unusedParticipants, shard)
 		return p, nil
 	}
+	if e.holdsReferenceLock { // Any transaction can be waiting for this one, however long it is.
+		c.stepCount = max(c.stepCount, math.MaxInt32)
+	}
 	return c.getParticipant(shard, e.portal.statement, e.mode, e.takesLock || e.mode == txn.ModeJoin || e.mode == txn.ModeCursor)
 }
 
 // acquireOutsideTransaction returns a participant for a short internal query. The caller releases it.
-// Such a query relies on the pool's reserve, so a session whose own connections can fill that gets an auxiliary one.
 func (c *shardConnector) acquireOutsideTransaction(shard string) (*participant, error) {
-	held := c.request.participants
 	connection, err := c.acquireConnection(pool.Request{
-		Shard: shard, SettingsSQL: c.transaction.Initial.SettingsSQL, IsInTransaction: len(held) > 0,
-		IsAuxiliary: slices.ContainsFunc(held, func(p *participant) bool { return p.connection.CanOccupyReserve() }),
+		Shard: shard, SettingsSQL: c.transaction.Initial.SettingsSQL, IsInTransaction: len(c.request.participants) > 0,
 	})
 	return &participant{shards: c, connection: connection, shard: shard}, err
 }
@@ -107,11 +108,31 @@ func (c *shardConnector) acquireConnection(request pool.Request) (*pool.Connecti
 		request.CustomSettings = c.customSettings.getRequest(nil)
 	}
 	request.IsInTransaction = request.IsInTransaction || c.transaction.Pinned != nil || c.advisoryLockShard == request.Shard
+	c.describeHeldResources(&request)
 	connection, err := c.router.pool.Acquire(c.request.ctx, request)
 	if err != nil {
 		return nil, classifyPoolError(err)
 	}
 	return connection, nil
+}
+
+// describeHeldResources tells the pool whether other sessions can be waiting for this one while request is queued.
+func (c *shardConnector) describeHeldResources(request *pool.Request) {
+	held, lockHolderCount := c.request.participants, 0
+	if c.advisoryLockShard != "" {
+		lockHolderCount = 1
+	}
+	if len(held) <= lockHolderCount { // An advisory lock can be as old as its session.
+		c.holdStartTime, c.stepCount = c.request.startTime, 0
+	}
+	request.IsHolder = lockHolderCount > 0 ||
+		slices.ContainsFunc(held, func(p *participant) bool { return request.IsDedicated || p.shard >= request.Shard })
+	if !request.IsHolder && c.memory.account.GetAcquiredBytes() > 0 {
+		request.BecameHolder = c.memory.account.Budget.WatchPriorityWaiters()
+	}
+	if request.IsHolder || request.IsInTransaction || request.BecameHolder != nil {
+		request.HeldDuration, request.StepCount = c.router.readClock()-c.holdStartTime, c.stepCount
+	}
 }
 
 // joinShard opens the transaction on shard and pins that connection.

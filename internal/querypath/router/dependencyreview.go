@@ -52,7 +52,7 @@ func (c *shardConnector) listUncommittedParts(shard string, dependencies []twoph
 	ctx, cancel := context.WithTimeout(c.request.ctx, dependencyQueryTimeout)
 	defer cancel()
 	connection, err := c.router.pool.Acquire(ctx, pool.Request{
-		Shard: shard, User: c.user, SettingsSQL: c.transaction.Initial.SettingsSQL, IsAuxiliary: true,
+		Shard: shard, User: c.user, SettingsSQL: c.transaction.Initial.SettingsSQL, IsHolder: true,
 	})
 	if err != nil {
 		return nil, err

@@ -181,6 +181,12 @@ func (r *requestControl) addParticipant(p *participant) {
 	r.participants = append(r.participants, p)
 }
 
+func (r *requestControl) hasParticipants() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.participants) > 0
+}
+
 // markCommitting keeps a cut from rolling back participants, and reports whether one has already done so.
 func (r *requestControl) markCommitting(participants []*participant) (isAborted bool) {
 	r.mutex.Lock()

@@ -57,9 +57,7 @@ func (x *executor) runInLockOrder(e *execution) error {
 func (p *participant) queueLockTimeout(e *execution) {
 	tx, isMultiShard := p.shards.transaction, len(e.route.Targets) > 1
 	locksOtherShard := isMultiShard || len(tx.Pinned) > 1 || len(tx.Pinned) == 1 && tx.Pinned[0] != p
-	// The owner of the lock can be waiting for the pool's reserve.
-	canYieldReserve := p.connection.UsesReserve() && !p.isPinned() && !tx.Effective.HasLockTimeout
-	p.probesLocks = (isMultiShard && !e.isOrdered || canYieldReserve) && (tx.Pinned == nil || !tx.KeepsSnapshot())
+	p.probesLocks = isMultiShard && !e.isOrdered && (tx.Pinned == nil || !tx.KeepsSnapshot())
 	needsLockTimeout := p.probesLocks || locksOtherShard && !tx.Effective.HasLockTimeout
 	// Only the router learns whether an ordered statement has locked anything on the earlier shards.
 	dependsOnEarlierShards := isMultiShard && !p.probesLocks && tx.Pinned == nil

@@ -229,7 +229,7 @@ func (p *participant) listRepeatedAssertions() (statements []string) {
 // confirmObjectToken uses an auxiliary connection, because the session already holds a connection.
 func (x *executor) confirmObjectToken(e *execution, p *participant) error {
 	connection, err := x.router.pool.Acquire(x.shards.request.ctx, pool.Request{
-		Shard: p.shard, User: x.shards.user, Login: &x.shards.login, IsInTransaction: true, IsAuxiliary: true,
+		Shard: p.shard, User: x.shards.user, Login: &x.shards.login, IsInTransaction: true,
 		SettingsSQL: x.transaction.Initial.SettingsSQL, CustomSettings: x.shards.customSettings.getRequest(nil),
 	})
 	if err != nil {

@@ -1,0 +1,81 @@
+package pool
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var writerSlot, holderSlot = slot{mayHoldLocks: true}, slot{mayHoldLocks: true, isHolder: true}
+
+// newSaturatedAdmission returns an admission whose 7 slots for writers and whose headroom of 1 are in use, holderCount of them by holders.
+func newSaturatedAdmission(t *testing.T, holderCount int) *admission {
+	a := newAdmission(8)
+	for range 8 - holderCount {
+		require.Nil(t, a.requestSlot(writerSlot, 0))
+	}
+	for range holderCount {
+		require.Nil(t, a.requestSlot(holderSlot, 0))
+	}
+	return a
+}
+
+func TestAdmission_StalledHoldersExceedTheLimitOldestFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newSaturatedAdmission(t, 1)
+		writer, younger, older := a.requestSlot(writerSlot, 0), a.requestSlot(holderSlot, 0), a.requestSlot(holderSlot, time.Second)
+		require.Nil(t, a.requestSlot(slot{}, 0), "the reserve for reads")
+
+		startTime := time.Now()
+		<-older
+		require.Equal(t, overdraftDelay, time.Since(startTime))
+		require.False(t, isGranted(younger))
+		<-younger
+		require.Equal(t, 3*overdraftDelay, time.Since(startTime))
+
+		a.releaseSlot(slot{})
+		for range 3 {
+			a.releaseSlot(holderSlot)
+			require.False(t, isGranted(writer), "the excess is returned first")
+		}
+		a.releaseSlot(writerSlot)
+		require.True(t, isGranted(writer))
+	})
+}
+
+func TestAdmission_CanceledHolderTakesNoSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newSaturatedAdmission(t, 1)
+		a.cancelRequest(holderSlot, a.requestSlot(holderSlot, 0))
+		time.Sleep(time.Minute)
+		usedCount, _ := a.countSlots(0)
+		require.Equal(t, 8, usedCount)
+	})
+}
+
+func TestAdmission_HoldersDoNotStarveOtherRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newSaturatedAdmission(t, 8)
+		writer := a.requestSlot(writerSlot, 0)
+		time.Sleep(2 * maxOvertakingDuration)
+		<-a.requestSlot(holderSlot, time.Minute)
+		require.False(t, isGranted(writer), "the holder began earlier")
+		<-a.requestSlot(holderSlot, 0)
+		require.True(t, isGranted(writer))
+	})
+}
+
+func TestAdmission_FurthestHolderDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, furthest := newSaturatedAdmission(t, 1), slot{mayHoldLocks: true, isHolder: true, stepCount: 2}
+		older := a.requestSlot(holderSlot, time.Second)
+		require.Nil(t, a.requestSlot(furthest, 0))
+		next := a.requestSlot(furthest, 0)
+		require.False(t, isGranted(next))
+		a.releaseSlot(furthest)
+		require.True(t, isGranted(next))
+		<-older
+	})
+}
