@@ -105,19 +105,8 @@
       verdict: "expected the row count 1"
 - title: "One tenant or role that stops the others"
   failures:
-    - script: connections/blocked-tenant-stalls-other-tenants
-      verdict: "expected other customers' statements to succeed within 3 s"
-      is_intermittent: true
-    - script: connections/idle-advisory-locks-use-whole-budget
-      verdict: "expected the point read to return 1"
     - script: failover/deferrable-role-blocks-heartbeats
       verdict: "expected balance 0 within 2 s"
-- title: "A `CONNECTION LIMIT`"
-  failures:
-    - script: connections/role-connection-limit-starves-other-router
-      verdict: "expected total 7 from the second router"
-    - script: connections/database-connection-limit-leaves-no-reserve
-      verdict: "expected a connection for the administrator"
 - title: "A prepared transaction whose role cannot log in"
   failures:
     - script: transactions/role-connection-limit-keeps-transaction-prepared

@@ -74,8 +74,10 @@ type admission struct {
 	limit                   int
 	meanUsedCount           float64
 	usedCount, lockingCount int
-	tenantCounts            map[uint64]int
-	queues                  map[slot]*waitQueue
+	// heavyCount is the number of slots of the tenants that have more than minTenantSlotCount.
+	heavyCount   int
+	tenantCounts map[uint64]int
+	queues       map[slot]*waitQueue
 	// lockingTurns and otherTurns have the queues by slot.mayHoldLocks, in ascending order of turn.
 	lockingTurns, otherTurns []*waitQueue
 	lastTurn                 int64
@@ -144,6 +146,32 @@ func (a *admission) releaseSlot(released slot) {
 	a.grantSlots()
 }
 
+// revokeSlot releases held and reports true, unless a request for it would still be admitted.
+func (a *admission) revokeSlot(held slot) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.addUsage(held, -1); held.isHolder || a.isAdmissible(held) {
+		a.addUsage(held, 1)
+		return false
+	}
+	a.grantSlots()
+	return true
+}
+
+// needsFirstConnection reports whether only heavy tenants have connections, and one of waiting is not theirs, or nobody has any.
+// waiting are the slots without a connection.
+func (a *admission) needsFirstConnection(waiting []slot) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	lightCount := 0
+	for _, waiter := range waiting {
+		if a.countHeavySlots(waiter.tenant) == 0 {
+			lightCount++
+		}
+	}
+	return len(waiting) > 0 && a.usedCount <= len(waiting) || lightCount > 0 && a.usedCount-a.heavyCount <= lightCount
+}
+
 func (a *admission) countSlots(tenant uint64) (usedCount, tenantCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -199,13 +227,31 @@ func (a *admission) isWithinMinimum(tenant uint64) bool {
 	return tenant == 0 || a.tenantCounts[tenant] < minTenantSlotCount
 }
 
+// hasSlotWithinMinimum does not count against budgetLimit what heavy tenants took before it was lowered, since they can keep that for any time.
+func (a *admission) hasSlotWithinMinimum(mayHoldLocks bool) bool {
+	if a.countFreeSlots(mayHoldLocks, a.limit) > 0 {
+		return true
+	}
+	lightLimit := a.budgetLimit
+	if mayHoldLocks {
+		lightLimit -= countReserveSlots(lightLimit)
+	}
+	return a.heavyCount > 0 && a.usedCount-a.heavyCount < lightLimit && a.countFreeSlots(mayHoldLocks, a.burstLimit) > 0
+}
+
+func (a *admission) countHeavySlots(tenant uint64) int {
+	if count := a.tenantCounts[tenant]; tenant != 0 && count > minTenantSlotCount {
+		return count
+	}
+	return 0
+}
+
 // isAdmissible is for a request that is no holder's.
 func (a *admission) isAdmissible(requested slot) bool {
-	freeCount := a.countFreeSlots(requested.mayHoldLocks, a.limit)
 	if a.isWithinMinimum(requested.tenant) {
-		return freeCount > 0
+		return a.hasSlotWithinMinimum(requested.mayHoldLocks)
 	}
-	return a.tenantCounts[requested.tenant] < slotsPerFreeSlot*(freeCount-1)
+	return a.tenantCounts[requested.tenant] < slotsPerFreeSlot*(a.countFreeSlots(requested.mayHoldLocks, a.limit)-1)
 }
 
 func (a *admission) addUsage(used slot, count int) {
@@ -215,9 +261,11 @@ func (a *admission) addUsage(used slot, count int) {
 	if used.isHolder {
 		a.getHolderQueue(used.mayHoldLocks).addUsage(used.stepCount, count)
 	}
+	a.heavyCount -= a.countHeavySlots(used.tenant)
 	if a.tenantCounts[used.tenant] += count; a.tenantCounts[used.tenant] == 0 {
 		delete(a.tenantCounts, used.tenant)
 	}
+	a.heavyCount += a.countHeavySlots(used.tenant)
 }
 
 func (a *admission) grantSlots() {
@@ -248,7 +296,7 @@ func (a *admission) grantFirstWaiter(queue *waitQueue) {
 
 // findAdmissibleQueue skips only tenants that hold a slot, so its time is bounded by limit.
 func (a *admission) findAdmissibleQueue(mayHoldLocks bool) *waitQueue {
-	if a.countFreeSlots(mayHoldLocks, a.limit) <= 0 {
+	if !a.hasSlotWithinMinimum(mayHoldLocks) {
 		return nil
 	}
 	for _, queue := range *a.getTurns(mayHoldLocks) {

@@ -3,25 +3,28 @@ package pool
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/pgrekey/pgrekey/internal/model/sizing"
 )
 
-// A primary has one budget of connections for all routers and roles: its max_connections without the sessions of direct clients
-// and the connections that are reserved for pgrekey.
+// A primary has one budget of connections for all routers and roles: its max_connections, or the CONNECTION LIMIT of the database,
+// without the sessions of direct clients and the connections that are reserved for pgrekey. A role's CONNECTION LIMIT is a second budget.
 // Each router counts the primary's sessions, so the budget needs no list of the routers, no controller and no agent.
 // See journal/decisions/connection-budget.md.
 //
 //   - A new connection is closed at once if it exceeds the budget, unless it is the one for heartbeats.
 //   - A role pool may use slotsPerFreeSlot connections for each that stays free, as a tenant may in admission.go.
+//     Its dedicated connections may use dedicatedSlotsPerFreeSlot. A request that has only a slot loses it when a limit falls.
 //   - On a congested primary, a role pool keeps few idle connections, and opens one only as dialgate.go describes.
 
 const (
 	// sessionCountSQL needs no privilege.
-	sessionCountSQL = "SELECT pg_catalog.current_setting('max_connections'), pg_catalog.current_setting('superuser_reserved_connections'), " +
-		"routed_count, internal_count, direct_count FROM pgrekey.count_sessions()"
+	sessionCountSQL = "SELECT server_limit, pg_catalog.current_setting('superuser_reserved_connections'), routed_count, internal_count, direct_count, " +
+		"role_limit, role_count FROM pgrekey.count_sessions(), pgrekey.read_connection_limits()"
 	// sessionCountInterval applies while the server is in recent use, and idleSessionCountInterval while the router has idle connections to it.
 	sessionCountInterval     = 2 * time.Second
 	idleSessionCountInterval = 3 * time.Second
@@ -40,9 +43,33 @@ const (
 	minBudgetLimit = 2
 	// priorityDivisor selects the part of the reserved connections that a dial with priority may use.
 	priorityDivisor = 4
+	// dedicatedSlotsPerFreeSlot is below slotsPerFreeSlot, because such connections can stay in use for any time.
+	dedicatedSlotsPerFreeSlot = 2
+	// maxRoleReservedCount is what a further router needs of a role's limit: one connection, and one for heartbeats.
+	maxRoleReservedCount = 2
+
+	codeTooManyConnections = "53300"
+	// refusalDuration is the time after that error for which the budget counts as used up.
+	refusalDuration = 100 * time.Millisecond
 )
 
-var errOverBudget = errors.New("the connection budget is used up")
+var (
+	errOverBudget  = errors.New("the connection budget is used up")
+	errSlotRevoked = errors.New("the limit has fallen below the request's slot")
+)
+
+// roleCount is the number of sessions of a role with a CONNECTION LIMIT. Its fields are as in sessionCount.
+type roleCount struct {
+	maxCount, usedCount, localCount int
+	readTime                        time.Duration
+}
+
+func (c *roleCount) countFreeConnections(hasPriority bool) int {
+	if hasPriority {
+		return c.maxCount - c.usedCount
+	}
+	return c.maxCount - c.usedCount - min(maxRoleReservedCount, c.maxCount/3)
+}
 
 // sessionCount is the number of a primary's sessions at one time.
 type sessionCount struct {
@@ -80,9 +107,16 @@ func (c *Connection) readSessionCount() *sessionCount {
 		return nil
 	}
 	count := &sessionCount{localCount: int(server.connectionCount.Load()), readTime: readClock()}
-	for index, field := range []*int{&count.maxCount, &count.superuserReservedCount, &count.routedCount, &count.internalCount, &count.directCount} {
-		*field, _ = strconv.Atoi(values[index]) // All five are integers.
+	role := &roleCount{localCount: int(c.owner.openCount.Load()), readTime: count.readTime}
+	for index, field := range []*int{
+		&count.maxCount, &count.superuserReservedCount, &count.routedCount, &count.internalCount, &count.directCount, &role.maxCount, &role.usedCount,
+	} {
+		*field, _ = strconv.Atoi(values[index]) // All are integers.
 	}
+	if role.maxCount < 0 {
+		role = nil
+	}
+	c.owner.roleCount.Store(role)
 	server.sessionCount.Store(count)
 	fullPoolsCount := 2 * (server.pool.options.MaxConnectionCount + 2)
 	if count.routedCount > max(minCongestedSessionCount, fullPoolsCount) || count.countFreeConnections(false) <= 0 {
@@ -100,66 +134,109 @@ func (c *Connection) refreshSessionCount(maxAge time.Duration) {
 
 func (s *server) isCongested() bool { return int64(readClock()) < s.congestionEndTime.Load() }
 
-// estimateFreeConnections is countFreeConnections for the latest count, after the router's own changes since then.
-// isKnown is false if that count is older than maxAge.
-func (s *server) estimateFreeConnections(hasPriority bool, maxAge time.Duration) (freeCount int, isKnown bool) {
-	count := s.sessionCount.Load()
-	if count == nil || readClock()-count.readTime > maxAge {
-		return 0, false
+// estimateFreeConnections is the lower countFreeConnections of the latest counts, after the router's own changes since then.
+// It ignores a count that is older than maxAge, and returns math.MaxInt32 without any.
+func (r *rolePool) estimateFreeConnections(hasPriority bool, maxAge time.Duration) int {
+	freeCount := math.MaxInt32
+	if count := r.server.sessionCount.Load(); count != nil && readClock()-count.readTime <= maxAge {
+		freeCount = count.countFreeConnections(hasPriority) + count.localCount - int(r.server.connectionCount.Load())
 	}
-	return count.countFreeConnections(hasPriority) + count.localCount - int(s.connectionCount.Load()), true
+	if count := r.roleCount.Load(); count != nil && readClock()-count.readTime <= maxAge {
+		freeCount = min(freeCount, count.countFreeConnections(hasPriority)+count.localCount-int(r.openCount.Load()))
+	}
+	return freeCount
 }
 
-func (s *server) isBudgetUsedUp(hasPriority bool) bool {
-	freeCount, isKnown := s.estimateFreeConnections(hasPriority, maxRefusingCountAge)
-	return isKnown && freeCount <= 0
+func (r *rolePool) isBudgetUsedUp(hasPriority bool) bool {
+	return int64(readClock()) < r.refusalEndTime.Load() || r.estimateFreeConnections(hasPriority, maxRefusingCountAge) <= 0
+}
+
+// hasBudgetPriority is hasPriority of countFreeConnections for the waiters. It requires mutex.
+func (r *rolePool) hasBudgetPriority() bool {
+	var waiting []slot
+	for _, waiter := range r.waiters {
+		if waiter.slot.isDedicated {
+			continue
+		} else if waiter.hasPriority {
+			return true
+		}
+		waiting = append(waiting, waiter.slot)
+	}
+	return r.admission.needsFirstConnection(waiting)
 }
 
 // newBudgetError returns an error that wraps kind and errOverBudget.
-func (s *server) newBudgetError(kind error) error {
-	count := s.sessionCount.Load()
-	return fmt.Errorf("%w: %w: shard %s has %d sessions of routers and %d of direct clients, and %d of its max_connections of %d "+
-		"are reserved for pgrekey; raise max_connections", kind, errOverBudget, s.shard, count.routedCount, count.directCount,
-		count.countReservedConnections(), count.maxCount)
+func (r *rolePool) newBudgetError(kind error) error {
+	count, role := r.server.sessionCount.Load(), r.roleCount.Load()
+	switch {
+	case role != nil && role.countFreeConnections(false) <= 0:
+		return fmt.Errorf("%w: %w: role %q has %d sessions on shard %s; raise its CONNECTION LIMIT of %d",
+			kind, errOverBudget, r.user, role.usedCount, r.server.shard, role.maxCount)
+	case count == nil || int64(readClock()) < r.refusalEndTime.Load():
+		return fmt.Errorf("%w: %w: shard %s refuses further connections of role %q; raise max_connections or the CONNECTION LIMIT",
+			kind, errOverBudget, r.server.shard, r.user)
+	}
+	return fmt.Errorf("%w: %w: shard %s has %d sessions of routers and %d of direct clients, and %d of its %d connections "+
+		"are reserved for pgrekey; raise max_connections or the database's CONNECTION LIMIT", kind, errOverBudget, r.server.shard,
+		count.routedCount, count.directCount, count.countReservedConnections(), count.maxCount)
 }
 
 // dialWithinBudget is dialRegistered, but fails with errOverBudget instead of exceeding the budget.
 func (r *rolePool) dialWithinBudget(hasPriority bool) (*Connection, error) {
-	if r.server.isBudgetUsedUp(hasPriority) {
-		return nil, r.server.newBudgetError(ErrUnavailable)
+	if r.isBudgetUsedUp(hasPriority) {
+		return nil, r.newBudgetError(ErrUnavailable)
 	}
 	connection, err := r.dialRegistered()
 	if err != nil {
 		return nil, err
 	}
-	if count := connection.readSessionCount(); count != nil && count.countFreeConnections(hasPriority) < 0 {
+	count, role := connection.readSessionCount(), r.roleCount.Load()
+	if count != nil && (count.countFreeConnections(hasPriority) < 0 || role != nil && role.countFreeConnections(hasPriority) < 0) {
 		connection.close()
-		return nil, r.server.newBudgetError(ErrUnavailable)
+		return nil, r.newBudgetError(ErrUnavailable)
 	}
 	return connection, nil
 }
 
-// computeBudgetLimit returns the limit of a role pool that has openCount connections while freeCount of the budget are free.
-func computeBudgetLimit(openCount, freeCount int) int {
-	return max(minBudgetLimit, (openCount+freeCount)*slotsPerFreeSlot/(slotsPerFreeSlot+1))
+// computeBudgetLimit returns the limit of an admission that has openCount connections while freeCount of the budget are free.
+// It may use ratio connections for each that stays free.
+func computeBudgetLimit(openCount, freeCount, ratio int) int {
+	return max(minBudgetLimit, (openCount+freeCount)*ratio/(ratio+1))
 }
 
-// applyBudgets sets the limit of each role pool, and closes the idle connections that other routers need.
+// updateBudgetLimits follows each count, so that a burst cannot use up the budget with the slots of an earlier limit. It requires mutex.
+func (r *rolePool) updateBudgetLimits() {
+	dedicatedCount, _ := r.dedicatedAdmission.countSlots(0)
+	for _, waiter := range r.waiters {
+		if waiter.slot.isDedicated {
+			dedicatedCount--
+		}
+	}
+	freeCount := r.estimateFreeConnections(false, maxSessionCountAge)
+	r.admission.setBudgetLimit(computeBudgetLimit(int(r.openCount.Load())-dedicatedCount, freeCount, slotsPerFreeSlot))
+	r.dedicatedAdmission.setBudgetLimit(computeBudgetLimit(dedicatedCount+len(r.idle), freeCount, dedicatedSlotsPerFreeSlot))
+	for index := len(r.waiters) - 1; index >= 0; index-- {
+		waiter := r.waiters[index]
+		if admission := r.selectAdmission(waiter.slot); admission.getBudgetLimit() < admission.maxLimit && admission.revokeSlot(waiter.slot) {
+			waiter.delivered <- delivery{err: errSlotRevoked}
+			r.waiters = slices.Delete(r.waiters, index, index+1)
+		}
+	}
+}
+
+// applyBudgets sets the limits of each role pool, and closes the idle connections that other routers need.
 func (p *Pool) applyBudgets() {
 	for _, rolePool := range p.copyRolePools() {
-		limit := rolePool.admission.maxLimit
-		freeCount, isKnown := rolePool.server.estimateFreeConnections(false, maxSessionCountAge)
-		if isKnown {
-			limit = min(limit, computeBudgetLimit(int(rolePool.openCount.Load()), freeCount))
-		}
-		rolePool.admission.setBudgetLimit(limit)
-		if limit < rolePool.admission.maxLimit {
+		rolePool.mutex.Lock()
+		rolePool.updateBudgetLimits()
+		rolePool.mutex.Unlock()
+		if limit := rolePool.admission.getBudgetLimit(); limit < rolePool.admission.maxLimit {
 			usedCount, _ := rolePool.admission.countSlots(0)
-			rolePool.closeExpired(0, max(0, limit-usedCount))
+			rolePool.closeExpired(0, max(1, limit-usedCount))
 		}
-		if isKnown && freeCount <= 0 {
+		if rolePool.estimateFreeConnections(false, maxSessionCountAge) <= 0 {
 			rolePool.closeExpired(congestedIdleTimeout, 0)
-		} else if rolePool.server.isCongested() {
+		} else if role := rolePool.roleCount.Load(); rolePool.server.isCongested() || role != nil && 2*role.usedCount > role.maxCount {
 			rolePool.closeExpired(congestedIdleTimeout, 1)
 		}
 	}
@@ -184,6 +261,6 @@ func (a *admission) getBudgetLimit() int {
 func (a *admission) setBudgetLimit(limit int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.budgetLimit = limit
+	a.budgetLimit = min(limit, a.maxLimit)
 	a.setLimit(a.burstLimit)
 }

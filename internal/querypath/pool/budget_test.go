@@ -29,7 +29,7 @@ func TestComputeBudgetLimit_DividesTheBudgetAmongBusyPools(t *testing.T) {
 		openCounts[0] = budget
 		for range 100 {
 			for index, openCount := range openCounts {
-				openCounts[index] = min(computeBudgetLimit(openCount, freeCount), openCount+freeCount)
+				openCounts[index] = min(computeBudgetLimit(openCount, freeCount, slotsPerFreeSlot), openCount+freeCount)
 				freeCount -= openCounts[index] - openCount
 			}
 		}
@@ -51,6 +51,20 @@ func TestAdmission_BudgetLimitKeepsTheReserve(t *testing.T) {
 
 	a.setBudgetLimit(48)
 	<-granted
+}
+
+func TestAdmission_LoweredBudgetLimitDelaysOnlyHeavyTenants(t *testing.T) {
+	a, heavy, light := newAdmission(48), slot{tenant: 1, mayHoldLocks: true}, slot{tenant: 2, mayHoldLocks: true}
+	for range 26 {
+		require.Nil(t, a.requestSlot(heavy, 0))
+	}
+	a.setBudgetLimit(21)
+	require.NotNil(t, a.requestSlot(heavy, 0))
+	require.Nil(t, a.requestSlot(light, 0))
+	require.True(t, a.needsFirstConnection([]slot{light}))
+	require.False(t, a.needsFirstConnection([]slot{heavy}))
+	require.False(t, a.revokeSlot(light))
+	require.True(t, a.revokeSlot(heavy))
 }
 
 func TestDialState_AllowsDial(t *testing.T) {

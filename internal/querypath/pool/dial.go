@@ -41,6 +41,10 @@ func (r *rolePool) dialServer() (*Connection, error) {
 	r.server.addConnection(connection)
 	if err := connection.startSession(); err != nil {
 		connection.close()
+		if pgwire.GetCode(err) == codeTooManyConnections {
+			r.refusalEndTime.Store(int64(readClock() + refusalDuration))
+			return nil, fmt.Errorf("%w: %w: %s", ErrUnavailable, errOverBudget, err.Error())
+		}
 		// Classes 28, 3D and 42 refuse the role or the database. The others, such as a restart, are transient.
 		if code := pgwire.GetCode(err); errors.Is(err, ErrUnavailable) || strings.HasPrefix(code, "28") || code == "3D000" || code == "42501" {
 			return nil, err

@@ -72,15 +72,15 @@ func (r *rolePool) openForWaiter() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for len(r.waiters) > r.handshakeCount {
-		state := r.getDialState()
-		isTimedOut, isOverBudget := state.oldestWait > r.server.pool.options.WaitTimeout, r.server.isBudgetUsedUp(state.hasPriority())
+		state, hasPriority := r.getDialState(), r.hasBudgetPriority()
+		isTimedOut, isOverBudget := state.oldestWait > r.server.pool.options.WaitTimeout, r.isBudgetUsedUp(hasPriority)
 		now := readClock()
 		isAllowed := state.allowsDial() && r.slowStart.allowsDial(state, now) && !r.growth.defersDial(state, now, time.Duration(r.loginDelay.Load()))
 		switch {
 		case isTimedOut && isOverBudget:
-			r.deliverConnection(delivery{err: r.server.newBudgetError(ErrExhausted)})
+			r.deliverConnection(delivery{err: r.newBudgetError(ErrExhausted)})
 		case isTimedOut || isAllowed && !isOverBudget || r.server.ctx.Err() != nil:
-			if err := r.runHandshake(state.hasPriority()); !errors.Is(err, errOverBudget) || r.server.ctx.Err() != nil {
+			if err := r.runHandshake(hasPriority); !errors.Is(err, errOverBudget) || r.server.ctx.Err() != nil {
 				r.finishDial(err)
 				return
 			}

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -38,6 +39,9 @@ type rolePool struct {
 	roundTripTime atomic.Int64
 	// openCount is the number of the role's sessions on the server, also of those outside the limits.
 	openCount atomic.Int64
+	roleCount atomic.Pointer[roleCount]
+	// refusalEndTime is the value of readClock until which the server's last refusal for too many connections prevents dials.
+	refusalEndTime atomic.Int64
 	// warmCount is the number of connections that are kept for a cut.
 	warmCount atomic.Int64
 	// predefinedSettings has, as keys, the names for which isPredefined is true.
@@ -63,6 +67,7 @@ type connectionWaiter struct {
 	startTime time.Duration
 	// hasPriority is true if a transaction or a running statement waits for the request.
 	hasPriority bool
+	slot        slot
 }
 
 type delivery struct {
@@ -92,21 +97,24 @@ func (r *rolePool) releaseSlot(released slot) {
 }
 
 func (r *rolePool) acquireConnection(ctx context.Context, request Request) (*Connection, error) {
-	taken, err := r.takeSlot(ctx, &request)
-	if err != nil {
-		return nil, err
+	for {
+		taken, err := r.takeSlot(ctx, &request)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.server.checkAdmission(request); err != nil {
+			r.releaseSlot(taken)
+			return nil, err
+		}
+		connection, err := r.getConnection(ctx, &request)
+		if err == nil {
+			connection.slot = taken
+			return connection, nil
+		} else if !errors.Is(err, errSlotRevoked) {
+			r.releaseSlot(taken)
+			return nil, err
+		}
 	}
-	if err := r.server.checkAdmission(request); err != nil {
-		r.releaseSlot(taken)
-		return nil, err
-	}
-	connection, err := r.getConnection(ctx, &request)
-	if err != nil {
-		r.releaseSlot(taken)
-		return nil, err
-	}
-	connection.slot = taken
-	return connection, nil
 }
 
 // takeSlot sets request.IsHolder if request.BecameHolder is closed while it waits.
@@ -219,6 +227,7 @@ func (r *rolePool) takeConnection(ctx context.Context, request *Request) (*Conne
 	}
 	waiter := connectionWaiter{
 		delivered: make(chan delivery, 1), startTime: readClock(), hasPriority: request.IsInTransaction || request.IsHolder,
+		slot: newSlot(request),
 	}
 	r.waiters = append(r.waiters, waiter)
 	r.startDials()
@@ -264,6 +273,7 @@ func (r *rolePool) runHandshake(hasPriority bool) error {
 	if r.handshakeCount--; err == nil {
 		r.deliverNew(connection)
 	}
+	r.updateBudgetLimits()
 	return err
 }
 
@@ -289,8 +299,7 @@ func (r *rolePool) deliverNew(connection *Connection) {
 	r.idle = slices.Insert(r.idle, 0, connection)
 }
 
-// deliverConnection passes result to the first waiter, or makes its connection idle. It requires mutex.
-// A waiter with priority is first, because it will release other connections.
+// deliverConnection passes result to a waiter, or makes its connection idle. It requires mutex.
 func (r *rolePool) deliverConnection(result delivery) {
 	if result.err == nil {
 		result.connection.releaseTime = readClock()
@@ -301,11 +310,24 @@ func (r *rolePool) deliverConnection(result delivery) {
 	}
 	index := 0
 	if result.err == nil {
-		index = max(0, slices.IndexFunc(r.waiters, func(waiter connectionWaiter) bool { return waiter.hasPriority }))
+		index = r.selectWaiter()
 	}
 	r.growth.totalWait += readClock() - r.waiters[index].startTime
 	r.waiters[index].delivered <- result
 	r.waiters = slices.Delete(r.waiters, index, index+1)
+}
+
+// selectWaiter returns the index of the waiter that gets the next connection. It requires mutex.
+// A waiter with priority will release other connections, and a heavy tenant can keep this one while a congested primary admits no other.
+func (r *rolePool) selectWaiter() int {
+	index := slices.IndexFunc(r.waiters, func(waiter connectionWaiter) bool { return waiter.hasPriority && !waiter.slot.isDedicated })
+	if index < 0 && r.server.isCongested() {
+		index = slices.IndexFunc(r.waiters, func(waiter connectionWaiter) bool {
+			_, tenantCount := r.admission.countSlots(waiter.slot.tenant)
+			return waiter.slot.tenant == 0 || tenantCount <= minTenantSlotCount
+		})
+	}
+	return max(0, index)
 }
 
 // popIdle returns the most recently used connection among those that fit request best. It requires mutex.

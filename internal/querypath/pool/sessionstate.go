@@ -132,7 +132,7 @@ func (r *rolePool) prepareSession(connection *Connection, request *Request) (*Co
 // keepSpareConnection makes connection idle, unless its replacement would exceed the pool's limit by more than a quarter, or the budget.
 // Without spare connections, a full pool would reconnect for most requests of a client that lacks the others' settings.
 func (r *rolePool) keepSpareConnection(connection *Connection) {
-	if limit := r.server.pool.options.MaxConnectionCount; r.countConnections() >= limit+max(1, limit/4) || r.server.isBudgetUsedUp(false) {
+	if limit := r.server.pool.options.MaxConnectionCount; r.countConnections() >= limit+max(1, limit/4) || r.isBudgetUsedUp(false) {
 		connection.Interrupt()
 	}
 	r.pushIdle(connection)

@@ -26,5 +26,24 @@ BEGIN
     WHERE backend_type = 'client backend';
 END $$;
 
+-- server_limit is the number of client sessions of all databases from which this one refuses a further one, apart from superusers' reserve.
+-- role_limit is the CONNECTION LIMIT of the caller's login, or -1, and role_count the number of its sessions.
+CREATE OR REPLACE FUNCTION pgrekey.read_connection_limits(OUT server_limit bigint, OUT role_limit integer, OUT role_count bigint)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    role_id oid;
+    database_id oid;
+    database_limit integer;
+BEGIN
+    SELECT login.oid, CASE WHEN rolsuper THEN -1 ELSE rolconnlimit END, pg_database.oid, nullif(datconnlimit, -1)
+    INTO role_id, role_limit, database_id, database_limit
+    FROM pg_stat_get_activity(pg_backend_pid()) JOIN pg_roles AS login ON login.oid = usesysid JOIN pg_database ON pg_database.oid = datid;
+    SELECT least(current_setting('max_connections')::integer - coalesce(current_setting('reserved_connections', true)::integer, 0),
+                 database_limit + count(*) FILTER (WHERE datid <> database_id)), count(*) FILTER (WHERE usesysid = role_id)
+    INTO server_limit, role_count
+    FROM pg_stat_get_activity(NULL) WHERE backend_type = 'client backend';
+    role_limit := coalesce(role_limit, -1);
+END $$;
+
 -- The changes of the database's CONNECT privileges that AdmitLogins undoes. A null role_name is PUBLIC.
 CREATE TABLE IF NOT EXISTS pgrekey.connect_change (role_name text, is_revoked boolean NOT NULL, is_grantable boolean NOT NULL);
