@@ -119,8 +119,6 @@
       verdict: "expected count of old snapshots 0"
 - title: "Memory above the documented limits"
   failures:
-    - script: memory/idle-sessions-keep-last-statement
-      verdict: "expected a peak RSS of at most 612 MiB"
     - script: memory/prepared-statements-keep-old-schemas
       verdict: "expected an RSS growth under 128 MiB"
     - script: memory/sparse-rows-exceed-agent-memory

@@ -141,6 +141,7 @@ func (s *session) finishMessage(result error, endsRequest bool) error {
 		now := s.router.readClock()
 		s.router.metrics.durations.RecordRequest(s.processID, kind, now-s.request.startTime)
 		s.control.observer.timer.finishStatement(now, "")
+		s.execution = execution{} // Its text has no reservation any more.
 	}
 	switch {
 	case endsRequest && s.router.drainStartTime.Load() != 0:
