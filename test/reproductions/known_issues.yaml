@@ -119,8 +119,6 @@
       verdict: "expected count of old snapshots 0"
 - title: "Memory above the documented limits"
   failures:
-    - script: memory/prepared-statements-keep-old-schemas
-      verdict: "expected an RSS growth under 128 MiB"
     - script: memory/sparse-rows-exceed-agent-memory
       verdict: "expected a peak RSS under 512 MiB"
       is_intermittent: true

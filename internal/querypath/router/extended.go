@@ -68,7 +68,7 @@ func (s *session) handleBind(body []byte) error {
 	if err != nil {
 		return err
 	}
-	prepared, err := s.statements.findStatement(statementName)
+	prepared, err := s.findPlannedStatement(statementName)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (s *session) handleDescribe(body []byte) error {
 		}
 		return s.describePortal(described)
 	}
-	described, err := s.statements.findStatement(name)
+	described, err := s.findPlannedStatement(name)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"sync"
+	"weak"
 
 	"github.com/pgrekey/pgrekey/internal/base/memory"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
@@ -55,12 +56,13 @@ type planLedger struct {
 	budget *memory.Budget
 
 	mutex     sync.Mutex
-	useCounts map[*sqlroute.Plan]int
+	useCounts map[weak.Pointer[sqlroute.Plan]]int
 }
 
 // planCharge is what one prepared statement has from a planLedger. The zero value is nothing.
 type planCharge struct {
-	plan                      *sqlroute.Plan
+	// plan is weak, because the charge outlasts the replacement of the plan.
+	plan                      weak.Pointer[sqlroute.Plan]
 	planBytes, statementBytes int
 }
 
@@ -94,13 +96,20 @@ func (l *planLedger) removeCharge(charge planCharge) {
 type preparedStatements struct {
 	ledger *planLedger
 	byName map[string]*statement
+
+	// mutex and isIdle lend byName to runStalePlanScans.
+	mutex  sync.Mutex
+	isIdle bool
+	// checkedSerial is the router.schemaSerial at the last dropStalePlans.
+	checkedSerial int64
 }
 
 // addStatement requires that name is unused. A small unnamed statement costs nothing, since a session has only one.
 func (p *preparedStatements) addStatement(name string, added *statement) error {
-	charge := planCharge{added.plan, added.plan.EstimateBytes(), statementBaseBytes + len(name) + len(added.rowDescription)}
+	charge := planCharge{planBytes: added.plan.EstimateBytes(), statementBytes: statementBaseBytes + len(name) + len(added.rowDescription)}
 	charge.statementBytes += parameterBytes * added.parameterCount
 	if name != "" || charge.planBytes+charge.statementBytes > memory.AllowanceBytes {
+		charge.plan = weak.Make(added.plan)
 		if err := p.ledger.addCharge(charge); err != nil {
 			return err
 		}
@@ -111,7 +120,7 @@ func (p *preparedStatements) addStatement(name string, added *statement) error {
 }
 
 func (p *preparedStatements) removeStatement(name string) {
-	if removed := p.byName[name]; removed != nil && removed.charge.plan != nil {
+	if removed := p.byName[name]; removed != nil && removed.charge.statementBytes > 0 {
 		p.ledger.removeCharge(removed.charge)
 	}
 	delete(p.byName, name)

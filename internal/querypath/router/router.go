@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -159,6 +160,8 @@ type router struct {
 	// drainStartTime is a value of readClock, or 0 before the shutdown.
 	drainStartTime  atomic.Int64
 	stallScanNumber atomic.Int64
+	// schemaSerial is the GetSchemaSerial of planner at the last scan of staleplan.go.
+	schemaSerial atomic.Int64
 
 	mutex         sync.Mutex
 	sessions      map[uint32]*session
@@ -178,6 +181,7 @@ func Run(acceptCtx context.Context, options Options) error {
 	r := newRouter(ctx, options)
 	goroutines.Go(func() { r.runBlockerRollback(ctx) })
 	goroutines.Go(func() { r.runStallScans(ctx) })
+	goroutines.Go(func() { r.runStalePlanScans(ctx) })
 	goroutines.Go(func() {
 		defer r.lockSessions.Close()
 		r.lockMonitor.Run(ctx)
@@ -234,7 +238,7 @@ func newRouter(ctx context.Context, options Options) *router {
 		startTime:           time.Now(),
 		metrics:             &requestMetrics{},
 		planner:             sqlroute.NewLimitedPlanner(halfBudgetBytes, memoryTimeout),
-		plans:               planLedger{budget: memory.NewBudget(halfBudgetBytes, memoryTimeout), useCounts: map[*sqlroute.Plan]int{}},
+		plans:               planLedger{budget: memory.NewBudget(halfBudgetBytes, memoryTimeout), useCounts: map[weak.Pointer[sqlroute.Plan]]int{}},
 		recorder:            shadow.NewRecorder(),
 		verifiers:           newVerifierCache(options),
 		tlsConfig:           options.buildClientFacingTLSConfig(),

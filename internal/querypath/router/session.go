@@ -83,7 +83,14 @@ func (s *session) sendReady() error {
 func (s *session) serveClient() error {
 	for isIdle, endsRequest := true, true; ; {
 		s.client.memory.message.Release()
+		usesNoStatement := endsRequest && s.transaction.IsEmpty() && s.portals.unnamed.statement == nil && len(s.portals.byName) == 0
+		if usesNoStatement {
+			s.statements.setIdle(s.router, true)
+		}
 		message, err := s.readClientMessage(endsRequest)
+		if usesNoStatement {
+			s.statements.setIdle(s.router, false)
+		}
 		if message == nil {
 			return err
 		}

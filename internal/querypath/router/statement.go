@@ -23,7 +23,7 @@ var fenceParameterTypes = [...]uint32{pgtype.Int8OID, pgtype.Int4OID, pgtype.Var
 // statement is a prepared statement of the client.
 type statement struct {
 	plan *sqlroute.Plan
-	// planner and searchPath are those that plan was made with.
+	// planner and searchPath are those that plan was made with. After dropStalePlans, planner is nil and plan has only SQL.
 	planner        *sqlroute.Planner
 	searchPath     sqlroute.SearchPath
 	parameterCount int
@@ -52,6 +52,8 @@ type statement struct {
 	// hasOversizedReply is true once a reply was too large for a readBatch.
 	hasOversizedReply bool
 	charge            planCharge
+	// droppedResolutionHash is the GetResolutionHash of the plan that dropStalePlans has dropped.
+	droppedResolutionHash uint64
 }
 
 // statementPreparer plans and describes statements.
@@ -141,17 +143,21 @@ func (sp *statementPreparer) refreshPlan(st *statement, shardMap *shardmap.Map) 
 		if err != nil {
 			return err
 		}
-		// Under another hash the pool prepares the statement again, so no shard would report its changed result type.
-		if st.searchPath != searchPath || st.plan.GetResolutionHash() != plan.GetResolutionHash() {
-			st.describedVersion = unknownVersion
-		}
-		st.plan, st.planner, st.searchPath = plan, planner, searchPath
+		st.replacePlan(plan, planner, searchPath)
 	}
 	if st.rowDescription != nil &&
 		(st.describedVersion != shardMap.SchemaVersion || shardMap.IsSchemaChanging() || sp.transaction.migration != nil) {
 		return sp.checkDescription(st, shardMap)
 	}
 	return nil
+}
+
+func (st *statement) replacePlan(plan *sqlroute.Plan, planner *sqlroute.Planner, searchPath sqlroute.SearchPath) {
+	// Under another hash the pool prepares the statement again, so no shard would report its changed result type.
+	if st.searchPath != searchPath || cmp.Or(st.plan.GetResolutionHash(), st.droppedResolutionHash) != plan.GetResolutionHash() {
+		st.describedVersion = unknownVersion
+	}
+	st.plan, st.planner, st.searchPath, st.droppedResolutionHash = plan, planner, searchPath, 0
 }
 
 // runsOnShards reports whether the statement's reply comes from a shard, not from the router.

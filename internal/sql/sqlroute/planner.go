@@ -84,6 +84,14 @@ func (p *Plan) IsCurrent(shardMap *shardmap.Map) bool {
 	return p.planner.getSchema(shardMap.Tables) == p.schema
 }
 
+// GetSchemaSerial returns a number that increases whenever the tables of shardMap or the definitions differ from the previous ones.
+func (p *Planner) GetSchemaSerial(shardMap *shardmap.Map) int64 {
+	return p.getSchema(shardMap.Tables).serial
+}
+
+// GetSchemaSerial returns that of the Planner when it made the plan.
+func (p *Plan) GetSchemaSerial() int64 { return p.schema.serial }
+
 // GetPlan returns the plan of sql, which has at most one statement.
 func (p *Planner) GetPlan(shardMap *shardmap.Map, searchPath SearchPath, sql string) (*Plan, error) {
 	tables := p.getSchema(shardMap.Tables)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -54,6 +55,8 @@ type namedRelation struct {
 
 // schema is one value of shardmap.Map.Tables and catalog.Definitions, with the plans that were made for it.
 type schema struct {
+	// serial is higher for a later schema.
+	serial      int64
 	tables      []catalog.Table
 	definitions *catalog.Definitions
 	relations   map[tableName]namedRelation
@@ -92,8 +95,11 @@ type schema struct {
 	unprovedCode sync.Map
 }
 
+var lastSchemaSerial atomic.Int64
+
 func newSchema(tables []catalog.Table, definitions *catalog.Definitions) *schema {
 	s := &schema{
+		serial: lastSchemaSerial.Add(1),
 		tables: tables, definitions: definitions, relations: map[tableName]namedRelation{}, relationNames: map[string]bool{}, functions: map[string]*userFunction{},
 	}
 	for index := range tables {
