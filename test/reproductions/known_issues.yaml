@@ -137,6 +137,11 @@
     - script: transactions/read-only-snapshot-starves-behind-queued-writers
       verdict: "expected row count 20000"
       is_intermittent: true
+- title: "A blocked tenant on a primary without spare CPU"
+  failures:
+    - script: connections/blocked-tenant-stalls-other-tenants
+      verdict: "expected other customers' statements to succeed within 3 s"
+      is_intermittent: true
 - title: "Many concurrent inserts of one supplied key"
   failures:
     - script: sequences/writers-of-one-supplied-key-starve
