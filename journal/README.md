@@ -22,6 +22,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The cost of a commit on several shards, and of a scan between cuts](decisions/commit-and-scan-cost.md)
 - [A read-only transaction gets one instant of all shards](decisions/common-snapshot.md)
 - [One budget of connections for each primary](decisions/connection-budget.md)
+- [One rule against cycles of waits for connections](decisions/connection-holders.md)
 - [Constraints that refuse a replicated row](decisions/constraint-exemptions.md)
 - [Reads by the controller, and the new shards' caches](decisions/controller-reads.md)
 - [The text `now` without a cast](decisions/converted-now.md)
@@ -220,6 +221,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
 - [A batch insert generated its keys out of order](bugs/batch-insert-generates-keys-out-of-order.md)
 - [The status showed no writes on a source whose stream was blocked](bugs/blocked-stream-reported-no-writes.md)
+- [A blocked tenant or idle advisory locks used a primary's whole budget](bugs/blocked-tenant-and-advisory-locks-used-the-budget.md)
+- [The budget ignored a `CONNECTION LIMIT`](bugs/budget-ignored-connection-limits.md)
 - [A bulk insert delayed a cutover by over 90 s on a busy machine](bugs/bulk-insert-delays-cutover.md)
 - [A cached statement kept the constants of its first execution](bugs/cached-statement-kept-its-constants.md)
 - [A cancellation undid the previous statement on one shard](bugs/cancel-undoes-previous-statement.md)
@@ -303,8 +306,10 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A gathered write evaluated a volatile view twice](bugs/gathered-write-evaluates-view-twice.md)
 - [Gathered XML depended on xmloption](bugs/gathered-xml-depends-on-xmloption.md)
 - [Statements behind a prepared row move closed a connection at each retry](bugs/held-statements-close-their-connections.md)
+- [Sessions that held a connection or memory deadlocked the pools](bugs/holders-deadlocked-pools-and-memory.md)
 - [A hung test used the whole time limit, and left no stacks](bugs/hung-test-used-whole-time-limit.md)
 - [An identity column in the shard key repeated values](bugs/identity-key-repeats-values.md)
+- [Idle sessions kept their last statement](bugs/idle-sessions-kept-last-statement.md)
 - [A recreated definition got another operator](bugs/implicit-operators-resolve-differently.md)
 - [A repeated `init` used a host that was removed from the file](bugs/init-keeps-removed-host.md)
 - [An intermittent outage of the archive lost a segment](bugs/intermittent-archive-outage-lost-segment.md)
@@ -374,6 +379,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The planner could skip the read assertion](bugs/planner-skips-read-assertion.md)
 - [Pooled connections cached authorization](bugs/pooled-connections-cached-authorization.md)
 - [A pooled statement kept the former type of a column](bugs/prepared-statement-kept-former-column-type.md)
+- [Prepared statements kept old schemas](bugs/prepared-statements-kept-old-schemas.md)
 - [A probe returned an error that an outdated version of a moved row caused](bugs/probe-returned-error-of-moved-row.md)
 - [During a purge, a reused key finds the moved tenant's children](bugs/purge-leaves-children-of-reused-key.md)
 - [A column called "order" stalls writes between cuts](bugs/quoted-keyword-ends-trigger-condition.md)
