@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/base/walpos"
 	"github.com/pgrekey/pgrekey/internal/model/cutover"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 // These are as in package workflow.
@@ -23,6 +25,7 @@ const (
 // runCuts alternates between a cutover and a rollback until leaderCtx ends.
 func (c *controller) runCuts(leaderCtx context.Context) {
 	var batches cutover.Scheduler
+	var isLastCutBlocked bool
 	for isRollback := false; timeutil.Sleep(leaderCtx, retryInterval) == nil; {
 		shardMap := c.view.GetState().Map
 		move := shardMap.Move
@@ -35,8 +38,9 @@ func (c *controller) runCuts(leaderCtx context.Context) {
 		if c.probeShards(leaderCtx, shardMap, batch) != nil {
 			continue
 		}
-		// A deposed leader finishes its cut.
-		if timing, err := cutover.Run(c.ctx, c, batch); err == nil {
+		batch.FollowsBlockedCut = isLastCutBlocked
+		timing, err := cutover.Run(c.ctx, c, batch) // A deposed leader finishes its cut.
+		if isLastCutBlocked = errors.Is(err, fence.ErrBlocked); err == nil {
 			batches.RecordCut(timing.WritePause, 0)
 		} else {
 			batches.RecordFailure()
@@ -64,10 +68,10 @@ func (c *controller) executeStep(ctx context.Context, shard, step string, handle
 
 // The exported methods of controller implement cutover.Cluster.
 
-func (c *controller) HasWriters(ctx context.Context, shard string) (hasWriters bool, err error) {
+func (c *controller) HasWriters(ctx context.Context, shard string, ranges []int) (hasWriters bool, err error) {
 	err = c.runOnPrimary(ctx, shard, "writers", func(ctx context.Context, conn *connection) error {
 		hasWriters, err = queryServer(ctx, conn, func(primary *server) (bool, error) {
-			return slices.ContainsFunc(c.store.state.Map.Move.Target.ListAllRanges(), primary.hasWriter), nil
+			return slices.ContainsFunc(ranges, primary.hasWriter), nil
 		})
 		return err
 	})

@@ -17,6 +17,8 @@ type cutHistory struct {
 	scheduler cutover.Scheduler
 	// blockedCount is the number of consecutive cuts that timed out behind a transaction.
 	blockedCount int
+	// hasBlockedCut is true once any cut of the request has.
+	hasBlockedCut bool
 	// writeRate is the row changes per second of both layouts, as of the last batch.
 	writeRate float64
 	// nextCutTime bounds the share of time for which cuts hold writes. Held writes occupy the
@@ -30,7 +32,7 @@ type cutHistory struct {
 func (h *cutHistory) chooseBatch(move *shardmap.Move, state *shardmap.State, progress clusterProgress, isRollback bool, parkedRanges []int,
 ) cutover.Batch {
 	if h.requestID != move.Request.ID {
-		h.requestID, h.scheduler = move.Request.ID, cutover.Scheduler{}
+		h.requestID, h.scheduler, h.hasBlockedCut = move.Request.ID, cutover.Scheduler{}, false
 	}
 	h.writeRate = 0
 	for _, report := range progress.shards {
@@ -63,7 +65,7 @@ func (h *cutHistory) recordFailure(move *shardmap.Move, batch cutover.Batch, err
 	suspects := move.Target.ListShards(batch.Ranges)
 	if errors.Is(err, fence.ErrBlocked) { // The same ranges must come next, so that blockedCount reaches their routers.
 		h.blockedCount++
-		suspects = nil
+		h.hasBlockedCut, suspects = true, nil
 	} else if shardError, hasShard := errors.AsType[*fanout.ShardError](err); hasShard && slices.Contains(suspects, shardError.Shard) {
 		suspects = []string{shardError.Shard}
 	}

@@ -200,7 +200,7 @@ func (d *driver) runCut(ctx context.Context, cluster cutover.Cluster, shardMap *
 		d.cuts.recordFailure(shardMap.Move, batch, err)
 		return err
 	}
-	batch.BlockedCount = d.cuts.blockedCount
+	batch.BlockedCount, batch.FollowsBlockedCut = d.cuts.blockedCount, d.cuts.hasBlockedCut
 	// A new command does not interrupt a cut, which would hold its writes for longer.
 	timing, err := cutover.Run(context.WithoutCancel(ctx), cluster, batch)
 	d.cuts.recordCut(shardMap.Move, batch, timing.WritePause, err)
@@ -281,6 +281,15 @@ func (d *driver) callWaitForBarrier(ctx context.Context, shard string, barrier w
 		}
 		return nil
 	})
+}
+
+// HasWriters implements cutover.Cluster.
+func (d *driver) HasWriters(ctx context.Context, shard string, ranges []int) (hasWriters bool, err error) {
+	err = d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
+		hasWriters, err = fence.HasWriters(ctx, conn, ranges)
+		return err
+	})
+	return hasWriters, err
 }
 
 // Freeze implements cutover.Cluster. ctx has the deadline of the cut.

@@ -4,10 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
-	"github.com/pgrekey/pgrekey/internal/shard/fence"
 )
 
 // checkCutoverExtent refuses a request for the cutover of only some ranges if move needs a single cut.
@@ -28,13 +25,4 @@ func needsRollbackRequest(move *shardmap.Move) bool {
 
 func (d *driver) requestRollback(ctx context.Context, shardMap *shardmap.Map) error {
 	return d.updateMove(ctx, shardMap, (*shardmap.Map).RollBackExposedMove)
-}
-
-// HasWriters implements cutover.Cluster.
-func (d *driver) HasWriters(ctx context.Context, shard string) (hasWriters bool, err error) {
-	err = d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-		hasWriters, err = fence.HasWriters(ctx, conn)
-		return err
-	})
-	return hasWriters, err
 }

@@ -18,8 +18,8 @@ import (
 // Cluster performs the steps of a cut on one shard. Each step that succeeds is durable on the shard's standbys.
 type Cluster interface {
 	shardmap.MapStore
-	// HasWriters reports whether a transaction holds a range of an owner.
-	HasWriters(ctx context.Context, shard string) (bool, error)
+	// HasWriters reports whether a transaction holds one of ranges on an owner.
+	HasWriters(ctx context.Context, shard string, ranges []int) (bool, error)
 	// Freeze refuses further writes to the ranges on an owner, and returns a barrier after all earlier ones.
 	Freeze(ctx context.Context, shard string, cut *shardmap.Cut) (walpos.LSN, error)
 	// WaitForBarrier returns when the followers of ranges have applied the log of shard up to barrier.
@@ -72,8 +72,8 @@ func prepareCut(ctx context.Context, cluster Cluster, shardMap *shardmap.Map, ti
 	defer cancel()
 	cut := shardMap.Move.Cut
 	owners, _ := shardMap.ListOwnersAndFollowers(cut.Ranges, cut.IsRollback)
-	if shardMap.Move.NeedsSingleCut() {
-		if err := waitForQuiescence(ctx, cluster, owners); err != nil {
+	if shardMap.Move.NeedsQuiescence() {
+		if err := waitForQuiescence(ctx, cluster, owners, cut.Ranges); err != nil {
 			return err
 		}
 		timing.endStep(stepQuiesce, "")

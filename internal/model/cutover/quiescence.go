@@ -17,18 +17,18 @@ const (
 	quiescencePollInterval = 5 * time.Millisecond
 )
 
-// waitForQuiescence returns when none of owners has a writer, or after quiescenceTimeout. Routers admit no new writer meanwhile.
+// waitForQuiescence returns when none of owners has a writer of ranges, or after quiescenceTimeout. Routers admit no new writer meanwhile.
 //
-// It affects only progress. Without it, a transaction that holds a range on one owner waits for a frozen range on another,
-// while the freeze of the first owner waits for that transaction.
-func waitForQuiescence(ctx context.Context, cluster Cluster, owners []string) error {
+// It affects only progress. Without it, a transaction that holds a range waits for another one that the cut has
+// already locked, while the freeze waits for that transaction.
+func waitForQuiescence(ctx context.Context, cluster Cluster, owners []string, ranges []int) error {
 	for deadline := time.Now().Add(quiescenceTimeout); time.Now().Before(deadline); {
 		if err := timeutil.Sleep(ctx, quiescencePollInterval); err != nil {
 			return err
 		}
 		var isBusy atomic.Bool
 		err := fanout.RunOnShards(ctx, owners, func(ctx context.Context, shard string) error {
-			hasWriters, err := cluster.HasWriters(ctx, shard)
+			hasWriters, err := cluster.HasWriters(ctx, shard, ranges)
 			if err != nil {
 				return fmt.Errorf("list the writers: %w", err)
 			}

@@ -10,7 +10,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 )
 
-func (c *cluster) HasWriters(context.Context, string) (bool, error) { return false, nil }
+func (c *cluster) HasWriters(context.Context, string, []int) (bool, error) { return false, nil }
 
 func TestRun_RefusesAPartialBatchOfASingleCut(t *testing.T) {
 	c := newCluster()

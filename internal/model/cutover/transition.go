@@ -28,8 +28,9 @@ type Batch struct {
 	LayoutID   int
 	Ranges     []int
 	IsRollback bool
-	// BlockedCount is as in shardmap.Cut.
-	BlockedCount int
+	// BlockedCount and FollowsBlockedCut are as in shardmap.Cut.
+	BlockedCount      int
+	FollowsBlockedCut bool
 }
 
 // ListServingShards returns the shards that must apply the decided cut of shardMap.
@@ -62,7 +63,7 @@ func beginCut(shardMap *shardmap.Map, batch Batch) error {
 	move.Verification = nil
 	move.Cut = &shardmap.Cut{
 		ID: shardMap.Epoch, Ranges: batch.Ranges, IsRollback: batch.IsRollback, Decision: shardmap.DecisionPending,
-		BlockedCount: batch.BlockedCount,
+		BlockedCount: batch.BlockedCount, FollowsBlockedCut: batch.FollowsBlockedCut,
 	}
 	return nil
 }

@@ -196,6 +196,8 @@ type Cut struct {
 	// BlockedCount is the number of consecutive earlier cuts of these ranges
 	// whose freeze timed out behind an open transaction.
 	BlockedCount int `json:"blocked_count,omitempty"`
+	// FollowsBlockedCut is true if the freeze of any earlier cut of the request timed out.
+	FollowsBlockedCut bool `json:"follows_blocked_cut,omitempty"`
 }
 
 // RouterRollbackBlockedCount is the Cut.BlockedCount from which a router rolls
@@ -215,6 +217,10 @@ func (m *Move) GetCut() *Cut {
 	}
 	return m.Cut
 }
+
+// NeedsQuiescence reports whether routers hold every new writer that could lock a range of m.Cut, which
+// must not be nil, and its freeze begins only when the open ones have finished on all owners.
+func (m *Move) NeedsQuiescence() bool { return m.NeedsSingleCut() || m.Cut.FollowsBlockedCut }
 
 // IsRetiring reports whether a retirement has passed its verification, after which nothing can undo the move.
 func (m *Move) IsRetiring() bool { return m.Phase == PhasePurging || m.Phase == PhaseRetiring }

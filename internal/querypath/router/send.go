@@ -61,6 +61,9 @@ func (b *batchSender) sendToTarget(e *execution, target *sqlroute.Target) error 
 		// A write that is held here can be retried. One that a failing primary has received cannot.
 		err = classifyPoolError(p.connection.RequireLease(b.request.ctx))
 	}
+	if err == nil && len(e.participants) == 0 {
+		err = b.repeatAdmission(e)
+	}
 	if err == nil {
 		err = p.beginCancelableBatch()
 	}
@@ -74,6 +77,11 @@ func (b *batchSender) sendToTarget(e *execution, target *sqlroute.Target) error 
 	b.queueBatch(e, p, target)
 	p.sendBatch()
 	return nil
+}
+
+// repeatAdmission follows the wait for a connection, during which a cut can have begun.
+func (b *batchSender) repeatAdmission(e *execution) error {
+	return b.router.writerAdmission.admitStatement(e, b.transaction, b.router.View.GetState().Map)
 }
 
 // queuePrologue queues the steps before the client's statement.
@@ -106,6 +114,9 @@ func (b *batchSender) queuePrologue(e *execution, p *participant, target *sqlrou
 	}
 	p.hasDeferredCommitSetting = p.hasDeferredCommitSetting || e.portal.statement.plan.CanDeferCommitSetting()
 	p.canCatchSignal = p.canCatchSignal || canCatchSignal(e.portal.statement.plan)
+	if e.route.AssignsKey { // The row trigger locks the range of the new key.
+		p.recordLockRequest(shardmap.NoRange)
+	}
 	p.queueLockTimeout(e)
 	b.queueWriteAssertion(e, p, target)
 	p.queueDeferredMarker(e)

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"slices"
+
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
@@ -110,7 +112,7 @@ func (x *executor) routeBatch(executions []*execution, state *shardmap.State) bo
 		e.conflicts.selectLevel(e, e.route.ConflictRisk)
 		e.keys.beginAttempt(&x.router.sentinelKeys, e)
 		if e.selectMode(tx) != nil || e.mode != txn.ModeAutocommit || !e.isLast || e.conflicts.level != fence.ReportNothing ||
-			x.router.writerAdmission.admitStatement(e, tx) != nil {
+			x.router.writerAdmission.admitStatement(e, tx, shardMap) != nil {
 			return false
 		}
 		st.tenant, textBytes, hasWrite = e.route.Tenant, textBytes+len(target.SQL), hasWrite || e.takesLock
@@ -195,7 +197,8 @@ func (b *batchSender) sendStatementBatch(executions []*execution) *participant {
 	if err != nil {
 		return nil
 	}
-	if hasWrite && p.connection.RequireLease(b.request.ctx) != nil || p.beginCancelableBatch() != nil {
+	isHeld := func(e *execution) bool { return b.repeatAdmission(e) != nil }
+	if hasWrite && p.connection.RequireLease(b.request.ctx) != nil || slices.ContainsFunc(executions, isHeld) || p.beginCancelableBatch() != nil {
 		p.releaseConnection()
 		return nil
 	}

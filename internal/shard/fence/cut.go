@@ -66,11 +66,11 @@ func FreezeRanges(ctx context.Context, conn *pgx.Conn, cut *shardmap.Cut, timeou
 	return barrier, nil
 }
 
-// HasWriters reports whether a transaction, which can be prepared, holds the lock of a range or of the whole shard.
-func HasWriters(ctx context.Context, conn *pgx.Conn) (hasWriters bool, err error) {
+// HasWriters reports whether a transaction, which can be prepared, holds the lock of one of ranges or of the whole shard.
+func HasWriters(ctx context.Context, conn *pgx.Conn, ranges []int) (hasWriters bool, err error) {
 	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_locks JOIN pg_database ON pg_database.oid = database
-		WHERE locktype = 'advisory' AND datname = current_database() AND classid = 1380339267 AND objsubid = 2 AND objid::integer >= -1)`).
-		Scan(&hasWriters)
+		WHERE locktype = 'advisory' AND datname = current_database() AND classid = 1380339267 AND objsubid = 2
+			AND objid::integer IN (SELECT unnest(-1 || $1::integer[])))`, ranges).Scan(&hasWriters)
 	return hasWriters, err
 }
 

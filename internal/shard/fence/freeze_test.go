@@ -36,9 +36,10 @@ func TestHasWriters(t *testing.T) {
 	writer := s.server.Connect(t)
 	for call, expected := range map[string]bool{
 		"pgrekey.lock_range(0)": true, "pgrekey.assert_writable(100, NULL, NULL)": true, "pg_advisory_xact_lock(1380339267, -2)": false,
+		"pgrekey.lock_range(1)": false,
 	} {
 		s.requireCode("", writer, "BEGIN; SELECT "+call)
-		hasWriters, err := fence.HasWriters(t.Context(), s.conn)
+		hasWriters, err := fence.HasWriters(t.Context(), s.conn, []int{0})
 		require.NoError(t, err)
 		require.Equal(t, expected, hasWriters, call)
 		s.requireCode("", writer, "COMMIT")
