@@ -15,6 +15,7 @@ import (
 type cutHistory struct {
 	requestID int64
 	scheduler cutover.Scheduler
+	delays    cutover.DelayController
 	// blockedCount is the number of consecutive cuts that timed out behind a transaction.
 	blockedCount int
 	// hasBlockedCut is true once any cut of the request has.
@@ -27,13 +28,30 @@ type cutHistory struct {
 	nextCutTime time.Time
 }
 
+func (h *cutHistory) selectRequest(requestID int64) {
+	if h.requestID != requestID {
+		h.requestID, h.scheduler, h.delays, h.hasBlockedCut = requestID, cutover.Scheduler{}, cutover.DelayController{}, false
+	}
+}
+
+// chooseWriteDelay returns shardmap.Request.WriteDelay for the rollback or the abort of move.
+func (h *cutHistory) chooseWriteDelay(move *shardmap.Move, progress clusterProgress) time.Duration {
+	h.selectRequest(move.Request.ID)
+	slowest := cutover.StreamSample{Time: time.Now()}
+	for _, shard := range move.Target.ListShards(move.ListMovedRanges()) {
+		reader := progress.shards[shard].GetReader()
+		if lag := time.Duration(reader.GetLagNanoseconds()); lag > slowest.Lag {
+			slowest.Lag, slowest.WriteRate, slowest.ApplyRate = lag, reader.GetWriteRate(), reader.GetApplyRate()
+		}
+	}
+	return h.delays.ChooseDelay(move.GetWriteDelay(), slowest)
+}
+
 // chooseBatch returns the next ranges for the request of move. New shards that change their primary come last, and in a cutover
 // also those that report a problem.
 func (h *cutHistory) chooseBatch(move *shardmap.Move, state *shardmap.State, progress clusterProgress, isRollback bool, parkedRanges []int,
 ) cutover.Batch {
-	if h.requestID != move.Request.ID {
-		h.requestID, h.scheduler, h.hasBlockedCut = move.Request.ID, cutover.Scheduler{}, false
-	}
+	h.selectRequest(move.Request.ID)
 	h.writeRate = 0
 	for _, report := range progress.shards {
 		h.writeRate += report.GetReader().GetWriteRate()

@@ -102,6 +102,10 @@ func (d *driver) cutOver(ctx context.Context, shardMap *shardmap.Map) error {
 func (d *driver) runRollbackCut(ctx context.Context, shardMap *shardmap.Map) error {
 	state := d.Shuffle.View.GetState()
 	progress := d.collectProgress(ctx, state)
+	if delay := d.cuts.chooseWriteDelay(shardMap.Move, progress); delay != shardMap.Move.GetWriteDelay() {
+		d.Logger.Info("changing the delay of the writers", "write_delay", delay)
+		return d.updateMove(ctx, shardMap, func(newest *shardmap.Map) { newest.Move.Request.WriteDelay = delay })
+	}
 	parkedRanges := progress.listParkedRanges(shardMap.Current)
 	unverified := shardMap.Move.ListUnverifiedRanges()
 	batch := d.cuts.chooseBatch(shardMap.Move, state, progress, true, append(unverified.ListRanges(), parkedRanges...))

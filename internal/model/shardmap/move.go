@@ -164,6 +164,8 @@ type Request struct {
 	Regression string `json:"regression,omitempty"`
 	// SkipVerification makes CommandAbort finish without comparing the layouts.
 	SkipVerification bool `json:"skip_verification,omitempty"`
+	// WriteDelay is how long routers hold each transaction before its first write to a new shard, during CommandRollback or CommandAbort.
+	WriteDelay time.Duration `json:"write_delay_ns,omitempty"`
 	// IgnoredSlots names, separated by commas, the slots of logical consumers whose feed the command may end or duplicate.
 	IgnoredSlots string `json:"ignored_slots,omitempty"`
 	// DiscardsFollowerRows lets CommandRetire with SkipVerification close old shards that can have the last copy of a row.
@@ -216,6 +218,14 @@ func (m *Move) GetCut() *Cut {
 		return nil
 	}
 	return m.Cut
+}
+
+// GetWriteDelay returns the WriteDelay of the running request, or 0. m may be nil.
+func (m *Move) GetWriteDelay() time.Duration {
+	if m == nil || m.Request == nil || m.Request.IsDone {
+		return 0
+	}
+	return m.Request.WriteDelay
 }
 
 // NeedsQuiescence reports whether routers hold every new writer that could lock a range of m.Cut, which

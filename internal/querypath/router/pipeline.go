@@ -139,7 +139,7 @@ func (x *executor) attemptExecution(e *execution, shardMap *shardmap.Map) error 
 	if err := e.selectMode(x.transaction); err != nil {
 		return err
 	}
-	if err := x.router.writerAdmission.admitStatement(e, x.transaction, shardMap); err != nil {
+	if err := x.admitWriter(e, shardMap); err != nil {
 		return err
 	}
 	if err := x.transaction.AdmitStatement(e.portal.statement.plan.GetEffects(), e.route.Targets); err != nil {

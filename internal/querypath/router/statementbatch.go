@@ -112,7 +112,7 @@ func (x *executor) routeBatch(executions []*execution, state *shardmap.State) bo
 		e.conflicts.selectLevel(e, e.route.ConflictRisk)
 		e.keys.beginAttempt(&x.router.sentinelKeys, e)
 		if e.selectMode(tx) != nil || e.mode != txn.ModeAutocommit || !e.isLast || e.conflicts.level != fence.ReportNothing ||
-			x.router.writerAdmission.admitStatement(e, tx, shardMap) != nil {
+			x.admitWriter(e, shardMap) != nil {
 			return false
 		}
 		st.tenant, textBytes, hasWrite = e.route.Tenant, textBytes+len(target.SQL), hasWrite || e.takesLock

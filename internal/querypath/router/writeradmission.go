@@ -16,6 +16,7 @@ import (
 
 var (
 	errCutPending          = errors.New("a cut of the statement's ranges is pending")
+	errWriteDelayed        = errors.New("a rollback or an abort slows the writers until its streams have caught up")
 	errFollowerRowsExposed = errors.New("stored code could meet follower rows until one layout owns all ranges; see `pgrekey reshard status`")
 )
 
@@ -35,8 +36,19 @@ type pendingCut struct {
 	holdDeadline time.Time
 }
 
-// admitStatement returns a transientError if the attempt of e must wait. It follows execution.selectMode,
-// and is repeated with the newest shardMap after the wait for the first connection.
+// admitWriter returns a transientError if the attempt of e must wait. It follows execution.selectMode.
+// A write delay counts from the beginning of the request, and spares a transaction that has a connection.
+func (x *executor) admitWriter(e *execution, shardMap *shardmap.Map) error {
+	move := shardMap.Move
+	if delay := move.GetWriteDelay(); delay > 0 && e.takesLock && len(x.transaction.Pinned) == 0 &&
+		x.router.readClock()-x.shards.request.startTime < delay &&
+		slices.ContainsFunc(e.route.Targets, func(target sqlroute.Target) bool { return move.Target.HasShard(target.Shard) }) {
+		return &transientError{cause: errWriteDelayed}
+	}
+	return x.router.writerAdmission.admitStatement(e, x.transaction, shardMap)
+}
+
+// admitStatement is the part of admitWriter that is repeated with the newest shardMap after the wait for the first connection.
 func (a *writerAdmission) admitStatement(e *execution, tx *transaction, shardMap *shardmap.Map) error {
 	if !e.takesLock {
 		return nil
