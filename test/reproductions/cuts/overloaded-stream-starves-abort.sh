@@ -17,6 +17,6 @@ END \$\$;
 CREATE TABLE invoices (customer_id bigint, tenant_id bigint, total bigint CHECK (delay_applier(total)));
 SQL
 run_sql "INSERT INTO invoices VALUES $(seq 1000 | sed 's/.*/(&, &, 0)/' | paste -sd ,)"
-run_move --shards 1
+run_move --shards 1 --assume-colocated invoices_total_check
 start_load 4 'INSERT INTO invoices VALUES (:id, :id, -1);' '\sleep 20 ms'
 assert_ranges_move_back 'abort'
