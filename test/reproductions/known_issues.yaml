@@ -68,12 +68,6 @@
   failures:
     - script: sequences/sorted-batches-deadlock-on-sequence
       verdict: "expected a commit"
-- title: "A cut under steady transactions"
-  failures:
-    - script: cuts/short-transactions-starve-rollback
-      verdict: "expected rollback to move ranges back"
-    - script: cuts/queued-writers-starve-single-cut
-      verdict: "expected reshard cutover to finish"
 - title: "An absent new shard"
   failures:
     - script: cuts/rollback-after-complete-cutover-needs-every-new-shard
