@@ -10,8 +10,8 @@ const (
 	minWriteDelay = maxWriteDelay / 16
 	// delayChangeInterval lets the streams' rates show the effect of a change.
 	delayChangeInterval = 2 * time.Second
-	// maxCaughtUpLag is the lag up to which the probe of a cut usually passes.
-	maxCaughtUpLag = Deadline / 4
+	// The probe of a cut usually passes up to maxCaughtUpLag, and fails from minBlockingLag.
+	maxCaughtUpLag, minBlockingLag = Deadline / 4, Deadline / 2
 	// A stream is stalled if it applies less than minStreamAdvance of its log within streamStallTimeout. No delay helps it.
 	minStreamAdvance   = 500 * time.Millisecond
 	streamStallTimeout = 20 * time.Second
@@ -52,7 +52,7 @@ func (c *DelayController) ChooseDelay(delay time.Duration, sample StreamSample) 
 			return 0
 		}
 		return delay / 2
-	case hasAdvanced && sample.WriteRate > sample.ApplyRate/2:
+	case hasAdvanced && sample.Lag >= minBlockingLag && sample.WriteRate > sample.ApplyRate/2:
 		c.changeTime = sample.Time
 		return min(max(2*delay, minWriteDelay), maxWriteDelay)
 	}
