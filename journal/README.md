@@ -30,6 +30,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Predicting the primaries' CPU after a move](decisions/cpu-prediction.md)
 - [Cursors and pg_dump](decisions/cursors-and-dumps.md)
 - [The size and order of cuts](decisions/cut-speed.md)
+- [Cuts under steady load and above saturation](decisions/cuts-under-load.md)
 - [DDL during a move](decisions/ddl-during-a-move.md)
 - [The differential test](decisions/differential-test.md)
 - [Direct clients and logical consumers of old shards](decisions/direct-clients.md)
@@ -465,6 +466,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A node that answered but could not work was never replaced](bugs/stalled-node-is-never-replaced.md)
 - [A standby archived the segments that a new primary lacked only after a delay](bugs/standby-archived-missing-segments-late.md)
 - [The documented restore of a standby's backup never ended](bugs/standby-backup-never-finishes-recovery.md)
+- [Steady short transactions kept every cut from committing](bugs/steady-transactions-starve-cuts.md)
 - [Stored code has each shard's transaction ID, and computed text each shard's time](bugs/stored-code-has-transaction-id-of-each-shard.md)
 - [Stored code reads follower rows](bugs/stored-code-reads-follower-rows.md)
 - [A trigger or a foreign key reads an older reference row than its client](bugs/stored-code-reads-old-reference-row.md)
