@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -23,25 +24,41 @@ func (sp *statementPreparer) getDescribedVersion(shardMap *shardmap.Map) int64 {
 	return shardMap.SchemaVersion
 }
 
-// checkDescription returns PostgreSQL's error, on which drivers prepare again, if st has other result columns than it had.
+// checkDescription returns PostgreSQL's error, on which drivers prepare again, if st has other result columns than it had,
+// or cannot keep the types of its parameters.
 func (sp *statementPreparer) checkDescription(st *statement, shardMap *shardmap.Map) error {
-	if st.rowDescription.GetType() == pgwire.TypeNoData {
+	hasRows, infersUserTypes := st.rowDescription.GetType() != pgwire.TypeNoData, !slices.Equal(st.getDeclaredTypes(), st.valueTypes)
+	if !hasRows && !infersUserTypes {
 		return nil
 	}
 	present := *st
-	if err := sp.readDescription(&present, sp.shards.selectAnyShard(shardMap)); err != nil {
+	err := sp.readDescription(&present, sp.shards.selectAnyShard(shardMap))
+	if err == nil && infersUserTypes && !bytes.Equal(present.parameterDescription, st.parameterDescription) {
+		// The client encodes its values for the described types, so the shards must cast from those.
+		present.declaresUserTypes = true
+		present.encodeShardParameterTypes()
+		if err = sp.readDescription(&present, sp.shards.selectAnyShard(shardMap)); err != nil && !isTransient(err) {
+			return newChangedDescriptionError("cached plan must not change parameter type")
+		}
+	}
+	if err != nil {
 		return err
 	}
 	var expected, actual pgproto3.RowDescription
-	if expected.Decode(st.rowDescription.GetBody()) != nil || actual.Decode(present.rowDescription.GetBody()) != nil ||
+	if hasRows && (expected.Decode(st.rowDescription.GetBody()) != nil || actual.Decode(present.rowDescription.GetBody()) != nil ||
 		!slices.EqualFunc(expected.Fields, actual.Fields, func(left, right pgproto3.FieldDescription) bool {
 			return string(left.Name) == string(right.Name) && left.DataTypeOID == right.DataTypeOID &&
 				left.TypeModifier == right.TypeModifier
-		}) {
-		changed := pgwire.NewError(codeNotSupported, "cached plan must not change result type")
-		changed.Routine = "RevalidateCachedQuery"
-		return changed
+		})) {
+		return newChangedDescriptionError("cached plan must not change result type")
 	}
+	st.declaresUserTypes, st.shardParameterTypes = present.declaresUserTypes, present.shardParameterTypes
 	st.describedVersion = sp.getDescribedVersion(shardMap)
 	return nil
+}
+
+func newChangedDescriptionError(message string) error {
+	changed := pgwire.NewError(codeNotSupported, "%s", message)
+	changed.Routine = "RevalidateCachedQuery"
+	return changed
 }

@@ -39,7 +39,7 @@ func repeatsUntypedParameter(sql string, parameterTypes []uint32) bool {
 func isUnspecifiedType(oid uint32) bool { return oid == 0 || oid == pgtype.UnknownOID }
 
 // declareUserTypes precedes an execution on several shards. Other statements leave
-// user-defined types to each shard's inference, and so outlast a migration that replaces the type.
+// user-defined types to each shard's inference, and so outlast a migration that replaces an enum. checkDescription notices another inferred type.
 func (st *statement) declareUserTypes() {
 	if st.hasRepeatedParameter && !st.declaresUserTypes {
 		st.declaresUserTypes = true

@@ -31,7 +31,7 @@ type statement struct {
 	parameterTypes []uint32
 	// valueTypes is parameterTypes with the user-defined types that a shard has inferred.
 	valueTypes []uint32
-	// hasRepeatedParameter is the result of repeatsUntypedParameter, and declaresUserTypes is true after declareUserTypes.
+	// hasRepeatedParameter is the result of repeatsUntypedParameter, and declaresUserTypes is true after declareUserTypes or a changed inference.
 	hasRepeatedParameter, declaresUserTypes bool
 	// shardParameterTypes is the wire form of getDeclaredTypes and fenceParameterTypes.
 	shardParameterTypes string
