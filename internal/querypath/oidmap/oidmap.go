@@ -1,6 +1,6 @@
 // Package oidmap translates between the OIDs of one shard's user-defined types and
 // relations and the OIDs that clients see. A client's OID is a hash of the object's
-// name, so it is the same on every router, shard and layout. See journal/decisions/stable-oids.md.
+// name and inner types, so it is the same on every router, shard and layout. See journal/decisions/stable-oids.md.
 package oidmap
 
 import (
@@ -40,6 +40,35 @@ type object struct {
 	InnerOID uint32 `json:"inner_oid"`
 }
 
+// objectIndex finds the objects of one shard.
+type objectIndex struct {
+	byOID  map[uint32]object
+	byName map[string]object
+}
+
+func newObjectIndex(objects []object) objectIndex {
+	index := objectIndex{byOID: map[uint32]object{}, byName: map[string]object{}}
+	for _, added := range objects {
+		index.byOID[added.OID], index.byName[added.Name] = added, added
+	}
+	return index
+}
+
+// formatInnerType describes the types whose binary format outer uses, or returns "". No ALTER changes those, so drivers
+// cache them by the OID of outer, and a type that replaces it with another format must get another OID.
+func (i objectIndex) formatInnerType(outer object) string {
+	inner, isUserType := i.byOID[outer.InnerOID]
+	switch elementName, isArray := strings.CutSuffix(outer.Name, "[]"); {
+	case isArray:
+		return i.formatInnerType(i.byName[elementName])
+	case outer.InnerOID == 0:
+		return ""
+	case isUserType:
+		return " " + outer.Kind + " " + inner.Name + i.formatInnerType(inner)
+	}
+	return fmt.Sprint(" ", outer.Kind, " ", min(outer.InnerOID, FirstUserOID))
+}
+
 // Map has both directions of the translation for one shard. It is safe for concurrent use.
 type Map struct {
 	ToClient, ToShard Translator
@@ -68,8 +97,9 @@ func ParseObjects(objectsJSON string) (*Map, error) {
 	}
 	// In this order every shard resolves a collision in the same way.
 	slices.SortFunc(objects, func(first, second object) int { return strings.Compare(first.Name, second.Name) })
+	index := newObjectIndex(objects)
 	for _, added := range objects {
-		digest := sha256.Sum256([]byte(added.Name))
+		digest := sha256.Sum256([]byte(added.Name + index.formatInnerType(added)))
 		clientOID := firstClientOID + binary.BigEndian.Uint32(digest[:])%firstClientOID
 		for m.ToShard.oids[clientOID] != 0 {
 			clientOID = firstClientOID + (clientOID+1)%firstClientOID
