@@ -48,10 +48,6 @@
   failures:
     - script: move-lifecycle/mirror-reports-gathered-read-as-refused
       verdict: "expected no error for a read that succeeds after the cutover"
-- title: "A transaction ID from a statement and from a function"
-  failures:
-    - script: transactions/function-returns-second-transaction-id
-      verdict: "expected the second ID"
 - title: "The text `now` beside a word that PostgreSQL ignores"
   failures:
     - script: time/now-with-ignored-word-is-time-of-each-shard

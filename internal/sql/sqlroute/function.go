@@ -91,6 +91,7 @@ func (s *schema) addFunctions(functions []catalog.Function) {
 			combined.refusalCause = "contains INTO"
 		case function.Language == "sql", function.Language == "plpgsql":
 			combined.effects.addEffects(scanFunction(&function), "")
+			s.hasIDFunction = s.hasIDFunction || combined.effects.TransactionID.IsRead
 			combined.invokingSQL = sqltext.QuoteIdentifier(function.Name) + "()"
 			s.scanHiddenSQL(&combined.hiddenSQL, function.Body, function.ScalarArguments)
 		case function.ArgumentCount > 0 && slices.Contains(settingFunctions, function.Name):

@@ -81,7 +81,9 @@ type schema struct {
 	resolutionHash      uint64
 	referencingColumns  map[tableColumn][]tableColumn
 	locators            map[*catalog.Table][]locator
-	domainTimeDefaults  map[string]map[string]string
+	// hasIDFunction is true if a function reads the transaction ID.
+	hasIDFunction      bool
+	domainTimeDefaults map[string]map[string]string
 	// getSchemaAfterWrite returns the same schema without its deferrable locators.
 	getSchemaAfterWrite func() *schema
 	overrides           []catalog.Override

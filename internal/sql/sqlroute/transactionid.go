@@ -80,7 +80,7 @@ func getIDTypeName(node *pg.Node) string {
 
 // inspectIDRead records a statement's own read, whose result must be the ID that stored code gets.
 func (a *analyzer) inspectIDRead(call *pg.FuncCall) {
-	if name := getBuiltinName(call.GetFuncname()); idTypeNames[name] != "" && a.schema.effects.total.TransactionID.IsRead {
+	if name := getBuiltinName(call.GetFuncname()); idTypeNames[name] != "" && (a.schema.effects.total.TransactionID.IsRead || a.schema.hasIDFunction) {
 		a.effects.addEffects(Effects{TransactionID: IDReads{IsRead: true, unwrappedRead: "calls " + name}}, "the statement")
 	}
 }
