@@ -52,10 +52,6 @@
   failures:
     - script: time/now-with-ignored-word-is-time-of-each-shard
       verdict: "expected count of times 1, got 2"
-- title: "An error from a retired shard"
-  failures:
-    - script: routing/stale-router-read-reports-missing-column
-      verdict: "expected 40001"
 - title: "A sorted batch beside a running insert"
   failures:
     - script: sequences/running-insert-blocks-sorted-batch

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
+	"github.com/pgrekey/pgrekey/internal/sql/sqlroute"
 )
 
 // A shard's error can come from a follower row or from a row move, which one PostgreSQL server would not have.
@@ -40,6 +41,9 @@ func (x *executor) concludeFailure(e *execution, err error) error {
 		return x.reviewServerError(e, failed, err)
 	}
 	e.undoAttempt(err)
+	if failed != nil && !e.takesLock && (e.getKind() == sqlroute.KindRead || e.portal.statement.plan.ReadsReferenceCopy()) {
+		return x.shards.confirmPlanningError(e.shardMap, &e.findTarget(failed.shard).Destination, err)
+	}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgrekey/pgrekey/internal/model/keyspace"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/querypath/oidmap"
@@ -180,7 +181,7 @@ func (sp *statementPreparer) describeStatement(st *statement) error {
 	}
 	if err := sp.shards.runWithRetry(func(shardMap *shardmap.Map) error {
 		st.describedVersion = sp.getDescribedVersion(shardMap)
-		return sp.readDescription(st, sp.shards.selectAnyShard(shardMap))
+		return sp.readOwnerDescription(st, shardMap)
 	}); err != nil {
 		st.rowDescription = nil
 		return err
@@ -197,6 +198,21 @@ func (sp *statementPreparer) describeStatement(st *statement) error {
 	}
 	st.encodeShardParameterTypes()
 	return nil
+}
+
+// readOwnerDescription is readDescription on any shard, whose error counts only if that shard still serves its ranges of shardMap.
+func (sp *statementPreparer) readOwnerDescription(st *statement, shardMap *shardmap.Map) error {
+	shard := sp.shards.selectAnyShard(shardMap)
+	err := sp.readDescription(st, shard)
+	if err == nil {
+		return nil
+	}
+	for _, owner := range shardMap.AppendDestinations(nil, keyspace.FullInterval, keyspace.FullInterval) {
+		if owner.Shard == shard {
+			return sp.shards.confirmPlanningError(shardMap, &owner, err)
+		}
+	}
+	return err
 }
 
 func (sp *statementPreparer) readDescription(st *statement, shard string) error {
