@@ -48,10 +48,6 @@
   failures:
     - script: move-lifecycle/mirror-reports-gathered-read-as-refused
       verdict: "expected no error for a read that succeeds after the cutover"
-- title: "The text `now` beside a word that PostgreSQL ignores"
-  failures:
-    - script: time/now-with-ignored-word-is-time-of-each-shard
-      verdict: "expected count of times 1, got 2"
 - title: "A sorted batch beside a running insert"
   failures:
     - script: sequences/running-insert-blocks-sorted-batch

@@ -17,9 +17,12 @@ CREATE OR REPLACE FUNCTION pgrekey."localtime"(timestamptz DEFAULT pgrekey.now()
 CREATE OR REPLACE FUNCTION pgrekey."current_date"(timestamptz DEFAULT pgrekey.now())
     RETURNS date LANGUAGE sql STABLE PARALLEL SAFE RETURN $1;
 
--- Reports whether a cast of the argument to a date or time type reads the time. The planner removes a call of the second overload.
-CREATE OR REPLACE FUNCTION pgrekey.is_now_text(text) RETURNS boolean
-    LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN pg_catalog.lower(pg_catalog.btrim($1 COLLATE "C", E' \t\r\n()"')) = 'now';
+-- Reports whether a cast of the argument to a date or time type reads the time, and raises if it computes another value from that.
+-- The pattern is that of sqlroute.IsNowText. The planner removes a call of the second overload.
+CREATE OR REPLACE FUNCTION pgrekey.is_now_text(text) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE WHEN $1 COLLATE "C" !~~* '%now%' THEN false
+    WHEN $1 COLLATE "C" ~* E'^([\\s!-*,:-@[-`{-~]|\\m(at|on)\\M)*\\mnow\\M([\\s!-*,:-@[-`{-~]|\\m(at|on)\\M)*$' THEN true
+    ELSE pgrekey.refuse_now_text($1, 'text') IS NULL END;
 CREATE OR REPLACE FUNCTION pgrekey.is_now_text(anyelement) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT false';
 
 CREATE OR REPLACE FUNCTION pgrekey.refuse_changed_date() RETURNS boolean LANGUAGE plpgsql AS $$

@@ -18,6 +18,8 @@ import (
 const (
 	statementTimeName    = "statement_timestamp"
 	maxRelativeDayLength = 64
+	// ignoredTimeText matches what the input functions skip: white space, punctuation that begins no number or date, and two words.
+	ignoredTimeText = `(?:[\s!-*,:-@\[-\x60{-~]|\b(?:at|on)\b)*`
 )
 
 var (
@@ -25,6 +27,7 @@ var (
 	timeTypeNames      = []string{"timestamptz", "timestamp", "timetz", "time", "date"}
 	timeColumnPattern  = regexp.MustCompile(`^(date$|time(stamp)?(\(\d\))? with(out)? time zone$)`)
 	relativeDayPattern = regexp.MustCompile(`(?i)^\s*(today|tomorrow|yesterday)\b[\s\d:.+-]*$`)
+	nowTextPattern     = regexp.MustCompile(`(?i)^` + ignoredTimeText + `\bnow\b` + ignoredTimeText + `$`)
 	// keywordTypeNames has the result type of each keyword that reads the time.
 	keywordTypeNames = map[string]string{
 		"current_timestamp": "timestamptz", "localtimestamp": "timestamp", "current_time": "timetz", "localtime": "time", "current_date": "date",
@@ -33,7 +36,21 @@ var (
 
 // IsNowText reports whether the input function of a date or time type reads text as the start of the transaction.
 func IsNowText[Text string | []byte](text Text) bool {
-	return len(text) <= len(" now() ") && strings.EqualFold(strings.Trim(string(text), " ()"), "now")
+	if len(text) > maxRelativeDayLength || !containsLetterW(text) {
+		return false
+	}
+	isStructured := strings.ContainsAny(string(text), "([{") && !strings.EqualFold(strings.Trim(string(text), " ()"), "now")
+	return !isStructured && nowTextPattern.MatchString(string(text))
+}
+
+// containsLetterW saves most values of a COPY the allocations of IsNowText.
+func containsLetterW[Text string | []byte](text Text) bool {
+	for index := range len(text) {
+		if text[index] == 'w' || text[index] == 'W' {
+			return true
+		}
+	}
+	return false
 }
 
 // isRelativeTime reports whether the analysis must see a string constant with the value text.
