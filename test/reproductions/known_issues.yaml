@@ -40,10 +40,6 @@
   failures:
     - script: failover/rebuilding-standby-is-reported-healthy
       verdict: "expected a degraded shard and a notice during the base backup on host2"
-- title: "A rolled-back `setval`"
-  failures:
-    - script: sequences/rollback-undoes-setval
-      verdict: "expected an ID above 5000000"
 - title: "A false refusal in `reshard mirror`"
   failures:
     - script: move-lifecycle/mirror-reports-gathered-read-as-refused

@@ -176,6 +176,17 @@ BEGIN
     PERFORM pgrekey.position_sequence(target, greatest(locked.unused, passed_value + 1.), last_value) FROM pgrekey.read_sequence(target);
 END $$;
 
+-- Is restart_sequence, except that no rollback undoes it, sessions keep their cached values, and it releases its lock.
+-- The ALTER SEQUENCE changes nothing, so it only takes the lock, and leaves the following setval non-transactional.
+CREATE OR REPLACE FUNCTION pgrekey.jump_sequence(target regclass, passed_value bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('ALTER SEQUENCE %s OWNER TO %s', target, (SELECT relowner::regrole FROM pg_class WHERE oid = target));
+    PERFORM pgrekey.position_sequence(target, passed_value + 1., last_value) FROM pgrekey.read_sequence(target) WHERE last_value <= passed_value;
+    RAISE SQLSTATE 'P0100';
+EXCEPTION WHEN SQLSTATE 'P0100' THEN
+    NULL;
+END $$;
+
 -- Replaces setval, which would give every shard the same values. Afterwards target issues only values above new_value or, unless
 -- is_called, from it. It keeps its class, and never moves backward.
 CREATE OR REPLACE FUNCTION pgrekey.advance_sequence(target regclass, new_value bigint, is_called boolean) RETURNS bigint
@@ -203,7 +214,8 @@ BEGIN
         passed_value := least(passed_value + definition.seqincrement - 1, greatest(passed_value, definition.seqmax - definition.seqincrement));
         IF definition.seqcache > 1 OR NOT pgrekey.consume_sequence(target, passed_value::bigint, 100000, false) THEN
             PERFORM set_config('session_replication_role', 'replica', true); -- No event trigger may fire.
-            PERFORM pgrekey.restart_sequence(target, passed_value::bigint);
+            PERFORM pgrekey.jump_sequence(target, passed_value::bigint);
+            PERFORM pgrekey.restart_sequence(target, passed_value::bigint) WHERE definition.seqcache > 1;
             PERFORM set_config('session_replication_role', replication_role, true);
         END IF;
         DISCARD SEQUENCES; -- currval must not return a skipped value.
@@ -263,7 +275,7 @@ BEGIN
 END $$;
 
 REVOKE EXECUTE ON FUNCTION pgrekey.lock_sequence, pgrekey.alter_sequence, pgrekey.position_sequence, pgrekey.assign_sequence_class,
-    pgrekey.consume_sequence, pgrekey.restart_sequence, pgrekey.restore_sequence FROM PUBLIC;
+    pgrekey.consume_sequence, pgrekey.restart_sequence, pgrekey.jump_sequence, pgrekey.restore_sequence FROM PUBLIC;
 
 -- Format version 1 lowered MAXVALUE on attached shards, and stored the declared one in another table.
 DO $$
