@@ -12,10 +12,6 @@
   failures:
     - script: sequences/unsorted-batch-generates-keys-out-of-order
       verdict: "expected row indexes"
-- title: "A large `COPY` whose default reads a reference table"
-  failures:
-    - script: copy-statement/copy-batches-read-two-states-of-reference-table
-      verdict: "expected count of rates 1, got 2"
 - title: "A login that is created after a partial move"
   failures:
     - script: direct-clients/later-login-reads-source-after-partial-move

@@ -29,8 +29,8 @@ type copyOperation struct {
 	rowCount int
 	// shardData is the buffer of queueCopy.
 	shardData []byte
-	// timeDefaults follows the values of each row in shardData.
-	timeDefaults [][]byte
+	// commonDefaults follows the values of each row in shardData.
+	commonDefaults [][]byte
 }
 
 func (c *copyOperation) getValueFormat() int16 {

@@ -26,7 +26,7 @@ func (r *copyRunner) storeBatch(e *execution) error {
 	operation, bound := &copyOperation{Copy: extended.plan.Copy}, &portal{}
 	bound.statement, err = r.prepareCopyInsert(operation, 1)
 	if err == nil {
-		err = r.readTimeDefaults(operation)
+		err = r.readCommonDefaults(operation)
 	}
 	if err == nil {
 		bound.arguments, err = r.appendKeyDefaults(e, defaults)

@@ -26,7 +26,7 @@ func (r *copyRunner) receiveCopyRows(operation *copyOperation, isLast bool) erro
 	if err != nil {
 		return err
 	}
-	if err := r.readTimeDefaults(operation); err != nil {
+	if err := r.readCommonDefaults(operation); err != nil {
 		return err
 	}
 	r.client.sendMessage(new(pgproto3.CopyInResponse(operation.buildResponse(operation.ColumnCount))))
@@ -107,7 +107,7 @@ func (e *execution) queueCopy(p *participant, target *sqlroute.Target) {
 	for _, rowIndex := range target.RowIndexes {
 		row.Values = append(row.Values[:0], e.portal.arguments.Values[rowIndex*columnCount:][:columnCount]...)
 		p.oids.translateArguments(e.portal.statement, &row)
-		row.Values = append(row.Values, e.copy.timeDefaults...)
+		row.Values = append(row.Values, e.copy.commonDefaults...)
 		data = writer.AppendRow(data, row.Values)
 	}
 	e.copy.shardData = writer.AppendTrailer(data)
@@ -123,8 +123,8 @@ func (c *copyOperation) describeBatch(observed *shadow.Statement) {
 	observed.Values, observed.Formats = observed.Values[:valueCount], observed.Formats[:valueCount]
 }
 
-// readTimeDefaults evaluates once the defaults that each shard's COPY would compute from its own time.
-func (r *copyRunner) readTimeDefaults(c *copyOperation) error {
+// readCommonDefaults evaluates once the defaults that each shard's COPY would compute from its own time or snapshot.
+func (r *copyRunner) readCommonDefaults(c *copyOperation) error {
 	sql := c.FormatDefaultsQuery(c.getValueFormat() == pgwire.FormatBinary)
 	if sql == "" {
 		return nil
@@ -141,6 +141,6 @@ func (r *copyRunner) readTimeDefaults(c *copyOperation) error {
 			err = row.Decode(message.GetBody())
 		}
 	}
-	c.timeDefaults = row.Values
+	c.commonDefaults = row.Values
 	return err
 }

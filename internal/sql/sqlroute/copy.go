@@ -41,8 +41,8 @@ type Copy struct {
 	insertPrefix string
 	// intervalInputs has, by column index, the results of formatIntervalInput that are not empty.
 	intervalInputs map[int]string
-	// timeDefaults has the SQL of the values that ShardSQL takes after those of the client.
-	timeDefaults []string
+	// timeDefaults and referenceDefaults have the SQL of the values that ShardSQL takes after those of the client.
+	timeDefaults, referenceDefaults []string
 }
 
 const selectListFormat = `SELECT CASE WHEN pg_catalog.bool_or(attgenerated <> '') THEN pg_catalog.concat(

@@ -27,18 +27,30 @@ func (a *analyzer) planShardCopy(c *Copy, table *catalog.Table, columns []string
 		}
 		columns, values = append(columns, sqltext.Identifier{name}.Sanitize()), append(values, "("+sql+")::"+typeName)
 	}
+	for _, name := range listDefaultedColumns(insert, table) {
+		if value := a.formatReferenceDefault(definition, table.FindColumn(name)); value != "" {
+			columns, c.referenceDefaults = append(columns, sqltext.Identifier{name}.Sanitize()), append(c.referenceDefaults, value)
+		}
+	}
 	c.ShardSQL, c.timeDefaults = "COPY "+table.FormatName()+" ("+strings.Join(columns, ", ")+") FROM STDIN", values
 }
 
 // FormatDefaultsQuery returns the query whose row follows the client's values in each row of ShardSQL, or "" if none do.
 func (c *Copy) FormatDefaultsQuery(isBinary bool) string {
-	if len(c.timeDefaults) == 0 {
+	values := slices.Concat(c.timeDefaults, c.referenceDefaults)
+	if len(values) == 0 {
 		return ""
-	} else if isBinary {
-		return "SELECT " + strings.Join(c.timeDefaults, ", ")
 	}
-	// The JSON form is exact under every DateStyle.
-	return "SELECT pg_catalog.to_json(" + strings.Join(c.timeDefaults, ") #>> '{}', pg_catalog.to_json(") + ") #>> '{}'"
+	for index, value := range values {
+		switch {
+		case isBinary:
+		case index < len(c.timeDefaults): // The JSON form is exact under every DateStyle.
+			values[index] = "pg_catalog.to_json(" + value + ") #>> '{}'"
+		default:
+			values[index] = "pgrekey." + formatKeyName + "(" + value + ")"
+		}
+	}
+	return "SELECT " + strings.Join(values, ", ")
 }
 
 // isTimeConstant reports whether value depends on the transaction's time and on nothing else.
