@@ -12,10 +12,6 @@
   failures:
     - script: sequences/unsorted-batch-generates-keys-out-of-order
       verdict: "expected row indexes"
-- title: "A login that is created after a partial move"
-  failures:
-    - script: direct-clients/later-login-reads-source-after-partial-move
-      verdict: "expected a denied login"
 - title: "A locking portal on several shards"
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row

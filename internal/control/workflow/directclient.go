@@ -33,7 +33,7 @@ func (d *driver) excludeBeforeCut(ctx context.Context, shardMap *shardmap.Map, o
 		})
 	}
 	return d.runOnPrimaries(ctx, shardMap.ListSources(), func(ctx context.Context, conn *pgx.Conn, shard string) error {
-		return d.excludeDirectClients(ctx, conn, shardMap, shard)
+		return d.excludeDirectClients(ctx, conn, shardMap, shard, directclient.DenyLogins)
 	})
 }
 
@@ -54,9 +54,12 @@ func (d *driver) excludeBeforeRetirement(ctx context.Context, shardMap *shardmap
 	})
 }
 
+// denialFunc is directclient.DenyLogins or directclient.DenyLaterLogins.
+type denialFunc func(context.Context, *pgx.Conn, *shardmap.Map) (isOutdated bool, err error)
+
 // excludeDirectClients denies the direct logins to shard, and ends the direct sessions on the primary of conn and on the standbys that answer.
 // It ends them even if it cannot deny a login.
-func (w *Workflow) excludeDirectClients(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
+func (w *Workflow) excludeDirectClients(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string, denyLogins denialFunc) error {
 	endSessions := func(ctx context.Context, conn *pgx.Conn) error {
 		clients, err := directclient.EndSessions(ctx, conn, shardMap)
 		if len(clients) > 0 {
@@ -64,9 +67,9 @@ func (w *Workflow) excludeDirectClients(ctx context.Context, conn *pgx.Conn, sha
 		}
 		return err
 	}
-	isOutdated, err := directclient.DenyLogins(ctx, conn, shardMap)
+	isOutdated, err := denyLogins(ctx, conn, shardMap)
 	// Before the first cut no row is outdated, and the error prevents that cut.
-	if !isOutdated || err != nil && shardMap.FindLayout(shard) != nil && shardMap.Move.EverMoved.CountRanges() == 0 {
+	if !isOutdated || err != nil && shardMap.FindLayout(shard) != nil && shardMap.Move != nil && shardMap.Move.EverMoved.CountRanges() == 0 {
 		return err
 	}
 	err = errors.Join(err, endSessions(ctx, conn))
@@ -76,10 +79,16 @@ func (w *Workflow) excludeDirectClients(ctx context.Context, conn *pgx.Conn, sha
 	return err
 }
 
+// keepsDenials reports whether a direct client would still look on a serving shard for the rows that a partial move has taken from it.
+func keepsDenials(shardMap *shardmap.Map) bool {
+	layout := shardMap.GetServingLayout()
+	return layout.IsPartialResult && layout.UsesExistingFunction()
+}
+
 // admitDirectClients follows the removal of the range fence of shard.
 func (w *Workflow) admitDirectClients(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, shard string) error {
-	if layout := shardMap.GetServingLayout(); layout.IsPartialResult && layout.UsesExistingFunction() {
-		return nil // A direct client would still look on shard for the rows that have left it.
+	if keepsDenials(shardMap) {
+		return nil
 	}
 	remainingSQL, err := directclient.AdmitLogins(ctx, conn, shardMap)
 	if remainingSQL != "" {
@@ -88,16 +97,22 @@ func (w *Workflow) admitDirectClients(ctx context.Context, conn *pgx.Conn, shard
 	return err
 }
 
-// listOutdatedShards returns the sources of a move that has had a cut, and the shards that a retirement or an abort has closed.
-func listOutdatedShards(state *shardmap.State) []string {
-	shardMap := state.Map
+// selectDenials has the sources of a move that has had a cut, the shards that a retirement or an abort has closed, and those that keepsDenials.
+func selectDenials(state *shardmap.State) map[string]denialFunc {
+	shardMap, denials := state.Map, map[string]denialFunc{}
 	if shardMap.IsUnconfirmed || shardMap.StaleReason != "" {
 		return nil
 	}
 	hasCut := shardMap.Move.IsFencedByRange() && shardMap.Move.EverMoved.CountRanges() > 0
-	return slices.DeleteFunc(slices.Collect(maps.Keys(state.Groups)), func(shard string) bool {
-		return shardMap.FindLayout(shard) != nil && (!hasCut || !shardMap.Current.HasShard(shard) || shardMap.Move.IsUnaffected(shard))
-	})
+	for shard := range state.Groups {
+		switch {
+		case shardMap.FindLayout(shard) == nil, hasCut && shardMap.Current.HasShard(shard) && !shardMap.Move.IsUnaffected(shard):
+			denials[shard] = directclient.DenyLogins
+		case keepsDenials(shardMap) && shardMap.GetServingLayout().HasShard(shard):
+			denials[shard] = directclient.DenyLaterLogins
+		}
+	}
+	return denials
 }
 
 // maintainExclusion repeats excludeDirectClients until ctx ends, because an upgrade can follow the first cut, a failover can lose
@@ -106,9 +121,10 @@ func (w *Workflow) maintainExclusion(ctx context.Context) {
 	for {
 		state := w.Shuffle.View.GetState()
 		roundCtx, cancel := context.WithTimeout(ctx, exclusionInterval)
-		fanout.RunOnAll(listOutdatedShards(state), func(shard string) {
+		denials := selectDenials(state)
+		fanout.RunOnAll(slices.Collect(maps.Keys(denials)), func(shard string) {
 			_ = w.getPrimaries(nil).RunOnShard(roundCtx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-				err := w.excludeDirectClients(ctx, conn, state.Map, shard)
+				err := w.excludeDirectClients(ctx, conn, state.Map, shard, denials[shard])
 				if err != nil && !errors.Is(err, context.Canceled) {
 					w.Logger.Warn("cannot exclude the direct clients of an outdated shard", "shard", shard, "error", err)
 				}

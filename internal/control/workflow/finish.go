@@ -15,6 +15,7 @@ import (
 	"github.com/pgrekey/pgrekey/internal/datapath/reader"
 	"github.com/pgrekey/pgrekey/internal/model/change"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
+	"github.com/pgrekey/pgrekey/internal/shard/directclient"
 	"github.com/pgrekey/pgrekey/internal/shard/drift"
 	"github.com/pgrekey/pgrekey/internal/shard/fence"
 	"github.com/pgrekey/pgrekey/internal/shard/schemacopy"
@@ -151,7 +152,7 @@ func (d *driver) removeMove(ctx context.Context, shardMap *shardmap.Map) error {
 			if err := removeStreams(ctx, conn, shardMap, shard); err != nil {
 				return err
 			}
-			return d.excludeDirectClients(ctx, conn, shardMap, shard)
+			return d.excludeDirectClients(ctx, conn, shardMap, shard, directclient.DenyLogins)
 		})
 		if err != nil {
 			d.Logger.Warn("a closed shard keeps the objects of the move", "shard", shard, "error", err)

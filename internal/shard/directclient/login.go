@@ -23,6 +23,8 @@ const (
 	denialClause              = "SET " + postgres.DenialSetting + " = " + postgres.DenialValue
 	// canUseRowsCondition selects the rows of rolesQuery whose logins prevent the first cut.
 	canUseRowsCondition = "can_log_in AND can_use_rows"
+	hasDenialCondition  = `EXISTS (SELECT FROM pg_db_role_setting JOIN pg_database ON pg_database.oid = setdatabase
+		WHERE datname = current_database() AND '` + postgres.DenialEntry + `' = ANY (setconfig))`
 	// lockKeys identifies the advisory lock that serializes the denial and the admission.
 	lockKeys = "1380339270, 0"
 )
@@ -48,7 +50,16 @@ type AdmittedRoleError struct{ error }
 // DenyLogins denies the direct logins to the primary of the administrator's conn, unless the shard has left the move of shardMap.
 // isOutdated is true if it has not, also with an error such as an AdmittedRoleError.
 func DenyLogins(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (isOutdated bool, err error) {
-	err = runWhileFenceMatches(ctx, conn, fmt.Sprint("range_layout_id IS NOT NULL AND epoch <= ", shardMap.Epoch), func() error {
+	return denyLoginsIf(ctx, conn, shardMap, fmt.Sprint("range_layout_id IS NOT NULL AND epoch <= ", shardMap.Epoch))
+}
+
+// DenyLaterLogins is DenyLogins for a shard that keeps the denial of an earlier move. It leaves a shard without any denied role unchanged.
+func DenyLaterLogins(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map) (isOutdated bool, err error) {
+	return denyLoginsIf(ctx, conn, shardMap, hasDenialCondition)
+}
+
+func denyLoginsIf(ctx context.Context, conn *pgx.Conn, shardMap *shardmap.Map, condition string) (isOutdated bool, err error) {
+	err = runWhileFenceMatches(ctx, conn, condition, func() error {
 		isOutdated = true
 		names, err := listRoles(ctx, conn, shardMap, "can_log_in")
 		if err != nil {
