@@ -20,10 +20,6 @@
   failures:
     - script: restores/restore-revives-row-without-its-reference-row
       verdict: "expected the invoices without a currency: 0"
-- title: "A partition that is attached directly"
-  failures:
-    - script: direct-ddl/directly-attached-partition-lacks-lookup-entries
-      verdict: "expected the customers 1001 1002 1003 1004 1005 1006 1007 1008 1009 1010 1011 1012 1013 1014 1015 1016 1017 1018 1019 1020"
 - title: "A reference write for a consumer"
   failures:
     - script: consumers/consumer-sees-reference-write-on-every-shard

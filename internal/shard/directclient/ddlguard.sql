@@ -1,13 +1,36 @@
+-- Raises if the transaction has attached a table with rows to parent_oid, and a lookup index covers that. Those rows have no entries.
+CREATE OR REPLACE FUNCTION pgrekey.refuse_unindexed_partitions(parent_oid oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    attached_table regclass;
+    has_rows boolean;
+BEGIN
+    FOR attached_table IN
+        SELECT inhrelid FROM pg_inherits JOIN pg_trigger ON tgrelid = inhrelid AND tgname = 'pgrekey_lookup'
+        WHERE inhparent = parent_oid AND age(pg_inherits.xmin) <= 0
+    LOOP
+        EXECUTE format('SELECT EXISTS (SELECT FROM %s)', attached_table) INTO has_rows;
+        IF has_rows THEN
+            RAISE feature_not_supported USING HINT = 'Attach an empty table, and insert the rows through a router.',
+                MESSAGE = format('the rows of table %s are not in the lookup index of table %s', attached_table, parent_oid::regclass);
+        END IF;
+    END LOOP;
+END $$;
+
 -- On a managed shard, only a superuser or a client with the cluster's certificate, such as a router, may change the schema.
 -- So no owner replaces code that a plan has inspected, and no read misses such a change. See journal/decisions/object-digests.md.
 CREATE OR REPLACE FUNCTION pgrekey.refuse_direct_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     has_certificate boolean;
+    is_superuser CONSTANT boolean := (SELECT rolsuper FROM pg_roles WHERE rolname = session_user);
 BEGIN
+    IF is_superuser AND tg_event = 'ddl_command_end' AND tg_tag = 'ALTER TABLE' THEN
+        PERFORM pgrekey.refuse_unindexed_partitions(objid) FROM pg_event_trigger_ddl_commands();
+    END IF;
     -- These commands give no table or view other code.
     IF tg_tag ~ ' PUBLICATION$' OR tg_tag IN ('DROP TABLE', 'GRANT', 'REVOKE', 'COMMENT', 'REINDEX', 'REFRESH MATERIALIZED VIEW')
-        OR session_user = 'pgrekey_restricted' OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user)
+        OR session_user = 'pgrekey_restricted' OR is_superuser
     THEN
         RETURN;
     END IF;
