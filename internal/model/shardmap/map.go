@@ -55,6 +55,8 @@ type Map struct {
 	// CheckedCode has the name and digest of each catalog.ImplicitCode that depends on its shard, and that a plan or a migration has accepted.
 	// If it is nil, all code counts as accepted.
 	CheckedCode []string `json:"checked_code,omitzero"`
+	// TableVersions has, for each table that a migration has created or renamed, the SchemaVersion of that migration.
+	TableVersions map[string]int64 `json:"table_versions,omitempty"`
 	// Current is the layout that serves every range that has not moved.
 	Current *Layout `json:"current"`
 	// LastLayoutID is the highest Layout.ID that was ever used.

@@ -34,6 +34,8 @@ type Schema struct {
 	Tables      []catalog.Table `json:"tables"`
 	Sequences   []Sequence      `json:"sequences"`
 	CheckedCode []string        `json:"checked_code,omitzero"`
+	// TableVersions is as in Map.
+	TableVersions map[string]int64 `json:"table_versions,omitempty"`
 	// SingleCutReasons is as in Move.
 	SingleCutReasons []string `json:"single_cut_reasons,omitempty"`
 	// Layouts is in the order of Map.ListLayouts.
@@ -67,7 +69,7 @@ func (m *Map) ListShards() (shards []string) {
 
 // GetSchema returns the schema of m, which shares its contents.
 func (m *Map) GetSchema() *Schema {
-	schema := &Schema{Tables: m.Tables, Sequences: m.Sequences, CheckedCode: m.CheckedCode}
+	schema := &Schema{Tables: m.Tables, Sequences: m.Sequences, CheckedCode: m.CheckedCode, TableVersions: m.TableVersions}
 	for _, layout := range m.ListLayouts() {
 		schema.Layouts = append(schema.Layouts, LayoutKeys{TableKeys: layout.TableKeys, Lookups: layout.Lookups})
 	}
@@ -81,7 +83,7 @@ func (m *Map) GetSchema() *Schema {
 func (m *Map) WithSchema(schema *Schema) *Map {
 	result := *m
 	result.Tables, result.Sequences, result.Current = schema.Tables, schema.Sequences, new(*m.Current)
-	result.CheckedCode = schema.CheckedCode
+	result.CheckedCode, result.TableVersions = schema.CheckedCode, schema.TableVersions
 	if m.Move != nil {
 		result.Move = new(*m.Move)
 		result.Move.Target, result.Move.SingleCutReasons = new(*m.Move.Target), schema.SingleCutReasons

@@ -1,6 +1,7 @@
 // Package oidmap translates between the OIDs of one shard's user-defined types and
 // relations and the OIDs that clients see. A client's OID is a hash of the object's
-// name and inner types, so it is the same on every router, shard and layout. See journal/decisions/stable-oids.md.
+// name and its inner types or table version, so it is the same on every router, shard and layout.
+// See journal/decisions/stable-oids.md.
 package oidmap
 
 import (
@@ -38,6 +39,8 @@ type object struct {
 	Kind string `json:"kind"`
 	// InnerOID is the base type of a domain, the subtype of a range or the range type of a multirange.
 	InnerOID uint32 `json:"inner_oid"`
+	// TableName is the catalog.Table.FormatName of a table, and else empty.
+	TableName string `json:"table_name"`
 }
 
 // objectIndex finds the objects of one shard.
@@ -85,8 +88,8 @@ type Translator struct {
 	hasMissed atomic.Bool
 }
 
-// ParseObjects returns the Map of the shard that returned objectsJSON for ObjectsSQL.
-func ParseObjects(objectsJSON string) (*Map, error) {
+// ParseObjects returns the Map of the shard that returned objectsJSON for ObjectsSQL. tableVersions is shardmap.Map.TableVersions.
+func ParseObjects(objectsJSON string, tableVersions map[string]int64) (*Map, error) {
 	var objects []object
 	if err := json.Unmarshal([]byte(objectsJSON), &objects); err != nil {
 		return nil, fmt.Errorf("decode the list of types and relations: %w", err)
@@ -99,7 +102,11 @@ func ParseObjects(objectsJSON string) (*Map, error) {
 	slices.SortFunc(objects, func(first, second object) int { return strings.Compare(first.Name, second.Name) })
 	index := newObjectIndex(objects)
 	for _, added := range objects {
-		digest := sha256.Sum256([]byte(added.Name + index.formatInnerType(added)))
+		identity := added.Name + index.formatInnerType(added)
+		if version := tableVersions[added.TableName]; version != 0 { // Drivers cache a table's column names by its OID.
+			identity += " " + strconv.FormatInt(version, 10)
+		}
+		digest := sha256.Sum256([]byte(identity))
 		clientOID := firstClientOID + binary.BigEndian.Uint32(digest[:])%firstClientOID
 		for m.ToShard.oids[clientOID] != 0 {
 			clientOID = firstClientOID + (clientOID+1)%firstClientOID

@@ -28,7 +28,7 @@ func TestTranslator_TranslateValue(t *testing.T) {
 		require.NoError(t, conns[index].Exec(t.Context(), []string{"", "CREATE TABLE public.shifts_oids ();"}[index]+typesSQL).Close())
 		results, err := conns[index].Exec(t.Context(), oidmap.ObjectsSQL).ReadAll()
 		require.NoError(t, err)
-		maps[index], err = oidmap.ParseObjects(string(results[len(results)-1].Rows[0][0]))
+		maps[index], err = oidmap.ParseObjects(string(results[len(results)-1].Rows[0][0]), nil)
 		require.NoError(t, err)
 	}
 	const entry = `'(sad,"{happy,NULL}",)'::entry`
@@ -62,7 +62,7 @@ func TestTranslator_TranslateValue(t *testing.T) {
 func FuzzTranslator_TranslateValue(f *testing.F) {
 	oids, err := oidmap.ParseObjects(`[{"oid": 16384, "name": "a", "kind": "a"}, {"oid": 16385, "name": "c", "kind": "c"},
 		{"oid": 16386, "name": "d", "kind": "d", "inner_oid": 16384}, {"oid": 16387, "name": "r", "kind": "r", "inner_oid": 16385},
-		{"oid": 16388, "name": "m", "kind": "m", "inner_oid": 16387}]`)
+		{"oid": 16388, "name": "m", "kind": "m", "inner_oid": 16387}]`, nil)
 	require.NoError(f, err)
 	f.Add(uint8(1), []byte{0, 0, 0, 1, 0, 0, 64, 0, 0, 0, 0, 12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 64, 1})
 	f.Fuzz(func(t *testing.T, typeIndex uint8, value []byte) {

@@ -18,12 +18,16 @@ const minOIDMapAge = time.Second
 type cachedOIDMap struct {
 	*oidmap.Map
 	readTime time.Time
+	// schemaVersion is that of the shard map whose TableVersions the OIDs include.
+	schemaVersion int64
 }
 
 // loadOIDMap sets p.oids, on an idle connection. A catalog statement can name any new object, so it needs a recent map.
 func (p *participant) loadOIDMap(usesCatalog bool) error {
 	if value, isCached := p.shards.router.oidMaps.Load(p.shard); isCached {
-		if cached := value.(*cachedOIDMap); !usesCatalog && !cached.IsIncomplete() || time.Since(cached.readTime) < minOIDMapAge {
+		cached := value.(*cachedOIDMap)
+		isRecent := !usesCatalog && !cached.IsIncomplete() || time.Since(cached.readTime) < minOIDMapAge
+		if isRecent && cached.schemaVersion == p.shards.router.View.GetState().Map.SchemaVersion {
 			p.oids = (*oidTranslator)(cached.Map)
 			return nil
 		}
@@ -35,14 +39,15 @@ func (p *participant) loadOIDMap(usesCatalog bool) error {
 
 // readOIDMap replaces the cached map of shard.
 func (r *router) readOIDMap(shard string, connection *pool.Connection) (*oidmap.Map, error) {
+	shardMap := r.View.GetState().Map
 	values, err := connection.Query(oidmap.ObjectsSQL)
 	if err != nil {
 		return nil, classifyPoolError(err)
 	}
-	oids, err := oidmap.ParseObjects(values[0])
+	oids, err := oidmap.ParseObjects(values[0], shardMap.TableVersions)
 	if err == nil {
 		oids.Renumbering = r.renumberings.getPointer(shard)
-		r.oidMaps.Store(shard, &cachedOIDMap{Map: oids, readTime: time.Now()})
+		r.oidMaps.Store(shard, &cachedOIDMap{Map: oids, readTime: time.Now(), schemaVersion: shardMap.SchemaVersion})
 	}
 	return oids, err
 }

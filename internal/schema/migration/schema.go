@@ -39,6 +39,7 @@ func (d *difference) findPresent(earlierName string) *relation {
 func (d *difference) deriveSchema() ([]string, error) {
 	d.next.schema = &shardmap.Schema{}
 	d.deriveTables()
+	d.deriveTableVersions()
 	d.omitUncheckedIndexes()
 	d.markAssumedKeys()
 	d.markUncheckedKeys()
@@ -100,6 +101,23 @@ func (d *difference) deriveTables() {
 			table.IsReference = root != nil && root.IsReference
 			d.next.schema.Tables = append(d.next.schema.Tables, table)
 		}
+	}
+}
+
+// deriveTableVersions needs the result of deriveTables.
+func (d *difference) deriveTableVersions() {
+	for _, table := range d.next.schema.Tables {
+		name, version := table.FormatName(), d.shardMap.SchemaVersion+1
+		if earlier := d.earlierTables[name]; earlier != nil && earlier.FormatName() == name {
+			version = d.previous.schema.TableVersions[name]
+		}
+		if version == 0 {
+			continue
+		}
+		if d.next.schema.TableVersions == nil {
+			d.next.schema.TableVersions = map[string]int64{}
+		}
+		d.next.schema.TableVersions[name] = version
 	}
 }
 
