@@ -20,6 +20,6 @@ If it has changed, the router undoes the statement and repeats it from its first
 **Cost.** Such a statement has two more round trips to one shard, and an evaluated one also a separate commit. Foreign keys and volatile triggers do not count, so other writes and all point reads are unchanged.
 A statement that overlaps a write to any reference table in every attempt fails with `40001` after 10 s.
 
-**Not fixed.** Each batch of a `COPY` is checked by itself. An evaluated write that reads sharded tables in its last step has a later snapshot of them.
+**Not fixed.** Each [batch of a `COPY`](copy-batches-read-two-reference-states.md) is checked by itself. An evaluated write that reads sharded tables in its last step has a later snapshot of them.
 
 **Tests:** `TestRun_DividedWriteSeesOneStateOfReferenceTables`, `split-insert-reads-two-states-of-reference-table`, `evaluated-insert-stores-half-of-transaction`, `limited-read-with-function-sees-half-of-transaction`.

@@ -8,6 +8,7 @@ Found by an independent tester (a model), before any release.
 
 **Fix.** The change was reverted. Its gain alone had been within the noise.
 
-**Not fixed.** A read has the same gap: `stale-router-read-reports-missing-column`.
+A read and a description had the same gap. After an error of class 22, 3F or 42, the router now runs the assertion by itself, and repeats the statement if the shard refuses.
+That costs such an error one round trip, and a successful read nothing.
 
-**Test:** `stale-router-probe-reports-missing-column`.
+**Tests:** `stale-router-probe-reports-missing-column`, `stale-router-read-reports-missing-column`.

@@ -1,0 +1,20 @@
+# The batches of a `COPY` read two states of a reference table
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A `STABLE` default read a rate, which changed during a large `COPY`. The rows got two rates.
+
+**Cause.** Each batch is a statement with its own snapshot.
+
+**Fix.** A default cannot name a column, so one that is not volatile has one value in one snapshot. The router evaluates it once, and sends it with each row, as it does the time.
+
+**Not fixed.** Checks, `STABLE` triggers, and the defaults that cannot be sent that way. None of these options was built:
+
+| Option | Obstacle |
+|---|---|
+| Compare the [reference version](divided-write-reads-two-reference-states.md) between batches | The rows cannot be sent again, so each reference write and each cut would fail a long `COPY`. A sole owner records no version |
+| Lock out the reference writers | They would wait for the `COPY`'s client |
+
+**Cost.** One round trip for each such `COPY`, which no longer calls the function for each row. Other statements are unchanged.
+
+**Test:** `copy-batches-read-two-states-of-reference-table`.
