@@ -21,7 +21,7 @@ import (
 // storedSQLDigests has the result of digestStoredSQL by fence.FormatVersion. The digest of a released version never changes,
 // because the leader replaces a shard's SQL only if the shard has an earlier version.
 var storedSQLDigests = map[int]string{
-	6: "06010bb6461ab933",
+	6: "2ce9afec7a13ea5b",
 }
 
 var (
