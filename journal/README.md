@@ -214,6 +214,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [An attached shard's address reached another shard](bugs/attached-address-reaches-other-shard.md)
 - [An attached shard's address reached a server outside the map](bugs/attached-address-reaches-server-outside-map.md)
 - [Failovers of attached shards were followed by the timeline ID alone](bugs/attached-failover-by-timeline-id.md)
+- [A directly attached partition lacked its lookup entries](bugs/attached-partition-lacked-lookup-entries.md)
 - [A partition without defaults had no generated key](bugs/attached-partition-lacks-generated-key.md)
 - [An attached shard lost the lookup entries of other shards' rows](bugs/attached-shard-lost-lookup-entries.md)
 - [Attached shards numbered their columns differently](bugs/attached-shards-number-columns-differently.md)
@@ -246,6 +247,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Commands on a copy of a local cluster reached the original](bugs/copied-directory-addresses-original.md)
 - [`plan` and `attach` took a copied shard for a different one](bugs/copied-shard-differed-from-its-original.md)
 - [The batches of a COPY fired triggers early, repeatedly or never](bugs/copy-batches-fire-triggers-early.md)
+- [The batches of a `COPY` read two states of a reference table](bugs/copy-batches-read-two-reference-states.md)
 - [A large `COPY` kept what a conditional update had stored for its first batch](bugs/copy-filters-by-partial-aggregate.md)
 - [A large `COPY` refused an upserted aggregate, and accepted one that is stored once](bugs/copy-misjudges-stored-aggregates.md)
 - [A large `COPY` fired a trigger that queried its table's name between batches](bugs/copy-misses-queried-table-name.md)
@@ -300,6 +302,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The follower filter needs `SELECT` on the new key (open)](bugs/follower-filter-needs-new-key.md)
 - [Follower rows raised errors](bugs/follower-row-raises-error.md)
 - [Another tool's sequence blocked the upgrade for good](bugs/foreign-sequence-blocks-upgrade.md)
+- [A function returned a second transaction ID](bugs/function-returned-second-transaction-id.md)
 - [A function that read a setting returned used sequence values](bugs/function-with-setting-returned-used-sequence-value.md)
 - [A gathered statement raised the error of a subquery that no row reached](bugs/gather-raised-error-of-unreached-subquery.md)
 - [A gathered read with `now()` was refused above `READ COMMITTED`](bugs/gathered-read-with-time-was-refused.md)
@@ -327,6 +330,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Large values in one heap block stopped the copy](bugs/large-block-stopped-the-copy.md)
 - [An advisory lock after the last write had no mirror](bugs/late-advisory-lock-had-no-mirror.md)
 - [An advisory lock after the last write does not protect the commit](bugs/late-lock-has-no-mirror.md)
+- [A later login read the source of a partial move](bugs/later-login-read-source-of-partial-move.md)
 - [A later login read an outdated shard](bugs/later-login-reads-outdated-shard.md)
 - [A later PostgreSQL version stored values that the old shards lack](bugs/later-version-stored-values-that-old-shards-lack.md)
 - [A locking read with LIMIT saw a part of a transaction](bugs/locking-read-combines-snapshots.md)
@@ -356,6 +360,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A unique index over old NULLs counted as the primary key](bugs/not-valid-not-null-counted-as-key.md)
 - [A listener got the notification of a lost commit](bugs/notification-of-lost-commit.md)
 - [A notification arrived before its transaction's rows](bugs/notification-preceded-its-rows.md)
+- [The text `now` beside an ignored word was each shard's time](bugs/now-beside-ignored-word.md)
 - [Prepared object checks accumulated on backends](bugs/object-checks-accumulated-on-backends.md)
 - [An open transaction that has reused a key stops the streams to its shard](bugs/open-key-reuse-stops-the-streams-to-its-shard.md)
 - [An operator read a reference table without the fence](bugs/operator-reads-without-fence.md)
@@ -367,6 +372,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The refusal of an oversized row move took over a minute](bugs/oversized-row-move-times-out.md)
 - [The application's own now() was replaced](bugs/own-now-function-is-replaced.md)
 - [A panic outside a session's goroutine ended the router](bugs/panic-outside-session-ended-router.md)
+- [A prepared parameter was read as its column's new type](bugs/parameter-read-as-new-column-type.md)
 - [A literal of a point read changed its meaning as a parameter](bugs/parameterized-literal-changed-its-meaning.md)
 - [One statement could end the router](bugs/parser-limits-underestimated.md)
 - [The result of a partial move was taken for the layout that was attached](bugs/partial-result-was-taken-for-attached-layout.md)
@@ -416,6 +422,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Repeated parking keeps a cut from finishing](bugs/repeated-parking-starves-a-cut.md)
 - [A repeated read sends two row descriptions](bugs/repeated-read-sends-two-descriptions.md)
 - [`replace-host` deleted the only copies of unarchived WAL](bugs/replace-host-deletes-unarchived-wal.md)
+- [A replaced type or table kept its OID](bugs/replaced-object-kept-client-oid.md)
 - [A replaced standby blocked every later failover](bugs/replaced-standby-blocks-later-failover.md)
 - [`conflicts resolve` reported the deletion of a row that a trigger had kept](bugs/resolve-reported-deletion-of-kept-row.md)
 - [In-doubt transactions blocked writes after their coordinator's failover](bugs/resolver-waits-after-failover.md)
@@ -436,6 +443,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A retired shard granted advisory locks](bugs/retired-shard-granted-advisory-lock.md)
 - [Rewrites changed a statement's meaning](bugs/rewrites-change-meaning.md)
 - [A rollback served the rows that a damaged index had hidden from the stream](bugs/rollback-served-rows-behind-damaged-index.md)
+- [A rollback undid `setval`](bugs/rollback-undid-setval.md)
 - [The verification before a rollback needed every shard](bugs/rollback-verification-needed-every-shard.md)
 - [A router applies one attached shard's time zone to another](bugs/router-applies-time-zone-of-other-shard.md)
 - [Routers missed generated keys and columns of direct DDL](bugs/routers-miss-direct-ddl.md)
