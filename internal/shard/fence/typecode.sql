@@ -18,10 +18,13 @@ BEGIN
         FROM pg_cast WHERE oid >= 16384
         UNION ALL
         -- A check with only immutable built-in functions has the same result on each shard. 1247 is pg_type.
+        -- Only some shards can have the CASE of package exemption, so its ELSE, the original check, counts instead.
         SELECT 1247, contypid, connamespace, false, concat_ws(' ', contypid::regtype, 'check',
-            coalesce(pgrekey.find_recorded_sql(oid, 'conbin'), pg_get_expr(conbin, 0))), conbin::text
-        FROM pg_constraint WHERE contypid >= 16384 AND (conbin::text ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ' OR EXISTS (
-            SELECT FROM regexp_matches(conbin::text, 'funcid ([0-9]+)', 'g') AS call
+            coalesce(original ->> 'condition', pgrekey.find_recorded_sql(oid, 'conbin'), pg_get_expr(conbin, 0))), tree
+        FROM (SELECT * FROM pg_constraint WHERE contypid >= 16384 OFFSET 0) AS domain_check, pgrekey.find_declared_constraint(oid) AS original,
+            coalesce(CASE WHEN original IS NOT NULL THEN substring(conbin::text FROM ' :defresult (.*)') END, conbin::text) AS tree
+        WHERE (tree ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO) ' OR EXISTS (
+            SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS call
             WHERE call[1]::oid >= 16384 OR (SELECT provolatile <> 'i' FROM pg_proc WHERE oid = call[1]::oid)))
         UNION ALL
         SELECT tableoid, oid, pronamespace, true, oid::regprocedure::text, NULL FROM pg_proc AS own
