@@ -291,6 +291,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A lagging eviction of 0.1.0 deleted a row during an aborted rollback](bugs/eviction-deleted-row-in-aborted-rollback.md)
 - [A key update's delete of its own follower row was replicated](bugs/eviction-was-replicated.md)
 - [Exception handlers caught pgrekey's own errors](bugs/exception-handler-catches-signals.md)
+- [Statements failed after one shard had exempted a domain's check](bugs/exempted-domain-changed-type-digest.md)
 - [Shards issued the last values of an exhausted sequence again](bugs/exhausted-sequence-reissues-values.md)
 - [A view that was replaced by its query skipped its column privileges](bugs/expanded-view-skips-column-privileges.md)
 - [A failed `BEGIN` opened a transaction block](bugs/failed-begin-opened-transaction-block.md)
