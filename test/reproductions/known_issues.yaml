@@ -12,6 +12,10 @@
   failures:
     - script: sequences/unsorted-batch-generates-keys-out-of-order
       verdict: "expected row indexes"
+- title: "A later fetch of a locking portal"
+  failures:
+    - script: cursors/later-fetch-of-locking-portal-returns-deleted-row
+      verdict: "expected unpaid invoices 25 50 125 150 175 200"
 - title: "A locking portal on several shards"
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row
