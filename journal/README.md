@@ -242,6 +242,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [`conflicts resolve` failed in a trigger on a table with forced row-level security](bugs/conflict-resolution-under-forced-row-security.md)
 - [INSERT ... SELECT stored the constant of an omitted grouping set](bugs/constant-of-omitted-grouping-set.md)
 - [A downstream consumer sees the parking of a follower row as a delete](bugs/consumer-sees-parking-as-delete.md)
+- [A consumer sees a reference write on every shard](bugs/consumer-sees-reference-write-on-every-shard.md)
 - [Controllers discarded the map to join an empty cluster](bugs/controllers-discard-map.md)
 - [A copied view, policy or trigger had another digest than its original](bugs/copied-definition-had-other-digest.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copied-directory-addresses-original.md)
@@ -334,6 +335,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A later login read the source of a partial move](bugs/later-login-read-source-of-partial-move.md)
 - [A later login read an outdated shard](bugs/later-login-reads-outdated-shard.md)
 - [A later PostgreSQL version stored values that the old shards lack](bugs/later-version-stored-values-that-old-shards-lack.md)
+- [A locking portal returns rows that one server would not](bugs/locking-portal-returns-changed-rows.md)
 - [A locking read with LIMIT saw a part of a transaction](bugs/locking-read-combines-snapshots.md)
 - [A locking read with LIMIT misses a row whose key changes and changes back](bugs/locking-read-misses-returned-row.md)
 - [The log's size missed an exposed commit](bugs/log-missed-exposed-commit.md)
