@@ -12,4 +12,6 @@ A tenant with fewer than two slots is admitted without counting the heavy tenant
 Dedicated connections have their own share, two for each that stays free, and no priority. One router alone gets 43 of them instead of 48 with `max_connections = 100`.
 A request that finds an idle connection pays two more map reads.
 
+The other tenants' slowest statement took 0.1 to 0.6 s in four runs on four cores or more, and 3.2 to 4.0 s in three runs on a saturated machine or one core.
+
 **Tests:** `blocked-tenant-stalls-other-tenants`, `idle-advisory-locks-use-whole-budget`, `TestAdmission_LoweredBudgetLimitDelaysOnlyHeavyTenants`.

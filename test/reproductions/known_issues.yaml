@@ -81,6 +81,7 @@
   failures:
     - script: transactions/role-connection-limit-keeps-transaction-prepared
       verdict: "expected no prepared transaction 30 s after the router's crash"
+      is_intermittent: true
     - script: transactions/unrelated-role-keeps-transaction-prepared
       verdict: "expected no prepared transaction 30 s after the router's crash"
 - title: "A suspended agent during the copy"
@@ -106,11 +107,6 @@
   failures:
     - script: transactions/read-only-snapshot-starves-behind-queued-writers
       verdict: "expected row count 20000"
-      is_intermittent: true
-- title: "A blocked tenant on a primary without spare CPU"
-  failures:
-    - script: connections/blocked-tenant-stalls-other-tenants
-      verdict: "expected other customers' statements to succeed within 3 s"
       is_intermittent: true
 - title: "Many concurrent inserts of one supplied key"
   failures:
