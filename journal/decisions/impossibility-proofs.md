@@ -31,6 +31,8 @@ The leader receives the same messages, and must follow in the first case. If it 
 
 **A standby that no leader has seen.** With `ANY 1 (x, b)` and the listed standby `b`, `x` is either the primary's own name or an omitted standby that connected while no controller led.
 Once the primary is down, the listed servers answer alike, and the first case is the ordinary failover of two servers. Routers' heartbeats could narrow this, but not close it, because they too can be lost.
+An attempt counted `x` as an omitted standby after every gap in the probes. `drill-takes-over-beside-standby-with-only-spare-name` then passed.
+But two servers with both names in the setting, whose primary crashed while the controllers were suspended, had no primary 30 s after the promotion, and needed `cluster attach`. Without the change, routers followed it. So the change was dropped.
 
 **A cut during an outage.** After the owners have closed a range, the decision is a write to etcd. Without a majority, an owner cannot tell a committed decision, after which the followers accept writes, from a lost one.
 Serving in the first case is a stale read. Letting the shards decide only moves the majority to them: no atomic commit is non-blocking under partitions. Without a primary, nobody has the range's current rows (`cut-holds-reads-without-controller-majority`).
