@@ -54,10 +54,6 @@
       verdict: "expected every client to continue within 38 s"
     - script: cuts/index-shard-without-quorum-blocks-writes
       verdict: "expected an insert 8 s after the fault "
-- title: "A controller with a slow disk"
-  failures:
-    - script: failover/slow-controller-disk-blocks-failover
-      verdict: "expected a write within 40 s of the crashes"
 - title: "The loss of a failure domain"
   failures:
     - script: failover/loss-of-leader-delays-failover

@@ -36,7 +36,7 @@ func (s *Store) RunRouterRegistration(ctx context.Context, router shardmap.Route
 		})
 		_ = timeutil.Sleep(ctx, registrationInterval) // The loop's condition checks ctx.
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), minAttemptTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), minAttemptInterval)
 	defer cancel()
 	// A successor may have replaced the entry. After a failure the lease removes it.
 	_, _ = s.clients[s.chooseClientIndex()].Txn(ctx).If(clientv3.Compare(clientv3.Value(key),

@@ -71,7 +71,7 @@ type callResult struct {
 }
 
 // CallController returns the first response of a controller to request, which must be idempotent. It needs no majority.
-// It calls the next controller after an error or minAttemptTimeout, and each at most once.
+// It calls the next controller after an error or minAttemptInterval, and each at most once.
 func CallController[Response any](ctx context.Context, store *Store, request any) (response Response, err error) {
 	encoded, err := json.Marshal(request)
 	if err != nil {
@@ -86,7 +86,7 @@ func CallController[Response any](ctx context.Context, store *Store, request any
 			go func() { results <- store.callMember(ctx, (firstIndex+callCount)%clientCount, encoded) }()
 		}
 		select {
-		case <-time.After(minAttemptTimeout):
+		case <-time.After(minAttemptInterval):
 		case result := <-results:
 			if result.err == nil {
 				store.preferredIndex.Store(int32(result.clientIndex)) //nolint:gosec // An index of a short slice.

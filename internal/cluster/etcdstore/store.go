@@ -18,7 +18,6 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/auth"
 	"github.com/pgrekey/pgrekey/internal/base/tcputil"
-	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/cluster/config"
 	"github.com/pgrekey/pgrekey/internal/cluster/rpc"
 )
@@ -29,10 +28,11 @@ const (
 	// maxRequestSize admits a transaction that writes both keys of the map.
 	maxRequestSize = 2*maxValueSize + 1<<20
 	// A request that is sent to a paused member, or forwarded to a dead leader, is never
-	// answered. Its timeout starts low and grows, so that a slow member can still answer.
-	minAttemptTimeout = 250 * time.Millisecond
-	maxAttemptTimeout = 3 * time.Second
-	retryDelay        = 20 * time.Millisecond
+	// answered. So another attempt follows after an interval that starts low and grows.
+	minAttemptInterval = 250 * time.Millisecond
+	maxAttemptInterval = 3 * time.Second
+	attemptTimeout     = 15 * time.Second
+	retryDelay         = 20 * time.Millisecond
 )
 
 // permanentErrors would be the answer of every member.
@@ -81,25 +81,58 @@ func (s *Store) Close() {
 	}
 }
 
-// callWithRetry calls request on one member after another until it succeeds. request must be idempotent.
+// attemptResult is the outcome of one request to the member at clientIndex.
+type attemptResult[T any] struct {
+	clientIndex int
+	response    T
+	err         error
+}
+
+// callWithRetry calls request on one member after another until it succeeds. request must be idempotent, and safe for concurrent use:
+// an unanswered attempt continues beside the next ones, because a slow disk would delay each of them as much.
 func callWithRetry[T any](ctx context.Context, store *Store, request func(context.Context, *clientv3.Client) (T, error)) (T, error) {
-	for timeout := minAttemptTimeout; ; {
-		index := store.chooseClientIndex()
-		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan attemptResult[T])
+	runAttempt := func(index int) {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
 		response, err := request(attemptCtx, store.clients[index])
-		if attemptCtx.Err() != nil {
-			timeout = min(timeout*5/4, maxAttemptTimeout)
-		}
-		cancel()
-		if err == nil || slices.ContainsFunc(permanentErrors, func(permanent error) bool { return errors.Is(err, permanent) }) {
-			return response, err
-		}
-		store.preferredIndex.Store(int32((index + 1) % len(store.clients))) //nolint:gosec // An index of a short slice.
-		if timeutil.Sleep(ctx, retryDelay) != nil {
-			//nolint:errorlint // The cause is the context's.
-			return response, fmt.Errorf("no majority of the controllers answered (%v): %w", err, context.Cause(ctx))
+		select {
+		case results <- attemptResult[T]{index, response, err}:
+		case <-ctx.Done():
 		}
 	}
+	index, interval, lastErr := store.chooseClientIndex(), minAttemptInterval, context.DeadlineExceeded
+	go runAttempt(index)
+	for timer, hasFailed := time.NewTimer(interval), false; ; {
+		select {
+		case result := <-results:
+			if result.err == nil || slices.ContainsFunc(permanentErrors, func(permanent error) bool { return errors.Is(result.err, permanent) }) {
+				store.setPreferredIndex(result.clientIndex)
+				return result.response, result.err
+			}
+			if lastErr = result.err; result.clientIndex == index {
+				hasFailed = true
+				timer.Reset(retryDelay)
+			}
+		case <-timer.C:
+			if !hasFailed {
+				interval = min(interval*5/4, maxAttemptInterval)
+			}
+			store.setPreferredIndex(index + 1)
+			index, hasFailed = store.chooseClientIndex(), false
+			go runAttempt(index)
+			timer.Reset(interval)
+		case <-ctx.Done():
+			//nolint:errorlint // The cause is the context's.
+			return *new(T), fmt.Errorf("no majority of the controllers answered (%v): %w", lastErr, context.Cause(ctx))
+		}
+	}
+}
+
+func (s *Store) setPreferredIndex(index int) {
+	s.preferredIndex.Store(int32(index % len(s.clients))) //nolint:gosec // An index of a short slice.
 }
 
 // chooseClientIndex returns the first connected client from the preferred one on.

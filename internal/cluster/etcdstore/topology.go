@@ -140,15 +140,21 @@ type Watermarks = map[string]shardmap.WALPosition
 
 // LoadWatermark returns the stored watermark of the group called name, or zero.
 func (s *Store) LoadWatermark(ctx context.Context, name string) (shardmap.WALPosition, error) {
+	watermarks, err := s.LoadWatermarks(ctx)
+	return watermarks[name], err
+}
+
+// LoadWatermarks returns the stored watermarks.
+func (s *Store) LoadWatermarks(ctx context.Context) (Watermarks, error) {
 	response, err := s.getKeys(ctx, watermarksKey)
 	if err != nil || len(response.Kvs) == 0 {
-		return shardmap.WALPosition{}, err
+		return nil, err
 	}
 	watermarks, err := decodeValue[Watermarks](watermarksKey, response.Kvs[0].Value)
 	if err != nil {
-		return shardmap.WALPosition{}, err
+		return nil, err
 	}
-	return (*watermarks)[name], nil
+	return *watermarks, nil
 }
 
 // RaiseWatermarks merges observed into the stored watermarks and returns the result.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -56,6 +58,13 @@ func updateKeyInStore[T any](ctx context.Context, store *Store, key string, buil
 		return nil, ErrStateLost
 	}
 	base, isBaseCurrent := store.cache.getValue(key), false
+	if !strings.HasPrefix(key, statePrefix) { // The cache lacks it, and findSuccessor would search all versions after revision 0.
+		response, err := store.getKeys(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		base, isBaseCurrent = convertPairs(response.Kvs), true
+	}
 	for ; ; isBaseCurrent = true {
 		value, values, err := buildWrite(base)
 		if err != nil && isBaseCurrent && !errors.Is(err, errDefinitionMismatch) {
@@ -92,9 +101,9 @@ func (s *Store) compareAndSet(ctx context.Context, position cachePosition, key s
 	for putKey, encoded := range values {
 		puts = append(puts, clientv3.OpPut(putKey, encoded))
 	}
-	attemptCount := 0
+	var attemptCount atomic.Int32
 	response, err := callWithRetry(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-		attemptCount++
+		attemptCount.Add(1)
 		return client.Txn(ctx).If(conditions...).Then(puts...).Else(clientv3.OpGet(key), clientv3.OpGet(settingsKey)).Commit()
 	})
 	if err != nil {
@@ -104,7 +113,7 @@ func (s *Store) compareAndSet(ctx context.Context, position cachePosition, key s
 		return true, storedValue{encoded: []byte(values[key]), revision: response.Header.Revision}, nil
 	}
 	current := convertPairs(response.Responses[0].GetResponseRange().Kvs)
-	if attemptCount > 1 { // An attempt whose reply was lost may have caused the conflict.
+	if attemptCount.Load() > 1 { // An attempt whose reply is late or lost may have caused the conflict.
 		successor, err := s.findSuccessor(ctx, key, baseRevision, current)
 		if err != nil || string(successor.encoded) == values[key] {
 			return err == nil, current, err

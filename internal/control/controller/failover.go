@@ -33,9 +33,13 @@ type failoverMonitor struct {
 // runAsLeader stores the watermarks and lets the decisions take effect, until ctx ends.
 func (m *failoverMonitor) runAsLeader(ctx context.Context) {
 	defer m.setLeaderContext(nil) //nolint:staticcheck // nil is a value of the field, not a context to use.
-	for ctx.Err() == nil {
-		if m.storeWatermarks(ctx) {
+	// A failover waits only for the read. A write would add the latency of the controllers' disks.
+	for synchronize := m.loadWatermarks; ctx.Err() == nil; {
+		if err := synchronize(ctx); err == nil {
 			m.setLeaderContext(ctx)
+			synchronize = m.storeWatermarks
+		} else if ctx.Err() == nil {
+			m.logger.Error("cannot store the watermarks", "error", err)
 		}
 		_ = timeutil.Sleep(ctx, watermarkInterval) // The loop's condition checks ctx.
 	}
@@ -72,12 +76,12 @@ func (m *failoverMonitor) monitorGroups(ctx context.Context) {
 	})
 }
 
-// storeWatermarks merges the watermarks with those in etcd, and reports success.
-func (m *failoverMonitor) storeWatermarks(ctx context.Context) bool {
+// storeWatermarks merges the watermarks with those in etcd.
+func (m *failoverMonitor) storeWatermarks(ctx context.Context) error {
 	// The view of a new leader may lack groups, whose watermarks would then be removed.
 	state, err := m.store.LoadState(ctx)
 	if err != nil {
-		return false
+		return err
 	}
 	observed := etcdstore.Watermarks{}
 	m.mutex.Lock()
@@ -86,12 +90,17 @@ func (m *failoverMonitor) storeWatermarks(ctx context.Context) bool {
 	}
 	m.mutex.Unlock()
 	stored, err := m.store.RaiseWatermarks(ctx, observed)
-	if err != nil {
-		if ctx.Err() == nil {
-			m.logger.Error("cannot store the watermarks", "error", err)
-		}
-		return false
-	}
+	m.mergeWatermarks(stored)
+	return err
+}
+
+func (m *failoverMonitor) loadWatermarks(ctx context.Context) error {
+	stored, err := m.store.LoadWatermarks(ctx)
+	m.mergeWatermarks(stored)
+	return err
+}
+
+func (m *failoverMonitor) mergeWatermarks(stored etcdstore.Watermarks) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for name, watermark := range stored {
@@ -99,7 +108,6 @@ func (m *failoverMonitor) storeWatermarks(ctx context.Context) bool {
 			m.watermarks[name] = watermark
 		}
 	}
-	return true
 }
 
 // monitorGroup returns when ctx ends or the group is deleted.
