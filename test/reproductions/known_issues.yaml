@@ -61,10 +61,6 @@
       is_intermittent: true
     - script: failover/primaries-share-one-failure-domain
       verdict: "expected 3 primaries in several failure domains"
-- title: "A limit that `ALTER SYSTEM` has lowered"
-  failures:
-    - script: failover/alter-system-leaves-shard-without-primary
-      verdict: "expected a primary within 40 s"
 - title: "A first login without controllers"
   failures:
     - script: failover/first-login-needs-controllers

@@ -154,7 +154,7 @@ func (s *supervisor) startServer(group *shardmap.Group, primaryAddress string) (
 		return err
 	}
 	s.server = server{isConfigured: true, logOffset: new(s.measureLog())}
-	s.server.postmaster, err = s.instance.Start()
+	s.server.postmaster, err = s.instance.Start(s.settings.buildLimitArguments()...)
 	return err
 }
 

@@ -3,7 +3,9 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +20,9 @@ import (
 
 // maxSingleMachineBufferBytes leaves the memory of a development machine to its other programs.
 const maxSingleMachineBufferBytes = 1 << 30
+
+// manualSettingPattern captures the name and the value of an integer setting in postgresql.auto.conf.
+var manualSettingPattern = regexp.MustCompile(`(?m)^\s*(\w+)[ \t=]+'?\s*(\d\w*)`)
 
 // formatApplicationName returns the name under which a replica acknowledges commits, for the result of formatStandbyName.
 // Releases before 0.3 used that result itself, with a password that their backups and clones still have.
@@ -111,6 +116,26 @@ func raiseStandbyLimits(settings map[string]string, directory physical.Directory
 			settings[name] = strconv.FormatInt(limit, 10)
 		}
 	}
+}
+
+// buildLimitArguments returns the arguments of a standby's postmaster that raise the limits of ALTER SYSTEM, which override postgresql.conf.
+func (c *configurator) buildLimitArguments() (arguments []string) {
+	if !c.instance.IsStandby() {
+		return nil
+	}
+	content, _ := os.ReadFile(c.instance.GetDataPath("postgresql.auto.conf")) // A missing file sets nothing.
+	manual := map[string]string{}
+	for _, match := range manualSettingPattern.FindAllStringSubmatch(string(content), -1) {
+		manual[strings.ToLower(match[1])] = match[2]
+	}
+	raised := maps.Clone(manual)
+	raiseStandbyLimits(raised, physical.Directory(c.instance.GetDataPath()))
+	for name, value := range manual {
+		if raised[name] != value {
+			arguments = append(arguments, "--"+name+"="+raised[name])
+		}
+	}
+	return arguments
 }
 
 func (c *configurator) computeLimits(group *shardmap.Group) postgres.Limits {

@@ -52,8 +52,8 @@ func (i *Instance) BuildProcessFilter() func(commandLine string) bool {
 	}
 }
 
-// Start starts the postmaster, which outlives this process. No process of the instance may be running.
-func (i *Instance) Start() (*process.Process, error) {
+// Start starts the postmaster with additional arguments. It outlives this process. No process of the instance may be running.
+func (i *Instance) Start(arguments ...string) (*process.Process, error) {
 	command, err := i.CreateCommand(context.Background(), "postgres")
 	if err != nil {
 		return nil, err
@@ -72,6 +72,7 @@ func (i *Instance) Start() (*process.Process, error) {
 	defer logFile.Close()
 	command.Args = append(command.Args, "-D", filepath.Join(command.Directory, DataDirectoryName), "--cluster_name="+i.formatClusterName(),
 		StartMarkerArgument)
+	command.Args = append(command.Args, arguments...)
 	command.Stdout, command.Stderr, command.SysProcAttr.Pdeathsig = logFile, logFile, 0
 	return process.Start(command.Cmd)
 }
