@@ -65,10 +65,6 @@
   failures:
     - script: failover/first-login-needs-controllers
       verdict: "expected the row count 1"
-- title: "One tenant or role that stops the others"
-  failures:
-    - script: failover/deferrable-role-blocks-heartbeats
-      verdict: "expected balance 0 within 2 s"
 - title: "A prepared transaction whose role cannot log in"
   failures:
     - script: transactions/role-connection-limit-keeps-transaction-prepared

@@ -186,7 +186,7 @@ func (r *rolePool) dialWithinBudget(hasPriority bool) (*Connection, error) {
 	if r.isBudgetUsedUp(hasPriority) {
 		return nil, r.newBudgetError(ErrUnavailable)
 	}
-	connection, err := r.dialRegistered()
+	connection, err := r.dialRegistered(nil)
 	if err != nil {
 		return nil, err
 	}

@@ -15,14 +15,14 @@ const cancelInterval = 100 * time.Millisecond
 // another batch before this call returns. If a signal may still arrive after
 // that, or none can be sent, the connection is closed.
 func (c *Connection) CancelStatement(isFinished <-chan struct{}) error {
-	control, err := c.owner.dialServer()
+	control, err := c.owner.dialServer(internalSessionSettings)
 	if err != nil {
 		c.interruptUnlessFinished(isFinished)
 		return err
 	}
 	defer control.close()
 	// Only the role of the login may signal its backends, and it can have another as its default.
-	sql := fmt.Sprintf("SET statement_timeout = 0; SET ROLE NONE; "+
+	sql := fmt.Sprintf("SET ROLE NONE; "+
 		"SELECT CASE WHEN pg_catalog.pg_try_advisory_xact_lock(%s, %d) THEN pg_catalog.pg_cancel_backend(%[2]d) END",
 		postgres.CommitLockClass, c.processID)
 	for delay := time.Duration(0); ; delay = cancelInterval {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net"
 	"strconv"
@@ -22,8 +23,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/pg/scram"
 )
 
-// dialServer opens an authenticated connection without a lease. It is closed when its server is.
-func (r *rolePool) dialServer() (*Connection, error) {
+// internalSessionSettings are for a connection that runs only the router's own statements. With the role's
+// defaults, those could wait for the safe snapshot of a DEFERRABLE transaction, or be canceled.
+var internalSessionSettings = map[string]string{"default_transaction_isolation": "read committed", "statement_timeout": "0"}
+
+// dialServer opens an authenticated connection without a lease. It is closed when its server is. settings override the role's defaults.
+func (r *rolePool) dialServer(settings map[string]string) (*Connection, error) {
 	ctx, cancel := context.WithTimeout(r.server.ctx, internalQueryTimeout)
 	defer cancel()
 	startTime := readClock()
@@ -39,7 +44,7 @@ func (r *rolePool) dialServer() (*Connection, error) {
 	})
 	defer context.AfterFunc(ctx, connection.Interrupt)()
 	r.server.addConnection(connection)
-	if err := connection.startSession(); err != nil {
+	if err := connection.startSession(settings); err != nil {
 		connection.close()
 		if pgwire.GetCode(err) == codeTooManyConnections {
 			r.refusalEndTime.Store(int64(readClock() + refusalDuration))
@@ -61,7 +66,7 @@ func (r *rolePool) dialServer() (*Connection, error) {
 // IsAttached reports whether the server is that of an attached shard.
 func (c *Connection) IsAttached() bool { return c.owner.server.login.Name != "" }
 
-func (c *Connection) startSession() error {
+func (c *Connection) startSession(settings map[string]string) error {
 	if err := c.startTLS(); err != nil {
 		return err
 	}
@@ -79,6 +84,7 @@ func (c *Connection) startSession() error {
 		// Makes Interrupt, or the router's exit, end a running statement and release its locks.
 		"client_connection_check_interval": "100ms",
 	}
+	maps.Copy(parameters, settings)
 	if c.owner.server.hasSynchronousFailover {
 		parameters[logSizeSetting] = strconv.Itoa(unknownLogSize)
 	}

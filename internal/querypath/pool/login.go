@@ -58,7 +58,7 @@ func (p *Pool) rereadIdentity(user string, stored *userKeys) {
 		return
 	}
 	if other, err := p.findRolePool(Key{shard: last.shard, user: user}); err == nil {
-		if connection, err := other.dialServer(); err == nil {
+		if connection, err := other.dialServer(internalSessionSettings); err == nil {
 			connection.readIdentity()
 			connection.close()
 		}

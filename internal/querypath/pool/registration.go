@@ -8,8 +8,8 @@ import (
 const codeUndefinedSchema = "3F000"
 
 // dialRegistered is dialServer for a connection that must outlast the end of a shard's direct sessions.
-func (r *rolePool) dialRegistered() (*Connection, error) {
-	connection, err := r.dialServer()
+func (r *rolePool) dialRegistered(settings map[string]string) (*Connection, error) {
+	connection, err := r.dialServer(settings)
 	if err != nil {
 		return nil, err
 	}

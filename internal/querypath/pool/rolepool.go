@@ -182,7 +182,7 @@ func (r *rolePool) openConnection(hasPriority bool) (*Connection, error) {
 
 // openHeartbeatConnection is openConnection outside the budget. Without a lease, the holders of the other connections could not release them.
 func (r *rolePool) openHeartbeatConnection() (*Connection, error) {
-	return r.openWithDialer(r.dialRegistered)
+	return r.openWithDialer(func() (*Connection, error) { return r.dialRegistered(internalSessionSettings) })
 }
 
 func (r *rolePool) openWithDialer(dial func() (*Connection, error)) (*Connection, error) {
