@@ -59,8 +59,6 @@
     - script: failover/loss-of-leader-delays-failover
       verdict: "expected a write on each shard within 3000 ms"
       is_intermittent: true
-    - script: failover/primaries-share-one-failure-domain
-      verdict: "expected 3 primaries in several failure domains"
 - title: "A first login without controllers"
   failures:
     - script: failover/first-login-needs-controllers

@@ -28,7 +28,7 @@ func (l *hostLoad) computeOverflow() float64 {
 }
 
 // PlanGroups returns a new group for each shard of layout that has none. The
-// replicas of a group are in different failure domains, and primaries are spread evenly.
+// replicas of a group are in different failure domains, and primaries are spread evenly over the hosts, and then over the domains.
 func (s *State) PlanGroups(layout *Layout) ([]*Group, error) {
 	if s.Map == nil || s.Map.Move == nil || s.Map.Move.Target.ID != layout.ID {
 		return s.PlanLimitedGroups(layout, nil)
@@ -119,6 +119,10 @@ func compareReplicaCounts(a, b *hostLoad) int {
 func chooseReplicas(candidates []*hostLoad, replicaCount int) ([]Replica, error) {
 	var replicas []Replica
 	var linkCounts map[string]int
+	domainPrimaryCounts := map[string]int{}
+	for _, load := range candidates {
+		domainPrimaryCounts[load.host.Domain] += load.layoutPrimaryCount
+	}
 	for index := range replicaCount {
 		if len(candidates) == 0 {
 			return nil, fmt.Errorf("%d replicas need %[1]d failure domains, but the hosts are in %d; add hosts or lower --replicas",
@@ -127,7 +131,8 @@ func chooseReplicas(candidates []*hostLoad, replicaCount int) ([]Replica, error)
 		chosen := slices.MinFunc(candidates, func(a, b *hostLoad) int {
 			order := cmp.Compare(a.computeOverflow(), b.computeOverflow())
 			if index == 0 {
-				order = cmp.Or(order, cmp.Compare(a.layoutPrimaryCount, b.layoutPrimaryCount), cmp.Compare(a.primaryCount, b.primaryCount))
+				order = cmp.Or(order, cmp.Compare(a.layoutPrimaryCount, b.layoutPrimaryCount),
+					cmp.Compare(domainPrimaryCounts[a.host.Domain], domainPrimaryCounts[b.host.Domain]), cmp.Compare(a.primaryCount, b.primaryCount))
 			} else {
 				order = cmp.Or(order, cmp.Compare(a.layoutReplicaCount, b.layoutReplicaCount), cmp.Compare(a.replicaCount, b.replicaCount),
 					cmp.Compare(linkCounts[a.host.Name], linkCounts[b.host.Name]), cmp.Compare(b.layoutPrimaryCount, a.layoutPrimaryCount))

@@ -12,31 +12,64 @@ type layoutHost struct {
 	host     string
 }
 
+// layoutDomain is layoutHost for a failure domain.
+type layoutDomain struct {
+	layoutID int
+	domain   string
+}
+
 // primaryPlacement has the host of each managed group's primary.
 type primaryPlacement struct {
 	// groups is ordered by name.
 	groups []*Group
 	hosts  map[string]string
 	counts map[layoutHost]int
+	// domains has the failure domain of each host.
+	domains      map[string]string
+	domainCounts map[layoutDomain]int
 	// findLayoutID is State.FindLayoutID.
 	findLayoutID func(*Group) int
 }
 
 func (s *State) readPrimaryPlacement() *primaryPlacement {
-	placement := &primaryPlacement{hosts: map[string]string{}, counts: map[layoutHost]int{}, findLayoutID: s.FindLayoutID}
+	placement := &primaryPlacement{
+		hosts: map[string]string{}, counts: map[layoutHost]int{}, domains: map[string]string{}, domainCounts: map[layoutDomain]int{},
+		findLayoutID: s.FindLayoutID,
+	}
+	for name, host := range s.Hosts {
+		placement.domains[name] = host.Domain
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Groups)) {
 		if group := s.Groups[name]; group.Attachment == nil {
 			placement.groups, placement.hosts[name] = append(placement.groups, group), group.GetPrimary().Host
-			placement.counts[layoutHost{placement.findLayoutID(group), group.GetPrimary().Host}]++
+			placement.addPrimaries(group, group.GetPrimary().Host, 1)
 		}
 	}
 	return placement
 }
 
+func (p *primaryPlacement) addPrimaries(group *Group, host string, count int) {
+	p.counts[layoutHost{p.findLayoutID(group), host}] += count
+	p.domainCounts[layoutDomain{p.findLayoutID(group), p.domains[host]}] += count
+}
+
 func (p *primaryPlacement) movePrimary(group *Group, host string) {
-	p.counts[layoutHost{p.findLayoutID(group), p.hosts[group.Name]}]--
-	p.counts[layoutHost{p.findLayoutID(group), host}]++
+	p.addPrimaries(group, p.hosts[group.Name], -1)
+	p.addPrimaries(group, host, 1)
 	p.hosts[group.Name] = host
+}
+
+// subtractCounts returns how many more primaries of a layout first has than second, and the same for their domains.
+func (p *primaryPlacement) subtractCounts(layoutID int, first, second string) (hostDifference, domainDifference int) {
+	return p.counts[layoutHost{layoutID, first}] - p.counts[layoutHost{layoutID, second}],
+		p.domainCounts[layoutDomain{layoutID, p.domains[first]}] - p.domainCounts[layoutDomain{layoutID, p.domains[second]}]
+}
+
+// improvesSpread reports whether moving a primary from source to target makes the hosts' counts more even,
+// or leaves them as even and makes those of the domains more even.
+func (p *primaryPlacement) improvesSpread(layoutID int, source, target string) bool {
+	hostDifference, domainDifference := p.subtractCounts(layoutID, source, target)
+	return hostDifference >= 2 || hostDifference == 1 && domainDifference >= 2
 }
 
 // ChooseStandbys returns, for each of the managed shards that has a standby, the standby's host that has the fewest primaries by then.
@@ -48,7 +81,7 @@ func (s *State) ChooseStandbys(shards []string) map[string]string {
 		}
 		standbys := slices.Delete(slices.Clone(group.Replicas), group.PrimaryIndex, group.PrimaryIndex+1)
 		chosenHosts[group.Name] = slices.MinFunc(standbys, func(a, b Replica) int {
-			return cmp.Compare(placement.counts[layoutHost{placement.findLayoutID(group), a.Host}], placement.counts[layoutHost{placement.findLayoutID(group), b.Host}])
+			return cmp.Or(placement.subtractCounts(s.FindLayoutID(group), a.Host, b.Host))
 		}).Host
 		placement.movePrimary(group, chosenHosts[group.Name])
 	}
@@ -67,8 +100,7 @@ func (g *Group) GetFailbackHost() string {
 func (s *State) ListFailbacks() (groups []*Group) {
 	placement := s.readPrimaryPlacement()
 	for _, group := range placement.groups {
-		host, primaryCount := group.GetFailbackHost(), placement.counts[layoutHost{s.FindLayoutID(group), group.GetPrimary().Host}]
-		if host != "" && placement.counts[layoutHost{s.FindLayoutID(group), host}] <= primaryCount-2 {
+		if host := group.GetFailbackHost(); host != "" && placement.improvesSpread(s.FindLayoutID(group), group.GetPrimary().Host, host) {
 			groups = append(groups, group)
 		}
 	}
@@ -76,6 +108,7 @@ func (s *State) ListFailbacks() (groups []*Group) {
 }
 
 // PlanSpread returns, by shard, the new host of each primary that must move so that no host has more primaries of a layout than it has to.
+// Among such placements, it prefers those that are more even over the failure domains.
 func (s *State) PlanSpread() map[string]string {
 	placement := s.readPrimaryPlacement()
 	for isImproved := true; isImproved; {
@@ -89,12 +122,12 @@ func (s *State) PlanSpread() map[string]string {
 }
 
 // shedPrimary applies the shortest chain of switchovers that takes a primary from source and gives
-// one to a host with at least two fewer, and reports whether there is one. Without any, the spread is optimal.
+// one to a host for which improvesSpread holds, and reports whether there is one. Without any, the spread over the hosts is optimal.
 func (p *primaryPlacement) shedPrimary(source layoutHost) bool {
 	// arrivals has, for each host that the search has reached, the group whose primary would move there.
 	arrivals := map[string]*Group{source.host: nil}
 	for queue := []string{source.host}; len(queue) > 0; queue = queue[1:] {
-		if host := queue[0]; p.counts[layoutHost{source.layoutID, host}] <= p.counts[source]-2 {
+		if host := queue[0]; p.improvesSpread(source.layoutID, source.host, host) {
 			for group := arrivals[host]; group != nil; group = arrivals[host] {
 				previousHost := p.hosts[group.Name]
 				p.movePrimary(group, host)

@@ -52,3 +52,45 @@ func TestState_PlanSpread(t *testing.T) {
 		require.Empty(t, state.PlanSpread())
 	})
 }
+
+func TestState_SpreadsPrimariesOverDomains(t *testing.T) {
+	t.Parallel()
+	for _, shardCount := range []int{3, 6, 12} {
+		state := &shardmap.State{
+			Settings: &shardmap.Settings{ReplicaCount: 3}, Hosts: map[string]*shardmap.Host{}, Groups: map[string]*shardmap.Group{},
+		}
+		for index := range 18 {
+			name := fmt.Sprintf("host%02d", index)
+			state.Hosts[name] = &shardmap.Host{Name: name, Domain: fmt.Sprint("zone", index/6)}
+		}
+		layout := &shardmap.Layout{ID: 1}
+		for index := range shardCount {
+			layout.Shards = append(layout.Shards, shardmap.FormatShardName(1, index))
+		}
+		groups, err := state.PlanGroups(layout)
+		require.NoError(t, err)
+		requireEvenDomains := func(step string) {
+			counts := map[string]int{}
+			for _, group := range groups {
+				counts[state.Hosts[group.GetPrimary().Host].Domain]++
+			}
+			require.Equal(t, map[string]int{"zone0": shardCount / 3, "zone1": shardCount / 3, "zone2": shardCount / 3}, counts, step)
+		}
+		requireEvenDomains("after the placement")
+
+		for _, group := range groups {
+			state.Groups[group.Name] = group
+			group.PrimaryIndex = slices.IndexFunc(group.Replicas, func(replica shardmap.Replica) bool {
+				return state.Hosts[replica.Host].Domain == "zone1"
+			})
+			if group.PrimaryIndex != 0 {
+				group.FailbackIndex = new(0)
+			}
+		}
+		require.Len(t, state.ListFailbacks(), shardCount*2/3)
+		for shard, host := range state.PlanSpread() {
+			state.Groups[shard].PrimaryIndex = state.Groups[shard].FindReplicaIndex(host)
+		}
+		requireEvenDomains("after the spread")
+	}
+}
