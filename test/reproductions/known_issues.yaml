@@ -63,13 +63,6 @@
   failures:
     - script: failover/first-login-needs-controllers
       verdict: "expected the row count 1"
-- title: "A prepared transaction whose role cannot log in"
-  failures:
-    - script: transactions/role-connection-limit-keeps-transaction-prepared
-      verdict: "expected no prepared transaction 30 s after the router's crash"
-      is_intermittent: true
-    - script: transactions/unrelated-role-keeps-transaction-prepared
-      verdict: "expected no prepared transaction 30 s after the router's crash"
 - title: "A suspended agent during the copy"
   failures:
     - script: streams/paused-agent-holds-snapshot-of-chunk

@@ -2,6 +2,8 @@ package twophase
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +20,20 @@ import (
 
 const maxCollectedCount = 10000
 
-const codeInsufficientPrivilege = "42501"
+const (
+	codeInsufficientPrivilege = "42501"
+	codeTooManyConnections    = "53300"
+)
+
+// freeConnectionSQL ends one session of the roles $1 that can become role $2, and returns its role. That session is idle and has
+// no lock, or else waits for a prepared transaction, which has the process ID 0. It does not wait, so that no router reconnects first.
+const freeConnectionSQL = `WITH victim AS MATERIALIZED (
+		SELECT pid, usename FROM pg_stat_activity
+		WHERE usename = ANY ($1) AND datname = current_database() AND backend_type = 'client backend' AND pg_has_role(usesysid, $2::name, 'MEMBER')
+			AND CASE WHEN wait_event_type = 'Lock' THEN 0 = ANY (pg_blocking_pids(pid))
+				ELSE state = 'idle' AND state_change < now() - interval '1 s' AND pid NOT IN (SELECT pid FROM pg_locks WHERE pid IS NOT NULL) END
+		ORDER BY state = 'idle' DESC, state_change LIMIT 1)
+	SELECT usename FROM victim WHERE CASE WHEN pg_try_advisory_xact_lock(` + postgres.CommitLockClass + `, pid) THEN pg_terminate_backend(pid) END`
 
 // coordinatorLockSQL is true for the row of pg_locks by which a coordinator holds the lock of decision $1. A resolver's is exclusive.
 const coordinatorLockSQL = `locktype = 'advisory' AND mode = 'ShareLock' AND granted
@@ -69,12 +84,42 @@ func (s PostgresShards) FinishPrepared(ctx context.Context, shard string, prepar
 		return executeWithoutCancelRequest(ctx, conn, command+sqltext.QuoteLiteral(prepared.Name))
 	}
 	err := s.runAsRole(ctx, shard, "", finish)
+	if postgres.GetSQLState(err) != codeInsufficientPrivilege {
+		return err
+	}
+	var fullRoles []string
+	for _, role := range s.listFinishingRoles(prepared.Owner) {
+		roleErr := s.runAsRole(ctx, shard, role, finish)
+		if code := postgres.GetSQLState(roleErr); roleErr == nil || IsFinishedError(code) {
+			return roleErr
+		} else if code == codeTooManyConnections {
+			fullRoles = append(fullRoles, role)
+		}
+		err = fmt.Errorf("%w; as role %s: %w", err, role, roleErr)
+	}
+	if len(fullRoles) == 0 {
+		return err
+	}
+	// The sessions that use up a role's CONNECTION LIMIT can all be waiting for the transaction's locks.
+	var freedRole string
+	if freeErr := s.runAsRole(ctx, shard, "", func(ctx context.Context, conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, freeConnectionSQL, fullRoles, prepared.Owner).Scan(&freedRole)
+	}); freeErr != nil {
+		return fmt.Errorf("%w; cannot end a session of the roles %v: %w", err, fullRoles, freeErr)
+	}
+	return s.runAsRole(ctx, shard, freedRole, finish)
+}
+
+// listFinishingRoles returns the names of the application's roles, owner first.
+func (s PostgresShards) listFinishingRoles(owner string) (names []string) {
 	for _, role := range s.View.GetState().Map.Roles {
-		if postgres.GetSQLState(err) == codeInsufficientPrivilege {
-			err = s.runAsRole(ctx, shard, role.Name, finish)
+		if role.Name == owner {
+			names = slices.Insert(names, 0, role.Name)
+		} else {
+			names = append(names, role.Name)
 		}
 	}
-	return err
+	return names
 }
 
 // executeWithoutCancelRequest only closes the socket when ctx ends. The cancel request that pgx would
