@@ -63,10 +63,6 @@
   failures:
     - script: failover/first-login-needs-controllers
       verdict: "expected the row count 1"
-- title: "A suspended agent during the copy"
-  failures:
-    - script: streams/paused-agent-holds-snapshot-of-chunk
-      verdict: "expected count of old snapshots 0"
 - title: "Memory above the documented limits"
   failures:
     - script: memory/sparse-rows-exceed-agent-memory

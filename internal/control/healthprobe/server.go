@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
 	"github.com/pgrekey/pgrekey/internal/cluster/health"
+	"github.com/pgrekey/pgrekey/internal/datapath/bulkread"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
@@ -81,8 +82,12 @@ func (p *serverProber) probeShards(ctx context.Context, state *shardmap.State) [
 	answers := fanout.CollectResults(slices.Collect(maps.Keys(p.conns)), func(key server) (*answer, error) {
 		result := &answer{}
 		query := func(conn *pgx.Conn) error {
-			return conn.QueryRow(ctx, answerQuery).Scan(&result.isInRecovery, &result.standbyCount, &result.synchronousStandbyCount,
+			err := conn.QueryRow(ctx, answerQuery).Scan(&result.isInRecovery, &result.standbyCount, &result.synchronousStandbyCount,
 				&result.flushed.Timeline, &result.flushed.LSN)
+			if err == nil && state.Map.Move != nil {
+				_, _ = conn.Exec(ctx, bulkread.EndOverdueChunksSQL) // The next probe repeats it.
+			}
+			return err
 		}
 		if p.conns[key].Run(ctx, query) == nil {
 			return result, nil

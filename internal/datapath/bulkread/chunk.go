@@ -15,6 +15,12 @@ import (
 
 const codeQueryCanceled = "57014"
 
+// EndOverdueChunksSQL ends the sessions whose chunk has exceeded its statement_timeout by 2 s. That timeout does not interrupt a write
+// to the full socket of a suspended agent, and a Unix socket has no tcp_user_timeout. So another process must run this statement.
+const EndOverdueChunksSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
+	WHERE starts_with(application_name, '` + SessionName + `') AND wait_event = 'ClientWrite'
+		AND query_start + substring(query FROM '^SET LOCAL statement_timeout = (\d{1,9});')::int * interval '1 ms' < now() - interval '2 s'`
+
 var (
 	// ErrRewritten means that the block numbers of a table have lost their meaning.
 	ErrRewritten = errors.New("the table was rewritten during its scan")
