@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgrekey/pgrekey/internal/base/fanout"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
@@ -26,6 +28,8 @@ type Primaries struct {
 	Database string
 	// Role replaces the administrator if it is one of shardmap.Map.Roles.
 	Role string
+	// AfterNetConnect runs between the TLS handshake and the login, unless it is nil.
+	AfterNetConnect func(context.Context, *pgconn.Config, net.Conn) (net.Conn, error)
 }
 
 // NewFixedPrimaries returns a runner that keeps the terms of state. Its groups are not stored yet, or the caller is in View.RunInTerms.
@@ -74,6 +78,7 @@ func (p *Primaries) buildConfig(state *shardmap.State, group *shardmap.Group) *p
 	shardMap := cmp.Or(state.Map, &shardmap.Map{}) // The initialization of a cluster precedes its map.
 	connector := BuildGroupConnector(p.Connector, state.Map, group)
 	config := connector.BuildConfig(state.FormatPrimaryAddress(group), cmp.Or(p.Database, shardMap.Database))
+	config.AfterNetConnect = p.AfterNetConnect
 	if role := shardMap.FindRole(p.Role); role != nil {
 		config.User, config.Password = role.Name, role.Password
 	}

@@ -3,6 +3,7 @@ package twophase
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -18,22 +19,25 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
-const maxCollectedCount = 10000
+const (
+	maxCollectedCount = 10000
+	exitPollInterval  = 200 * time.Microsecond
+)
 
 const (
 	codeInsufficientPrivilege = "42501"
 	codeTooManyConnections    = "53300"
 )
 
-// freeConnectionSQL ends one session of the roles $1 that can become role $2, and returns its role. That session is idle and has
-// no lock, or else waits for a prepared transaction, which has the process ID 0. It does not wait, so that no router reconnects first.
+// freeConnectionSQL ends one session of role $1 if that can become role $2, and returns its process ID. That session is idle and has
+// no lock, or else waits for a prepared transaction, which has the process ID 0.
 const freeConnectionSQL = `WITH victim AS MATERIALIZED (
-		SELECT pid, usename FROM pg_stat_activity
-		WHERE usename = ANY ($1) AND datname = current_database() AND backend_type = 'client backend' AND pg_has_role(usesysid, $2::name, 'MEMBER')
+		SELECT pid FROM pg_stat_activity
+		WHERE usename = $1 AND datname = current_database() AND backend_type = 'client backend' AND pg_has_role(usesysid, $2::name, 'MEMBER')
 			AND CASE WHEN wait_event_type = 'Lock' THEN 0 = ANY (pg_blocking_pids(pid))
 				ELSE state = 'idle' AND state_change < now() - interval '1 s' AND pid NOT IN (SELECT pid FROM pg_locks WHERE pid IS NOT NULL) END
 		ORDER BY state = 'idle' DESC, state_change LIMIT 1)
-	SELECT usename FROM victim WHERE CASE WHEN pg_try_advisory_xact_lock(` + postgres.CommitLockClass + `, pid) THEN pg_terminate_backend(pid) END`
+	SELECT pid FROM victim WHERE CASE WHEN pg_try_advisory_xact_lock(` + postgres.CommitLockClass + `, pid) THEN pg_terminate_backend(pid) END`
 
 // coordinatorLockSQL is true for the row of pg_locks by which a coordinator holds the lock of decision $1. A resolver's is exclusive.
 const coordinatorLockSQL = `locktype = 'advisory' AND mode = 'ShareLock' AND granted
@@ -87,27 +91,37 @@ func (s PostgresShards) FinishPrepared(ctx context.Context, shard string, prepar
 	if postgres.GetSQLState(err) != codeInsufficientPrivilege {
 		return err
 	}
-	var fullRoles []string
 	for _, role := range s.listFinishingRoles(prepared.Owner) {
 		roleErr := s.runAsRole(ctx, shard, role, finish)
-		if code := postgres.GetSQLState(roleErr); roleErr == nil || IsFinishedError(code) {
+		if postgres.GetSQLState(roleErr) == codeTooManyConnections {
+			roleErr = s.runInFreedConnection(ctx, shard, role, prepared.Owner, finish)
+		}
+		if roleErr == nil || IsFinishedError(postgres.GetSQLState(roleErr)) {
 			return roleErr
-		} else if code == codeTooManyConnections {
-			fullRoles = append(fullRoles, role)
 		}
 		err = fmt.Errorf("%w; as role %s: %w", err, role, roleErr)
 	}
-	if len(fullRoles) == 0 {
-		return err
-	}
-	// The sessions that use up a role's CONNECTION LIMIT can all be waiting for the transaction's locks.
-	var freedRole string
-	if freeErr := s.runAsRole(ctx, shard, "", func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, freeConnectionSQL, fullRoles, prepared.Owner).Scan(&freedRole)
-	}); freeErr != nil {
-		return fmt.Errorf("%w; cannot end a session of the roles %v: %w", err, fullRoles, freeErr)
-	}
-	return s.runAsRole(ctx, shard, freedRole, finish)
+	return err
+}
+
+// runInFreedConnection is runAsRole after freeConnectionSQL: the sessions that use up a CONNECTION LIMIT can all be waiting for
+// the prepared transaction. The session ends after the TLS handshake, so that the login precedes that of a router that replaces it.
+func (s PostgresShards) runInFreedConnection(ctx context.Context, shard, role, owner string, run func(context.Context, *pgx.Conn) error) error {
+	return s.runAsRole(ctx, shard, "", func(ctx context.Context, administrator *pgx.Conn) error {
+		primaries := &shardconn.Primaries{View: s.View, Connector: s.Connector, Role: role}
+		primaries.AfterNetConnect = func(ctx context.Context, _ *pgconn.Config, socket net.Conn) (net.Conn, error) {
+			var pid int
+			err := administrator.QueryRow(ctx, freeConnectionSQL, role, owner).Scan(&pid)
+			for isRunning := true; err == nil && isRunning; time.Sleep(exitPollInterval) {
+				err = administrator.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_get_activity($1))", pid).Scan(&isRunning)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("the role has no free connection, and none of its sessions can be ended: %w", err)
+			}
+			return socket, nil
+		}
+		return primaries.RunOnShard(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error { return run(ctx, conn) })
+	})
 }
 
 // listFinishingRoles returns the names of the application's roles, owner first.
