@@ -28,10 +28,6 @@
   failures:
     - script: consumers/consumer-sees-reference-write-on-every-shard
       verdict: "expected count of the consumer's INSERT changes 1"
-- title: "A status or a result that is not so"
-  failures:
-    - script: failover/rebuilding-standby-is-reported-healthy
-      verdict: "expected a degraded shard and a notice during the base backup on host2"
 - title: "A false refusal in `reshard mirror`"
   failures:
     - script: move-lifecycle/mirror-reports-gathered-read-as-refused

@@ -15,12 +15,12 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
-// answerQuery returns the fields of answer. A logical WAL sender has a database.
+// answerQuery returns the fields of answer. A logical WAL sender has a database, and the client of a base backup replays nothing.
 const answerQuery = `SELECT pg_is_in_recovery(), count(*), count(*) FILTER (WHERE sync_state <> 'async'),
 		CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
 		CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END::bigint
 	FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
-	WHERE sender.state = 'streaming' AND activity.datid IS NULL`
+	WHERE sender.state = 'streaming' AND activity.datid IS NULL AND (replay_lsn IS NOT NULL OR sync_state <> 'async')`
 
 // answer is one server's response to a probe.
 type answer struct {
