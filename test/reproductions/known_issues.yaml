@@ -59,11 +59,6 @@
   failures:
     - script: failover/first-login-needs-controllers
       verdict: "expected the row count 1"
-- title: "Memory above the documented limits"
-  failures:
-    - script: memory/sparse-rows-exceed-agent-memory
-      verdict: "expected a peak RSS under 512 MiB"
-      is_intermittent: true
 - title: "Unequal definitions after a partial move"
   failures:
     - script: attach/partial-move-to-newer-version-refuses-migrations

@@ -157,7 +157,11 @@ func (d *drainer) readInbox(ctx context.Context, s *session, round *drainRound) 
 	}
 	rowsBySource, byteCount := map[string][]inboxRow{}, 0
 	for _, row := range inboxRows {
-		rowsBySource[row.Source], byteCount = append(rowsBySource[row.Source], row), byteCount+row.ByteCount
+		if byteCount >= maxBytes {
+			break
+		}
+		rowsBySource[row.Source] = append(rowsBySource[row.Source], row)
+		byteCount += max(row.ByteCount, int(d.Schema.Weigh(row.Changes...)))
 	}
 	round.isExhaustive, d.lastChangeCount = len(inboxRows) < maxDrainRowCount && byteCount < maxBytes, 0
 	for source, rows := range rowsBySource {

@@ -22,6 +22,8 @@ const (
 	watermarkIntervalPerSource, maxWatermarkInterval = 30 * time.Millisecond, 2 * time.Second
 	// groupDelay is how long a request waits for those of other sources, which send at the same times.
 	groupDelay = 3 * time.Millisecond
+	// maxGroupBytes is the change.Schema.Weigh from which no further request joins a transaction.
+	maxGroupBytes = 8 << 20
 )
 
 // ApplyChanges implements shufflepb.ShuffleServer. A request without changes
@@ -105,15 +107,28 @@ func (t *tailWriter) serveCalls(ctx context.Context) error {
 
 func (t *tailWriter) collectBatches(first *call[*tailBatch]) []*call[*tailBatch] {
 	calls, timeout := []*call[*tailBatch]{first}, time.After(groupDelay)
-	for last := first.request; len(calls) < len(t.Schema.PeerLayout.Shards) && !last.request.GetIsUrgent(); {
+	for weight, isUrgent := int64(0), false; ; {
+		last := calls[len(calls)-1].request.request
+		if weight += t.Schema.Weigh(last.GetChanges()...); weight >= maxGroupBytes || len(calls) == len(t.Schema.PeerLayout.Shards) {
+			return calls
+		}
+		isUrgent = isUrgent || last.GetIsUrgent()
 		select {
 		case next := <-t.calls:
-			calls, last = append(calls, next), next.request
+			calls = append(calls, next)
+			continue
+		default:
+			if isUrgent {
+				return calls
+			}
+		}
+		select {
+		case next := <-t.calls:
+			calls = append(calls, next)
 		case <-timeout:
 			return calls
 		}
 	}
-	return t.calls.appendWaitingCalls(calls)
 }
 
 // tailCommit is one transaction of the tail.

@@ -44,7 +44,7 @@ func newOpenScenario() *scenario {
 func (s *scenario) decodeTransaction(q *queue, lsn walpos.LSN) bool {
 	encoded := make([]byte, entryBytes)
 	binary.BigEndian.PutUint64(encoded, uint64(lsn))
-	if !s.addEntry(q, queueEntry{position: change.Position{LSN: lsn, Ordinal: 1}, encoded: encoded}) {
+	if !s.addEntry(q, queueEntry{position: change.Position{LSN: lsn, Ordinal: 1}, weight: entryBytes, encoded: encoded}) {
 		return false
 	}
 	s.advanceDecoded(change.Position{LSN: lsn + 1})
@@ -77,7 +77,7 @@ func TestBuffer_DividesOnlyALargeTransaction(t *testing.T) {
 	s.budgetBytes = 10 * flushDivisor * entryBytes
 	s.decodeTransaction(s.a, 10)
 	for ordinal := uint64(1); s.released.Ordinal == 0; ordinal++ {
-		require.True(t, s.addEntry(s.a, queueEntry{position: change.Position{LSN: 20, Ordinal: ordinal}, encoded: make([]byte, entryBytes)}))
+		require.True(t, s.addEntry(s.a, queueEntry{position: change.Position{LSN: 20, Ordinal: ordinal}, weight: entryBytes, encoded: make([]byte, entryBytes)}))
 		if s.releaseAll(); ordinal <= 2 {
 			require.Equal(t, change.Position{LSN: 11}, s.released)
 		}

@@ -41,7 +41,9 @@ type queue struct {
 type queueEntry struct {
 	position      change.Position
 	transactionID uint32
-	encoded       []byte
+	// weight is the result of change.Schema.Weigh.
+	weight  int64
+	encoded []byte
 }
 
 func (e *queueEntry) getCost() int64 { return int64(cap(e.encoded)) }
@@ -75,7 +77,7 @@ func (q *queue) listChanges(limit change.Position, maxBytes int64) (changes [][]
 			return changes, q.entries[index-1].position
 		}
 		changes = append(changes, entry.encoded)
-		byteCount += int64(len(entry.encoded))
+		byteCount += entry.weight
 	}
 	return changes, limit
 }

@@ -21,6 +21,7 @@ const maxReadSegmentCount = 256
 // spool is the table pgrekey.spool on the source's primary. It is replicated with the shard, so it survives a failover.
 type spool struct {
 	slotName string
+	schema   *change.Schema
 	// readSession is shared by the senders. Writes have their own connection, so that no read delays the slot.
 	readSession postgres.LazyConn
 }
@@ -98,9 +99,13 @@ func (s *spool) readSegments(ctx context.Context, destination string, watermark 
 			WHERE earlier_bytes < $6::bigint ORDER BY to_lsn, to_ordinal`,
 			s.slotName, destination, uint64(watermark.LSN), watermark.Ordinal, maxReadSegmentCount, maxBytes)
 		var next segment
+		var weight int64
 		targets := []any{(*uint64)(&next.from.LSN), &next.from.Ordinal, (*uint64)(&next.to.LSN), &next.to.Ordinal, &next.changes}
 		_, err := pgx.ForEachRow(rows, targets, func() error {
-			joined.appendSegment(next)
+			if weight < maxBytes {
+				joined.appendSegment(next)
+				weight += s.schema.Weigh(next.changes...)
+			}
 			return nil
 		})
 		return err

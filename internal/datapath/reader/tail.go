@@ -41,7 +41,7 @@ func newTail(ctx context.Context, reader *Reader, slotLSN walpos.LSN) *tail {
 	b := newBuffer(time.Now(), streams, slotLSN, reader.TailBudgetBytes)
 	t := &tail{
 		reader: reader, stopped: ctx.Done(), spoolSignal: newSignal(), holdLock: semaphore.NewWeighted(1),
-		spool: &spool{slotName: reader.getSlotName()}, buffer: b, meter: &meter{buffer: b, releaseTime: time.Now()},
+		spool: &spool{slotName: reader.getSlotName(), schema: reader.Schema}, buffer: b, meter: &meter{buffer: b, releaseTime: time.Now()},
 	}
 	t.spool.readSession.Config = reader.Config
 	return t
@@ -74,6 +74,7 @@ func (t *tail) enqueueChange(ctx context.Context, peerIndex int, transactionID u
 		return nil
 	}
 	entry := queueEntry{position: next.Position, transactionID: transactionID, encoded: next.Encode()}
+	entry.weight = t.reader.Schema.Weigh(entry.encoded)
 	for {
 		t.mutex.Lock()
 		isAdded := t.buffer.addEntry(t.buffer.queues[peerIndex], entry)

@@ -141,6 +141,28 @@ func (s *Schema) Decode(encoded []byte) (Change, error) {
 	return Change{Position: position, Kind: Kind(kind), TableIndex: int(tableIndex), Range: int(rangeIndex), Values: values}, nil
 }
 
+// weightPerColumn is the size of a Value, which even a NULL has once it is decoded.
+const weightPerColumn = 32
+
+// Weigh returns the bytes that encoded changes count in the limit of a request or a transaction.
+// Each counts its length, or the size of its decoded Values if that is more.
+func (s *Schema) Weigh(changes ...[]byte) (byteCount int64) {
+	for _, encoded := range changes {
+		const tableFieldIndex = 3
+		var field uint64
+		for fieldIndex, rest := 0, encoded; fieldIndex <= tableFieldIndex; fieldIndex++ {
+			value, length := binary.Uvarint(rest)
+			field, rest = value, rest[max(length, 0):]
+		}
+		weight := len(encoded)
+		if field < uint64(len(s.Tables)) { // Decode refuses any other.
+			weight = max(weight, weightPerColumn*len(s.Tables[field].Columns))
+		}
+		byteCount += int64(weight)
+	}
+	return byteCount
+}
+
 // FillAbsentValues sets each absent element of values to the element of earlier.
 func FillAbsentValues(values, earlier []Value) {
 	for columnIndex := range values {

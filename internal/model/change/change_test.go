@@ -2,6 +2,7 @@ package change_test
 
 import (
 	"encoding/binary"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -168,4 +169,14 @@ func FuzzParseCopyRow(f *testing.F) {
 		}
 		require.Equal(t, row, rebuilt)
 	})
+}
+
+func TestSchema_Weigh_CountsEachNull(t *testing.T) {
+	t.Parallel()
+	const columnCount = 200
+	schema := &change.Schema{Tables: []*change.Table{{}, {Columns: make([]catalog.Column, columnCount)}}}
+	sparse := &change.Change{Position: change.Position{LSN: 1 << 40}, TableIndex: 1, Values: make([]change.Value, columnCount)}
+	require.GreaterOrEqual(t, schema.Weigh(sparse.Encode()), int64(columnCount*reflect.TypeFor[change.Value]().Size()))
+	sparse.Values[0] = change.Value{IsPresent: true, Data: make([]byte, 1<<20)}
+	require.EqualValues(t, 2*len(sparse.Encode()), schema.Weigh(sparse.Encode(), sparse.Encode()))
 }
