@@ -25,7 +25,7 @@ A separate watch service would repeat the merging of three watches. So two gRPC 
 The router's client is unchanged.
 
 **The four queries.** A role for routers on each shard would need no controller, but pgrekey cannot create a role on an attached shard, and the parity check and the schema copy would have to know it.
-So any one controller runs them; no majority is needed. The price: without any controller, a router accepts only the roles that it has seen, with their last verifier,
+So any one controller runs them; no majority is needed. The price: without any controller, a router accepts only the roles whose verifiers it has read or prefetched,
 moves rows only between shards whose secret it has, and can neither detect a deadlock across shards nor show that it still needs the reference lock. Statements do not take this path.
 
 **Migrations.** The router generates a script from the uncommitted catalogs of the client's transaction, and the administrator approves it. A controller cannot see those catalogs.

@@ -55,10 +55,6 @@
     - script: failover/loss-of-leader-delays-failover
       verdict: "expected a write on each shard within 3000 ms"
       is_intermittent: true
-- title: "A first login without controllers"
-  failures:
-    - script: failover/first-login-needs-controllers
-      verdict: "expected the row count 1"
 - title: "Unequal definitions after a partial move"
   failures:
     - script: attach/partial-move-to-newer-version-refuses-migrations

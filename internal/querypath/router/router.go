@@ -188,6 +188,7 @@ func Run(acceptCtx context.Context, options Options) error {
 	})
 	goroutines.Go(func() { r.runDefinitionsRefresh(ctx) })
 	goroutines.Go(func() { r.runSecretPrefetch(ctx) })
+	goroutines.Go(func() { r.verifiers.runPrefetch(ctx) })
 	goroutines.Go(func() { r.runRenumberingRefresh(ctx) })
 	if r.AdminListener != nil {
 		goroutines.Go(func() { r.serveAdmin(ctx) })

@@ -3,12 +3,14 @@ package router
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/pgrekey/pgrekey/internal/base/timeutil"
 	"github.com/pgrekey/pgrekey/internal/model/shardmap"
 	"github.com/pgrekey/pgrekey/internal/pg/pgwire"
 	"github.com/pgrekey/pgrekey/internal/pg/postgres"
@@ -17,7 +19,6 @@ import (
 )
 
 const (
-	maxCachedVerifierCount = 4096
 	// verifierLifetime bounds how long a changed password or a dropped role goes unnoticed.
 	verifierLifetime = 2 * time.Second
 	// verifierReadTimeout is the wait for one shard before another is tried.
@@ -25,10 +26,19 @@ const (
 	verifierRetryDelay  = 50 * time.Millisecond
 	// maxVerifierReadCount limits the administrator connections that unauthenticated clients can cause.
 	maxVerifierReadCount = 2
+	// verifierPrefetchInterval follows a successful prefetch, and verifierLifetime any other round.
+	verifierPrefetchInterval = 10 * time.Second
 )
 
 type cachedVerifier struct {
 	verifier *scram.Verifier
+	// readTime is zero after invalidateEntry. sourceTime is not.
+	readTime, sourceTime time.Time
+}
+
+// prefetchedVerifiers has the text of every role's verifier.
+type prefetchedVerifiers struct {
+	byUser   map[string]string
 	readTime time.Time
 }
 
@@ -38,17 +48,19 @@ type verifierCache struct {
 	entries   *lru.Cache[string, cachedVerifier]
 	reads     singleflight.Group
 	readSlots *semaphore.Weighted
+	// prefetched is nil until runPrefetch has succeeded.
+	prefetched atomic.Pointer[prefetchedVerifiers]
 }
 
 func newVerifierCache(options Options) *verifierCache {
-	entries, _ := lru.New[string, cachedVerifier](maxCachedVerifierCount) // The size is positive.
+	entries, _ := lru.New[string, cachedVerifier](adminquery.MaxVerifierCount) // The size is positive.
 	return &verifierCache{options: options, entries: entries, readSlots: semaphore.NewWeighted(maxVerifierReadCount)}
 }
 
 // invalidateEntry makes the next authentication of user read its verifier again.
 func (c *verifierCache) invalidateEntry(user string) {
 	if entry, isCached := c.entries.Peek(user); isCached {
-		c.entries.Add(user, cachedVerifier{verifier: entry.verifier})
+		c.entries.Add(user, cachedVerifier{verifier: entry.verifier, sourceTime: entry.sourceTime})
 	}
 }
 
@@ -60,11 +72,13 @@ func (c *verifierCache) getVerifier(ctx context.Context, user string) (*scram.Ve
 	verifier, err, _ := c.reads.Do(user, func() (any, error) {
 		for deadline := time.Now().Add(c.options.HoldTimeout); ; time.Sleep(verifierRetryDelay) {
 			verifier, err := c.readVerifier(ctx, user)
-			if entry, isCached := c.entries.Get(user); isCached && errors.Is(err, adminquery.ErrNoController) {
-				verifier, err = entry.verifier, nil // Applications keep running without the controllers.
+			if errors.Is(err, adminquery.ErrNoController) { // Applications keep running without the controllers.
+				if verifier = c.findLastVerifier(user); verifier != nil {
+					err = nil
+				}
 			}
 			if err == nil {
-				c.entries.Add(user, cachedVerifier{verifier: verifier, readTime: time.Now()})
+				c.entries.Add(user, cachedVerifier{verifier: verifier, readTime: time.Now(), sourceTime: time.Now()})
 				return verifier, nil
 			}
 			if time.Now().After(deadline) || ctx.Err() != nil {
@@ -77,6 +91,37 @@ func (c *verifierCache) getVerifier(ctx context.Context, user string) (*scram.Ve
 		return nil, err
 	}
 	return verifier.(*scram.Verifier), nil
+}
+
+// findLastVerifier returns the newer of the cached and the prefetched verifier of user, or nil.
+func (c *verifierCache) findLastVerifier(user string) *scram.Verifier {
+	entry, _ := c.entries.Get(user)
+	if prefetched := c.prefetched.Load(); prefetched != nil && prefetched.readTime.After(entry.sourceTime) {
+		if verifier, err := scram.ParseVerifier(prefetched.byUser[user]); err == nil {
+			return verifier
+		}
+	}
+	return entry.verifier
+}
+
+// runPrefetch lets a role log in for the first time while no controller answers. It returns when ctx ends.
+func (c *verifierCache) runPrefetch(ctx context.Context) {
+	if !c.options.Credentials.IsRouterOnly() {
+		return
+	}
+	for delay := time.Duration(0); timeutil.Sleep(ctx, delay) == nil; {
+		delay = verifierLifetime
+		if state := c.options.View.GetState(); state.Map == nil || state.UsesAttachedShards() {
+			continue
+		}
+		readTime := time.Now()
+		readCtx, cancel := context.WithTimeout(ctx, verifierReadTimeout)
+		result, err := c.options.queryAsAdministrator(readCtx, adminquery.Request{Kind: adminquery.KindVerifiers})
+		if cancel(); err == nil {
+			c.prefetched.Store(&prefetchedVerifiers{byUser: result.Verifiers, readTime: readTime})
+			delay = verifierPrefetchInterval
+		}
+	}
 }
 
 // readVerifier asks one random shard.

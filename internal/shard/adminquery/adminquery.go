@@ -18,8 +18,16 @@ import (
 	"github.com/pgrekey/pgrekey/internal/shard/shardconn"
 )
 
-const verifierSQL = `SELECT rolpassword FROM pg_catalog.pg_authid WHERE rolname = $1 AND rolname <> ALL (ARRAY[$2, $3]::name[])
-	AND rolcanlogin AND rolpassword IS NOT NULL AND coalesce(rolvaliduntil > now(), true)`
+const (
+	// loginRolesSQL omits the roles $1 and $2.
+	loginRolesSQL = ` FROM pg_catalog.pg_authid WHERE rolname <> ALL (ARRAY[$1, $2]::name[])
+		AND rolcanlogin AND rolpassword IS NOT NULL AND coalesce(rolvaliduntil > now(), true)`
+	verifierSQL  = "SELECT rolpassword" + loginRolesSQL + " AND rolname = $3"
+	verifiersSQL = "SELECT json_object_agg(rolname, rolpassword) FROM (SELECT rolname, rolpassword" + loginRolesSQL + " ORDER BY oid LIMIT $3) AS role"
+)
+
+// MaxVerifierCount limits Result.Verifiers.
+const MaxVerifierCount = 4096
 
 // Kind selects a query, and the field of Result with the same name.
 type Kind string
@@ -29,6 +37,7 @@ const (
 	KindDefinitions   Kind = "definitions"
 	KindColumnNumbers Kind = "column_numbers"
 	KindVerifier      Kind = "verifier"
+	KindVerifiers     Kind = "verifiers"
 	KindRouterSecret  Kind = "router_secret"
 	KindLockProbe     Kind = "lock_probe"
 )
@@ -59,9 +68,11 @@ type Result struct {
 	SchemaVersion int64                   `json:"schema_version,omitempty"`
 	ColumnNumbers []catalog.ColumnNumbers `json:"column_numbers,omitempty"`
 	// Verifier is empty if the role cannot log in to the router.
-	Verifier     string           `json:"verifier,omitempty"`
-	RouterSecret string           `json:"router_secret,omitempty"`
-	LockProbe    lockprobe.Result `json:"lock_probe,omitzero"`
+	Verifier string `json:"verifier,omitempty"`
+	// Verifiers is by role.
+	Verifiers    map[string]string `json:"verifiers,omitempty"`
+	RouterSecret string            `json:"router_secret,omitempty"`
+	LockProbe    lockprobe.Result  `json:"lock_probe,omitzero"`
 }
 
 // RunFunc runs one query.
@@ -111,10 +122,12 @@ func (r Runner) readResult(ctx context.Context, conn *pgx.Conn, request Request)
 	case KindRouterSecret:
 		result.RouterSecret, err = routerproof.RegisterSecret(ctx, conn, r.Connector.GetCredentials().Key, request.Shard)
 	case KindVerifier:
-		row := conn.QueryRow(ctx, verifierSQL, pgx.QueryExecModeExec, request.User, postgres.RestrictedRole, r.HiddenUser)
+		row := conn.QueryRow(ctx, verifierSQL, pgx.QueryExecModeExec, postgres.RestrictedRole, r.HiddenUser, request.User)
 		if err = row.Scan(&result.Verifier); errors.Is(err, pgx.ErrNoRows) {
 			err = nil
 		}
+	case KindVerifiers:
+		err = conn.QueryRow(ctx, verifiersSQL, postgres.RestrictedRole, r.HiddenUser, MaxVerifierCount).Scan(&result.Verifiers)
 	default:
 		err = fmt.Errorf("query kind %q is unknown", request.Kind)
 	}
