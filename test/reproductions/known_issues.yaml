@@ -46,10 +46,6 @@
       verdict: "expected fewer than 32 moved ranges after 45 s"
     - script: cuts/absent-new-shard-stops-first-cut-with-sequence
       verdict: "expected the cutover of 25% to finish"
-    - script: cuts/silent-index-shard-blocks-started-requests
-      verdict: "expected every client to continue within 38 s"
-    - script: cuts/index-shard-without-quorum-blocks-writes
-      verdict: "expected an insert 8 s after the fault "
 - title: "The loss of a failure domain"
   failures:
     - script: failover/loss-of-leader-delays-failover

@@ -101,7 +101,7 @@ func (w *Workflow) manageIndexOutages(ctx context.Context) {
 // advanceIndexOutages probes shards, and moves each to the stage that its answer calls for.
 func (d *driver) advanceIndexOutages(ctx context.Context, shardMap *shardmap.Map, shards []string) error {
 	isPresent := fanout.CollectResults(shards, func(shard string) (bool, error) {
-		return true, d.probeIndexShard(ctx, shard, shardMap.Move.GetOutageStage(shard) != "")
+		return true, d.probeIndexShard(ctx, shard)
 	})
 	var errs []error
 	var returnedShards []string
@@ -118,15 +118,12 @@ func (d *driver) advanceIndexOutages(ctx context.Context, shardMap *shardmap.Map
 	return errors.Join(errs...)
 }
 
-// probeIndexShard fails unless shard answers, and commits if needsCommit, within absenceTimeout.
-func (d *driver) probeIndexShard(ctx context.Context, shard string, needsCommit bool) error {
+// probeIndexShard fails unless shard commits through its standbys within absenceTimeout.
+func (d *driver) probeIndexShard(ctx context.Context, shard string) error {
 	ctx, cancel := context.WithTimeout(ctx, absenceTimeout)
 	defer cancel()
 	for {
 		err := d.runOnPrimary(ctx, shard, func(ctx context.Context, conn *pgx.Conn, _ string) error {
-			if !needsCommit {
-				return conn.Ping(ctx)
-			}
 			_, err := fence.EmitBarrier(ctx, conn)
 			return err
 		})

@@ -186,6 +186,7 @@ func (p *Pool) findRolePool(key Key) (*rolePool, error) {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		p.servers[key.shard] = newServer(p, identity, state.Map.Database)
+		p.servers[key.shard].isIndexBypassed = isIndexBypassed(state, key.shard)
 	}
 	if p.rolePools[key] == nil {
 		p.rolePools[key] = newRolePool(p.servers[key.shard], key.user)
@@ -220,9 +221,19 @@ func (p *Pool) closeDeposedServers() {
 		if current, err := findPrimary(state, shard); err != nil || current != server.primary {
 			server.cancel(fmt.Errorf("%s is no longer the primary of shard %s in term %d", server.address, shard, server.term))
 			delete(p.servers, shard)
+		} else if isBypassed := isIndexBypassed(state, shard); isBypassed && !server.isIndexBypassed {
+			server.cancel(fmt.Errorf("shard %s owns no range, and has stopped answering", shard))
+			delete(p.servers, shard)
+		} else {
+			server.isIndexBypassed = isBypassed
 		}
 	}
 	p.deleteClosedRolePools()
+}
+
+// isIndexBypassed reports whether no request needs shard, so that those that already wait for it should be repeated.
+func isIndexBypassed(state *shardmap.State, shard string) bool {
+	return state.Map != nil && state.Map.Move.GetOutageStage(shard) == shardmap.OutageQueued
 }
 
 // deleteClosedRolePools requires mutex.

@@ -90,6 +90,8 @@ type server struct {
 	mutex        sync.Mutex
 	leaseRenewed chan struct{}
 	connections  map[*Connection]struct{}
+	// isIndexBypassed is the last result of that function. Pool.mutex guards it.
+	isIndexBypassed bool
 }
 
 func newServer(pool *Pool, identity primary, database string) *server {
