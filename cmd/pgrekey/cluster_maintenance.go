@@ -75,9 +75,10 @@ func newClusterSwitchoverCommand() *cobra.Command {
 
 func newClusterRestartCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "restart", Short: "Restart the PostgreSQL instances one replica at a time, without a client error", Args: cobra.NoArgs,
-		Long: "Restarts each shard's standbys, and then its primary by two switchovers. Without --host, it first restarts\n" +
-			"the controllers, agents and routers of a local cluster. Those of a deployment belong to its service manager.",
+		Use: "restart", Short: "Restart PostgreSQL one replica at a time, and a local cluster's routers", Args: cobra.NoArgs,
+		Long: "Restarts each shard's standbys, and then its primary by two switchovers, without a client error. Without --host,\n" +
+			"it first restarts the controllers, agents and routers of a local cluster, which ends the routers' sessions.\n" +
+			"Those of a deployment belong to its service manager.",
 	}
 	host := command.Flags().String("host", "", "restart only the instances of this host")
 	cluster := addMaintenanceFlags(command, func(ctx context.Context, operator *maintenance.Operator, cluster *clientFlags) error {

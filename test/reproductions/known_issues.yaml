@@ -92,10 +92,6 @@
     - script: move-lifecycle/move-terminates-transaction-in-long-statement
       verdict: "expected the transaction to commit"
       is_intermittent: true
-- title: "A restart of a local cluster"
-  failures:
-    - script: cluster-lifecycle/local-restart-ends-client-sessions
-      verdict: "expected no client error"
 - title: "`txid_current()` in a statement by the old key"
   failures:
     - script: routing/probe-of-other-shard-refuses-transaction
