@@ -113,15 +113,15 @@ func (m *failoverMonitor) mergeWatermarks(stored etcdstore.Watermarks) {
 // monitorGroup returns when ctx ends or the group is deleted.
 func (m *failoverMonitor) monitorGroup(ctx context.Context, name string) {
 	for state := m.view.GetState(); state.Groups[name] != nil && ctx.Err() == nil; state = m.view.GetState() {
-		m.monitorReplicas(ctx, state.Groups[name])
+		m.monitorReplicas(ctx, state, state.Groups[name])
 	}
 }
 
 // monitorReplicas also returns when a replica is replaced, whose probes say nothing about its successor.
-func (m *failoverMonitor) monitorReplicas(ctx context.Context, group *shardmap.Group) {
+func (m *failoverMonitor) monitorReplicas(ctx context.Context, state *shardmap.State, group *shardmap.Group) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	prober, decider := newGroupProber(m.controller, len(group.Replicas)), failover.NewDecider(len(group.Replicas))
+	prober, decider := startGroupProber(ctx, m.controller, state, group), failover.NewDecider(len(group.Replicas))
 	var blocked blockedElection
 	for name, replicas := group.Name, group.Replicas; ; {
 		state, replaced := m.view.WatchState()
@@ -129,7 +129,7 @@ func (m *failoverMonitor) monitorReplicas(ctx context.Context, group *shardmap.G
 			return
 		}
 		leaderCtx, interval := m.exchangeWatermark(name, decider), decisionInterval
-		prober.selectReplicas(ctx, state, group, leaderCtx != nil, decider.GetAnswerTime(group.PrimaryIndex))
+		prober.selectRate(leaderCtx != nil, decider.GetAnswerTime(group.PrimaryIndex))
 		decision := decider.Decide(time.Now(), group)
 		if isProvisioning(state, group) {
 			decision = decider.DecideForUnusedGroup(time.Now(), group, decision)

@@ -18,7 +18,7 @@ import (
 const (
 	// probeTimeout only replaces a dead connection. failover.Decider measures the silence.
 	probeTimeout = 5 * time.Second
-	// A controller that does not lead probes only the primary, every backgroundProbeInterval.
+	// A controller that does not lead probes every backgroundProbeInterval, so that as the next leader it has seen a whole silence.
 	// Once an answer is overdue, it probes like the leader for at least fullProbeDuration.
 	backgroundProbeInterval = 2 * failover.ProbeInterval
 	overdueAnswerAge        = backgroundProbeInterval + 100*time.Millisecond
@@ -58,42 +58,33 @@ type replicaProbe struct {
 // groupProber probes the replicas of one group.
 type groupProber struct {
 	*controller
-	probes chan replicaProbe
-	// stopFunctions has, by replica index, the function that ends its probes, or nil.
-	stopFunctions []context.CancelFunc
-	fullProbeEnd  time.Time
-	// isProbingAll is also read by the goroutines of probeReplica.
-	isProbingAll atomic.Bool
+	probes       chan replicaProbe
+	fullProbeEnd time.Time
+	// hasFullRate is also read by the goroutines of probeReplica.
+	hasFullRate atomic.Bool
 	// diskStallTime is when two consecutive answers of a primary last showed the same unfinished write, or nil.
 	diskStallTime atomic.Pointer[time.Time]
 }
 
-func newGroupProber(c *controller, replicaCount int) *groupProber {
-	return &groupProber{controller: c, probes: make(chan replicaProbe, replicaCount), stopFunctions: make([]context.CancelFunc, replicaCount)}
+// startGroupProber probes every replica of group until ctx ends.
+func startGroupProber(ctx context.Context, c *controller, state *shardmap.State, group *shardmap.Group) *groupProber {
+	prober := &groupProber{controller: c, probes: make(chan replicaProbe, len(group.Replicas))}
+	for index := range group.Replicas {
+		go prober.probeReplica(ctx, state, group, index)
+	}
+	return prober
 }
 
-// selectReplicas starts and stops the probes of each replica. They also end with ctx.
-func (p *groupProber) selectReplicas(ctx context.Context, state *shardmap.State, group *shardmap.Group, isLeading bool,
-	primaryAnswerTime time.Time,
-) {
+// selectRate sets the interval of the next probes.
+func (p *groupProber) selectRate(isLeading bool, primaryAnswerTime time.Time) {
 	if time.Since(primaryAnswerTime) > overdueAnswerAge {
 		p.fullProbeEnd = time.Now().Add(fullProbeDuration)
 	}
-	p.isProbingAll.Store(isLeading || time.Now().Before(p.fullProbeEnd))
-	for index, stop := range p.stopFunctions {
-		if isSelected := p.isProbingAll.Load() || index == group.PrimaryIndex; isSelected && stop == nil {
-			var probeCtx context.Context
-			probeCtx, p.stopFunctions[index] = context.WithCancel(ctx) //nolint:gosec // A later call, or the end of ctx, releases it.
-			go p.probeReplica(probeCtx, state, group, index)
-		} else if !isSelected && stop != nil {
-			stop()
-			p.stopFunctions[index] = nil
-		}
-	}
+	p.hasFullRate.Store(isLeading || time.Now().Before(p.fullProbeEnd))
 }
 
 func (p *groupProber) waitForNextProbe(ctx context.Context) error {
-	if p.isProbingAll.Load() {
+	if p.hasFullRate.Load() {
 		return timeutil.Sleep(ctx, failover.ProbeInterval)
 	}
 	return timeutil.Sleep(ctx, backgroundProbeInterval)
