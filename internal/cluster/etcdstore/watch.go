@@ -65,10 +65,10 @@ func (s *Store) Watch(ctx context.Context) (*shardmap.View, error) {
 	}
 	view := s.cache.addView()
 	context.AfterFunc(ctx, func() { s.cache.removeView(view) })
-	for _, client := range s.clients {
+	for index, client := range s.clients {
 		go func() {
 			for {
-				err := s.watchMember(ctx, client)
+				err := s.watchMember(ctx, index)
 				if timeutil.Sleep(ctx, watchRestartDelay) != nil || client.Ctx().Err() != nil {
 					return
 				}
@@ -80,11 +80,11 @@ func (s *Store) Watch(ctx context.Context) (*shardmap.View, error) {
 }
 
 // watchMember applies one member's events until the connection fails. clientv3's watcher would resume on a new store.
-func (s *Store) watchMember(ctx context.Context, client *clientv3.Client) error {
+func (s *Store) watchMember(ctx context.Context, clientIndex int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	position := s.cache.getPosition()
-	stream, err := openWatch(ctx, client, position.revision+1)
+	stream, err := openWatch(ctx, s.clients[clientIndex], position.revision+1)
 	if err == nil {
 		err = s.refreshCache(ctx)
 	}
@@ -95,6 +95,10 @@ func (s *Store) watchMember(ctx context.Context, client *clientv3.Client) error 
 		var events []*mvccpb.Event
 		if events, err = receiveEvents(stream); err != nil {
 			return err
+		}
+		// A vote follows the event of its election, and should not first wait for a member that has failed with the primary.
+		if _, revision := s.cache.getState(); len(events) > 0 && events[len(events)-1].Kv.ModRevision > revision {
+			s.setPreferredIndex(clientIndex)
 		}
 		if err = s.cache.applyEvents(position, events); err != nil && !errors.Is(err, errStoreReplaced) {
 			s.logger.Error("cannot apply a change of the cluster state", "error", err)
