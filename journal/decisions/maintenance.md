@@ -41,7 +41,7 @@ the function polls every 100 ms, and the standby reconnects every 100 ms, so the
 ## A silent primary together with a new leading controller
 
 Every controller now runs the deciders. One that does not lead probes only the primaries, at half the rate, and the standbys once an answer is 0.1 s overdue.
-By count that is a third more probes, where full probing from all three would triple them.
+By count that is a third more probes, where full probing from all three would triple them. It [now also probes the standbys](../bugs/next-leader-observed-standbys-late.md).
 
 One shard; SIGSTOP of the primary's host, and of the leader a moment later; until the next acknowledged insert of an open session. The load average was 110 to 230.
 
