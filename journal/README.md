@@ -198,11 +198,13 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [`abort` took rows that were waiting to be unparked for duplicates](bugs/abort-sets-aside-waiting-rows.md)
 - [`abort` waited for a paused recopy](bugs/abort-waits-for-paused-recopy.md)
 - [An absent new shard hid the rate of the copy](bugs/absent-destination-hid-backfill-rate.md)
+- [An absent index shard blocked requests of other shards](bugs/absent-index-shard-blocked-requests.md)
 - [An added column had the time of each shard](bugs/added-column-has-time-of-each-shard.md)
 - [A migration left a generated key with duplicates](bugs/added-key-gets-generated-duplicates.md)
 - [An advisory lock's key was computed under earlier settings](bugs/advisory-lock-used-earlier-settings.md)
 - [An agent believed another shard after a change of addresses](bugs/agent-believed-another-shard-after-address-change.md)
 - [An agent never exited after SIGTERM during a cut](bugs/agent-never-exits-during-cut.md)
+- [No replica started after `ALTER SYSTEM` had lowered a limit](bugs/alter-system-lowered-standby-limit.md)
 - [An altered function of an extension stopped the copy](bugs/altered-extension-function-stopped-copy.md)
 - [Ordinary roles could read and write the tables of schema `pgrekey`](bugs/ambient-privileges-on-own-tables.md)
 - [Any role on a shard could store commit tags and lookup receipts](bugs/any-role-records-commit-tags.md)
@@ -262,6 +264,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A cut between the steps of a reference write skipped its cascade](bugs/cut-skips-cascade-of-reference-write.md)
 - [A router that lost power kept its row locks for 15 minutes](bugs/dead-router-keeps-row-locks.md)
 - [A default let its owner advance another role's sequence](bugs/default-advances-foreign-sequence.md)
+- [A role's defaults blocked the heartbeats](bugs/deferrable-role-blocked-heartbeats.md)
 - [Deferred triggers and foreign keys saw follower rows and missed returned rows](bugs/deferred-checks-see-wrong-rows.md)
 - [A deferred trigger wrote in a read-only transaction](bugs/deferred-trigger-wrote-in-read-only-transaction.md)
 - [A derived statement inferred another type for a parameter](bugs/derived-statement-inferred-other-parameter-type.md)
@@ -298,9 +301,11 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A failed `BEGIN` opened a transaction block](bugs/failed-begin-opened-transaction-block.md)
 - [A failed disk gave clients `58030` before its failover](bugs/failed-disk-gives-io-errors.md)
 - [A failed fan-out read the other shards' replies to their end](bugs/failed-fan-out-read-endless-reply.md)
+- [A failed login kept a transaction prepared](bugs/failed-login-kept-transaction-prepared.md)
 - [`COMMIT` stored half of a transfer after a failed `SAVEPOINT`](bugs/failed-savepoint-commits-half-of-transfer.md)
 - [A failing stream reported a lag of one second](bugs/failing-stream-reported-no-lag.md)
 - [The reply with the rows that a copy had missed had no size limit](bugs/fetch-reply-had-no-size-limit.md)
+- [A role's first login needed a controller](bugs/first-login-needed-controller.md)
 - [The follower filter needs `SELECT` on the new key (open)](bugs/follower-filter-needs-new-key.md)
 - [Follower rows raised errors](bugs/follower-row-raises-error.md)
 - [Another tool's sequence blocked the upgrade for good](bugs/foreign-sequence-blocks-upgrade.md)
@@ -358,6 +363,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A move terminated a `COPY` that was transferring data](bugs/move-terminated-active-copy.md)
 - [A move terminated a transaction whose client was busy](bugs/move-terminated-busy-transaction.md)
 - [New shards lacked row-level security during the copy](bugs/new-shards-lacked-row-security.md)
+- [The next leader observed the standbys too late](bugs/next-leader-observed-standbys-late.md)
 - [A shard stayed without a primary if its host failed during another replica's rewind](bugs/no-election-during-rewind.md)
 - [A server that was no replica of a shard acknowledged or answered for it](bugs/nonmember-acknowledges-commits.md)
 - [A unique index over old NULLs counted as the primary key](bugs/not-valid-not-null-counted-as-key.md)
@@ -390,12 +396,14 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Pooled connections cached authorization](bugs/pooled-connections-cached-authorization.md)
 - [A pooled statement kept the former type of a column](bugs/prepared-statement-kept-former-column-type.md)
 - [Prepared statements kept old schemas](bugs/prepared-statements-kept-old-schemas.md)
+- [All primaries were in one failure domain](bugs/primaries-shared-one-domain.md)
 - [A probe returned an error that an outdated version of a moved row caused](bugs/probe-returned-error-of-moved-row.md)
 - [During a purge, a reused key finds the moved tenant's children](bugs/purge-leaves-children-of-reused-key.md)
 - [A column called "order" stalls writes between cuts](bugs/quoted-keyword-ends-trigger-condition.md)
 - [A read by the old key pinned a connection that it had released](bugs/read-by-old-key-pinned-released-connection.md)
 - [A read shows the wrong modes of its transaction](bugs/read-shows-wrong-transaction-modes.md)
 - [Reads by the old key waited for each other's connections](bugs/reads-by-old-key-deadlocked-pool.md)
+- [A standby that was being rebuilt counted as healthy](bugs/rebuilding-standby-counted-as-healthy.md)
 - [A recopy still deleted the last copy of a row](bugs/recopy-deletes-protected-row.md)
 - [A recopy omitted writes to a table without a primary key](bugs/recopy-omits-keyless-writes.md)
 - [A recreated sequence issued the same values on every shard](bugs/recreated-sequence-repeats-values.md)
@@ -429,6 +437,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A replaced standby blocked every later failover](bugs/replaced-standby-blocks-later-failover.md)
 - [`conflicts resolve` reported the deletion of a row that a trigger had kept](bugs/resolve-reported-deletion-of-kept-row.md)
 - [In-doubt transactions blocked writes after their coordinator's failover](bugs/resolver-waits-after-failover.md)
+- [The summary of `cluster restart` omitted the routers](bugs/restart-summary-omitted-routers.md)
 - [A shard stayed closed after a restore from an archive that lacked the end of a move](bugs/restore-loses-end-of-move.md)
 - [A restore point spanned a gap in the archive](bugs/restore-point-spanned-archive-gap.md)
 - [A restore required the attached targets that its point omits](bugs/restore-required-omitted-attached-targets.md)
@@ -465,8 +474,10 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The coalescer, the applier and the verification disagreed on which rows are the same](bugs/several-definitions-of-row-equality.md)
 - [A shared log file made a standby vote before the end of its replay](bugs/shared-log-file-misleads-election.md)
 - [An update without the row trigger stored a time that stops the stream](bugs/skipped-row-trigger-admitted-invalid-time.md)
+- [A slow disk of a controller blocked failovers](bugs/slow-controller-disk-blocked-failover.md)
 - [A failover after a healed partition exceeded 3 s](bugs/slow-failover-after-healed-partition.md)
 - [A spare slot stayed unusable on an idle PostgreSQL 15 shard](bugs/spare-slot-stayed-inconsistent-on-idle-shard.md)
+- [Sparse rows exceeded an agent's memory](bugs/sparse-rows-exceeded-agent-memory.md)
 - [Spilled rows bypassed the throttle](bugs/spill-ignores-max-rate.md)
 - [A backlog that drained from the spool had no predicted end](bugs/spool-hides-shrinking-backlog.md)
 - [An old state made agents delete the serving shards](bugs/stale-controller-deletes-serving-shards.md)
@@ -486,6 +497,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A new role got a renamed role's connections if `pg_roles` was revoked](bugs/successor-role-was-unnoticed-without-pg-roles.md)
 - [One repair in 16 did not name the last partial transaction](bugs/summary-hid-last-partial-transaction.md)
 - [A new owner generated a key that a client had supplied](bugs/supplied-key-is-generated-after-cut.md)
+- [A suspended agent held a chunk's snapshot](bugs/suspended-agent-held-chunk-snapshot.md)
 - [A switchover and back left a gap in the WAL archive](bugs/switchback-leaves-archive-gap.md)
 - [`cutover --tenant` refused a tenant whose rows were new](bugs/tenant-cutover-misses-new-rows.md)
 - [`cutover --tenant` moved one range of a split tenant](bugs/tenant-cutover-moves-part.md)
