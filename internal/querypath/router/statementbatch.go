@@ -70,9 +70,11 @@ func (s *session) decodeBufferedPipeline() (executions []*execution, byteCount i
 		case message.GetType() == pgwire.TypeBind && bound == nil:
 			bound = &execution{portal: &portal{bindBody: body}}
 			portalName, statementName, err := pgwire.DecodeBind(body, &bound.portal.arguments)
-			prepared := s.statements.byName[string(statementName)]
-			if err != nil || len(portalName) > 0 || prepared == nil || prepared.planner == nil ||
-				len(bound.portal.arguments.Values) != prepared.parameterCount {
+			if err != nil || len(portalName) > 0 {
+				return nil, 0
+			}
+			prepared, err := s.findPlannedStatement(statementName)
+			if err != nil || len(bound.portal.arguments.Values) != prepared.parameterCount {
 				return nil, 0
 			}
 			bound.portal.statement = prepared
