@@ -5,7 +5,7 @@ Found by an independent tester (a model). When the leader and a host were cut of
 **Cause.** A controller that did not lead began to probe the standbys only after the primary's answer was overdue, and an election needs one that has answered throughout the silence. An agent's vote could also go first to the lost controller, and wait 250 ms.
 
 **Fix.** Every controller always probes every replica, at half the leader's rate. A process sends its etcd requests first to the member whose watch delivered the newest change.
-In the one traced run, with only the first change, the election began after 1.3 s. The limit of 3 s is not confirmed: all runs had a load average over 300, and exceeded it with and without the changes.
+In 10 rounds each, run side by side, writes waited 1.58 to 1.70 s instead of 2.18 to 2.62 s. With a load average over 300 on 32 cores, both versions exceeded 3 s, and the new one took up to 24 s. Separate machines were not measured again.
 
 **Cost.** By count, 24 probes each second for a shard of 3 replicas, instead of 16.
 
