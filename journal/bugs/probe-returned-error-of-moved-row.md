@@ -10,6 +10,9 @@ In an open transaction that needs a savepoint, which a probe now has unless the 
 
 Repeating every failed probe needs no check, but would double each wait for `lock_timeout`. Without the savepoint, any prepared transaction on the shard would turn an application's own error into `40001`.
 
+**The first version stored a write twice.** It repeated the probe after any error of the batch. The next tester (a model) made the router refuse a large reply for memory after the commit, and that `08007` was repeated too.
+Now only the shard's own non-fatal error at or before the statement's step, which proves that it had no effect, allows the repetition.
+
 **Cost.** Not measured: a probing write runs one more prepared statement in the same round trip, and some probes in a transaction get a savepoint. A statement with the new key, and a point read, pay nothing.
 
-**Test:** `probe-returns-error-of-moved-row`.
+**Tests:** `probe-returns-error-of-moved-row`, `probe-repeats-committed-write`.

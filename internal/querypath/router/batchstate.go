@@ -56,6 +56,8 @@ type batch struct {
 	completionArray [32]byte
 	serverError     *pgwire.Error
 	connectionError error
+	// rejection is the shard's own error by which the statement has failed without an effect, or nil.
+	rejection *pgwire.Error
 	// signal is the first error of the batch that an exception handler must not catch, or nil. See signal.go.
 	signal *pgwire.Error
 	// conflictReports is nil unless the statement has a fence.ReportLevel.
@@ -131,6 +133,9 @@ func (b *batch) recordServerError(message pgwire.Message) {
 		return
 	}
 	b.serverError = decodeServerError(message)
+	if !b.serverError.IsFatal() && b.completedCount <= b.statementStep {
+		b.rejection = b.serverError
+	}
 	// The signal stands if a handler has caught it. Only pgrekey's errors have such a constraint name.
 	if b.signal != nil && !b.serverError.IsFatal() && !strings.HasPrefix(b.serverError.ConstraintName, "pgrekey_") {
 		b.serverError = b.signal
@@ -174,6 +179,9 @@ func (b *batch) storeReport(message pgwire.Message) bool {
 	}
 	return true
 }
+
+// wasRejected is false if the router has replaced the shard's error, as for an unknown outcome.
+func (b *batch) wasRejected() bool { return b.rejection != nil && b.serverError == b.rejection }
 
 func (b *batch) isSuspended() bool {
 	return b.completion != nil && b.completion.GetType() == pgwire.TypePortalSuspended

@@ -154,7 +154,7 @@ func (x *executor) reviewTentativeAnswer(e *execution, err error) error {
 	case isTransient(err), e.findFailedParticipant(err) == nil:
 	case e.route.IsProbe:
 		// The error can come from a version of the row that another shard has already replaced.
-		if e.hasPreparedTransaction() && !e.probesLockedRow() {
+		if e.participants[0].wasRejected() && e.hasPreparedTransaction() && !e.probesLockedRow() {
 			e.probes.needsOrdinaryRoute = true
 			return errUnprovedAnswer
 		}
