@@ -20,7 +20,7 @@ BEGIN
     ELSIF TG_OP = 'DELETE' THEN
         RETURN OLD;
     END IF;
-    EXECUTE pg_catalog.format('SELECT (stored).* FROM (SELECT $1::%s AS stored OFFSET 0) AS parsed', TG_RELID::regclass)
+    EXECUTE pg_catalog.format('SELECT (stored).* FROM (SELECT $1::%s AS stored OFFSET 0) AS parsed', pgrekey.format_row_type(TG_RELID))
         INTO NEW USING pg_catalog.current_setting('pgrekey.reference_row');
     RETURN NEW;
 END $$;
@@ -56,7 +56,8 @@ BEGIN
     EXECUTE pg_catalog.format(
         'SELECT EXISTS (SELECT FROM (SELECT old_text::%s AS old_row, new_text::%1$s AS new_row
                                      FROM ROWS FROM (pg_catalog.unnest($1), pg_catalog.unnest($2)) AS texts (old_text, new_text)
-                                     WHERE old_text IS NOT NULL AND new_text IS NOT NULL OFFSET 0) AS parsed WHERE %s)', relation,
+                                     WHERE old_text IS NOT NULL AND new_text IS NOT NULL OFFSET 0) AS parsed WHERE %s)',
+        pgrekey.format_row_type(relation),
         (SELECT pg_catalog.string_agg(pg_catalog.format('pg_catalog.record_image_ne(ROW((old_row).%I), ROW((new_row).%1$I))', listed), ' OR ')
          FROM pg_catalog.unnest(column_names) AS listed)) INTO is_changed USING old_rows, new_rows;
 END $$;

@@ -102,10 +102,14 @@ BEGIN
     RETURN pgrekey.emit_marker('pgrekey_parking', 'end') IS NOT NULL;
 END $$;
 
+-- Always qualified, because a type in pg_catalog, such as line, hides the row type of a table with its name. 1259 is pg_class.
+CREATE OR REPLACE FUNCTION pgrekey.format_row_type(relation oid) RETURNS text LANGUAGE sql STABLE
+RETURN (pg_catalog.pg_identify_object(1259, relation, 0)).identity;
+
 -- Returns a subquery for the rows of relation among those whose relations and texts are in the arrays $1 and $2.
 CREATE OR REPLACE FUNCTION pgrekey.format_moved_rows(relation regclass) RETURNS text LANGUAGE sql STABLE
 RETURN format('(SELECT (parsed).* FROM (SELECT row_text::%s AS parsed FROM unnest($1, $2) AS listed (relation, row_text)
-                                        WHERE pg_catalog.oideq(relation, %L) OFFSET 0) AS moved)', relation, relation::oid);
+                                        WHERE pg_catalog.oideq(relation, %L) OFFSET 0) AS moved)', pgrekey.format_row_type(relation), relation::oid);
 
 -- Returns one row for each column of each foreign key that refers to the rows of partition.
 -- comparison is the SQL condition that the column is equal in the rows called referred and referring.
