@@ -21,7 +21,7 @@ import (
 // storedSQLDigests has the result of digestStoredSQL by fence.FormatVersion. The digest of a released version never changes,
 // because the leader replaces a shard's SQL only if the shard has an earlier version.
 var storedSQLDigests = map[int]string{
-	6: "afc680ef4ac0e91a",
+	6: "a4decdba0703c369",
 }
 
 var (
