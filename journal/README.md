@@ -499,6 +499,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A new owner generated a key that a client had supplied](bugs/supplied-key-is-generated-after-cut.md)
 - [A suspended agent held a chunk's snapshot](bugs/suspended-agent-held-chunk-snapshot.md)
 - [A switchover and back left a gap in the WAL archive](bugs/switchback-leaves-archive-gap.md)
+- [A reference table with the name of a built-in type could not be written](bugs/table-with-name-of-type.md)
 - [`cutover --tenant` refused a tenant whose rows were new](bugs/tenant-cutover-misses-new-rows.md)
 - [`cutover --tenant` moved one range of a split tenant](bugs/tenant-cutover-moves-part.md)
 - [Tests that lost strictness after they had failed](bugs/tests-weakened-after-failures.md)
