@@ -182,6 +182,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Optimizations measured alone](measurements/optimizations-measured-alone.md)
 - [Partial moves](measurements/partial-moves.md)
 - [`peer` on a tmpfs, before and after the throttle's new baseline](measurements/peer-on-tmpfs.md)
+- [Moves at the limits after the changes to the pools and the cuts](measurements/pools-and-held-writers.md)
 - [Review of the promises since release 0.3.0](measurements/promises-review-0.4.0.md)
 - [Review of the promises since release 0.1.0](measurements/promises-review.md)
 - [Faults on separate machines](measurements/real-machines.md)
