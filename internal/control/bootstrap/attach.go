@@ -47,6 +47,8 @@ type attachment struct {
 	// state has the map and the groups that will be stored.
 	state  *shardmap.State
 	groups []*shardmap.Group
+	// lockConns has the sessions of lockShards.
+	lockConns []*pgx.Conn
 }
 
 // AttachShards checks the shards of request, installs their fences, and writes the map last. After
@@ -133,6 +135,10 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 	if err := a.buildState(ctx, stored, lastLayoutID+1); err != nil {
 		return nil, err
 	}
+	defer a.unlockShards(ctx)
+	if err := a.lockShards(ctx); err != nil {
+		return nil, err
+	}
 	shardMap := a.state.Map
 	preflight.MarkAssumedKeys(shardMap.Tables, a.request.Assumed.Unique)
 	sequences, err := preflight.CheckCurrentShards(ctx, a.Connector, a.state, a.request.Assumed)
@@ -149,6 +155,9 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 		a.inspector.CheckInterleaving(shardMap.Sequences, shardMap.Current.Shards)
 	}
 	fenceEpoch, err := a.checkShards(ctx)
+	if err == nil {
+		err = a.checkExclusive(ctx, stored)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -182,6 +191,9 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; run the command again", err)
+	}
+	if err := a.checkExclusive(ctx, stored); err != nil {
+		return nil, err
 	}
 	shardMap.ClusterID = identified.ClusterID
 	return warnings, a.storeState(ctx)
