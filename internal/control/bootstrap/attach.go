@@ -196,6 +196,9 @@ func (a *attachment) attachShards(ctx context.Context, stored *shardmap.State) (
 		return nil, err
 	}
 	shardMap.ClusterID = identified.ClusterID
+	if former := stored.Map; former != nil && former.ClusterID != "" {
+		shardMap.FormerClusterIDs = append(slices.Clone(former.FormerClusterIDs), former.ClusterID)
+	}
 	return warnings, a.storeState(ctx)
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -37,6 +38,13 @@ func (m *Map) CheckShardIdentity(group *Group, queryValue ValueQuerier) error {
 		return err
 	}
 	switch clusterID, shard, _ := strings.Cut(identity, " "); {
+	case slices.Contains(m.FormerClusterIDs, clusterID):
+		if m.IsDetached {
+			return checkSystemID(group, queryValue)
+		}
+		// The key function or the tables can have changed, so only the checks of another attachment make it safe to serve.
+		return fmt.Errorf("the server of shard %s has the data of shard %s from before the last `pgrekey cluster attach`; "+
+			"restore a later backup, or run `pgrekey cluster detach` and attach the shards again", group.Name, shard)
 	case clusterID != m.ClusterID && !m.NeedsUpgrade():
 		return newAddressError(group, "shard "+shard+" of another cluster")
 	case shard != group.Name:
@@ -60,6 +68,10 @@ func (m *Map) checkServerWithoutIdentity(group *Group, hasFence, hasMapCopy bool
 			return nil
 		}
 	}
+	return checkSystemID(group, queryValue)
+}
+
+func checkSystemID(group *Group, queryValue ValueQuerier) error {
 	systemID, err := queryValue("SELECT system_identifier FROM pg_catalog.pg_control_system()")
 	if err == nil && systemID != group.Attachment.SystemID {
 		return newAddressError(group, fmt.Sprintf("a server with system identifier %s instead of %s", systemID, group.Attachment.SystemID))

@@ -45,3 +45,19 @@ func TestMap_CheckShardIdentity(t *testing.T) {
 		})
 	}
 }
+
+func TestMap_CheckShardIdentity_AcceptsEarlierAttachmentOnlyForDetachment(t *testing.T) {
+	checkIdentity := func(isDetached bool, clusterID, systemID string) error {
+		shardMap := &shardmap.Map{FormatVersion: shardmap.FormatVersion, ClusterID: "own", FormerClusterIDs: []string{"former"}, IsDetached: isDetached}
+		group := &shardmap.Group{Name: "shard2_000", Attachment: &shardmap.Attachment{SystemID: "7"}}
+		answers := []string{"111", clusterID + " shard1_000", systemID}
+		return shardMap.CheckShardIdentity(group, func(string) (answer string, _ error) {
+			answer, answers = answers[0], answers[1:]
+			return answer, nil
+		})
+	}
+	require.NoError(t, checkIdentity(true, "former", "7"))
+	require.ErrorContains(t, checkIdentity(false, "former", "7"), "run `pgrekey cluster detach`")
+	require.ErrorContains(t, checkIdentity(true, "former", "8"), "system identifier 8")
+	require.ErrorContains(t, checkIdentity(true, "other", "7"), "of another cluster")
+}

@@ -26,6 +26,8 @@ type Map struct {
 	FormatVersion int `json:"format_version"`
 	// ClusterID is in the stored identity of every shard. It is empty in the formats before version 6.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// FormerClusterIDs has the ClusterID of each earlier attachment, which a shard has again after a restore of an older backup.
+	FormerClusterIDs []string `json:"former_cluster_ids,omitempty"`
 	// Epoch increases by one with every change of the map, except the one that sets IsUnconfirmed.
 	Epoch int64 `json:"epoch"`
 	// CommandEpoch is the epoch at which the last operator command was recorded.
