@@ -23,7 +23,9 @@ query_client gate COMMIT
 try_pgrekey "${attach_arguments[@]}" || true # It may refuse to run beside the first.
 resume_processes
 wait $first_pid || true
+assert_pgrekey "${attach_arguments[@]}" # The first command can have timed out while it was suspended.
 
 dsn=${admin_dsns[0]} run_sql "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'web'"
-dsn=$(get_cluster_status '.routers[0].dsn')
+is_router_ready() { dsn=$(get_cluster_status '.routers[0].dsn // empty') && [[ $dsn ]] && try_sql "SELECT 1"; }
+wait_until 30 is_router_ready || report_fault "a router that accepts sessions" "$result"
 assert_sql "the row count" 100 "SELECT count(*) FROM invoices"
