@@ -223,6 +223,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Attached shards numbered their columns differently](bugs/attached-shards-number-columns-differently.md)
 - [The servers of an attached target could not be changed during its move](bugs/attached-target-cannot-be-updated.md)
 - [A `pg_dump` of an attached shard stopped verifications and rollbacks](bugs/backup-blocks-verification.md)
+- [A backup of an earlier attachment could neither serve nor be detached](bugs/backup-of-earlier-attachment-was-never-served.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
 - [A batch insert generated its keys out of order](bugs/batch-insert-generates-keys-out-of-order.md)
 - [The status showed no writes on a source whose stream was blocked](bugs/blocked-stream-reported-no-writes.md)
@@ -377,6 +378,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Operators and casts read the rows of one shard](bugs/operators-and-casts-read-one-shard.md)
 - [Ordered sequence values broke plain batch inserts](bugs/ordered-values-break-plain-batches.md)
 - [Another router missed a new trigger that supplies a generated key](bugs/other-router-misses-new-key-trigger.md)
+- [Two overlapping attachments made every shard unreachable](bugs/overlapping-attach-replaced-identity.md)
 - [nextval returned used values of an overlapping sequence](bugs/overlapping-sequence-returns-used-values.md)
 - [The overrides showed in `search_path`, and its readers were refused](bugs/overrides-show-in-search-path.md)
 - [The refusal of an oversized row move took over a minute](bugs/oversized-row-move-times-out.md)
