@@ -73,24 +73,31 @@ func listIndexedValues(indexTerms string, values []change.Value) (indexedValues 
 	return indexedValues
 }
 
-// hashRows returns removals by the decimal text of their hash.
-func (w *rowWriter) hashRows(ctx context.Context, removals []*change.NetChange) (map[string]*change.NetChange, error) {
+// hashRows returns removals by the decimal text of their hash, and their filter hashes.
+func (w *rowWriter) hashRows(ctx context.Context, removals []*change.NetChange) (map[string]*change.NetChange, []string, error) {
 	for _, net := range removals {
 		w.queueStatement(ctx, operationHash, net)
 	}
 	if w.err != nil {
-		return nil, w.err
+		return nil, nil, w.err
 	}
 	results, err := w.executeQueued(ctx)
 	if w.queued, w.queuedBytes = nil, 0; err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	removalsByHash := map[string]*change.NetChange{}
+	removalsByHash, filterHashes := map[string]*change.NetChange{}, make([]string, len(results))
 	for index, result := range results {
-		hash := int64(binary.BigEndian.Uint64(result.Rows[0][0])) //nolint:gosec // The value is a bigint.
-		removalsByHash[strconv.FormatInt(hash, 10)] = removals[index]
+		removalsByHash[formatHash(result.Rows[0][0])], filterHashes[index] = removals[index], formatHash(result.Rows[0][1])
 	}
-	return removalsByHash, nil
+	return removalsByHash, filterHashes, nil
+}
+
+func formatHash(encoded []byte) string {
+	return strconv.FormatInt(int64(binary.BigEndian.Uint64(encoded)), 10) //nolint:gosec // The value is a bigint.
+}
+
+func formatHashArray(hashes []string) change.Value {
+	return change.Value{Data: []byte("{" + strings.Join(hashes, ",") + "}"), IsText: true}
 }
 
 // tryScanForRows leaves removals without hints if a row has no text, because an output function refuses a value or the row is too large.
@@ -108,16 +115,16 @@ func (w *rowWriter) tryScanForRows(ctx context.Context, key scanKey, removals []
 
 // scanForRows reads a cursor, so that the scan ends at the last row of removals.
 func (w *rowWriter) scanForRows(ctx context.Context, key scanKey, removals []*change.NetChange) error {
-	removalsByHash, err := w.hashRows(ctx, removals)
+	removalsByHash, filterHashes, err := w.hashRows(ctx, removals)
 	if err != nil {
 		return err
 	}
-	hashes := change.Value{Data: []byte("{" + strings.Join(slices.Collect(maps.Keys(removalsByHash)), ",") + "}"), IsText: true}
-	if err := w.session.stopIdleTimer(len(hashes.Data)); err != nil {
+	arrays := []change.Value{formatHashArray(slices.Collect(maps.Keys(removalsByHash))), formatHashArray(filterHashes)}
+	if err := w.session.stopIdleTimer(len(arrays[0].Data) + len(arrays[1].Data)); err != nil {
 		return err
 	}
 	conn := w.session.conn.PgConn()
-	parameters, formatCodes := change.BindValues(append([]change.Value{hashes}, listIndexedValues(key.indexTerms, removals[0].Values)...))
+	parameters, formatCodes := change.BindValues(append(arrays, listIndexedValues(key.indexTerms, removals[0].Values)...))
 	declaration := "DECLARE row_hints NO SCROLL CURSOR FOR " + key.table.FormatHashScan(key.indexTerms)
 	if _, err := conn.ExecParams(ctx, declaration, parameters, nil, formatCodes, nil).Close(); err != nil {
 		return err

@@ -19,7 +19,7 @@ const (
 	operationDelete
 	// operationPark moves the row from its table to the parked table.
 	operationPark
-	// operationHash returns the hash of a keyless row, and reads no table.
+	// operationHash returns the hashes of a keyless row, and reads no table.
 	operationHash
 )
 

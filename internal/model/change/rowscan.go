@@ -10,28 +10,35 @@ import (
 // These statements find many rows of a keyless table in one scan, by a hash of their text. The results are only
 // hints for FormatHintedCondition, so a collision, or a row with two hashes, costs time but selects no wrong row.
 
-// maxHashedValueBytes omits the values whose text could exceed the server's limit of 1 GB.
-const maxHashedValueBytes = 64 << 10
+// These conditions select the values of a hash.
+const (
+	// rowHashCondition omits the values whose text could exceed the server's limit of 1 GB.
+	rowHashCondition = "pg_column_size(%[1]s) <= 65536"
+	// filterHashCondition omits every large value without reading it. Its limit is above the size up to which a stored value has a shorter header.
+	filterHashCondition = "pg_column_size(%[1]s) <= 200 AND pg_column_compression(%[1]s) IS NULL"
+)
 
-func formatRowHash(operands []string) string {
+func formatRowHash(operands []string, condition string) string {
 	values := make([]string, len(operands))
 	for index, operand := range operands {
-		values[index] = fmt.Sprintf("CASE WHEN pg_column_size(%s) <= %d THEN %[1]s END", operand, maxHashedValueBytes)
+		values[index] = fmt.Sprintf("CASE WHEN "+condition+" THEN %[1]s END", operand)
 	}
 	return `hashtextextended(ROW(` + strings.Join(values, ", ") + `)::text COLLATE "C", 0)`
 }
 
-// FormatHashQuery returns the query for the hash of the row whose identity is in the parameters from $1.
+// FormatHashQuery returns the query for the hash and the filter hash of the row whose identity is in the parameters from $1.
 func (t *Table) FormatHashQuery() string {
-	return "SELECT " + formatRowHash(t.listIdentityParameters())
+	parameters := t.listIdentityParameters()
+	return "SELECT " + formatRowHash(parameters, rowHashCondition) + ", " + formatRowHash(parameters, filterHashCondition)
 }
 
 // FormatHashScan returns the query for the ctid and the hash of the rows that have the values of an index in indexTerms,
-// and one of the hashes in $1. The further parameters are the values of the columns with TermEquals.
+// and one of the hashes in $1. It hashes only the rows with one of the filter hashes in $2.
+// The further parameters are the values of the columns with TermEquals.
 func (t *Table) FormatHashScan(indexTerms string) string {
 	names := make([]string, len(t.Columns))
 	var terms []string
-	parameterCount := 1
+	parameterCount := 2
 	for columnIndex, column := range t.Columns {
 		names[columnIndex], column.IsNullable = sqltext.QuoteIdentifier(column.Name), false
 		switch indexTerms[columnIndex] {
@@ -42,9 +49,9 @@ func (t *Table) FormatHashScan(indexTerms string) string {
 			terms = append(terms, column.FormatEquality(names[columnIndex], fmt.Sprint("$", parameterCount, "::", column.GetBaseTypeName())))
 		}
 	}
-	hash := formatRowHash(names)
-	return fmt.Sprintf("SELECT ctid, %s FROM ONLY %s WHERE %s", hash, t.QuotedName,
-		strings.Join(append(terms, hash+" = ANY ($1::bigint[])"), " AND "))
+	hash := formatRowHash(names, rowHashCondition)
+	terms = append(terms, fmt.Sprintf("CASE WHEN %s = ANY ($2::bigint[]) THEN %s = ANY ($1::bigint[]) END", formatRowHash(names, filterHashCondition), hash))
+	return fmt.Sprintf("SELECT ctid, %s FROM ONLY %s WHERE %s", hash, t.QuotedName, strings.Join(terms, " AND "))
 }
 
 // FormatHintedCondition is FormatIndexedCondition for a keyless table itself. It first tests the ctid in the parameter after the identity.
