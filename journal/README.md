@@ -334,6 +334,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Writers that reused keys starved the applier](bugs/key-reuse-starves-applier.md)
 - [A key update across partitions failed between cuts](bugs/key-update-across-partitions.md)
 - [One large `DELETE` in a table without a primary key blocked the rollback](bugs/keyless-delete-blocks-rollback.md)
+- [The scan for removed keyless rows read every large value of a tenant](bugs/keyless-scan-read-large-values.md)
 - [A keyword of a newer grammar hid a function call](bugs/keyword-hides-function-call.md)
 - [A lagging standby blocked the verification of reference tables](bugs/lagging-standby-blocks-reference-verification.md)
 - [Large values in one heap block stopped the copy](bugs/large-block-stopped-the-copy.md)
