@@ -21,7 +21,7 @@ The balancer pauses until then, because the class that the shard had before its 
 | **A watermark and a margin** | Chosen. Writes pay nothing |
 
 **What remains.** The margin is an assumption about the rate, not a proof: over 90,000 calls on one shard after the leader's last reading can be repeated.
-A follower that is absent during the repair is compared only by the balancer's next pass after its return. No test shows either case.
+A follower that is absent during the repair is compared only by the balancer's next pass after its return. `restored-shard-repeats-values-beyond-margin` shows the first case, as an expected failure.
 
 **Cost.** A gap of 100,000 times the shard's stride after a restore. One etcd write for each 10,000 increments, at most one a second. Each repair reads the positions twice more.
 

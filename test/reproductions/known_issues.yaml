@@ -12,6 +12,14 @@
   failures:
     - script: sequences/unsorted-batch-generates-keys-out-of-order
       verdict: "expected row indexes"
+- title: "Sequences of a restored shard"
+  failures:
+    - script: restores/restored-shard-repeats-values-beyond-margin
+      verdict: "expected a new sequence value"
+- title: "A large `COPY` whose code reads a reference table"
+  failures:
+    - script: copy-statement/copy-trigger-reads-two-states-of-reference-table
+      verdict: "expected count of rates 1"
 - title: "A later fetch of a locking portal"
   failures:
     - script: cursors/later-fetch-of-locking-portal-returns-deleted-row
@@ -20,18 +28,62 @@
   failures:
     - script: cursors/locking-portal-returns-concurrent-equal-row
       verdict: "expected amounts 10 30"
+- title: "A state that the plan refuses, created during a move"
+  failures:
+    - script: column-values/moddatetime-added-during-move-changes-time-in-rollback
+      verdict: "expected updated_at"
+    - script: schema-copy/index-that-fails-during-move-is-not-enforced
+      verdict: "expected SQLSTATE 23505 for a duplicate after the cutover"
+- title: "A move to a later PostgreSQL version"
+  failures:
+    - script: column-values/stemmer-in-function-fails-verification
+      verdict: "expected reshard verify to finish"
+    - script: column-values/infinite-interval-in-composite-changes-in-rollback
+      verdict: "expected duration infinity"
 - title: "A repair of reference rows"
   failures:
     - script: restores/restore-revives-row-without-its-reference-row
       verdict: "expected the invoices without a currency: 0"
+- title: "An archive outage"
+  failures:
+    - script: archiving/lost-former-primary-leaves-unreported-gap
+      verdict: "expected the segment in the archive, or a gap in the status"
+- title: "A partition that is attached directly"
+  failures:
+    - script: direct-ddl/partition-attached-on-attached-shards-lacks-lookup-entries
+      verdict: "expected the customers"
+- title: "A table or composite type that is replaced under its name"
+  failures:
+    - script: migrations/replaced-composite-type-keeps-client-oid
+      verdict: "expected net|tax 100|20"
 - title: "A reference write for a consumer"
   failures:
     - script: consumers/consumer-sees-reference-write-on-every-shard
       verdict: "expected count of the consumer's INSERT changes 1"
+- title: "A rolled-back `setval`"
+  failures:
+    - script: sequences/rollback-of-setval-revives-cached-values
+      verdict: "expected IDs above 5000000"
 - title: "A false refusal in `reshard mirror`"
   failures:
     - script: move-lifecycle/mirror-reports-gathered-read-as-refused
       verdict: "expected no error for a read that succeeds after the cutover"
+- title: "The text `now` beside a word that PostgreSQL ignores"
+  failures:
+    - script: time/function-casts-now-beside-ignored-word
+      verdict: "expected the first shard's time"
+- title: "A notification before its rows"
+  failures:
+    - script: notifications/computed-notify-precedes-its-rows
+      verdict: "expected count of new jobs 1"
+- title: "An evaluated write that reads sharded tables again"
+  failures:
+    - script: gathered-statements/evaluated-write-reads-later-state-of-sharded-rows
+      verdict: "expected the total minus twice the balance 0"
+- title: "A restore of one shard to before a partial move"
+  failures:
+    - script: restores/backup-from-before-partial-move-serves-moved-rows
+      verdict: "expected the rows and their distinct keys 100|100"
 - title: "A sorted batch beside a running insert"
   failures:
     - script: sequences/running-insert-blocks-sorted-batch
@@ -66,6 +118,10 @@
     - script: transactions/read-only-snapshot-starves-behind-queued-writers
       verdict: "expected row count 20000"
       is_intermittent: true
+- title: "A change to a row that an open reuse of a key has parked"
+  failures:
+    - script: follower-rows/change-to-parked-row-stalls-stream
+      verdict: "expected the update on the old shard"
 - title: "Many concurrent inserts of one supplied key"
   failures:
     - script: sequences/writers-of-one-supplied-key-starve
@@ -100,6 +156,10 @@
   failures:
     - script: privileges/password-change-breaks-open-sessions
       verdict: "expected the session to continue,"
+- title: "A deadlock of an update that assigns a unique column"
+  failures:
+    - script: key-updates/trigger-assignment-of-unique-column-deadlocks
+      verdict: "expected both transactions to commit"
 - title: "A reused key during the purge of a partial move"
   failures:
     - script: follower-rows/reused-key-finds-unpurged-children
