@@ -27,7 +27,7 @@ A held transaction can have a row lock that a transaction of the batch waits for
 | Lock the shard periodically | Above saturation a write can miss every gap, so its wait has no bound |
 | A delay in the map, which routers add to each writing transaction | Chosen. It bounds each connection to 2 transactions a second, and each wait to 0.5 s |
 
-The delay doubles every 2 s while the slowest reverse stream lags and the writers use over half of its rate, and halves while none lags. A stream that does not advance raises no delay, and ends one after 20 s.
+The delay doubles every 2 s while the slowest reverse stream lags and the writers use over half of its rate, and halves while none lags. A stream that does not advance raises no delay, and ends one after 20 s. [Long batches](../bugs/long-batch-ended-write-delay.md) change both rules.
 In one run with 140 inserts/s and an applier of under 100 rows/s, the delay reached 125 ms, the load fell to 32/s, and all ranges were back about 9 s after `abort`.
 
 ## What still stands in the way

@@ -98,6 +98,11 @@
       verdict: "expected fewer than 32 moved ranges after 45 s"
     - script: cuts/absent-new-shard-stops-first-cut-with-sequence
       verdict: "expected the cutover of 25% to finish"
+- title: "A rollback during a long batch of an overloaded stream"
+  failures:
+    - script: cuts/long-batch-ends-write-delay
+      verdict: "expected abort to slow the writers below 25 rows a second"
+      is_intermittent: true
 - title: "The loss of a failure domain"
   failures:
     - script: failover/loss-of-leader-delays-failover

@@ -12,9 +12,12 @@ const (
 	delayChangeInterval = 2 * time.Second
 	// The probe of a cut usually passes up to maxCaughtUpLag, and fails from minBlockingLag.
 	maxCaughtUpLag, minBlockingLag = Deadline / 4, Deadline / 2
-	// A stream is stalled if it applies less than minStreamAdvance of its log within streamStallTimeout. No delay helps it.
-	minStreamAdvance   = 500 * time.Millisecond
-	streamStallTimeout = 20 * time.Second
+	// A stream is stalled if it applies less than minStreamAdvance of its log within its stall timeout. No delay helps it.
+	// A stream advances only when its applier commits a batch, so that timeout is twice the expected duration of the next batch.
+	minStreamAdvance                 = 500 * time.Millisecond
+	minStallTimeout, maxStallTimeout = 20 * time.Second, 5 * time.Minute
+	// minLongBatchDuration is the time between two advances from which one doubling for each of them is too slow.
+	minLongBatchDuration = 2 * delayChangeInterval
 )
 
 // StreamSample describes the reverse stream with the highest lag. The rates are in row changes per second.
@@ -29,23 +32,28 @@ type DelayController struct {
 	// appliedTime is the time of the write up to which the stream had been applied at advanceTime.
 	appliedTime, advanceTime time.Time
 	changeTime               time.Time
+	stallTimeout             time.Duration
 }
 
 // ChooseDelay returns the successor of delay. It doubles while the writers of a lagging stream use over half of its capacity.
+// It becomes maxWriteDelay at once after a long batch that applied less than half of its duration in writes.
 func (c *DelayController) ChooseDelay(delay time.Duration, sample StreamSample) time.Duration {
 	appliedTime := sample.Time.Add(-sample.Lag)
 	if c.changeTime.IsZero() {
-		c.appliedTime, c.advanceTime, c.changeTime = appliedTime, sample.Time, sample.Time
+		c.appliedTime, c.advanceTime, c.changeTime, c.stallTimeout = appliedTime, sample.Time, sample.Time, minStallTimeout
 	}
 	if sample.Time.Sub(c.changeTime) < delayChangeInterval {
 		return delay
 	}
-	hasAdvanced := appliedTime.Sub(c.appliedTime).Abs() >= minStreamAdvance // It is negative if another stream has become the slowest.
+	advance, batchDuration := appliedTime.Sub(c.appliedTime), sample.Time.Sub(c.advanceTime)
+	hasAdvanced := advance.Abs() >= minStreamAdvance // It is negative if another stream has become the slowest.
 	if hasAdvanced {
+		nextBatchDuration := float64(sample.Lag) * float64(batchDuration) / float64(advance.Abs())
 		c.appliedTime, c.advanceTime = appliedTime, sample.Time
+		c.stallTimeout = max(minStallTimeout, time.Duration(min(2*nextBatchDuration, float64(maxStallTimeout))))
 	}
 	switch {
-	case sample.Time.Sub(c.advanceTime) >= streamStallTimeout:
+	case sample.Time.Sub(c.advanceTime) >= c.stallTimeout:
 		return 0
 	case sample.Lag <= maxCaughtUpLag:
 		if c.changeTime = sample.Time; delay <= minWriteDelay {
@@ -53,7 +61,9 @@ func (c *DelayController) ChooseDelay(delay time.Duration, sample StreamSample) 
 		}
 		return delay / 2
 	case hasAdvanced && sample.Lag >= minBlockingLag && sample.WriteRate > sample.ApplyRate/2:
-		c.changeTime = sample.Time
+		if c.changeTime = sample.Time; batchDuration >= minLongBatchDuration && advance > 0 && advance < batchDuration/2 {
+			return maxWriteDelay
+		}
 		return min(max(2*delay, minWriteDelay), maxWriteDelay)
 	}
 	return delay

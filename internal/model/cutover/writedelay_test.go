@@ -34,3 +34,31 @@ func TestDelayController_ChooseDelay(t *testing.T) {
 		require.Equal(t, test.expectedDelay, delay, name)
 	}
 }
+
+// Each batch has all changes that were written before it began, so the batches of an overloaded applier grow.
+func TestDelayController_DrainsApplierWithGrowingBatches(t *testing.T) {
+	const clientCount, pause, step = 4, 20 * time.Millisecond, 100 * time.Millisecond
+	for _, applyRate := range []float64{25, 50, 100} {
+		var controller cutover.DelayController
+		var delay time.Duration
+		now := time.Now()
+		appliedTime, batchStartTime, batchRowCount, queuedRowCount := now.Add(-time.Second), now, 200.0, 0.0
+		for deadline := now.Add(10 * time.Minute); now.Sub(appliedTime) > 2*step; now = now.Add(step) {
+			require.True(t, now.Before(deadline), "the lag is %s at an applyRate of %g", now.Sub(appliedTime), applyRate)
+			writeRate := clientCount / (pause + delay).Seconds()
+			queuedRowCount += writeRate * step.Seconds()
+			if batchRowCount -= applyRate * step.Seconds(); batchRowCount <= 0 {
+				appliedTime, batchStartTime, batchRowCount, queuedRowCount = batchStartTime, now, queuedRowCount, 0
+			}
+			delay = controller.ChooseDelay(delay, cutover.StreamSample{Time: now, Lag: now.Sub(appliedTime), WriteRate: writeRate, ApplyRate: applyRate})
+		}
+	}
+}
+
+func TestDelayController_RecoveryFromOutageRaisesDelayByOneStep(t *testing.T) {
+	var controller cutover.DelayController
+	startTime := time.Now()
+	controller.ChooseDelay(0, cutover.StreamSample{Time: startTime})
+	sample := cutover.StreamSample{Time: startTime.Add(10 * time.Second), Lag: time.Second, WriteRate: 100, ApplyRate: 100}
+	require.Equal(t, cutover.Deadline/32, controller.ChooseDelay(0, sample))
+}
