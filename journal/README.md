@@ -348,6 +348,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A locking read with LIMIT misses a row whose key changes and changes back](bugs/locking-read-misses-returned-row.md)
 - [The log's size missed an exposed commit](bugs/log-missed-exposed-commit.md)
 - [Logins needed an old shard after the last cut](bugs/logins-needed-an-old-shard.md)
+- [The write delay of an abort ended while the applier worked on a long batch](bugs/long-batch-ended-write-delay.md)
 - [A join by the old key lost its follower filter](bugs/lookup-drops-follower-filter.md)
 - [A lost shard that owned no range coordinated a commit](bugs/lost-coordinator-owned-no-range.md)
 - [A disk that was lost in `provisioning` blocked the move](bugs/lost-disk-blocks-provisioning.md)
