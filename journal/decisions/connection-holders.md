@@ -16,7 +16,7 @@ The router cannot see the whole graph of waits, since it includes row locks and 
 | **That, and no wait for the holder that has run the most statements** | Chosen. The owner of a lock has passed the statement at which the others wait |
 | Exceeding the memory budget for a holder of a connection | The budget would be no limit. Instead a holder of memory counts as a holder of the pool while a session with a connection waits for memory, and that session gets the next free memory |
 
-New requests are not admitted above the limit, so the headroom is normally free, and the timer matters only after a burst.
+New requests are not admitted above the limit, [unless one tenant's holders have filled it](../bugs/blocked-holders-stall-other-tenants.md), so the headroom is normally free, and the timer matters only after a burst.
 Holders could starve new requests on a shard that all transactions visit. So each holder takes along one request that it has overtaken by 0.5 s.
 
 A fixed timeout of 10 s also failed loads that merely queued: 150 clients need 15 commits per second to stay under it. It now counts from the queue's last grant, up to 60 s.

@@ -31,8 +31,9 @@ func countReserveSlots(limit int) int { return max(1, limit/8) }
 type slot struct {
 	tenant                                                     uint64
 	mayHoldLocks, isHolder, isDedicated, isShared, isSingleton bool
-	// stepCount is 0 unless isHolder.
-	stepCount int
+	// stepCount and holderTenant are 0 unless isHolder. holderTenant then replaces tenant, whose limit does not apply.
+	stepCount    int
+	holderTenant uint64
 }
 
 func newSlot(request *Request) slot {
@@ -41,9 +42,31 @@ func newSlot(request *Request) slot {
 		isDedicated: request.IsDedicated, isShared: request.IsShared, isSingleton: request.IsSingleton,
 	}
 	if (request.IsHolder || request.IsInTransaction) && !request.IsSingleton {
-		requested.isHolder, requested.tenant, requested.stepCount = true, 0, request.StepCount
+		requested.isHolder, requested.tenant, requested.holderTenant, requested.stepCount = true, 0, request.Tenant, request.StepCount
 	}
 	return requested
+}
+
+// tenantUsage counts slots by tenant.
+type tenantUsage struct {
+	counts map[uint64]int
+	// heavyCount is the number of slots of the tenants that have more than minTenantSlotCount.
+	heavyCount int
+}
+
+func (u *tenantUsage) countHeavySlots(tenant uint64) int {
+	if count := u.counts[tenant]; tenant != 0 && count > minTenantSlotCount {
+		return count
+	}
+	return 0
+}
+
+func (u *tenantUsage) addUsage(tenant uint64, count int) {
+	u.heavyCount -= u.countHeavySlots(tenant)
+	if u.counts[tenant] += count; u.counts[tenant] == 0 {
+		delete(u.counts, tenant)
+	}
+	u.heavyCount += u.countHeavySlots(tenant)
 }
 
 // slotWaiter is one queued request.
@@ -74,10 +97,9 @@ type admission struct {
 	limit                   int
 	meanUsedCount           float64
 	usedCount, lockingCount int
-	// heavyCount is the number of slots of the tenants that have more than minTenantSlotCount.
-	heavyCount   int
-	tenantCounts map[uint64]int
-	queues       map[slot]*waitQueue
+	// tenants counts by slot.tenant, and holderTenants by slot.holderTenant.
+	tenants, holderTenants tenantUsage
+	queues                 map[slot]*waitQueue
 	// lockingTurns and otherTurns have the queues by slot.mayHoldLocks, in ascending order of turn.
 	lockingTurns, otherTurns []*waitQueue
 	lastTurn                 int64
@@ -89,7 +111,8 @@ type admission struct {
 
 func newAdmission(maxLimit int) *admission {
 	a := &admission{
-		maxLimit: maxLimit, budgetLimit: maxLimit, tenantCounts: map[uint64]int{}, queues: map[slot]*waitQueue{}, grantTimes: map[bool]time.Duration{},
+		maxLimit: maxLimit, budgetLimit: maxLimit, queues: map[slot]*waitQueue{}, grantTimes: map[bool]time.Duration{},
+		tenants: tenantUsage{counts: map[uint64]int{}}, holderTenants: tenantUsage{counts: map[uint64]int{}},
 	}
 	a.resetBurstLimit()
 	return a
@@ -165,17 +188,17 @@ func (a *admission) needsFirstConnection(waiting []slot) bool {
 	defer a.mutex.Unlock()
 	lightCount := 0
 	for _, waiter := range waiting {
-		if a.countHeavySlots(waiter.tenant) == 0 {
+		if a.tenants.countHeavySlots(waiter.tenant) == 0 {
 			lightCount++
 		}
 	}
-	return len(waiting) > 0 && a.usedCount <= len(waiting) || lightCount > 0 && a.usedCount-a.heavyCount <= lightCount
+	return len(waiting) > 0 && a.usedCount <= len(waiting) || lightCount > 0 && a.usedCount-a.tenants.heavyCount <= lightCount
 }
 
 func (a *admission) countSlots(tenant uint64) (usedCount, tenantCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.usedCount, a.tenantCounts[tenant]
+	return a.usedCount, a.tenants.counts[tenant]
 }
 
 // getGrantTime returns the value of readClock at which the queue of requested last advanced, or 0.
@@ -224,26 +247,25 @@ func (a *admission) countFreeSlots(mayHoldLocks bool, limit int) int {
 }
 
 func (a *admission) isWithinMinimum(tenant uint64) bool {
-	return tenant == 0 || a.tenantCounts[tenant] < minTenantSlotCount
+	return tenant == 0 || a.tenants.counts[tenant] < minTenantSlotCount
 }
 
 // hasSlotWithinMinimum does not count against budgetLimit what heavy tenants took before it was lowered, since they can keep that for any time.
 func (a *admission) hasSlotWithinMinimum(mayHoldLocks bool) bool {
-	if a.countFreeSlots(mayHoldLocks, a.limit) > 0 {
+	if a.countFreeSlots(mayHoldLocks, a.limit) > 0 || a.hasSlotBesideHeavyHolders() {
 		return true
 	}
 	lightLimit := a.budgetLimit
 	if mayHoldLocks {
 		lightLimit -= countReserveSlots(lightLimit)
 	}
-	return a.heavyCount > 0 && a.usedCount-a.heavyCount < lightLimit && a.countFreeSlots(mayHoldLocks, a.burstLimit) > 0
+	return a.tenants.heavyCount > 0 && a.usedCount-a.tenants.heavyCount < lightLimit && a.countFreeSlots(mayHoldLocks, a.burstLimit) > 0
 }
 
-func (a *admission) countHeavySlots(tenant uint64) int {
-	if count := a.tenantCounts[tenant]; tenant != 0 && count > minTenantSlotCount {
-		return count
-	}
-	return 0
+// hasSlotBesideHeavyHolders keeps slots for other tenants if one tenant's holders, which no limit stops, have filled the pool.
+// Twice the reserve is about what a heavy tenant leaves free otherwise.
+func (a *admission) hasSlotBesideHeavyHolders() bool {
+	return a.holderTenants.heavyCount > 0 && a.usedCount-a.tenants.heavyCount-a.holderTenants.heavyCount < 2*countReserveSlots(a.limit)
 }
 
 // isAdmissible is for a request that is no holder's.
@@ -251,7 +273,7 @@ func (a *admission) isAdmissible(requested slot) bool {
 	if a.isWithinMinimum(requested.tenant) {
 		return a.hasSlotWithinMinimum(requested.mayHoldLocks)
 	}
-	return a.tenantCounts[requested.tenant] < slotsPerFreeSlot*(a.countFreeSlots(requested.mayHoldLocks, a.limit)-1)
+	return a.tenants.counts[requested.tenant] < slotsPerFreeSlot*(a.countFreeSlots(requested.mayHoldLocks, a.limit)-1)
 }
 
 func (a *admission) addUsage(used slot, count int) {
@@ -260,17 +282,19 @@ func (a *admission) addUsage(used slot, count int) {
 	}
 	if used.isHolder {
 		a.getHolderQueue(used.mayHoldLocks).addUsage(used.stepCount, count)
+		a.holderTenants.addUsage(used.holderTenant, count)
 	}
-	a.heavyCount -= a.countHeavySlots(used.tenant)
-	if a.tenantCounts[used.tenant] += count; a.tenantCounts[used.tenant] == 0 {
-		delete(a.tenantCounts, used.tenant)
-	}
-	a.heavyCount += a.countHeavySlots(used.tenant)
+	a.tenants.addUsage(used.tenant, count)
 }
 
 func (a *admission) grantSlots() {
 	a.grantHolderSlots(true)
 	a.grantHolderSlots(false)
+	a.grantQueuedSlots()
+}
+
+// grantQueuedSlots serves the requests that are no holders'. A holder's slot can admit them too, by making its tenant heavy.
+func (a *admission) grantQueuedSlots() {
 	for len(a.queues) > 0 {
 		queue := a.findAdmissibleQueue(true)
 		if other := a.findAdmissibleQueue(false); queue == nil || other != nil && other.turn < queue.turn {

@@ -74,7 +74,7 @@ func TestAdmission_Invariants(t *testing.T) {
 				} else {
 					require.False(t, a.isAdmissible(open.slot))
 				}
-				require.True(t, open.slot.tenant == 0 || a.tenantCounts[open.slot.tenant] < a.limit)
+				require.True(t, open.slot.tenant == 0 || a.tenants.counts[open.slot.tenant] < a.limit)
 			}
 			require.Equal(t, grantedCount, a.usedCount)
 			require.LessOrEqual(t, a.usedCount, a.limit)

@@ -10,7 +10,8 @@ import (
 // Every cycle of waits contains a holder's request, so one rule prevents all of them: no limit of a role pool stops the holders' queue.
 //
 //   - Holders are served before other requests, the oldest session first, so that some session gets all that it needs.
-//   - They may exceed the limit by a headroom. No other request is admitted meanwhile, so a saturated pool has room for them.
+//   - They may exceed the limit by a headroom. Other requests wait meanwhile, so a saturated pool has room for them.
+//     The exception is hasSlotBesideHeavyHolders.
 //   - One that is further in its transaction than all in the pool exceeds that too: they can be waiting for a lock that it has just got.
 //   - If their queue does not advance, its first request exceeds the headroom too, after a delay that grows with the excess.
 //
@@ -75,6 +76,7 @@ func (a *admission) requestHolderSlot(requested slot, heldDuration time.Duration
 	waiter := holderWaiter{slotWaiter{startTime: now}, requested, now - heldDuration}
 	if a.isHolderAdmissible(requested) {
 		a.admitHolder(waiter)
+		a.grantQueuedSlots()
 		return nil
 	}
 	waiter.granted = make(chan struct{})
@@ -148,6 +150,7 @@ func (a *admission) restartOverdraftTimer(mayHoldLocks bool) {
 		defer a.mutex.Unlock()
 		if queue.overdraftTimer == timer {
 			a.grantHolderSlot(mayHoldLocks, 0)
+			a.grantQueuedSlots()
 		}
 	})
 	queue.overdraftTimer = timer

@@ -79,3 +79,38 @@ func TestAdmission_FurthestHolderDoesNotWait(t *testing.T) {
 		<-older
 	})
 }
+
+func TestAdmission_HoldersOfOneTenantLeaveSlotsForOtherTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, heavy := newAdmission(8), newSlot(&Request{Tenant: 1, MayHoldLocks: true, IsHolder: true})
+		for range 12 {
+			if granted := a.requestSlot(heavy, 0); granted != nil {
+				<-granted
+			}
+		}
+		first, second, third := slot{tenant: 2, mayHoldLocks: true}, slot{tenant: 3, mayHoldLocks: true}, slot{tenant: 4, mayHoldLocks: true}
+		require.Nil(t, a.requestSlot(first, 0))
+		require.Nil(t, a.requestSlot(second, 0))
+		granted := a.requestSlot(third, 0)
+		require.False(t, isGranted(granted), "the other tenants have twice the reserve")
+		a.releaseSlot(first)
+		require.True(t, isGranted(granted))
+	})
+}
+
+func TestAdmission_HolderThatMakesItsTenantHeavyAdmitsQueuedRequest(t *testing.T) {
+	for name, stepCount := range map[string]int{"at once": 1, "after overdraftDelay": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			a, request := newAdmission(minTenantSlotCount), Request{Tenant: 1, MayHoldLocks: true, IsHolder: true}
+			for range minTenantSlotCount {
+				require.Nil(t, a.requestSlot(newSlot(&request), 0))
+			}
+			granted := a.requestSlot(slot{tenant: 2, mayHoldLocks: true}, 0)
+			require.False(t, isGranted(granted), name)
+			request.StepCount = stepCount
+			a.requestSlot(newSlot(&request), 0)
+			time.Sleep(2 * overdraftDelay)
+			require.True(t, isGranted(granted), name)
+		})
+	}
+}
