@@ -226,6 +226,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A backup of an earlier attachment could neither serve nor be detached](bugs/backup-of-earlier-attachment-was-never-served.md)
 - [The documented backups did not restore a cluster that had lost every disk](bugs/backups-do-not-restore-lost-cluster.md)
 - [A batch insert generated its keys out of order](bugs/batch-insert-generates-keys-out-of-order.md)
+- [A blocked tenant whose sessions had advisory locks stopped other tenants' writes](bugs/blocked-holders-stall-other-tenants.md)
 - [The status showed no writes on a source whose stream was blocked](bugs/blocked-stream-reported-no-writes.md)
 - [A blocked tenant or idle advisory locks used a primary's whole budget](bugs/blocked-tenant-and-advisory-locks-used-the-budget.md)
 - [The budget ignored a `CONNECTION LIMIT`](bugs/budget-ignored-connection-limits.md)
