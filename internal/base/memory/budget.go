@@ -22,6 +22,10 @@ const (
 	reserveDivisor     = 8
 )
 
+// maxYieldDuration is how long a request that fits leaves the free memory to the waiters with priority.
+// What they still lack then can belong to a blocked statement.
+const maxYieldDuration = 250 * time.Millisecond
+
 // Budget is safe for concurrent use. Memory is either acquired, by work that will finish, or retained for an unlimited time.
 //
 // Invariant: each waiter's request fits beside the memory of the waiters that preceded it. So the
@@ -64,7 +68,7 @@ func (b *Budget) Acquire(ctx context.Context, byteCount, heldBytes int) error {
 	return b.acquireBytes(ctx, byteCount, heldBytes, false)
 }
 
-// acquireBytes is Acquire. A caller without priority or memory does not overtake a waiter with priority and the same limit.
+// acquireBytes is Acquire. A caller without priority or memory yields to a waiter with priority and the same limit.
 func (b *Budget) acquireBytes(ctx context.Context, byteCount, heldBytes int, hasPriority bool) error {
 	limit, totalBytes := b.capacity, heldBytes+byteCount
 	if totalBytes > b.capacity/smallHolderDivisor {
@@ -75,10 +79,8 @@ func (b *Budget) acquireBytes(ctx context.Context, byteCount, heldBytes int, has
 	if totalBytes > limit || heldBytes > 0 && totalBytes > limit-b.retainedBytes {
 		return fmt.Errorf("%w: it needs %d bytes, and can get %d", ErrTooLarge, totalBytes, limit-b.retainedBytes)
 	}
-	mustWait := func() bool {
-		return b.usedBytes+byteCount > limit || !hasPriority && heldBytes == 0 && b.priorityWaiterCounts[limit] > 0
-	}
-	if mustWait() {
+	mustYield := func() bool { return !hasPriority && heldBytes == 0 && b.priorityWaiterCounts[limit] > 0 }
+	if b.usedBytes+byteCount > limit || mustYield() {
 		if b.retainedBytes+b.blockedBytes+totalBytes > limit && heldBytes > 0 {
 			return b.newExhaustedError(byteCount)
 		}
@@ -86,7 +88,7 @@ func (b *Budget) acquireBytes(ctx context.Context, byteCount, heldBytes int, has
 			b.addPriorityWaiter(limit)
 			defer b.removePriorityWaiter(limit)
 		}
-		if err := b.waitForFreeBytes(ctx, mustWait, byteCount, heldBytes); err != nil {
+		if err := b.waitForFreeBytes(ctx, mustYield, limit, byteCount, heldBytes); err != nil {
 			return err
 		}
 	}
@@ -114,12 +116,21 @@ func (b *Budget) removePriorityWaiter(limit int) {
 }
 
 // waitForFreeBytes requires mutex, and releases it while it waits.
-func (b *Budget) waitForFreeBytes(ctx context.Context, mustWait func() bool, byteCount, heldBytes int) error {
+func (b *Budget) waitForFreeBytes(ctx context.Context, mustYield func() bool, limit, byteCount, heldBytes int) error {
 	b.blockedBytes, b.waiterCount = b.blockedBytes+heldBytes, b.waiterCount+1
 	defer func() { b.blockedBytes, b.waiterCount = b.blockedBytes-heldBytes, b.waiterCount-1 }()
 	ctx, cancel := context.WithTimeoutCause(ctx, b.waitTimeout, b.newExhaustedError(byteCount))
 	defer cancel()
-	for mustWait() {
+	var yieldTimeout <-chan time.Time // It is nil unless the request fits.
+	for hasYielded := false; ; {
+		switch {
+		case b.usedBytes+byteCount > limit:
+			yieldTimeout, hasYielded = nil, false
+		case hasYielded || !mustYield():
+			return nil
+		case yieldTimeout == nil:
+			yieldTimeout = time.After(maxYieldDuration)
+		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -127,11 +138,12 @@ func (b *Budget) waitForFreeBytes(ctx context.Context, mustWait func() bool, byt
 		b.mutex.Unlock()
 		select {
 		case <-released:
+		case <-yieldTimeout:
+			hasYielded = true
 		case <-ctx.Done():
 		}
 		b.mutex.Lock()
 	}
-	return nil
 }
 
 func (b *Budget) newExhaustedError(byteCount int) error {

@@ -58,11 +58,32 @@ func TestBudget_ServesAccountsWithPriorityFirst(t *testing.T) {
 		}
 		require.True(t, isClosed(hasPriorityWaiter))
 
+		time.Sleep(time.Second)
 		budget.Release(2 * unitBytes)
 		require.True(t, <-results)
 		require.False(t, isClosed(budget.WatchPriorityWaiters()))
 		budget.Release(2 * unitBytes)
 		require.False(t, <-results)
+	})
+}
+
+func TestBudget_RequestThatFitsOvertakesStalledPriorityWaiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const unitBytes = 1 << 20
+		budget := memory.NewBudget(8*unitBytes, time.Minute)
+		require.NoError(t, budget.Acquire(t.Context(), 5*unitBytes, 0))
+		result := make(chan error)
+		go func() {
+			account := memory.Account{Budget: budget, HasPriority: func() bool { return true }}
+			result <- account.Reserve(t.Context(), &memory.Reservation{}, 4*unitBytes)
+		}()
+		synctest.Wait()
+
+		startTime := time.Now()
+		require.NoError(t, budget.Acquire(t.Context(), unitBytes, 0))
+		require.Equal(t, 250*time.Millisecond, time.Since(startTime))
+		budget.Release(5 * unitBytes)
+		require.NoError(t, <-result)
 	})
 }
 
