@@ -358,6 +358,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A lost slot of a protected range blocked `abort` for good](bugs/lost-slot-of-protected-range-blocks-abort.md)
 - [Controllers and managed targets that were lost together stranded the sources](bugs/lost-targets-stranded-the-sources.md)
 - [A restore of the map hid the restore of an attached shard](bugs/map-restore-hid-restore-of-attached-shard.md)
+- [A transaction that waited for memory stopped other tenants' large statements](bugs/memory-waiter-stalls-other-tenants.md)
 - [A migration dropped a function of the fence](bugs/migration-dropped-row-age-function.md)
 - [A migration failed with 42P01 at its start](bugs/migration-outlives-its-record.md)
 - [Every migration locked the tables with a wrapped default](bugs/migration-reinstalled-wrapper.md)
