@@ -14,3 +14,5 @@ One `DELETE` that joins the table with the removed rows was rejected without a t
 **Cost.** None for clients or for tables with a key. A row of such a batch costs the follower one more statement. Changes that differ in an indexed column still scan separately, even if that index is partial and cannot serve them.
 
 **Tests:** `keyless-delete-of-large-tenant-blocks-rollback` and `TestWorkflow_RemovesManyKeylessRowsExactly`. `TestWorkflow_PreservesEveryType` passed once with a threshold of 1 row.
+
+Its first version [read every large value of the tenant](keyless-scan-read-large-values.md).
