@@ -10,10 +10,13 @@ Found by an independent tester (a model).
 The stall timeout is twice the expected duration of the next batch, between 20 s and 5 minutes.
 In one run of that load the writers fell to 8 rows/s 22 s after the script's start, and the range was back after 89 s.
 
-Doubling without an advance was rejected: every outage of an old shard would then slow the writers.
+Those two rules were not enough: after one short batch the delay stayed low for the whole of the next, and a run ended with 57 rows/s after 35 s.
+So a delay that has begun now doubles without a further advance. The script then passed 3 of 3 runs.
 
-**Cost.** If an old shard fails during such an overload, the delay stays for up to 5 minutes instead of 20 s.
+Beginning a delay without an advance was rejected: every outage of an old shard would then slow the writers.
+
+**Cost.** If an old shard fails during such an overload, the delay rises to 0.5 s, and stays for up to 5 minutes instead of 20 s.
 
 **What remains.** The agents do not report whether an applier is working or blocked. So the delay begins only when the running batch has committed, and the script is marked as intermittent.
 
-**Tests:** `long-batch-ends-write-delay`, `TestDelayController_DrainsApplierWithGrowingBatches` and `TestDelayController_RecoveryFromOutageRaisesDelayByOneStep`.
+**Tests:** `long-batch-ends-write-delay`, `TestDelayController_DrainsApplierWithGrowingBatches`, `TestDelayController_DelayKeepsRisingDuringLongBatch` and `TestDelayController_RecoveryFromOutageRaisesDelayByOneStep`.

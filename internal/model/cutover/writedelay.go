@@ -36,6 +36,7 @@ type DelayController struct {
 }
 
 // ChooseDelay returns the successor of delay. It doubles while the writers of a lagging stream use over half of its capacity.
+// It leaves 0 only if the stream has advanced, so that an outage of an old shard begins no delay.
 // It becomes maxWriteDelay at once after a long batch that applied less than half of its duration in writes.
 func (c *DelayController) ChooseDelay(delay time.Duration, sample StreamSample) time.Duration {
 	appliedTime := sample.Time.Add(-sample.Lag)
@@ -60,8 +61,8 @@ func (c *DelayController) ChooseDelay(delay time.Duration, sample StreamSample) 
 			return 0
 		}
 		return delay / 2
-	case hasAdvanced && sample.Lag >= minBlockingLag && sample.WriteRate > sample.ApplyRate/2:
-		if c.changeTime = sample.Time; batchDuration >= minLongBatchDuration && advance > 0 && advance < batchDuration/2 {
+	case (hasAdvanced || delay > 0) && sample.Lag >= minBlockingLag && sample.WriteRate > sample.ApplyRate/2:
+		if c.changeTime = sample.Time; batchDuration >= minLongBatchDuration && advance >= minStreamAdvance && advance < batchDuration/2 {
 			return maxWriteDelay
 		}
 		return min(max(2*delay, minWriteDelay), maxWriteDelay)

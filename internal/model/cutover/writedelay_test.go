@@ -62,3 +62,16 @@ func TestDelayController_RecoveryFromOutageRaisesDelayByOneStep(t *testing.T) {
 	sample := cutover.StreamSample{Time: startTime.Add(10 * time.Second), Lag: time.Second, WriteRate: 100, ApplyRate: 100}
 	require.Equal(t, cutover.Deadline/32, controller.ChooseDelay(0, sample))
 }
+
+// The applier commits one short batch, and none in the following 10 seconds.
+func TestDelayController_DelayKeepsRisingDuringLongBatch(t *testing.T) {
+	var controller cutover.DelayController
+	sample := cutover.StreamSample{Time: time.Now(), Lag: 2 * time.Second, WriteRate: 180, ApplyRate: 25}
+	delay := controller.ChooseDelay(0, sample)
+	sample.Lag -= time.Second
+	for range 6 {
+		sample.Time, sample.Lag = sample.Time.Add(2*time.Second), sample.Lag+2*time.Second
+		delay = controller.ChooseDelay(delay, sample)
+	}
+	require.Equal(t, cutover.Deadline/2, delay)
+}
