@@ -13,4 +13,5 @@ Hashing only the small values was rejected: rows that differ only in a large val
 **Cost.** None for clients. The follower computes two hashes for each removed row. A tenant whose rows differ only in large values is still hashed completely.
 A row gets no hint, and is found by its own scan, if the server has compressed one of its values from at most 200 bytes, or from above 64 KB to below.
 
-**Tests:** `large-keyless-values-starve-rollback` and `TestTable_HashScanReadsOnlyLargeValuesOfMatchingRows`, which counts 202 reads of large values in 200 rows without the filter.
+**Test:** `TestTable_HashScanReadsOnlyLargeValuesOfMatchingRows`, which counts 202 reads of large values in 200 rows without the filter.
+The tester's script passed once with the fix. It is not in the suite, because it takes 69 s and its result depends on the CPU.
