@@ -11,7 +11,7 @@ The stall timeout is twice the expected duration of the next batch, between 20 s
 In one run of that load the writers fell to 8 rows/s 22 s after the script's start, and the range was back after 89 s.
 
 Those two rules were not enough: after one short batch the delay stayed low for the whole of the next, and a run ended with 57 rows/s after 35 s.
-So a delay that has begun now doubles without a further advance. The script then passed 3 of 3 runs.
+So a delay that has begun now doubles without a further advance. The script then passed 5 of 5 runs.
 
 Beginning a delay without an advance was rejected: every outage of an old shard would then slow the writers.
 
