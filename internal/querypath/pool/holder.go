@@ -119,16 +119,23 @@ func (a *admission) grantHolderSlot(mayHoldLocks bool, index int) {
 	}
 }
 
-// admitHolder also admits a request that the holder has overtaken, unless such requests have half of the slots.
+// admitHolder also admits a request that the holder has overtaken.
 // Otherwise transactions that begin on other shards could keep those that begin on this one waiting forever.
 func (a *admission) admitHolder(holder holderWaiter) {
 	a.addUsage(holder.slot, 1)
 	a.grantTimes[holder.slot.mayHoldLocks] = readClock() // The transactions that have the slots can be queued behind it on another shard.
-	otherCount := a.usedCount - len(a.lockingHolders.usedStepCounts) - len(a.otherHolders.usedStepCounts)
-	if !holder.slot.mayHoldLocks && !holder.slot.isDedicated || otherCount >= a.limit/2 {
+	a.admitOvertakenRequest(true, holder)
+	if !holder.slot.mayHoldLocks { // Only such a holder can use the reserve.
+		a.admitOvertakenRequest(false, holder)
+	}
+}
+
+// admitOvertakenRequest does nothing if the requests that are no holders' have half of the slots.
+func (a *admission) admitOvertakenRequest(mayHoldLocks bool, holder holderWaiter) {
+	if a.usedCount-len(a.lockingHolders.usedStepCounts)-len(a.otherHolders.usedStepCounts) >= a.limit/2 {
 		return
 	}
-	turns := *a.getTurns(holder.slot.mayHoldLocks)
+	turns := *a.getTurns(mayHoldLocks)
 	index := slices.IndexFunc(turns, func(queue *waitQueue) bool { return a.isWithinMinimum(queue.slot.tenant) })
 	if index >= 0 && turns[index].waiters[0].startTime+maxOvertakingDuration < holder.sessionStartTime {
 		a.grantFirstWaiter(turns[index])

@@ -67,6 +67,21 @@ func TestAdmission_HoldersDoNotStarveOtherRequests(t *testing.T) {
 	})
 }
 
+func TestAdmission_ReadingHoldersDoNotStarveOtherRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, readingHolder := newAdmission(8), slot{isHolder: true}
+		for range 9 {
+			require.Nil(t, a.requestSlot(readingHolder, 0))
+		}
+		writer, reader := a.requestSlot(writerSlot, 0), a.requestSlot(slot{}, 0)
+		time.Sleep(2 * maxOvertakingDuration)
+		require.False(t, isGranted(writer) || isGranted(reader))
+		<-a.requestSlot(readingHolder, 0)
+		synctest.Wait()
+		require.True(t, isGranted(writer) && isGranted(reader))
+	})
+}
+
 func TestAdmission_FurthestHolderDoesNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, furthest := newSaturatedAdmission(t, 1), slot{mayHoldLocks: true, isHolder: true, stepCount: 2}
