@@ -409,6 +409,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A column called "order" stalls writes between cuts](bugs/quoted-keyword-ends-trigger-condition.md)
 - [A read by the old key pinned a connection that it had released](bugs/read-by-old-key-pinned-released-connection.md)
 - [A read shows the wrong modes of its transaction](bugs/read-shows-wrong-transaction-modes.md)
+- [Transactions that read on a second shard starved that shard's other statements](bugs/reading-holders-starve-other-requests.md)
 - [Reads by the old key waited for each other's connections](bugs/reads-by-old-key-deadlocked-pool.md)
 - [A standby that was being rebuilt counted as healthy](bugs/rebuilding-standby-counted-as-healthy.md)
 - [A recopy still deleted the last copy of a row](bugs/recopy-deletes-protected-row.md)
