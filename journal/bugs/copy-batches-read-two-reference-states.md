@@ -18,3 +18,8 @@
 **Cost.** One round trip for each such `COPY`, which no longer calls the function for each row. Other statements are unchanged.
 
 **Test:** `copy-batches-read-two-states-of-reference-table`.
+
+**Two regressions of that fix,** found by the next tester (a model):
+
+- A `STABLE` default that also calls `gen_random_uuid()` gave all rows one value. A default is now evaluated once only if it reaches no volatile function (`copy-repeats-random-value-of-stable-default`).
+- A `COPY` without rows got the error of its default. The evaluation now precedes the first batch with rows (`empty-copy-evaluates-default`).

@@ -26,9 +26,6 @@ func (r *copyRunner) receiveCopyRows(operation *copyOperation, isLast bool) erro
 	if err != nil {
 		return err
 	}
-	if err := r.readCommonDefaults(operation); err != nil {
-		return err
-	}
 	r.client.sendMessage(new(pgproto3.CopyInResponse(operation.buildResponse(operation.ColumnCount))))
 	if err := r.client.flushOutput(); err != nil {
 		return err
@@ -47,6 +44,10 @@ func (r *copyRunner) receiveCopyRows(operation *copyOperation, isLast bool) erro
 		case hasStoredBatch:
 			if err := cmp.Or(insert.plan.CheckDivisible(sqlroute.Division{HasRowsInSeveralParts: true}),
 				operation.CheckBatches(r.executor.transaction.listCommandTexts()...)); err != nil {
+				return err
+			}
+		default:
+			if err := r.readCommonDefaults(operation); err != nil {
 				return err
 			}
 		}

@@ -34,7 +34,9 @@ type hiddenSQL struct {
 	refusalCause        string
 	readsReferenceTable bool
 	callsNextval        bool
-	hasOwnSearchPath    bool
+	// callsVolatile is true if it reaches a volatile function, whatever its own declaration is.
+	callsVolatile    bool
+	hasOwnSearchPath bool
 	// isSelfContained is true for policies that name no relation and no user's function.
 	isSelfContained bool
 	// texts has the SQL of each overload.
@@ -155,6 +157,7 @@ func (s *schema) scanHiddenSQL(result *hiddenSQL, sql string, argumentNames []st
 		result.effects.inspectNotificationToken(previous, current, name)
 		result.readsReferenceTable = result.readsReferenceTable || isReference
 		result.callsNextval = result.callsNextval || isCall && name == nextvalName
+		result.callsVolatile = result.callsVolatile || isCall && getBuiltinClasses()[builtinName{name: name}] == classVolatile
 		if called := s.functions[name]; called != nil && (isCall || called.takesRow) {
 			result.calledFunctions = append(result.calledFunctions, called)
 		}
@@ -181,6 +184,9 @@ func (h *hiddenSQL) addEffectsOfCalls() (isChanged bool) {
 		}
 		if called.callsNextval && !h.callsNextval {
 			h.callsNextval, isChanged = true, true
+		}
+		if (called.callsVolatile || called.class == classVolatile) && !h.callsVolatile {
+			h.callsVolatile, isChanged = true, true
 		}
 	}
 	return isChanged

@@ -32,7 +32,7 @@ func (a *analyzer) formatReferenceDefault(definition *catalog.Relation, column *
 	isVariable := func(call *pg.FuncCall) bool {
 		function := a.schema.findUserFunction(call)
 		readsReference = readsReference || function != nil && function.readsReferenceTable
-		return a.schema.classifyFunction(call) != classScalar || function != nil && (function.refusalCause != "" || function.callsNextval)
+		return a.schema.classifyFunction(call) != classScalar || function != nil && (function.refusalCause != "" || function.callsVolatile)
 	}
 	if containsCall(isVariable, value) || !readsReference {
 		return ""
