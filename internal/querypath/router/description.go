@@ -24,8 +24,8 @@ func (sp *statementPreparer) getDescribedVersion(shardMap *shardmap.Map) int64 {
 	return shardMap.SchemaVersion
 }
 
-// checkDescription returns PostgreSQL's error, on which drivers prepare again, if st has other result columns than it had,
-// or cannot keep the types of its parameters.
+// checkDescription returns PostgreSQL's error, on which drivers prepare again, if st has other result columns than it had.
+// It keeps the types of the parameters if they still exist.
 func (sp *statementPreparer) checkDescription(st *statement, shardMap *shardmap.Map) error {
 	hasRows, infersUserTypes := st.rowDescription.GetType() != pgwire.TypeNoData, !slices.Equal(st.getDeclaredTypes(), st.valueTypes)
 	if !hasRows && !infersUserTypes {
@@ -35,10 +35,13 @@ func (sp *statementPreparer) checkDescription(st *statement, shardMap *shardmap.
 	err := sp.readDescription(&present, sp.shards.selectAnyShard(shardMap))
 	if err == nil && infersUserTypes && !bytes.Equal(present.parameterDescription, st.parameterDescription) {
 		// The client encodes its values for the described types, so the shards must cast from those.
-		present.declaresUserTypes = true
-		present.encodeShardParameterTypes()
-		if err = sp.readDescription(&present, sp.shards.selectAnyShard(shardMap)); err != nil && !isTransient(err) {
-			return newChangedDescriptionError("cached plan must not change parameter type")
+		declared := present
+		declared.declaresUserTypes = true
+		declared.encodeShardParameterTypes()
+		if err = sp.readDescription(&declared, sp.shards.selectAnyShard(shardMap)); err == nil {
+			present = declared
+		} else if !isTransient(err) && sp.transaction.canContinue() {
+			st.hasLostParameterType, err = true, nil
 		}
 	}
 	if err != nil {
@@ -54,6 +57,19 @@ func (sp *statementPreparer) checkDescription(st *statement, shardMap *shardmap.
 	}
 	st.declaresUserTypes, st.shardParameterTypes = present.declaresUserTypes, present.shardParameterTypes
 	st.describedVersion = sp.getDescribedVersion(shardMap)
+	return nil
+}
+
+// checkParameterFormats follows checkDescription. A text value means the same for the type that a shard now infers, and a binary one need not.
+func (st *statement) checkParameterFormats(arguments *pgwire.Arguments) error {
+	if !st.hasLostParameterType {
+		return nil
+	}
+	for index, declaredType := range st.getDeclaredTypes() {
+		if declaredType != st.valueTypes[index] && arguments.Formats[index] == pgwire.FormatBinary && arguments.Values[index] != nil {
+			return newChangedDescriptionError("cached plan must not change parameter type")
+		}
+	}
 	return nil
 }
 

@@ -45,6 +45,9 @@ func (x *executor) routeExecution(e *execution) error {
 	if err := x.preparer.refreshPlan(st, e.shardMap); err != nil {
 		return err
 	}
+	if err := st.checkParameterFormats(&e.portal.arguments); err != nil {
+		return err
+	}
 	request := e.portal.buildRequest()
 	request.Redirects, request.KeepsAssignments = e.keys.redirects, e.keepsAssignments || e.isStep
 	request.IsRowList, request.Role = e.isShardCopy(), x.transaction.Effective.CurrentUser

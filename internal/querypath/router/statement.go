@@ -34,6 +34,8 @@ type statement struct {
 	valueTypes []uint32
 	// hasRepeatedParameter is the result of repeatsUntypedParameter, and declaresUserTypes is true after declareUserTypes or a changed inference.
 	hasRepeatedParameter, declaresUserTypes bool
+	// hasLostParameterType is true if a migration has renamed or dropped a type of valueTypes.
+	hasLostParameterType bool
 	// shardParameterTypes is the wire form of getDeclaredTypes and fenceParameterTypes.
 	shardParameterTypes string
 	// isSingleUse keeps the statement out of the connections' caches.

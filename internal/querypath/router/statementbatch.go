@@ -95,7 +95,7 @@ func (x *executor) routeBatch(executions []*execution, state *shardmap.State) bo
 	tx, shardMap, textBytes, hasWrite := x.transaction, state.Map, 0, false
 	for _, e := range executions {
 		st := e.portal.statement
-		if !st.plan.IsCodeFree() || x.preparer.refreshPlan(st, shardMap) != nil || !st.plan.IsCodeFree() {
+		if !st.plan.IsCodeFree() || x.preparer.refreshPlan(st, shardMap) != nil || !st.plan.IsCodeFree() || st.hasLostParameterType {
 			return false
 		}
 		e.shardMap, e.route, e.isLast, e.routedPlan = shardMap, &sqlroute.Route{}, true, st.plan
