@@ -165,6 +165,11 @@
   failures:
     - script: key-updates/trigger-assignment-of-unique-column-deadlocks
       verdict: "expected both transactions to commit"
+- title: "A deadlock whose victim holds only an advisory lock"
+  failures:
+    - script: advisory-locks/deadlock-victim-with-advisory-lock-is-repeated
+      verdict: "expected the deadlock to end within 6 s"
+      is_intermittent: true
 - title: "A reused key during the purge of a partial move"
   failures:
     - script: follower-rows/reused-key-finds-unpurged-children
