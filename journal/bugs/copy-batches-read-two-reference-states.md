@@ -23,3 +23,5 @@
 
 - A `STABLE` default that also calls `gen_random_uuid()` gave all rows one value. A default is now evaluated once only if it reaches no volatile function (`copy-repeats-random-value-of-stable-default`).
 - A `COPY` without rows got the error of its default. The evaluation now precedes the first batch with rows (`empty-copy-evaluates-default`).
+
+That tester also replaced such a default directly on an attached shard, and a `COPY` stored the former one's value until the router's next refresh. A batch whose definitions give other defaults now fails with `40001`, and the repeated `COPY` has the new ones (`copy-stores-replaced-default`).

@@ -31,6 +31,9 @@ type copyOperation struct {
 	shardData []byte
 	// commonDefaults follows the values of each row in shardData.
 	commonDefaults [][]byte
+	// sql is the text of the COPY. checkedPlan is the last plan of its INSERT for which checkCommonDefaults has succeeded.
+	sql         string
+	checkedPlan *sqlroute.Plan
 }
 
 func (c *copyOperation) getValueFormat() int16 {
@@ -58,7 +61,7 @@ type copyRunner struct {
 // executeCopy runs a COPY of a simple query and returns its command tag.
 func (r *copyRunner) executeCopy(plan *sqlroute.Plan, isLast bool) (tag string, err error) {
 	plan, err = r.preparer.refreshCopyPlan(plan)
-	operation := &copyOperation{Copy: plan.Copy, writer: copyformat.Writer{Options: plan.Copy.Options}}
+	operation := &copyOperation{Copy: plan.Copy, sql: plan.SQL, writer: copyformat.Writer{Options: plan.Copy.Options}}
 	if err == nil && plan.Kind == sqlroute.KindCopyIn {
 		err = r.receiveCopyRows(operation, isLast)
 	} else if err == nil {

@@ -23,7 +23,7 @@ func (r *copyRunner) storeBatch(e *execution) error {
 	if err != nil || extended.plan.Copy.ShardSQL == "" {
 		return cmp.Or(err, refusal)
 	}
-	operation, bound := &copyOperation{Copy: extended.plan.Copy}, &portal{}
+	operation, bound := &copyOperation{Copy: extended.plan.Copy, sql: defaults.CopySQL}, &portal{}
 	bound.statement, err = r.prepareCopyInsert(operation, 1)
 	if err == nil {
 		err = r.readCommonDefaults(operation)

@@ -145,3 +145,19 @@ func (r *copyRunner) readCommonDefaults(c *copyOperation) error {
 	c.commonDefaults = row.Values
 	return err
 }
+
+// checkCommonDefaults refuses a batch whose common defaults are not those of the definitions that its shards will compare.
+func (e *execution) checkCommonDefaults() error {
+	c, st := e.copy, e.portal.statement
+	if c == nil || c.commonDefaults == nil || c.checkedPlan == st.plan {
+		return nil
+	}
+	present, err := st.planner.GetPlan(e.shardMap, st.searchPath, c.sql)
+	if err != nil {
+		return err
+	} else if present.Copy.ShardSQL != c.ShardSQL || present.Copy.FormatDefaultsQuery(false) != c.FormatDefaultsQuery(false) {
+		return newRetryableError("a default of the table has changed, and the COPY has evaluated the former one")
+	}
+	c.checkedPlan = st.plan
+	return nil
+}

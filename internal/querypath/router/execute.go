@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -45,7 +46,7 @@ func (x *executor) routeExecution(e *execution) error {
 	if err := x.preparer.refreshPlan(st, e.shardMap); err != nil {
 		return err
 	}
-	if err := st.checkParameterFormats(&e.portal.arguments); err != nil {
+	if err := cmp.Or(st.checkParameterFormats(&e.portal.arguments), e.checkCommonDefaults()); err != nil {
 		return err
 	}
 	request := e.portal.buildRequest()

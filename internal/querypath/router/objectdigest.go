@@ -38,7 +38,8 @@ func newObjectChecks() (checks objectChecks) {
 
 // checksObjects reports whether the shard must compare the statement's objects, by an assertion or while it plans the statement.
 func (e *execution) checksObjects(tx *transaction) bool {
-	return e.computeRoute == nil && tx.migration == nil && (len(e.shardMap.Current.Shards) > 1 || e.shardMap.Move != nil)
+	usesOwnDefaults := e.copy != nil && e.copy.commonDefaults != nil
+	return e.computeRoute == nil && tx.migration == nil && (len(e.shardMap.Current.Shards) > 1 || e.shardMap.Move != nil || usesOwnDefaults)
 }
 
 // canKeepSnapshot includes the session's default level, which the reads of a READ COMMITTED transaction get until it is pinned.
