@@ -14,3 +14,5 @@ Repeating the call after the client's rollback was rejected: other clients draw 
 **Cost.** The lock also waits for a transaction that has selected from the sequence. Reads and writes are unchanged.
 
 **Test:** `rollback-undoes-setval`.
+
+**A regression of that fix,** found by the next tester (a model): at `REPEATABLE READ`, a jump after a resize of the classes used the increment of its snapshot, and other inserts failed until its commit. The jump now locks the sequence's record, which raises `40001` then (`setval-in-repeatable-read-blocks-inserts`).

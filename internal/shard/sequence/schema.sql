@@ -181,6 +181,8 @@ END $$;
 CREATE OR REPLACE FUNCTION pgrekey.jump_sequence(target regclass, passed_value bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format('ALTER SEQUENCE %s OWNER TO %s', target, (SELECT relowner::regrole FROM pg_class WHERE oid = target));
+    -- It raises 40001 if the transaction's snapshot has an outdated class.
+    PERFORM FROM pgrekey.altered_sequence WHERE relation = target FOR SHARE;
     PERFORM pgrekey.position_sequence(target, passed_value + 1., last_value) FROM pgrekey.read_sequence(target) WHERE last_value <= passed_value;
     RAISE SQLSTATE 'P0100';
 EXCEPTION WHEN SQLSTATE 'P0100' THEN
