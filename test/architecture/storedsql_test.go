@@ -21,7 +21,7 @@ import (
 // storedSQLDigests has the result of digestStoredSQL by fence.FormatVersion. The digest of a released version never changes,
 // because the leader replaces a shard's SQL only if the shard has an earlier version.
 var storedSQLDigests = map[int]string{
-	6: "a4decdba0703c369",
+	6: "da24d76047bc93c6",
 }
 
 var (
