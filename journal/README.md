@@ -266,6 +266,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A cut passes a statement on a set of ranges](bugs/cut-passes-statement-on-range-set.md)
 - [A cut between the steps of a reference write skipped its cascade](bugs/cut-skips-cascade-of-reference-write.md)
 - [A router that lost power kept its row locks for 15 minutes](bugs/dead-router-keeps-row-locks.md)
+- [A deadlock lasts 10 s if its victim holds only an advisory lock](bugs/deadlock-victim-keeps-advisory-lock.md)
 - [A default let its owner advance another role's sequence](bugs/default-advances-foreign-sequence.md)
 - [A role's defaults blocked the heartbeats](bugs/deferrable-role-blocked-heartbeats.md)
 - [Deferred triggers and foreign keys saw follower rows and missed returned rows](bugs/deferred-checks-see-wrong-rows.md)
