@@ -35,3 +35,9 @@ In one run with 140 inserts/s and an applier of under 100 rows/s, the delay reac
 - Connections that together write more than the stream applies even at 2 transactions a second each.
 - The delay stays in the map while the controllers have no majority.
 - A cutover slows no writer, and neither does the verification at the end of an abort. Both wait for the forward streams.
+
+## A script that depended on the second freeze
+
+`rollback-loses-keyless-writes-after-recopy` starts a new copy while the second attempt of a cut waits for a transaction. It took that attempt's lock request for its beginning.
+An attempt after a blocked one now polls for writers for 450 ms, and requests the lock only for the last 150 ms. The script's set-up then failed in 3 of 6 runs.
+It now waits for the first poll, which gives it the same 600 ms as before. Its assertions are unchanged, and it passed 9 of 9 runs.

@@ -32,7 +32,12 @@ wait_for_cut_lock() { # EXISTS|NOT EXISTS
 wait_for_cut_lock EXISTS # The cutover's verification has ended, so it does not record the standbys as lagging.
 run_on_new_standbys "SELECT pg_wal_replay_pause()"
 wait_for_cut_lock "NOT EXISTS"
-wait_for_cut_lock EXISTS
+# The next cut begins by polling for the writers of its ranges, and requests their locks only shortly before its timeout.
+query_client monitor "DO \$\$ BEGIN
+    WHILE NOT EXISTS (SELECT FROM pg_stat_activity
+                      WHERE query LIKE 'SELECT EXISTS (SELECT FROM pg_locks JOIN pg_database%objid::integer IN%' AND query_start > now())
+    LOOP PERFORM pg_sleep(0.002), pg_stat_clear_snapshot(); END LOOP;
+END \$\$"
 "$PGREKEY" reshard resync --source shard2_000 &>"$work_directory/resync.log" &
 query_client slot_monitor "DO \$\$ BEGIN
     WHILE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name LIKE 'pgrekey_move%_2' AND confirmed_flush_lsn IS NOT NULL AND NOT active)
