@@ -33,6 +33,8 @@ A former primary that was down throughout the upgrade therefore needs a base bac
 **No fix is possible** for a clone that has its host's address, credentials and disk (`clone-with-host-address-acknowledges-commits`, an expected failure).
 Until it is discarded, it sends the same messages as that host after a restore from a snapshot, which must acknowledge commits once it has caught up.
 Its removal and the loss of the primary are then two lost disks of three. The election stops, because the remaining ones are below the watermark.
+That needs a probe between the clone's first acknowledgment and the two losses. On a busy machine the script missed it once, and lost its row; 16 further runs passed.
+So it is an intermittent expected failure, and `probed-commit-of-clone-is-lost`, which waits for the probes, must pass.
 
 **Cost:** a primary that was started by hand, or a file copy of a primary on a standby's host, needs a base backup. With a second lost disk, the election then stops and logs the remedy.
 

@@ -4,6 +4,11 @@
     - script: advisory-locks/released-lock-does-not-wait-for-earlier-commit
       verdict: "expected count of bookings 1"
       is_intermittent: true
+- title: "A clone of a host that is discarded with the primary"
+  failures:
+    - script: restores/clone-with-host-address-acknowledges-commits
+      verdict: "expected row count of the acknowledged INSERT"
+      is_intermittent: true
 - title: "A drill beside an unlisted standby"
   failures:
     - script: drills/drill-takes-over-beside-standby-with-only-spare-name

@@ -27,6 +27,7 @@ if [[ ! ${WITHOUT_TRIGGER:-} ]]; then
     dsn=$primary_dsn wait_until 15 is_sql_true "SELECT count(*) > 0 FROM pg_stat_replication WHERE sync_state <> 'async'" || true
 fi
 is_acknowledged=true; timeout_seconds=3 try_sql "INSERT INTO invoices VALUES (2)" || is_acknowledged=false
+[[ ! ${WAITS_FOR_PROBES:-} ]] || sleep 3
 if [[ ! ${WITHOUT_TRIGGER:-} ]]; then
     clone_pid=$(list_postmaster_pids | grep -vx "$primary_pid") || fail_setup "the clone has no postmaster"
     kill_host "$cloned_host" "$clone_pid"
