@@ -369,6 +369,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Revoked privileges blocked a copy or an abort](bugs/missing-privileges-blocked-a-move.md)
 - [A move terminated a `COPY` that was transferring data](bugs/move-terminated-active-copy.md)
 - [A move terminated a transaction whose client was busy](bugs/move-terminated-busy-transaction.md)
+- [A new copy waited for a whole queue of lock waiters](bugs/new-copy-waited-for-lock-queue.md)
 - [New shards lacked row-level security during the copy](bugs/new-shards-lacked-row-security.md)
 - [The next leader observed the standbys too late](bugs/next-leader-observed-standbys-late.md)
 - [A shard stayed without a primary if its host failed during another replica's rewind](bugs/no-election-during-rewind.md)

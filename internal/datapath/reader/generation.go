@@ -132,7 +132,7 @@ func (r *Reader) prepareCopy(ctx context.Context, conn *pgx.Conn, ranges shardma
 		}
 	}
 	// A transaction whose commit record is before the slot's start is not decoded, and is invisible until its backend has ended it.
-	startID, err := postgres.WaitForTransactions(ctx, conn)
+	startID, err := postgres.WaitForCommits(ctx, conn)
 	if err == nil {
 		r.keyless, err = r.openKeylessSnapshot(ctx, ranges)
 	}

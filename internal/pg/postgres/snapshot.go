@@ -27,16 +27,30 @@ func (s *Snapshot) Contains(transactionID uint32) bool {
 	return transactionID-s.endID >= 1<<31 && !slices.Contains(s.runningIDs, transactionID)
 }
 
-// WaitForTransactions assigns a transaction ID, and returns it when every transaction with a lower one has ended. It blocks none.
-func WaitForTransactions(ctx context.Context, conn *pgx.Conn) (transactionID uint64, err error) {
-	err = conn.QueryRow(ctx, "SELECT pg_current_xact_id()::text::bigint").Scan(&transactionID)
-	for hasEnded := false; err == nil && !hasEnded; {
-		err = conn.QueryRow(ctx, "SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint >= $1", transactionID).Scan(&hasEnded)
-		if err == nil && !hasEnded {
-			err = timeutil.Sleep(ctx, writerPollInterval)
+// unfinishedCommitsSQL returns the lowest running transaction ID, and those of $1, or else of all running ones, that can be committing.
+// One that waits for a lock has not written its commit record.
+const unfinishedCommitsSQL = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
+	SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint, ARRAY(
+		SELECT id::text::bigint FROM pg_snapshot_xip(pg_current_snapshot()) AS id
+		WHERE coalesce(id::text::bigint = ANY ($1), true) AND NOT EXISTS (
+			SELECT FROM locks AS own JOIN locks AS awaited USING (virtualtransaction)
+			WHERE own.transactionid = xid(id) AND own.mode = 'ExclusiveLock' AND own.granted AND NOT awaited.granted))`
+
+// WaitForCommits returns when every transaction that has already written its commit record is visible. It blocks none.
+// Every transaction with an ID below the result has then ended.
+func WaitForCommits(ctx context.Context, conn *pgx.Conn) (transactionID uint64, err error) {
+	// A snapshot lists only the transactions below the last one that has ended.
+	if _, err := conn.Exec(ctx, "SELECT pg_current_xact_id()"); err != nil {
+		return 0, err
+	}
+	for awaitedIDs := []int64(nil); ; {
+		if err := conn.QueryRow(ctx, unfinishedCommitsSQL, awaitedIDs).Scan(&transactionID, &awaitedIDs); err != nil || len(awaitedIDs) == 0 {
+			return transactionID, err
+		}
+		if err := timeutil.Sleep(ctx, writerPollInterval); err != nil {
+			return 0, err
 		}
 	}
-	return transactionID, err
 }
 
 // CloseReaders closes connections that have written nothing, and so have nothing to lose. It skips nil.
